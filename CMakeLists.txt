@@ -1,0 +1,47 @@
+cmake_minimum_required(VERSION 3.25)
+project(godwit VERSION 0.1.0 DESCRIPTION "Clustered file server" LANGUAGES CXX)
+
+option(GODWIT_BUILD_TESTS "Define the unit_tests target" ON)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+enable_testing()
+include(cmake/Dependencies.cmake)
+include(cmake/Targets.cmake)
+
+# In dependency order: a module includes only modules listed before it.
+set(GODWIT_MODULES
+  base
+  effects
+  locking
+  cluster_log
+  membership
+  records
+  recovery
+  persistent
+  identity
+  addresses
+  files
+  sessions
+  node
+  platform
+  frontend
+  client
+  apps)
+
+add_subdirectory(proto)
+foreach(module IN LISTS GODWIT_MODULES)
+  add_subdirectory(src/${module})
+endforeach()
+add_subdirectory(python)
+add_subdirectory(bench)
+add_subdirectory(tests/simulation)
+if(GODWIT_BUILD_TESTS)
+  foreach(module IN LISTS GODWIT_MODULES)
+    add_subdirectory(tests/unit/${module})
+  endforeach()
+endif()

@@ -1,0 +1,1 @@
+# One line per schema: its name, then the schemas that it imports.

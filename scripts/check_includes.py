@@ -1,0 +1,32 @@
+"""Checks the module order of CMakeLists.txt, and that the state machines include no I/O header."""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+FIRST_NONDETERMINISTIC_MODULE = "platform"
+NONDETERMINISTIC_HEADER = re.compile(
+    r"(thread|mutex|condition_variable|future|fstream|iostream|filesystem|ctime|unistd\.h|fcntl\.h"
+    r"|sqlite3\.h|(sys|netinet|linux|boost/asio)\b.*)")
+
+
+def read_module_order() -> list[str]:
+    declaration = (ROOT / "CMakeLists.txt").read_text().partition("set(GODWIT_MODULES")[2]
+    return declaration.partition(")")[0].split()
+
+
+def find_violations(modules: list[str]) -> Iterator[str]:
+    for index, module in enumerate(modules):
+        is_deterministic = index < modules.index(FIRST_NONDETERMINISTIC_MODULE)
+        for path in sorted((ROOT / "src" / module).rglob("*.[ch]*")):
+            for header in re.findall(r'^#include [<"](.+)[>"]', path.read_text(), re.MULTILINE):
+                if header.split("/")[0] in modules[index + 1:]:
+                    yield f"{path}: includes {header}, which belongs to a later module"
+                elif is_deterministic and NONDETERMINISTIC_HEADER.fullmatch(header):
+                    yield f"{path}: includes {header}; expected an interface from src/effects"
+
+
+if __name__ == "__main__":
+    sys.exit("\n".join(find_violations(read_module_order())) or 0)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <coroutine>
+#include <optional>
+#include <type_traits>
+
+#include "base/function.h"
+#include "base/task.h"
+#include "effects/file_system.h"
+
+namespace godwit {
+
+// Runs blocking jobs for one event loop. Jobs run concurrently with the loop and with each other,
+// in any order, and a blocked job delays nothing else. A job therefore accesses only its
+// FileSystem and data that nothing else modifies until it completes.
+class Storage {
+ public:
+  using Job = Function<void(FileSystem&)>;
+
+  virtual ~Storage() = default;
+
+  // Runs `job`, then `completion` on the event loop. Neither runs inside this call.
+  virtual void Submit(Job job, Callback completion) = 0;
+
+  // Returns the result of `job(file_system)`. A job costs two thread switches, so consecutive
+  // calls belong in one job.
+  template <typename Callable, typename Value = std::invoke_result_t<Callable&, FileSystem&>>
+  Task<Value> Run(Callable job) {
+    if constexpr (std::is_void_v<Value>) {
+      co_await JobAwaiter{{}, *this, [&](FileSystem& file_system) { job(file_system); }};
+    } else {
+      std::optional<Value> result;
+      co_await JobAwaiter{
+          {}, *this, [&](FileSystem& file_system) { result.emplace(job(file_system)); }};
+      co_return std::move(*result);
+    }
+  }
+
+ private:
+  struct JobAwaiter : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> caller) { storage.Submit(std::move(job), caller); }
+
+    Storage& storage;
+    Job job;
+  };
+};
+
+}  // namespace godwit

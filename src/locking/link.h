@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace godwit::locking {
+
+// A hash of a directory entry's parent inode and upper-cased name. It only has to distinguish the
+// hard links of one file.
+enum class NameHash : std::uint64_t {};
+
+// Identifies one hard link of a file, across renames, for as long as a handle is open through it.
+enum class LinkId : std::uint64_t {};
+
+struct LinkName {
+  NameHash hash{};
+  std::string path;  // Opaque to the lock table.
+
+  friend bool operator==(const LinkName&, const LinkName&) = default;
+};
+
+// State that all handles of one link share. It exists from the link's first update until its last
+// handle closes.
+struct LinkState {
+  LinkId id{};
+  Version version;
+  bool is_delete_pending = false;
+  // Empty if the link still has the name through which it was opened. During a rename, and after
+  // one whose node died, it lists every name that the link might have.
+  std::vector<LinkName> names;
+
+  friend bool operator==(const LinkState&, const LinkState&) = default;
+};
+
+// Replaces the fields of a LinkState that are set here.
+struct LinkUpdate {
+  std::optional<bool> is_delete_pending;
+  std::vector<LinkName> names;  // Empty leaves the names unchanged.
+};
+
+}  // namespace godwit::locking

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+namespace godwit::locking {
+
+// A set of access classes. The values are those of the SMB2 ShareAccess field.
+enum class Access : std::uint8_t { kNone = 0, kRead = 1, kWrite = 2, kDelete = 4, kAll = 7 };
+
+constexpr Access operator|(Access left, Access right) {
+  return static_cast<Access>(static_cast<unsigned>(left) | static_cast<unsigned>(right));
+}
+
+constexpr Access operator&(Access left, Access right) {
+  return static_cast<Access>(static_cast<unsigned>(left) & static_cast<unsigned>(right));
+}
+
+constexpr bool HasAny(Access set, Access classes) { return (set & classes) != Access::kNone; }
+
+struct ShareMode {
+  Access access = Access::kNone;  // kNone is an attribute-only open, which conflicts with nothing.
+  Access share = Access::kAll;    // The access that other handles may have.
+
+  friend bool operator==(const ShareMode&, const ShareMode&) = default;
+};
+
+}  // namespace godwit::locking

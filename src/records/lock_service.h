@@ -1,0 +1,99 @@
+#pragma once
+
+#include <span>
+
+#include "base/function.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "locking/byte_range.h"
+#include "locking/link.h"
+#include "locking/share_mode.h"
+#include "records/lock_wait.h"
+#include "records/record_key.h"
+
+namespace godwit::records {
+
+// One granted open and its locks. Owned by the LockService; valid until Close completes.
+struct HandleClaim;
+
+struct OpenRequest {
+  locking::ShareMode mode;
+  locking::NameHash name{};  // The directory entry through which the file is opened.
+  // For the target of a replacing rename: fails with kAccessDenied if the file has any handle,
+  // even an attribute-only one. While it is held, other opens fail with kRetry.
+  bool is_replacing = false;
+};
+
+struct OpenGrant {
+  HandleClaim* claim = nullptr;
+  Version version;
+};
+
+// Holds an I/O reservation or a name lock. Destruction starts the release and does not wait for it.
+class [[nodiscard]] ScopedLock {
+ public:
+  ScopedLock() = default;
+  explicit ScopedLock(Callback release) : release_(std::move(release)) {}
+  ScopedLock(ScopedLock&& other) noexcept : release_(std::exchange(other.release_, nullptr)) {}
+  ScopedLock& operator=(ScopedLock&& other) noexcept {
+    std::swap(release_, other.release_);
+    return *this;
+  }
+  ~ScopedLock() {
+    if (release_) release_();
+  }
+
+ private:
+  Callback release_;
+};
+
+// The cluster-wide lock table, as the sessions of one node use it. Operations are linearizable,
+// and those on one key take effect in call order. During a recovery they wait. The service does
+// not check the lease: the caller does, before it answers a client.
+class LockService {
+ public:
+  // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing describes.
+  Task<Result<OpenGrant>> Open(RecordKey key, OpenRequest request);
+
+  // Returns the status that Open would, without opening.
+  Task<Status> ProbeOpen(RecordKey key, OpenRequest request);
+
+  // Requires: `access` is a subset of the handle's access.
+  Task<> ReduceAccess(HandleClaim& handle, locking::Access access);
+
+  // Ends the handle's pending lock requests with kRangeNotLocked, and releases its locks and share
+  // mode. If it was the last handle of a delete-pending link, awaits `unlink`, during which opens
+  // of the link still fail, and returns its status.
+  // Requires: the handle has no reservation, and no call in progress other than Lock and Unlock.
+  Task<Status> Close(HandleClaim& handle, Function<Task<Status>(const locking::LinkState&)> unlink);
+
+  // Acquires all of `locks` or none. Without `wait`, a conflict fails with kLockNotGranted. With
+  // it, the request queues, and can fail with kLockNotGranted (timeout), kCancelled,
+  // kRangeNotLocked (handle closed) or kRetry (the last step of a recovery).
+  // Requires: at least one lock, exactly one with `wait`; valid ranges; no reservation modes.
+  Task<Result<Version>> Lock(HandleClaim& handle, std::span<const locking::RangeLock> locks,
+                             LockWait* wait = nullptr);
+
+  // Releases one lock on exactly `range`, an exclusive one first, or fails with kRangeNotLocked.
+  // Requires: the handle has no I/O in progress, since that may rely on the lock.
+  Task<Status> Unlock(HandleClaim& handle, locking::ByteRange range);
+
+  // Keeps conflicting locks from being granted during one read or write, or fails with
+  // kFileLockConflict. Takes no message if the handle's own lock or share mode already does so.
+  // Requires: a valid range and a reservation mode.
+  Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
+
+  // Waits for the name lock `key`, from MakeNameKey.
+  Task<ScopedLock> LockName(RecordKey key);
+
+  // Completes when every node that has the file open knows the update. Fails with kDeletePending
+  // if it adds a name to a delete-pending link.
+  Task<Status> UpdateLink(HandleClaim& handle, locking::LinkUpdate update);
+
+  // Returns this node's copy, which includes every completed update, or null if there was none.
+  // The pointer is valid until the caller suspends.
+  const locking::LinkState* FindLinkState(const HandleClaim& handle) const;
+};
+
+}  // namespace godwit::records

@@ -1,0 +1,73 @@
+"""Fixtures that start clusters and sessions, and end them even if the test fails."""
+
+import contextlib
+import signal
+import sys
+import uuid
+
+import pytest
+
+from local_cluster import BUILD_DIRECTORY, LocalCluster
+
+sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
+
+
+def pytest_configure():
+    # KeyboardInterrupt runs the fixtures' finalizers; SIGTERM's default action would not.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@contextlib.contextmanager
+def run_cluster(directory, **options):
+    local_cluster = LocalCluster(directory, **options)
+    try:
+        local_cluster.start()
+        yield local_cluster
+    finally:
+        local_cluster.print_logs()
+        local_cluster.stop()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """A 3-node cluster that tests share. They must not stop its nodes or reconfigure it."""
+    with run_cluster(tmp_path_factory.mktemp("cluster")) as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.fixture
+def exit_stack():
+    """Exits the contexts entered through it, in reverse order, when the test ends."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory, exit_stack):
+    """A function that starts a cluster for this test alone; it takes LocalCluster's options."""
+    return lambda node_count=3, **options: exit_stack.enter_context(
+        run_cluster(tmp_path_factory.mktemp("cluster"), node_count=node_count, **options)
+    )
+
+
+@pytest.fixture
+def fresh_cluster(start_cluster):
+    """A 3-node cluster for this test alone, in which a node that exits stays down."""
+    return start_cluster()
+
+
+@pytest.fixture
+def connect(exit_stack):
+    """A function (cluster, node=None) that returns a session, which is closed after the test."""
+    return lambda cluster, node=None, **options: exit_stack.enter_context(
+        cluster.connect(node, **options)
+    )
+
+
+@pytest.fixture
+def test_directory(cluster):
+    """The name of a new, empty directory in the share `data` of the shared cluster."""
+    name = uuid.uuid4().hex
+    with cluster.connect() as session:
+        session.mkdir("data", name)
+    return name

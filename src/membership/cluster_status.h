@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "cluster_log/view.h"
+
+namespace godwit::membership {
+
+enum class NodeState : std::uint8_t {
+  kActive,       // A member with a lease.
+  kSuspended,    // A member without a lease.
+  kUnreachable,  // A member whose heartbeats are missing.
+  kFencing,      // Evicted and not yet declared dead.
+  kJoining,      // Running and not yet admitted.
+  kDown,
+};
+
+// Returns "active", "suspended" and so on.
+std::string_view GetNodeStateName(NodeState state);
+
+struct NodeStatus {
+  NodeId id{};
+  NodeState state = NodeState::kDown;
+  std::uint32_t process_id = 0;  // Zero if unknown.
+  std::string fencing_error;     // The fence agent's latest failure, in state kFencing.
+};
+
+// The cluster as one node sees it.
+struct ClusterStatus {
+  cluster_log::View view;
+  std::vector<NodeStatus> nodes;  // In the order of Options::node_ids.
+};
+
+}  // namespace godwit::membership

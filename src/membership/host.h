@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/function.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/time.h"
+
+namespace godwit::membership {
+
+struct ProcessIdentity {
+  std::string host_id;  // The same after a reboot: the machine ID and the host name.
+  std::string boot_id;  // Unique to one boot of one kernel.
+  std::uint32_t process_id = 0;
+};
+
+// What membership needs from the operating system. Called on the control loop; nothing blocks.
+class Host {
+ public:
+  // The error describes the failure to an administrator.
+  using FenceCompletion = Function<void(Result<void, std::string>)>;
+
+  virtual ~Host() = default;
+
+  virtual ProcessIdentity GetIdentity() const = 0;
+
+  // Has the kernel kill this process at `deadline`, even if it is stopped. Replaces the previous
+  // deadline.
+  virtual void ArmKillTimer(Time deadline) = 0;
+
+  // Returns true if a modifying call of the record loop's FileSystem may have passed its lease
+  // check and has not returned. A call that is waiting for the lease does not count.
+  virtual bool HasWriteInFlight() const = 0;
+
+  // Runs the fence agent against `target`, concurrently with any others. Calls `completion` once,
+  // on the control loop, after the agent has exited or was killed at its configured timeout.
+  virtual void RunFenceAgent(Member target, FenceCompletion completion) = 0;
+
+  // Replaces this process with a new incarnation. The descriptors, and so the OFD locks, are
+  // released only after every thread has ended, as in execve(). May return; membership is then
+  // inactive.
+  virtual void RestartProcess() = 0;
+
+  // Reports `reason`, why this node refuses to serve, and exits with a failure status. May return,
+  // like RestartProcess.
+  virtual void ExitProcess(const std::string& reason) = 0;
+};
+
+}  // namespace godwit::membership

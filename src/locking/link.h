@@ -27,6 +27,7 @@ struct LinkName {
 // handle closes.
 struct LinkState {
   LinkId id{};
+  NameHash original_name{};
   Version version;
   bool is_delete_pending = false;
   // Empty if the link still has the name through which it was opened. During a rename, and after

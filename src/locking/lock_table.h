@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "locking/open_table.h"
+#include "locking/range_table.h"
+
+namespace godwit::locking {
+
+// All or part of a LockTable, as plain data.
+struct TableContents {
+  std::vector<OpenEntry> opens;
+  std::vector<LinkState> links;
+  std::vector<RangeEntry> ranges;
+  std::vector<RangeRequest> waiters;  // In queue order.
+
+  friend bool operator==(const TableContents&, const TableContents&) = default;
+};
+
+// The lock state of one file.
+class LockTable {
+ public:
+  OpenTable& GetOpens() { return opens_; }
+  const OpenTable& GetOpens() const { return opens_; }
+  RangeTable& GetRanges();
+
+  // Returns the number of opens, ranges and waiters.
+  std::size_t GetSize() const;
+
+  TableContents ExportContents() const;
+
+  // Adds `contents` to the table. Aborts if an entry conflicts, or if a waiter need not wait.
+  void ImportContents(const TableContents& contents);
+
+ private:
+  OpenTable opens_;
+  std::unique_ptr<RangeTable> ranges_;  // Null until first used: most files are never locked.
+};
+
+}  // namespace godwit::locking

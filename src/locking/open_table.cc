@@ -1,0 +1,169 @@
+#include "locking/open_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace godwit::locking {
+namespace {
+
+constexpr std::array kAccessClasses = {Access::kRead, Access::kWrite, Access::kDelete};
+
+bool HasName(const LinkState& link, NameHash name) {
+  if (link.names.empty()) return link.original_name == name;
+  return std::ranges::find(link.names, name, &LinkName::hash) != link.names.end();
+}
+
+}  // namespace
+
+Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) const {
+  if (replacing_count_ > 0) return Status::kRetry;
+  if (state == OpenState::kReplacing && HasActiveOpen(std::nullopt)) return Status::kAccessDenied;
+  const LinkState* link = FindLink(ResolveLink(name));
+  if (link != nullptr && link->is_delete_pending) return Status::kDeletePending;
+  return HasShareConflict(mode) ? Status::kSharingViolation : Status::kSuccess;
+}
+
+Result<LinkId> OpenTable::Open(EntryId id, NameHash name, ShareMode mode, OpenState state,
+                               Version version) {
+  if (const Status status = CheckOpen(name, mode, state); status != Status::kSuccess)
+    return Fail(status);
+  const LinkId link = ResolveLink(name);
+  if (ToInteger(link) != ToInteger(name) && FindLink(link) == nullptr) {
+    links_.push_front({.id = link, .original_name = name, .version = version});
+  }
+  Restore(OpenEntry{id, link, mode, state});
+  return link;
+}
+
+void OpenTable::ReduceAccess(EntryId id, Access access) {
+  Handle& handle = GetHandle(id);
+  AddToCounts(handle, -1);
+  handle.mode.access = handle.mode.access & access;
+  AddToCounts(handle, 1);
+}
+
+std::optional<OpenState> OpenTable::Close(EntryId id) {
+  Handle& handle = GetHandle(id);
+  AddToCounts(handle, -1);
+  const LinkState* link = FindLink(handle.link);
+  if (link == nullptr) {
+    opens_.erase(id);
+    return std::nullopt;
+  }
+  handle = {.link = handle.link, .state = OpenState::kClosing};
+  if (link->is_delete_pending && !HasActiveOpen(handle.link)) handle.state = OpenState::kUnlinking;
+  return handle.state;
+}
+
+void OpenTable::Remove(EntryId id) {
+  const auto node = opens_.extract(id);
+  if (!node) return;
+  AddToCounts(node.mapped(), -1);
+  const LinkId link = node.mapped().link;
+  if (std::ranges::none_of(opens_, [&](const auto& open) { return open.second.link == link; })) {
+    links_.remove_if([&](const LinkState& state) { return state.id == link; });
+  }
+}
+
+Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
+  const LinkId link = GetHandle(id).link;
+  const LinkState* current = FindLink(link);
+  LinkState state = current != nullptr
+                        ? *current
+                        : LinkState{.id = link, .original_name = NameHash{ToInteger(link)}};
+  for (const LinkName& name : update.names) {
+    if (HasName(state, name.hash)) continue;
+    if (state.is_delete_pending) return Status::kDeletePending;
+    // Such an open looked the name up before an earlier rename, and will fail its verification
+    // unless this rename restores the name. The file would then have two IDs for one link.
+    if (HasActiveOpen(ResolveLink(name.hash))) return Status::kRetry;
+  }
+  state.version = version;
+  state.is_delete_pending = update.is_delete_pending.value_or(state.is_delete_pending);
+  if (!update.names.empty()) state.names = std::move(update.names);
+  Restore(state);
+  return Status::kSuccess;
+}
+
+void OpenTable::Restore(const OpenEntry& entry) {
+  GODWIT_CHECK(!HasShareConflict(entry.mode), "the share mode of open id={} conflicts", entry.id);
+  const auto [open, is_new] = opens_.emplace(entry.id, Handle{entry.link, entry.mode, entry.state});
+  GODWIT_CHECK(is_new, "open id={} exists", entry.id);
+  AddToCounts(open->second, 1);
+}
+
+void OpenTable::Restore(const LinkState& link) {
+  const auto current = std::ranges::find(links_, link.id, &LinkState::id);
+  if (current == links_.end()) {
+    links_.push_front(link);
+  } else if (current->version < link.version) {
+    *current = link;
+  }
+}
+
+std::vector<OpenEntry> OpenTable::GetEntries() const {
+  std::vector<OpenEntry> entries;
+  entries.reserve(opens_.size());
+  for (const auto& [id, handle] : opens_)
+    entries.push_back({id, handle.link, handle.mode, handle.state});
+  return entries;
+}
+
+const LinkState* OpenTable::FindLinkState(EntryId id) const {
+  if (links_.empty()) return nullptr;
+  const auto open = opens_.find(id);
+  return open == opens_.end() ? nullptr : FindLink(open->second.link);
+}
+
+std::optional<EntryId> OpenTable::FindNextOpen(EntryId id) const {
+  const auto open = opens_.lower_bound(id);
+  return open == opens_.end() ? std::nullopt : std::optional(open->first);
+}
+
+bool OpenTable::HasShareConflict(ShareMode mode) const {
+  if (mode.access == Access::kNone) return false;
+  for (std::size_t index = 0; index < kAccessClasses.size(); ++index) {
+    if (HasAny(mode.access, kAccessClasses[index]) && counts_[index].deny_count > 0) return true;
+    if (!HasAny(mode.share, kAccessClasses[index]) && counts_[index].access_count > 0) return true;
+  }
+  return false;
+}
+
+void OpenTable::AddToCounts(const Handle& handle, int amount) {
+  if (handle.state == OpenState::kReplacing) replacing_count_ += amount;
+  if (handle.mode.access == Access::kNone) return;
+  for (std::size_t index = 0; index < kAccessClasses.size(); ++index) {
+    if (HasAny(handle.mode.access, kAccessClasses[index])) counts_[index].access_count += amount;
+    if (!HasAny(handle.mode.share, kAccessClasses[index])) counts_[index].deny_count += amount;
+  }
+}
+
+OpenTable::Handle& OpenTable::GetHandle(EntryId id) {
+  const auto open = opens_.find(id);
+  GODWIT_CHECK(open != opens_.end(), "open id={} is absent", id);
+  return open->second;
+}
+
+const LinkState* OpenTable::FindLink(LinkId link) const {
+  const auto state = std::ranges::find(links_, link, &LinkState::id);
+  return state == links_.end() ? nullptr : &*state;
+}
+
+// A link's ID is the hash of its first name, unless a link that was renamed still uses that ID.
+LinkId OpenTable::ResolveLink(NameHash name) const {
+  for (const LinkState& link : links_) {
+    if (HasName(link, name)) return link.id;
+  }
+  auto id = ToInteger(name);
+  while (FindLink(LinkId{id}) != nullptr) ++id;
+  return LinkId{id};
+}
+
+bool OpenTable::HasActiveOpen(std::optional<LinkId> link) const {
+  return std::ranges::any_of(opens_, [&](const auto& open) {
+    return open.second.state != OpenState::kClosing && (!link || open.second.link == link);
+  });
+}
+
+}  // namespace godwit::locking

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <forward_list>
+
+#include <absl/container/btree_map.h>
+
+#include "base/status.h"
+#include "locking/entry_id.h"
+#include "locking/link.h"
+#include "locking/share_mode.h"
+
+namespace godwit::locking {
+
+enum class OpenState : std::uint8_t {
+  kOpen,
+  kReplacing,  // A rename is about to replace the file; excludes every other open.
+  kClosing,    // No longer open, but its holder still has a copy of the link state.
+  kUnlinking,  // Closed last on a delete-pending link; its holder must remove the name.
+};
+
+struct OpenEntry {
+  EntryId id{};
+  LinkId link{};
+  ShareMode mode;
+  OpenState state = OpenState::kOpen;
+
+  friend bool operator==(const OpenEntry&, const OpenEntry&) = default;
+};
+
+// One file's opens and the state of its links. The conflict check takes constant time.
+class OpenTable {
+ public:
+  // Returns the status that an open through `name` gets. `state` is kOpen or kReplacing.
+  Status CheckOpen(NameHash name, ShareMode mode, OpenState state) const;
+
+  // `version` is that of the record after this change.
+  Result<LinkId> Open(EntryId id, NameHash name, ShareMode mode, OpenState state, Version version);
+
+  void ReduceAccess(EntryId id, Access access);
+
+  // Releases the share mode. If the link has a LinkState, the entry remains until Remove, so that
+  // its holder misses no update, and its new state is returned: kClosing or kUnlinking.
+  std::optional<OpenState> Close(EntryId id);
+
+  // Does nothing if `id` is absent.
+  void Remove(EntryId id);
+
+  // Updates the link of the open `id`. An update that adds a name fails with kDeletePending on a
+  // delete-pending link, and with kRetry while another link of the file is open under that name.
+  Status UpdateLink(EntryId id, LinkUpdate update, Version version);
+
+  // Adds an open that was granted elsewhere. Aborts if its share mode conflicts.
+  void Restore(const OpenEntry& entry);
+  // Keeps the state with the higher version.
+  void Restore(const LinkState& link);
+
+  std::size_t GetSize() const { return opens_.size(); }
+  std::vector<OpenEntry> GetEntries() const;
+  const std::forward_list<LinkState>& GetLinkStates() const { return links_; }
+
+  // Returns the state of the link of the open `id`, or null.
+  const LinkState* FindLinkState(EntryId id) const;
+
+  // Returns the lowest ID that is not below `id`.
+  std::optional<EntryId> FindNextOpen(EntryId id) const;
+
+ private:
+  struct Handle {
+    LinkId link{};
+    ShareMode mode;
+    OpenState state = OpenState::kOpen;
+  };
+
+  // The numbers of opens that have one access class, and that do not share it.
+  struct ClassCounts {
+    std::int32_t access_count = 0;
+    std::int32_t deny_count = 0;
+  };
+
+  bool HasShareConflict(ShareMode mode) const;
+  void AddToCounts(const Handle& handle, int amount);
+  Handle& GetHandle(EntryId id);
+  const LinkState* FindLink(LinkId link) const;
+  LinkId ResolveLink(NameHash name) const;
+  // Ignores kClosing entries. Without `link`, considers every link.
+  bool HasActiveOpen(std::optional<LinkId> link) const;
+
+  absl::btree_map<EntryId, Handle> opens_;
+  std::forward_list<LinkState> links_;
+  std::array<ClassCounts, 3> counts_;
+  std::int32_t replacing_count_ = 0;
+};
+
+}  // namespace godwit::locking

@@ -1,0 +1,87 @@
+#include "locking/range_set.h"
+
+#include <algorithm>
+
+#include "base/ids.h"
+
+namespace godwit::locking {
+
+using enum RangeMode;
+
+bool HasModeConflict(RangeMode requested, RangeMode held, bool is_same_owner) {
+  if (IsReservation(held)) {
+    if (IsReservation(requested)) return false;
+    std::swap(requested, held);
+  }
+  if (requested == kExclusive) return true;
+  // A shared lock denies writes to its owner too.
+  return held == kExclusive ? !is_same_owner : requested == kWrite;
+}
+
+void RangeSet::Insert(const RangeEntry& entry) {
+  indexes_[ToInteger(entry.lock.mode)].Insert({entry.lock.range, entry.id, entry.owner});
+  ++size_;
+}
+
+bool RangeSet::Erase(const RangeEntry& entry) {
+  if (!indexes_[ToInteger(entry.lock.mode)].Erase(entry.lock.range, entry.id)) return false;
+  --size_;
+  return true;
+}
+
+void RangeSet::AppendEntries(std::vector<RangeEntry>& entries) const {
+  for (const RangeMode mode : {kShared, kExclusive, kRead, kWrite}) {
+    GetIndex(mode).VisitEntries([&](const RangeIndex::Entry& entry) {
+      entries.push_back({entry.id, entry.owner, {entry.range, mode}});
+    });
+  }
+}
+
+std::optional<RangeEntry> RangeSet::FindLock(ByteRange range) const {
+  for (const RangeMode mode : {kExclusive, kShared}) {
+    if (const RangeIndex::Entry* entry = GetIndex(mode).FindExact(range)) {
+      return RangeEntry{entry->id, entry->owner, {range, mode}};
+    }
+  }
+  return std::nullopt;
+}
+
+bool RangeSet::HasCoveringLock(ByteRange range) const {
+  const auto is_covering = [&](const RangeIndex::Entry& entry) {
+    return entry.range.Contains(range);
+  };
+  return GetIndex(kExclusive).HasOverlapping(range, is_covering) ||
+         GetIndex(kShared).HasOverlapping(range, is_covering);
+}
+
+template <typename Filter>
+bool RangeSet::HasConflict(EntryId owner, RangeLock requested,
+                           std::initializer_list<RangeMode> held_modes,
+                           const Filter& is_holder_included) const {
+  return std::ranges::any_of(held_modes, [&](RangeMode held) {
+    return HasModeConflict(requested.mode, held, /*is_same_owner=*/false) &&
+           GetIndex(held).HasOverlapping(requested.range, [&](const RangeIndex::Entry& entry) {
+             return is_holder_included(entry.owner) &&
+                    HasModeConflict(requested.mode, held, entry.owner == owner);
+           });
+  });
+}
+
+bool RangeSet::HasLockConflict(EntryId owner, RangeLock requested,
+                               std::optional<EntryId> holder) const {
+  return HasConflict(owner, requested, {kExclusive, kShared},
+                     [&](EntryId candidate) { return !holder || candidate == holder; });
+}
+
+bool RangeSet::HasReservationConflict(EntryId owner, RangeLock requested) const {
+  return HasConflict(owner, requested, {kRead, kWrite}, [](EntryId /*holder*/) { return true; });
+}
+
+bool RangeSet::HasForeignConflict(const RangeEntry& entry) const {
+  return HasConflict(entry.owner, entry.lock, {kShared, kExclusive, kRead, kWrite},
+                     [&](EntryId holder) { return holder != entry.owner; });
+}
+
+const RangeIndex& RangeSet::GetIndex(RangeMode mode) const { return indexes_[ToInteger(mode)]; }
+
+}  // namespace godwit::locking

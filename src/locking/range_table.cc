@@ -1,0 +1,109 @@
+#include "locking/range_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace godwit::locking {
+namespace {
+
+bool HasConflict(const RangeRequest& request, const RangeRequest& earlier) {
+  for (const RangeLock& requested : request.locks) {
+    for (const RangeLock& held : earlier.locks) {
+      if (HasOverlap(requested.range, held.range) &&
+          HasModeConflict(requested.mode, held.mode, request.owner == earlier.owner)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+RangeOutcome RangeTable::Acquire(RangeRequest request) {
+  Waiter waiter{std::move(request)};
+  const RangeOutcome outcome = TryGrant(waiter, waiters_.end());
+  if (outcome == RangeOutcome::kWaiting) waiters_.push_back(std::move(waiter));
+  return outcome;
+}
+
+void RangeTable::Release(const RangeEntry& entry, std::vector<Resolution>& resolutions) {
+  if (granted_.Erase(entry)) {
+    ResolveWaiters(resolutions);
+  } else {
+    Cancel(entry.id, resolutions);
+  }
+}
+
+bool RangeTable::Cancel(EntryId id, std::vector<Resolution>& resolutions) {
+  const auto waiter =
+      std::ranges::find(waiters_, id, [](const Waiter& entry) { return entry.request.id; });
+  if (waiter == waiters_.end()) return false;
+  waiters_.erase(waiter);
+  ResolveWaiters(resolutions);
+  return true;
+}
+
+void RangeTable::Restore(const RangeEntry& entry) {
+  GODWIT_CHECK(!granted_.HasForeignConflict(entry),
+               "restored range id={} offset={} length={} conflicts", entry.id,
+               entry.lock.range.offset, entry.lock.range.length);
+  granted_.Insert(entry);
+}
+
+std::vector<RangeRequest> RangeTable::GetWaiters() const {
+  std::vector<RangeRequest> requests;
+  requests.reserve(waiters_.size());
+  for (const Waiter& waiter : waiters_) requests.push_back(waiter.request);
+  return requests;
+}
+
+RangeOutcome RangeTable::TryGrant(Waiter& waiter, Queue::const_iterator position) {
+  const RangeRequest& request = waiter.request;
+  waiter.obstacle = FindObstacle(request, position);
+  if (waiter.obstacle == Obstacle::kBlocked && !request.is_blocking) return RangeOutcome::kRefused;
+  if (waiter.obstacle != Obstacle::kNone) return RangeOutcome::kWaiting;
+  for (std::size_t index = 0; index < request.locks.size(); ++index) {
+    granted_.Insert(request.GetEntry(index));
+  }
+  return RangeOutcome::kGranted;
+}
+
+RangeTable::Obstacle RangeTable::FindObstacle(const RangeRequest& request,
+                                              Queue::const_iterator position) const {
+  if (HasLockConflict(request, std::nullopt)) return Obstacle::kBlocked;
+  for (auto earlier = waiters_.begin(); earlier != position; ++earlier) {
+    if (earlier->request.IsReservation() || !HasConflict(request, earlier->request)) continue;
+    if (request.IsReservation()) {
+      if (earlier->obstacle == Obstacle::kDelayed) return Obstacle::kDelayed;
+    } else if (!HasLockConflict(earlier->request, request.owner)) {
+      return Obstacle::kBlocked;
+    }
+  }
+  const bool is_reserved = std::ranges::any_of(request.locks, [&](RangeLock lock) {
+    return granted_.HasReservationConflict(request.owner, lock);
+  });
+  return is_reserved ? Obstacle::kDelayed : Obstacle::kNone;
+}
+
+bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const {
+  return std::ranges::any_of(request.locks, [&](RangeLock lock) {
+    return granted_.HasLockConflict(request.owner, lock, holder);
+  });
+}
+
+// One pass suffices, because a grant never removes an obstacle of an earlier waiter.
+void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    const RangeOutcome outcome = TryGrant(*waiter, waiter);
+    if (outcome == RangeOutcome::kWaiting) {
+      ++waiter;
+    } else {
+      resolutions.push_back({waiter->request.id, outcome == RangeOutcome::kGranted});
+      waiter = waiters_.erase(waiter);
+    }
+  }
+}
+
+}  // namespace godwit::locking

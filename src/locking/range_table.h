@@ -1,0 +1,80 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include <boost/container/small_vector.hpp>
+
+#include "base/ids.h"
+#include "locking/range_set.h"
+
+namespace godwit::locking {
+
+// Asks for several locks atomically, or for one reservation.
+struct RangeRequest {
+  EntryId id{};  // That of the first range; the others follow consecutively.
+  EntryId owner{};
+  boost::container::small_vector<RangeLock, 1> locks;
+  bool is_blocking = false;
+
+  bool IsReservation() const { return locking::IsReservation(locks.front().mode); }
+  RangeEntry GetEntry(std::size_t index) const {
+    return {EntryId{ToInteger(id) + index}, owner, locks[index]};
+  }
+
+  friend bool operator==(const RangeRequest&, const RangeRequest&) = default;
+};
+
+enum class RangeOutcome : std::uint8_t { kGranted, kRefused, kWaiting };
+
+// The final outcome of a request that waited.
+struct Resolution {
+  EntryId id{};
+  bool is_granted = false;
+
+  friend bool operator==(const Resolution&, const Resolution&) = default;
+};
+
+// One file's byte-range locks, I/O reservations and FIFO queue.
+//
+// A lock request is *blocked* by a conflicting lock, or by an earlier conflicting waiter that the
+// requester's own locks do not block. It then waits if it is blocking, and is refused otherwise.
+// Any request can also be *delayed*, which is brief and never a reason to refuse it: a lock by a
+// conflicting reservation, and a reservation by a delayed lock, so that I/O cannot starve locks.
+class RangeTable {
+ public:
+  RangeOutcome Acquire(RangeRequest request);
+
+  // Removes a granted range, or the waiter that asked for it, if present.
+  void Release(const RangeEntry& entry, std::vector<Resolution>& resolutions);
+
+  // Removes a waiter. Returns false if `id` is not waiting.
+  bool Cancel(EntryId id, std::vector<Resolution>& resolutions);
+
+  // Adds a range that was granted elsewhere. Aborts if it conflicts with another handle's.
+  void Restore(const RangeEntry& entry);
+
+  std::size_t GetSize() const { return granted_.GetSize() + waiters_.size(); }
+  const RangeSet& GetGranted() const { return granted_; }
+  std::vector<RangeRequest> GetWaiters() const;
+
+ private:
+  enum class Obstacle : std::uint8_t { kNone, kDelayed, kBlocked };
+
+  struct Waiter {
+    RangeRequest request;
+    Obstacle obstacle = Obstacle::kNone;
+  };
+  using Queue = std::list<Waiter>;
+
+  // Grants the request if it can, given the waiters before `position`.
+  RangeOutcome TryGrant(Waiter& waiter, Queue::const_iterator position);
+  Obstacle FindObstacle(const RangeRequest& request, Queue::const_iterator position) const;
+  bool HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const;
+  void ResolveWaiters(std::vector<Resolution>& resolutions);
+
+  RangeSet granted_;
+  Queue waiters_;
+};
+
+}  // namespace godwit::locking

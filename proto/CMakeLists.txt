@@ -1,2 +1,4 @@
 # One line per schema: its name, then the schemas that it imports.
 godwit_add_proto(log)
+godwit_add_proto(records)
+godwit_add_proto(recovery records)

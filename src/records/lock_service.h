@@ -17,6 +17,11 @@ namespace godwit::records {
 // One granted open and its locks. Owned by the LockService; valid until Close completes.
 struct HandleClaim;
 
+class ClaimTable;
+class LinkPropagator;
+class RangeRequests;
+class Router;
+
 struct OpenRequest {
   locking::ShareMode mode;
   locking::NameHash name{};  // The directory entry through which the file is opened.
@@ -53,6 +58,9 @@ class [[nodiscard]] ScopedLock {
 // not check the lease: the caller does, before it answers a client.
 class LockService {
  public:
+  LockService(Router& router, ClaimTable& claims, RangeRequests& ranges, LinkPropagator& links)
+      : router_(router), claims_(claims), ranges_(ranges), links_(links) {}
+
   // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing describes.
   Task<Result<OpenGrant>> Open(RecordKey key, OpenRequest request);
 
@@ -76,6 +84,7 @@ class LockService {
                              LockWait* wait = nullptr);
 
   // Releases one lock on exactly `range`, an exclusive one first, or fails with kRangeNotLocked.
+  // A lock whose request is still pending does not count.
   // Requires: the handle has no I/O in progress, since that may rely on the lock.
   Task<Status> Unlock(HandleClaim& handle, locking::ByteRange range);
 
@@ -88,12 +97,19 @@ class LockService {
   Task<ScopedLock> LockName(RecordKey key);
 
   // Completes when every node that has the file open knows the update. Fails with kDeletePending
-  // if it adds a name to a delete-pending link.
+  // if it adds a name to a delete-pending link, and with kRetry while an open that will fail its
+  // verification still uses that name.
   Task<Status> UpdateLink(HandleClaim& handle, locking::LinkUpdate update);
 
   // Returns this node's copy, which includes every completed update, or null if there was none.
   // The pointer is valid until the caller suspends.
   const locking::LinkState* FindLinkState(const HandleClaim& handle) const;
+
+ private:
+  Router& router_;
+  ClaimTable& claims_;
+  RangeRequests& ranges_;
+  LinkPropagator& links_;
 };
 
 }  // namespace godwit::records

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/function.h"
 #include "base/time.h"
@@ -19,11 +20,11 @@ class LockWait {
   // time, and repeatedly.
   void Cancel() {
     is_cancelled_ = true;
-    if (on_cancel_) on_cancel_();
+    if (on_cancel_) std::exchange(on_cancel_, nullptr)();
   }
 
  private:
-  friend class LockService;
+  friend class RangeRequests;
 
   std::optional<Duration> timeout_;
   Callback on_queued_;

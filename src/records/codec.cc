@@ -1,0 +1,108 @@
+#include "records/codec.h"
+
+namespace godwit::records {
+
+void Encode(const RecordKey& key, wire::RecordKey& message) {
+  message.set_inode(key.inode);
+  message.set_file_system_id(key.file_system_id);
+  message.set_name_hash(key.name_hash);
+}
+
+RecordKey Decode(const wire::RecordKey& message) {
+  return {message.inode(), message.file_system_id(), message.name_hash()};
+}
+
+void Encode(const Version& version, wire::Version& message) {
+  message.set_generation(ToInteger(version.generation));
+  message.set_sequence_number(ToInteger(version.sequence_number));
+}
+
+Version Decode(const wire::Version& message) {
+  return {Generation{message.generation()}, SequenceNumber{message.sequence_number()}};
+}
+
+void Encode(const locking::LinkName& name, wire::LinkName& message) {
+  message.set_hash(ToInteger(name.hash));
+  message.set_path(name.path);
+}
+
+locking::LinkName Decode(const wire::LinkName& message) {
+  return {locking::NameHash{message.hash()}, message.path()};
+}
+
+void Encode(const locking::LinkState& link, wire::LinkState& message) {
+  message.set_id(ToInteger(link.id));
+  message.set_original_name(ToInteger(link.original_name));
+  Encode(link.version, *message.mutable_version());
+  message.set_is_delete_pending(link.is_delete_pending);
+  EncodeAll(link.names, *message.mutable_names());
+}
+
+locking::LinkState Decode(const wire::LinkState& message) {
+  return {.id = locking::LinkId{message.id()},
+          .original_name = locking::NameHash{message.original_name()},
+          .version = Decode(message.version()),
+          .is_delete_pending = message.is_delete_pending(),
+          .names = DecodeAll(message.names())};
+}
+
+void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message) {
+  message.set_id(ToInteger(entry.id));
+  message.set_link(ToInteger(entry.link));
+  EncodeShareMode(entry.mode, message);
+  message.set_state(ToInteger(entry.state));
+}
+
+locking::OpenEntry Decode(const wire::OpenEntry& message) {
+  return {.id = locking::EntryId{message.id()},
+          .link = locking::LinkId{message.link()},
+          .mode = DecodeShareMode(message),
+          .state = static_cast<locking::OpenState>(message.state())};
+}
+
+void Encode(const locking::RangeEntry& entry, wire::RangeEntry& message) {
+  message.set_id(ToInteger(entry.id));
+  message.set_owner(ToInteger(entry.owner));
+  message.set_offset(entry.lock.range.offset);
+  message.set_length(entry.lock.range.length);
+  message.set_mode(ToInteger(entry.lock.mode));
+}
+
+locking::RangeEntry Decode(const wire::RangeEntry& message) {
+  return {.id = locking::EntryId{message.id()},
+          .owner = locking::EntryId{message.owner()},
+          .lock = {{message.offset(), message.length()},
+                   static_cast<locking::RangeMode>(message.mode())}};
+}
+
+void Encode(const locking::RangeRequest& request, wire::RangeRequest& message) {
+  for (std::size_t index = 0; index < request.locks.size(); ++index) {
+    Encode(request.GetEntry(index), *message.add_entries());
+  }
+  message.set_is_blocking(request.is_blocking);
+}
+
+locking::RangeRequest Decode(const wire::RangeRequest& message) {
+  const locking::RangeEntry first = Decode(message.entries(0));
+  locking::RangeRequest request{
+      .id = first.id, .owner = first.owner, .is_blocking = message.is_blocking()};
+  for (const wire::RangeEntry& entry : message.entries())
+    request.locks.push_back(Decode(entry).lock);
+  return request;
+}
+
+void Encode(const locking::TableContents& contents, wire::TableContents& message) {
+  EncodeAll(contents.opens, *message.mutable_opens());
+  EncodeAll(contents.links, *message.mutable_links());
+  EncodeAll(contents.ranges, *message.mutable_ranges());
+  EncodeAll(contents.waiters, *message.mutable_waiters());
+}
+
+locking::TableContents Decode(const wire::TableContents& message) {
+  return {.opens = DecodeAll(message.opens()),
+          .links = DecodeAll(message.links()),
+          .ranges = DecodeAll(message.ranges()),
+          .waiters = DecodeAll(message.waiters())};
+}
+
+}  // namespace godwit::records

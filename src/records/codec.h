@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "godwit/proto/records.pb.h"
+#include "locking/lock_table.h"
+#include "records/record_key.h"
+
+// Conversions between lock state and its peer messages. Peers are trusted, so nothing is validated.
+namespace godwit::records {
+
+namespace wire = proto::records;
+
+void Encode(const RecordKey& key, wire::RecordKey& message);
+void Encode(const Version& version, wire::Version& message);
+void Encode(const locking::LinkName& name, wire::LinkName& message);
+void Encode(const locking::LinkState& link, wire::LinkState& message);
+void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message);
+void Encode(const locking::RangeEntry& entry, wire::RangeEntry& message);
+void Encode(const locking::RangeRequest& request, wire::RangeRequest& message);
+void Encode(const locking::TableContents& contents, wire::TableContents& message);
+
+RecordKey Decode(const wire::RecordKey& message);
+Version Decode(const wire::Version& message);
+locking::LinkName Decode(const wire::LinkName& message);
+locking::LinkState Decode(const wire::LinkState& message);
+locking::OpenEntry Decode(const wire::OpenEntry& message);
+locking::RangeEntry Decode(const wire::RangeEntry& message);
+locking::RangeRequest Decode(const wire::RangeRequest& message);
+locking::TableContents Decode(const wire::TableContents& message);
+
+template <typename Message>
+void EncodeShareMode(locking::ShareMode mode, Message& message) {
+  message.set_access(ToInteger(mode.access));
+  message.set_share(ToInteger(mode.share));
+}
+
+template <typename Message>
+locking::ShareMode DecodeShareMode(const Message& message) {
+  return {static_cast<locking::Access>(message.access()),
+          static_cast<locking::Access>(message.share())};
+}
+
+template <typename Value, typename Message>
+void EncodeAll(const std::vector<Value>& values,
+               google::protobuf::RepeatedPtrField<Message>& messages) {
+  for (const Value& value : values) Encode(value, *messages.Add());
+}
+
+template <typename Message>
+auto DecodeAll(const google::protobuf::RepeatedPtrField<Message>& messages) {
+  std::vector<decltype(Decode(messages[0]))> values;
+  values.reserve(messages.size());
+  for (const Message& message : messages) values.push_back(Decode(message));
+  return values;
+}
+
+}  // namespace godwit::records

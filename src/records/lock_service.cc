@@ -1,0 +1,180 @@
+#include "records/lock_service.h"
+
+#include "records/claim_table.h"
+#include "records/link_propagator.h"
+#include "records/range_requests.h"
+#include "records/router.h"
+
+namespace godwit::records {
+namespace {
+
+using locking::Access;
+using locking::OpenState;
+
+constexpr locking::RangeLock kNameLock{{0, 1}, locking::RangeMode::kExclusive};
+
+void EncodeOpen(const OpenRequest& request, wire::Operation::Open& message) {
+  message.set_name(ToInteger(request.name));
+  EncodeShareMode(request.mode, message);
+  message.set_is_replacing(request.is_replacing);
+}
+
+void StoreOpen(HandleClaim& handle, const wire::OperationResult& result, Version version) {
+  handle.is_open_granted = true;
+  handle.open.link = locking::LinkId{result.link()};
+  handle.file->ObserveVersion(version);
+  if (result.has_link_state()) return;
+  // An older copy belongs to an earlier use of the link ID. A newer one overtook this grant.
+  handle.file->links.remove_if([&](const LinkClaim& link) {
+    return link.state.id == handle.open.link && link.state.version < version;
+  });
+}
+
+std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::ByteRange range) {
+  return handle.ranges ? handle.ranges->FindLock(range) : std::nullopt;
+}
+
+}  // namespace
+
+Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
+  OpenGrant grant{.claim = &claims_.AddHandle(key)};
+  HandleClaim& handle = *grant.claim;
+  handle.open.mode = request.mode;
+  handle.open.state = request.is_replacing ? OpenState::kReplacing : OpenState::kOpen;
+
+  wire::Operation operation;
+  EncodeOpen(request, *operation.mutable_open());
+  operation.mutable_open()->set_id(ToInteger(handle.open.id));
+  const Status status = co_await router_.Execute(
+      key, std::move(operation), [this, &grant](const wire::OperationResult& result) {
+        if (Status{result.status()} != Status::kSuccess) return;
+        grant.version = router_.GetVersion(result);
+        StoreOpen(*grant.claim, result, grant.version);
+        links_.StartPropagation(*grant.claim, result);
+      });
+  if (status != Status::kSuccess) {
+    claims_.RemoveHandle(handle);
+    co_return Fail(status);
+  }
+  if (links_.IsPropagating(handle)) co_await links_.WaitUntilPropagated(handle);
+  co_return grant;
+}
+
+Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
+  wire::Operation operation;
+  EncodeOpen(request, *operation.mutable_probe());
+  return router_.Execute(key, std::move(operation));
+}
+
+Task<> LockService::ReduceAccess(HandleClaim& handle, Access access) {
+  handle.open.mode.access = access;
+  wire::Operation operation;
+  operation.mutable_reduce_access()->set_id(ToInteger(handle.open.id));
+  operation.mutable_reduce_access()->set_access(ToInteger(access));
+  std::ignore = co_await router_.Execute(handle.file->key, std::move(operation));
+}
+
+Task<Status> LockService::Close(HandleClaim& handle,
+                                Function<Task<Status>(const locking::LinkState&)> unlink) {
+  const RecordKey key = handle.file->key;
+  const auto id = ToInteger(handle.open.id);
+  ranges_.ReleaseAll(handle);
+  // The claim no longer conflicts with anything, but still carries the link state: if the other
+  // handles are lost with their nodes, the repeated close gets the duty to unlink.
+  handle.open.mode = {};
+  handle.open.state = OpenState::kClosing;
+
+  wire::Operation close;
+  close.set_close(id);
+  bool is_retained = false;
+  Status status =
+      co_await router_.Execute(key, std::move(close), [&](const wire::OperationResult& result) {
+        is_retained = result.has_retained_state();
+        if (is_retained) {
+          handle.open.state = static_cast<OpenState>(result.retained_state());
+          handle.file->StoreLink(Decode(result.link_state()));
+        } else {
+          claims_.RemoveHandle(handle);
+        }
+      });
+  if (!is_retained) co_return status;
+
+  if (handle.open.state == OpenState::kUnlinking) {
+    const locking::LinkState link = *FindLinkState(handle);
+    status = co_await unlink(link);
+    // Otherwise another closing handle could restore the deletion in a recovery, and apply it to a
+    // new file with the same name and inode.
+    std::ignore = co_await UpdateLink(handle, {.is_delete_pending = false});
+  }
+  claims_.RemoveHandle(handle);
+  wire::Operation remove;
+  remove.set_remove(id);
+  std::ignore = co_await router_.Execute(key, std::move(remove));
+  co_return status;
+}
+
+Task<Result<Version>> LockService::Lock(HandleClaim& handle,
+                                        std::span<const locking::RangeLock> locks, LockWait* wait) {
+  const auto grant = co_await ranges_.Acquire(handle, locks, wait);
+  if (!grant) co_return Fail(grant.error());
+  co_return grant->version;
+}
+
+Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range) {
+  const auto entry = FindLock(handle, range);
+  if (!entry) co_return Status::kRangeNotLocked;
+  co_return co_await router_.Execute(handle.file->key,
+                                     RangeRequests::PrepareRelease(handle, *entry));
+}
+
+Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,
+                                                   locking::RangeLock reservation) {
+  if (reservation.range.length == 0) co_return ScopedLock();
+  if (handle.ranges) {
+    if (handle.ranges->HasLockConflict(handle.open.id, reservation))
+      co_return Fail(Status::kFileLockConflict);
+    if (handle.ranges->HasCoveringLock(reservation.range)) co_return ScopedLock();
+  }
+  // Only a handle with read or write access can lock.
+  if (!HasAny(handle.open.mode.share, Access::kRead | Access::kWrite)) co_return ScopedLock();
+
+  const auto grant = co_await ranges_.Acquire(handle, {&reservation, 1}, nullptr);
+  if (!grant) co_return Fail(grant.error());
+  co_return ScopedLock([this, &handle, id = grant->id, reservation] {
+    router_.Submit(handle.file->key,
+                   RangeRequests::PrepareRelease(handle, {id, handle.open.id, reservation}));
+  });
+}
+
+Task<ScopedLock> LockService::LockName(RecordKey key) {
+  // A recovery queues waiters only for the keys that were claimed when it began.
+  co_await ranges_.WaitUntilThawed();
+  HandleClaim& handle = claims_.AddHandle(key);
+  LockWait wait(/*timeout=*/std::nullopt, /*on_queued=*/nullptr);
+  std::ignore = co_await ranges_.Acquire(handle, {&kNameLock, 1}, &wait);
+  co_return ScopedLock([this, &handle] {
+    ranges_.ReleaseAll(handle);
+    claims_.RemoveHandle(handle);
+  });
+}
+
+Task<Status> LockService::UpdateLink(HandleClaim& handle, locking::LinkUpdate update) {
+  wire::Operation operation;
+  wire::Operation::UpdateLink& message = *operation.mutable_update_link();
+  message.set_id(ToInteger(handle.open.id));
+  if (update.is_delete_pending) message.set_is_delete_pending(*update.is_delete_pending);
+  EncodeAll(update.names, *message.mutable_names());
+  const Status status = co_await router_.Execute(
+      handle.file->key, std::move(operation), [this, &handle](const wire::OperationResult& result) {
+        links_.StartPropagation(handle, result);
+      });
+  co_await links_.WaitUntilPropagated(handle);
+  co_return status;
+}
+
+const locking::LinkState* LockService::FindLinkState(const HandleClaim& handle) const {
+  const LinkClaim* link = handle.file->FindLink(handle.open.link);
+  return link == nullptr ? nullptr : &link->state;
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,225 @@
+#include "records/range_requests.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace godwit::records {
+namespace {
+
+using locking::EntryId;
+
+constexpr SequenceNumber kAfterAllSequenceNumbers{std::numeric_limits<std::uint64_t>::max()};
+
+wire::Operation MakeRelease(const locking::RangeEntry& entry) {
+  wire::Operation operation;
+  Encode(entry, *operation.mutable_release());
+  return operation;
+}
+
+}  // namespace
+
+struct RangeRequests::Request {
+  HandleClaim& handle;
+  locking::RangeRequest ranges;
+  LockWait* wait;
+  WaitQueue completion;
+  Timer timeout;
+  Time arrival_time;
+  std::optional<Ticket> ticket;
+  bool is_queued = false;               // The data master has it, and will send a resolution.
+  std::optional<Status> cancel_status;  // The outcome if the cancel takes effect.
+  std::optional<Result<Grant>> result;
+};
+
+Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
+                                                          std::span<const locking::RangeLock> locks,
+                                                          LockWait* wait) {
+  const bool is_blocking = wait != nullptr;
+  if (is_blocking && wait->is_cancelled_) co_return Fail(Status::kCancelled);
+  if (is_blocking && is_sealed_) {
+    environment_.counters.Increment("records.refused_while_sealed");
+    co_return Fail(Status::kRetry);
+  }
+  Scheduler& scheduler = environment_.scheduler;
+  Request request{.handle = handle,
+                  .ranges = {claims_.AllocateIds(locks.size()),
+                             handle.open.id,
+                             {locks.begin(), locks.end()},
+                             is_blocking},
+                  .wait = wait,
+                  .completion = WaitQueue(scheduler),
+                  .timeout = Timer(scheduler)};
+  requests_.emplace(request.ranges.id, &request);
+  ++handle.pending_request_count;
+  // During a freeze, SealWaiters delivers the blocking requests.
+  if (!is_blocking || !router_.IsFrozen()) Submit(request);
+  if (request.result) co_return *request.result;
+
+  if (is_blocking) {
+    request.arrival_time = scheduler.GetTime();
+    wait->on_cancel_ = [this, &request] { StartCancel(request, Status::kCancelled); };
+    if (wait->timeout_) {
+      request.timeout.Start(*wait->timeout_,
+                            [this, &request] { StartCancel(request, Status::kLockNotGranted); });
+    }
+  }
+  co_await request.completion.Wait();
+  co_return *request.result;
+}
+
+wire::Operation RangeRequests::PrepareRelease(HandleClaim& handle,
+                                              const locking::RangeEntry& entry) {
+  handle.RemoveRange(entry);
+  return MakeRelease(entry);
+}
+
+void RangeRequests::ReleaseAll(HandleClaim& handle) {
+  std::vector<locking::RangeEntry> entries;
+  auto next = handle.pending_request_count > 0 ? requests_.begin() : requests_.end();
+  while (handle.pending_request_count > 0) {
+    Request& request = *(next++)->second;
+    if (&request.handle != &handle) continue;
+    // A release removes the waiter, or the grant that is already on its way here.
+    for (std::size_t index = 0; index < request.ranges.locks.size(); ++index) {
+      entries.push_back(request.ranges.GetEntry(index));
+    }
+    Complete(request, Fail(Status::kRangeNotLocked));
+  }
+  if (const auto ranges = std::move(handle.ranges)) ranges->AppendEntries(entries);
+  for (const locking::RangeEntry& entry : entries)
+    router_.Submit(handle.file->key, MakeRelease(entry));
+}
+
+void RangeRequests::HandleResolution(locking::Resolution resolution, Version version) {
+  Request* request = FindRequest(resolution.id);
+  if (request == nullptr) {
+    environment_.counters.Increment("records.resolution_after_close");
+    return;
+  }
+  if (!resolution.is_granted) {
+    Complete(*request, Fail(request->ranges.IsReservation() ? Status::kFileLockConflict
+                                                            : Status::kLockNotGranted));
+    return;
+  }
+  for (std::size_t index = 0; index < request->ranges.locks.size(); ++index) {
+    request->handle.AddRange(request->ranges.GetEntry(index));
+  }
+  request->handle.file->ObserveVersion(version);
+  Complete(*request, Grant{resolution.id, version});
+}
+
+void RangeRequests::HandleFreeze() {
+  for (const EntryId id : GetSortedIds()) {
+    Request& request = *FindRequest(id);
+    // A non-blocking request that was only delayed has no ticket, and starts again.
+    if (request.wait == nullptr && std::exchange(request.is_queued, false)) Submit(request);
+  }
+}
+
+std::vector<WaiterClaim> RangeRequests::SealWaiters() {
+  is_sealed_ = true;
+  std::vector<WaiterClaim> waiters;
+  for (const auto& [id, request] : requests_) {
+    if (request->wait == nullptr) continue;
+    if (!request->ticket) {
+      request->ticket = {{thawed_generation_, kAfterAllSequenceNumbers},
+                         clock_.ConvertTime(request->arrival_time)};
+      environment_.counters.Increment("records.ticket_from_recovery");
+    }
+    waiters.push_back({request->handle.file->key, *request->ticket, request->ranges});
+  }
+  return waiters;
+}
+
+void RangeRequests::HandleThaw() {
+  thawed_generation_ = router_.GetGeneration();
+  is_sealed_ = false;
+  thaw_.NotifyAll();
+  for (const EntryId id : GetSortedIds()) {
+    // The cancel of an earlier request can complete this one.
+    Request* request = FindRequest(id);
+    if (request == nullptr || !request->ticket) continue;
+    if (!request->is_queued || request->cancel_status) HandleQueued(*request);
+  }
+}
+
+Task<> RangeRequests::WaitUntilThawed() {
+  while (router_.IsFrozen()) co_await thaw_.Wait();
+}
+
+void RangeRequests::Submit(Request& request) {
+  wire::Operation operation;
+  Encode(request.ranges, *operation.mutable_acquire());
+  router_.Submit(request.handle.file->key, std::move(operation),
+                 [this, id = request.ranges.id](const wire::OperationResult& result) {
+                   HandleResult(id, result);
+                 });
+}
+
+void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result) {
+  const Status status{result.status()};
+  const Version version = router_.GetVersion(result);
+  if (status != Status::kPending) {
+    HandleResolution({id, status == Status::kSuccess}, version);
+  } else if (Request* request = FindRequest(id)) {
+    if (request->wait != nullptr) request->ticket = {version};
+    request->handle.file->ObserveVersion(version);
+    HandleQueued(*request);
+  }
+}
+
+void RangeRequests::HandleQueued(Request& request) {
+  request.is_queued = true;
+  if (request.cancel_status) {
+    SubmitCancel(request);
+  } else if (request.wait != nullptr && request.wait->on_queued_) {
+    request.wait->on_queued_();
+  }
+}
+
+// The cancel is sent only once the request is queued. A request that timed out on its way to the
+// data master is therefore still granted if nothing conflicts with it.
+void RangeRequests::StartCancel(Request& request, Status status) {
+  if (request.cancel_status) return;
+  request.cancel_status = status;
+  if (request.is_queued) SubmitCancel(request);
+}
+
+// If the waiter was granted first, its resolution is on its way. A recovery can discard that and
+// restore the waiter, so HandleThaw repeats the cancel.
+void RangeRequests::SubmitCancel(const Request& request) {
+  wire::Operation operation;
+  operation.set_cancel(ToInteger(request.ranges.id));
+  router_.Submit(request.handle.file->key, std::move(operation),
+                 [this, id = request.ranges.id](const wire::OperationResult& result) {
+                   if (Status{result.status()} != Status::kCancelled) {
+                     environment_.counters.Increment("records.cancel_lost_race");
+                   } else if (Request* cancelled = FindRequest(id)) {
+                     Complete(*cancelled, Fail(*cancelled->cancel_status));
+                   }
+                 });
+}
+
+void RangeRequests::Complete(Request& request, Result<Grant> result) {
+  requests_.erase(request.ranges.id);
+  --request.handle.pending_request_count;
+  request.timeout.Cancel();
+  if (request.wait != nullptr) request.wait->on_cancel_ = nullptr;
+  request.result = result;
+  request.completion.NotifyAll();
+}
+
+RangeRequests::Request* RangeRequests::FindRequest(EntryId id) const {
+  const auto entry = requests_.find(id);
+  return entry == requests_.end() ? nullptr : entry->second;
+}
+
+std::vector<EntryId> RangeRequests::GetSortedIds() const {
+  std::vector<EntryId> ids;
+  ids.reserve(requests_.size());
+  for (const auto& [id, request] : requests_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,121 @@
+#include "records/record.h"
+
+#include "base/check.h"
+#include "records/origin.h"
+
+namespace godwit::records {
+namespace {
+
+using locking::EntryId;
+
+std::optional<NodeId> FindNextOpener(const Record& record, unsigned first_node) {
+  const auto id =
+      record.table.GetOpens().FindNextOpen(MakeEntryId(static_cast<NodeId>(first_node), 0));
+  return id ? std::optional(GetOrigin(*id)) : std::nullopt;
+}
+
+locking::OpenState GetOpenState(const wire::Operation::Open& open) {
+  return open.is_replacing() ? locking::OpenState::kReplacing : locking::OpenState::kOpen;
+}
+
+void DescribeLink(const Record& record, EntryId id, wire::OperationResult& result) {
+  const locking::LinkState* link = record.table.GetOpens().FindLinkState(id);
+  if (link == nullptr) return;
+  Encode(*link, *result.mutable_link_state());
+  for (const NodeId node : GetOpenerNodes(record)) result.add_opener_nodes(ToInteger(node));
+}
+
+Status ApplyOpen(Record& record, Version version, const wire::Operation::Open& open,
+                 wire::OperationResult& result) {
+  const EntryId id{open.id()};
+  const auto link = record.table.GetOpens().Open(
+      id, locking::NameHash{open.name()}, DecodeShareMode(open), GetOpenState(open), version);
+  if (!link) return link.error();
+  result.set_link(ToInteger(*link));
+  DescribeLink(record, id, result);
+  return Status::kSuccess;
+}
+
+Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::UpdateLink& message,
+                       wire::OperationResult& result) {
+  const EntryId id{message.id()};
+  locking::LinkUpdate update{.names = DecodeAll(message.names())};
+  if (message.has_is_delete_pending()) update.is_delete_pending = message.is_delete_pending();
+  const Status status = record.table.GetOpens().UpdateLink(id, std::move(update), version);
+  DescribeLink(record, id, result);
+  return status;
+}
+
+Status ApplyAcquire(Record& record, const wire::RangeRequest& request) {
+  const locking::RangeOutcome outcome = record.table.GetRanges().Acquire(Decode(request));
+  if (outcome == locking::RangeOutcome::kWaiting) return Status::kPending;
+  return outcome == locking::RangeOutcome::kGranted ? Status::kSuccess : Status::kLockNotGranted;
+}
+
+}  // namespace
+
+wire::OperationResult ApplyOperation(Record& record, Generation generation,
+                                     const wire::Operation& operation,
+                                     std::vector<locking::Resolution>& resolutions) {
+  record.IncrementSequenceNumber();
+  const Version version{generation, record.sequence_number};
+  locking::OpenTable& opens = record.table.GetOpens();
+  wire::OperationResult result;
+  Status status = Status::kSuccess;
+  switch (operation.kind_case()) {
+    case wire::Operation::kOpen:
+      status = ApplyOpen(record, version, operation.open(), result);
+      break;
+    case wire::Operation::kProbe:
+      status = opens.CheckOpen(locking::NameHash{operation.probe().name()},
+                               DecodeShareMode(operation.probe()), GetOpenState(operation.probe()));
+      break;
+    case wire::Operation::kReduceAccess:
+      opens.ReduceAccess(EntryId{operation.reduce_access().id()},
+                         static_cast<locking::Access>(operation.reduce_access().access()));
+      break;
+    case wire::Operation::kUpdateLink:
+      status = ApplyUpdateLink(record, version, operation.update_link(), result);
+      break;
+    case wire::Operation::kClose:
+      if (const auto state = opens.Close(EntryId{operation.close()})) {
+        result.set_retained_state(ToInteger(*state));
+        DescribeLink(record, EntryId{operation.close()}, result);
+      }
+      break;
+    case wire::Operation::kRemove:
+      opens.Remove(EntryId{operation.remove()});
+      break;
+    case wire::Operation::kAcquire:
+      status = ApplyAcquire(record, operation.acquire());
+      break;
+    case wire::Operation::kRelease:
+      record.table.GetRanges().Release(Decode(operation.release()), resolutions);
+      break;
+    case wire::Operation::kCancel:
+      if (record.table.GetRanges().Cancel(EntryId{operation.cancel()}, resolutions))
+        status = Status::kCancelled;
+      break;
+    case wire::Operation::KIND_NOT_SET:
+      GODWIT_CHECK(false, "the operation has no known kind");
+  }
+  result.set_status(ToInteger(status));
+  result.set_sequence_number(ToInteger(record.sequence_number));
+  return result;
+}
+
+std::vector<NodeId> GetOpenerNodes(const Record& record) {
+  std::vector<NodeId> nodes;
+  for (auto node = FindNextOpener(record, 0); node;
+       node = FindNextOpener(record, ToInteger(*node) + 1)) {
+    nodes.push_back(*node);
+  }
+  return nodes;
+}
+
+bool HasOtherOpener(const Record& record, NodeId node) {
+  return FindNextOpener(record, 0).value_or(node) != node ||
+         FindNextOpener(record, ToInteger(node) + 1).has_value();
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "locking/lock_table.h"
+#include "records/codec.h"
+#include "records/load_meter.h"
+
+namespace godwit::records {
+
+// The recent traffic of a pinned record. See MigrationPolicy.
+struct RecordUsage {
+  NodeId dominant_node{};
+  std::int64_t dominance = 0;
+  LoadMeter load;
+};
+
+// A file's lock state on its data master.
+struct Record {
+  locking::LockTable table;
+  SequenceNumber sequence_number{};
+  std::unique_ptr<RecordUsage> usage;  // Null until the record is pinned.
+  bool is_vacuum_candidate = false;
+
+  void IncrementSequenceNumber() {
+    sequence_number = SequenceNumber{ToInteger(sequence_number) + 1};
+  }
+};
+
+// Appends the waiters that `operation` resolves to `resolutions`.
+wire::OperationResult ApplyOperation(Record& record, Generation generation,
+                                     const wire::Operation& operation,
+                                     std::vector<locking::Resolution>& resolutions);
+
+// Returns the nodes that have the file open, in ascending order.
+std::vector<NodeId> GetOpenerNodes(const Record& record);
+
+// Returns true if a node other than `node` has the file open.
+bool HasOtherOpener(const Record& record, NodeId node);
+
+}  // namespace godwit::records

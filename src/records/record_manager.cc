@@ -1,0 +1,60 @@
+#include "records/record_manager.h"
+
+#include <functional>
+
+namespace godwit::records {
+
+RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMessage> sender,
+                             const Options& options)
+    : environment_(environment),
+      sender_(std::move(sender)),
+      clock_(environment.scheduler),
+      outbox_(environment.scheduler, std::bind_front(&RecordManager::SendMessage, this)),
+      policy_(environment, options),
+      router_(environment, options, outbox_, policy_,
+              std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
+      claims_(environment.self.id),
+      ranges_(environment, router_, claims_, clock_),
+      links_(environment, claims_, outbox_),
+      lock_service_(router_, claims_, ranges_, links_) {}
+
+void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
+  // The generation is never a later one: no member thaws before all have frozen.
+  if (Generation{message.generation()} != router_.GetGeneration()) {
+    environment_.counters.Increment("records.stale_message_dropped");
+    return;
+  }
+  if (IsFrozen()) {
+    held_messages_.emplace_back(sender, message);
+    environment_.counters.Increment("records.message_held_until_thaw");
+    return;
+  }
+  clock_.ObserveTime(Duration(message.clock()));
+  policy_.SetPeerLoad(sender, message.load());
+  links_.HandleMessage(sender, message);
+  router_.HandleMessage(sender, message);
+}
+
+void RecordManager::Freeze(Generation generation, std::span<const Member> members) {
+  held_messages_.clear();
+  outbox_.Clear();
+  router_.Freeze(generation, members);
+  ranges_.HandleFreeze();
+}
+
+void RecordManager::Thaw() {
+  links_.HandleThaw();
+  router_.Thaw();
+  ranges_.HandleThaw();
+  for (const auto& [sender, message] : std::exchange(held_messages_, {}))
+    HandleMessage(sender, message);
+}
+
+void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {
+  message.set_generation(ToInteger(router_.GetGeneration()));
+  message.set_clock(clock_.GetTime().count());
+  message.set_load(policy_.GetLoad());
+  sender_(recipient, std::move(message));
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,150 @@
+#include "recovery/rebuild.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace godwit::recovery {
+namespace {
+
+using records::Decode;
+using records::Encode;
+using records::RecordKey;
+
+void AddKey(const RecordKey& key, wire::KeyList& keys) {
+  keys.add_inodes(key.inode);
+  keys.add_file_system_ids(key.file_system_id);
+  keys.add_name_hashes(key.name_hash);
+}
+
+RecordKey GetKey(const wire::KeyList& keys, int index) {
+  return {keys.inodes(index), keys.file_system_ids(index), keys.name_hashes(index)};
+}
+
+void AddAssignment(const RecordKey& key, NodeId data_master, wire::Assignments& assignments) {
+  AddKey(key, *assignments.mutable_keys());
+  assignments.add_data_masters(ToInteger(data_master));
+}
+
+template <typename Visitor>
+void VisitAssignments(const wire::Assignments& assignments, const Visitor& visitor) {
+  for (int index = 0; index < assignments.data_masters_size(); ++index) {
+    visitor(GetKey(assignments.keys(), index),
+            static_cast<NodeId>(assignments.data_masters(index)));
+  }
+}
+
+}  // namespace
+
+void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
+  if (message.has_report()) HandleReport(sender, message.report());
+  VisitAssignments(message.directory_entries(), [&](const RecordKey& key, NodeId data_master) {
+    router_.RestoreDirectoryEntry(key, data_master);
+  });
+  VisitAssignments(message.assignments(),
+                   [&](const RecordKey& key, NodeId data_master) { SendClaims(key, data_master); });
+  for (const wire::FileClaims& claims : message.claims())
+    MergeClaims(Decode(claims.key()), Decode(claims.contents()));
+  for (const auto& notice : message.link_notices())
+    records_.GetLinkPropagator().StoreNotice(notice);
+  for (const wire::Waiter& waiter : message.waiters()) {
+    waiters_.push_back({.key = Decode(waiter.key()),
+                        .ticket = {Decode(waiter.ticket_version()), Duration(waiter.ticket_time())},
+                        .request = Decode(waiter.request())});
+  }
+}
+
+void Rebuild::SendReports() {
+  records_.GetClaims().VisitFiles([&](const records::FileClaims& file) {
+    const NodeId selector =
+        central_selector_ ? *central_selector_ : router_.GetLocationMaster(file.key);
+    wire::Report& report = *exchange_.AddItems(selector).mutable_report();
+    AddKey(file.key, *report.mutable_keys());
+    report.add_generations(ToInteger(file.highest_version.generation));
+    report.add_sequence_numbers(ToInteger(file.highest_version.sequence_number));
+  });
+}
+
+void Rebuild::HandleReport(NodeId claimant, const wire::Report& report) {
+  for (int index = 0; index < report.generations_size(); ++index) {
+    const Candidate candidate{
+        {Generation{report.generations(index)}, SequenceNumber{report.sequence_numbers(index)}},
+        claimant};
+    Candidate& best =
+        best_candidates_.try_emplace(GetKey(report.keys(), index), candidate).first->second;
+    if (best.version < candidate.version) best = candidate;
+  }
+  reported_keys_.emplace_back(claimant, report.keys());
+}
+
+void Rebuild::SendAssignments() {
+  for (const auto& [claimant, keys] : reported_keys_) {
+    for (int index = 0; index < keys.inodes_size(); ++index) {
+      const RecordKey key = GetKey(keys, index);
+      const NodeId data_master = best_candidates_.at(key).node;
+      AddAssignment(key, data_master, *exchange_.AddItems(claimant).mutable_assignments());
+      if (data_master != claimant) continue;
+      if (const NodeId location_master = router_.GetLocationMaster(key); location_master == self_) {
+        router_.RestoreDirectoryEntry(key, data_master);
+      } else {
+        AddAssignment(key, data_master,
+                      *exchange_.AddItems(location_master).mutable_directory_entries());
+      }
+    }
+  }
+}
+
+void Rebuild::SendClaims(const RecordKey& key, NodeId data_master) {
+  // A claim can be released after its report. The directory still expects the record to exist.
+  if (const records::FileClaims* file = records_.GetClaims().Find(key)) {
+    file->ExportContents(exported_claims_);
+  } else {
+    exported_claims_ = {};
+  }
+  if (data_master == self_) {
+    MergeClaims(key, exported_claims_);
+    return;
+  }
+  remote_data_masters_.emplace(key, data_master);
+  router_.RestoreLocation(key, data_master);
+  const std::size_t entry_count = exported_claims_.opens.size() + exported_claims_.ranges.size();
+  wire::FileClaims& claims = *exchange_.AddItems(data_master, entry_count).add_claims();
+  Encode(key, *claims.mutable_key());
+  Encode(exported_claims_, *claims.mutable_contents());
+}
+
+void Rebuild::MergeClaims(const RecordKey& key, const locking::TableContents& contents) {
+  router_.RestoreClaims(key, contents);
+  if (!contents.links.empty()) keys_with_links_.insert(key);
+}
+
+void Rebuild::SendWaitersAndLinks() {
+  for (const records::WaiterClaim& claim : records_.GetRangeRequests().SealWaiters()) {
+    const auto remote = remote_data_masters_.find(claim.key);
+    const NodeId data_master = remote == remote_data_masters_.end() ? self_ : remote->second;
+    wire::Waiter& waiter = *exchange_.AddItems(data_master).add_waiters();
+    Encode(claim.key, *waiter.mutable_key());
+    Encode(claim.request, *waiter.mutable_request());
+    Encode(claim.ticket.version, *waiter.mutable_ticket_version());
+    waiter.set_ticket_time(claim.ticket.arrival_time.count());
+  }
+  for (const RecordKey& key : keys_with_links_) {
+    const records::Record& record = *router_.GetStore().Find(key);
+    for (const NodeId opener : GetOpenerNodes(record)) {
+      for (const locking::LinkState& link : record.table.GetOpens().GetLinkStates()) {
+        auto& notice = *exchange_.AddItems(opener).add_link_notices();
+        Encode(key, *notice.mutable_key());
+        Encode(link, *notice.mutable_state());
+      }
+    }
+  }
+}
+
+void Rebuild::RestoreWaiters() {
+  std::ranges::sort(waiters_, {}, [](const records::WaiterClaim& waiter) {
+    return std::tie(waiter.ticket, waiter.request.id);
+  });
+  for (records::WaiterClaim& waiter : waiters_)
+    router_.RestoreWaiter(waiter.key, std::move(waiter.request));
+}
+
+}  // namespace godwit::recovery

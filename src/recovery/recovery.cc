@@ -1,0 +1,165 @@
+#include "recovery/recovery.h"
+
+#include <string_view>
+
+#include "recovery/rebuild.h"
+
+namespace godwit::recovery {
+namespace {
+
+constexpr std::size_t kHistorySize = 32;
+
+constexpr std::array<std::string_view, kStepCount> kStepCounters = {
+    "recovery.freeze", "recovery.select", "recovery.merge", "recovery.queue", "recovery.thaw"};
+
+}  // namespace
+
+struct Recovery::Attempt {
+  Attempt(Recovery& recovery, const cluster_log::View& view)
+      : summary{.view = view},
+        exchange(view, recovery.sender_, recovery.records_.GetClock(),
+                 recovery.options_.chunk_size),
+        rebuild(recovery.environment_.self.id,
+                recovery.options_.selection_mode == SelectionMode::kCentralized
+                    ? std::optional(view.recovery_master)
+                    : std::nullopt,
+                recovery.records_, exchange),
+        step_start_time(recovery.environment_.scheduler.GetTime()) {}
+
+  RecoverySummary summary;
+  Exchange exchange;
+  Rebuild rebuild;
+  Step step = Step::kFreeze;
+  Time step_start_time;
+};
+
+Recovery::Recovery(Environment environment, records::RecordManager& records,
+                   PeerSender<wire::RecoveryMessage> sender, Handlers handlers,
+                   const Options& options)
+    : environment_(environment),
+      records_(records),
+      sender_(std::move(sender)),
+      handlers_(std::move(handlers)),
+      options_(options),
+      progress_timer_(environment.scheduler) {}
+
+Recovery::~Recovery() = default;
+
+void Recovery::HandleView(const cluster_log::View& view) {
+  if (!view.IsSettled() || !view.HasMember(environment_.self)) {
+    // An attempt that waits for an evicted node is stalled through no fault of the members.
+    progress_timer_.Cancel();
+    return;
+  }
+  if (attempt_) {
+    environment_.counters.Increment("recovery.abandoned");
+  } else {
+    freeze_time_ = environment_.scheduler.GetTime();
+  }
+  attempt_ = std::make_unique<Attempt>(*this, view);
+  if (IsRecoveryMaster()) RestartProgressTimer();
+  StartStep(Step::kFreeze);
+}
+
+void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message) {
+  if (!attempt_ || Generation{message.generation()} != attempt_->summary.view.generation) return;
+  if (progress_timer_.IsPending()) RestartProgressTimer();
+  records_.GetClock().ObserveTime(Duration(message.clock()));
+  attempt_->rebuild.HandleItems(sender, message);
+  if (!message.is_step_complete()) return;
+  attempt_->exchange.CountMark(sender);
+  if (GetAwaitedMembers().empty()) FinishStep();
+}
+
+bool Recovery::IsRecoveryMaster() const {
+  return attempt_->summary.view.recovery_master == environment_.self.id;
+}
+
+std::vector<Member> Recovery::GetAwaitedMembers() const {
+  const cluster_log::View& view = attempt_->summary.view;
+  const bool awaits_only_master = attempt_->step == Step::kThaw && !IsRecoveryMaster();
+  std::vector<Member> awaited;
+  for (const Member& member : view.members) {
+    if (awaits_only_master && member.id != view.recovery_master) continue;
+    if (attempt_->exchange.GetMarkCount(member.id) <= ToInteger(attempt_->step))
+      awaited.push_back(member);
+  }
+  return awaited;
+}
+
+void Recovery::StartStep(Step step) {
+  const cluster_log::View& view = attempt_->summary.view;
+  attempt_->step = step;
+  environment_.counters.Increment(kStepCounters[ToInteger(step)]);
+  switch (step) {
+    case Step::kFreeze:
+      records_.Freeze(view.generation, view.members);
+      attempt_->rebuild.SendReports();
+      break;
+    case Step::kSelect:
+      attempt_->rebuild.SendAssignments();
+      break;
+    case Step::kMerge:  // The claims were sent as their assignments arrived.
+      break;
+    case Step::kQueue:
+      attempt_->rebuild.SendWaitersAndLinks();
+      break;
+    case Step::kThaw:
+      attempt_->exchange.CompleteStep(view.recovery_master);
+      return;
+  }
+  for (const Member& member : view.members) attempt_->exchange.CompleteStep(member.id);
+}
+
+void Recovery::FinishStep() {
+  const Time now = environment_.scheduler.GetTime();
+  const auto index = ToInteger(attempt_->step);
+  attempt_->summary.step_times[index] = now - std::exchange(attempt_->step_start_time, now);
+  if (attempt_->step == Step::kThaw) {
+    FinishRecovery();
+  } else {
+    StartStep(static_cast<Step>(index + 1));
+  }
+}
+
+void Recovery::FinishRecovery() {
+  if (IsRecoveryMaster()) {
+    for (const Member& member : attempt_->summary.view.members) {
+      if (member != environment_.self) attempt_->exchange.CompleteStep(member.id);
+    }
+  }
+  progress_timer_.Cancel();
+  attempt_->rebuild.RestoreWaiters();
+  records_.Thaw();
+
+  if (history_.size() == kHistorySize) history_.pop_front();
+  RecoverySummary& summary = history_.emplace_back(std::move(attempt_->summary));
+  attempt_.reset();
+  summary.end_time = environment_.scheduler.GetWallTime();
+  summary.frozen_time = environment_.scheduler.GetTime() - freeze_time_;
+  summary.record_count = records_.GetRouter().GetStore().GetSize();
+  environment_.logger.info(
+      "recovery complete: generation={} member_count={} record_count={} frozen_ms={:.1f}",
+      summary.view.generation, summary.view.members.size(), summary.record_count,
+      ToMilliseconds(summary.frozen_time));
+  environment_.counters.Increment("recovery.completed");
+  handlers_.on_thawed(summary.view.generation);
+}
+
+void Recovery::RestartProgressTimer() {
+  progress_timer_.Start(options_.progress_timeout, [this] {
+    const cluster_log::View view = attempt_->summary.view;
+    std::vector<Member> stalled = GetAwaitedMembers();
+    // If most members seem stalled, the fault is more likely this node's.
+    if (stalled.size() * 2 > view.members.size()) stalled = {environment_.self};
+    RestartProgressTimer();
+    for (const Member& member : stalled) {
+      environment_.logger.warn("recovery makes no progress: generation={} stalled_node={}",
+                               view.generation, member.id);
+      environment_.counters.Increment("recovery.stalled");
+      handlers_.evict_member(view.generation, member.id);
+    }
+  });
+}
+
+}  // namespace godwit::recovery

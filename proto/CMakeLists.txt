@@ -2,3 +2,5 @@
 godwit_add_proto(log)
 godwit_add_proto(records)
 godwit_add_proto(recovery records)
+godwit_add_proto(admin)
+godwit_add_proto(client admin)

@@ -1,0 +1,155 @@
+#include "simulation/fiber_storage.h"
+
+#include "base/check.h"
+#include "simulation/fiber.h"
+#include "simulation/simulation.h"
+
+namespace godwit::simulation {
+
+// A worker thread, which runs one job at a time.
+class FiberStorage::Worker {
+ public:
+  explicit Worker(FiberStorage& storage)
+      : storage_(storage),
+        simulation_(storage.simulation_),
+        file_system_(simulation_.GetVolume(), storage.descriptors_, storage.self_,
+                     [this](const FileCall& call) { return AdmitCall(call); }),
+        fiber_([this] { RunJobs(); }) {}
+
+  ~Worker() {
+    GODWIT_CHECK(!is_running_, "a job cannot crash its own process; use Process::Kill");
+    fiber_.Resume();
+  }
+
+  void StartJob(Job job, Callback completion) {
+    job_ = std::move(job);
+    completion_ = std::move(completion);
+    ScheduleResume();
+  }
+
+  void ScheduleResume() {
+    const auto resume = [this] {
+      is_running_ = true;
+      fiber_.Resume();
+      is_running_ = false;
+    };
+    simulation_.GetEventQueue().Schedule(simulation_.DrawStorageLatency(), resume, &storage_);
+  }
+
+ private:
+  struct JobAborted {};
+
+  void RunJobs() try {
+    while (!storage_.is_aborted_) {
+      WaitUntilRunnable();
+      file_system_.SetCredentials(std::nullopt);
+      std::exchange(job_, nullptr)(file_system_);
+      storage_.loop_.Post(std::move(completion_));
+      storage_.idle_workers_.push_back(this);
+      fiber_.Suspend();
+    }
+  } catch (const JobAborted&) {
+    return;
+  }
+
+  bool AdmitCall(const FileCall& call) {
+    if (storage_.is_aborted_) return false;  // A destructor's call during unwinding.
+    const bool is_write = call.IsModifying();
+    while (!IsRunnable() || (is_write && storage_.loop_.GetTime() >= storage_.lease_expiry_)) {
+      WaitForWakeup();
+    }
+    storage_.write_count_ += is_write;
+    if (storage_.observer_) storage_.observer_(call);
+    ScheduleResume();
+    SuspendJob();
+    WaitUntilRunnable();
+
+    storage_.stalled_write_count_ += is_write;
+    while (simulation_.IsStalled(call)) WaitForWakeup();
+    storage_.stalled_write_count_ -= is_write;
+    storage_.write_count_ -= is_write;
+    if (!is_write) WaitUntilRunnable();
+    storage_.ReportIfDrained();
+    return true;
+  }
+
+  bool IsRunnable() const { return !storage_.is_paused_ && !storage_.is_stopped_; }
+
+  void WaitUntilRunnable() {
+    while (!IsRunnable()) WaitForWakeup();
+  }
+
+  void WaitForWakeup() {
+    storage_.blocked_workers_.push_back(this);
+    SuspendJob();
+  }
+
+  void SuspendJob() {
+    fiber_.Suspend();
+    if (storage_.is_aborted_) throw JobAborted{};
+  }
+
+  FiberStorage& storage_;
+  Simulation& simulation_;
+  SimulatedFileSystem file_system_;
+  Job job_;
+  Callback completion_;
+  bool is_running_ = false;
+  Fiber fiber_;
+};
+
+FiberStorage::FiberStorage(Simulation& simulation, Member self, Scheduler& loop,
+                           DescriptorTable& descriptors)
+    : simulation_(simulation), self_(self), loop_(loop), descriptors_(descriptors) {
+  simulation_.storages_.push_back(this);
+}
+
+FiberStorage::~FiberStorage() {
+  AbortJobs();
+  std::erase(simulation_.storages_, this);
+}
+
+void FiberStorage::Submit(Job job, Callback completion) {
+  if (is_stopped_) return;
+  if (idle_workers_.empty()) {
+    idle_workers_.push_back(workers_.emplace_back(std::make_unique<Worker>(*this)).get());
+  }
+  idle_workers_.back()->StartJob(std::move(job), std::move(completion));
+  idle_workers_.pop_back();
+}
+
+void FiberStorage::SetLeaseExpiry(Time expiry) {
+  lease_expiry_ = expiry;
+  WakeBlockedJobs();
+}
+
+void FiberStorage::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (!is_paused) WakeBlockedJobs();
+}
+
+void FiberStorage::WakeBlockedJobs() {
+  for (Worker* worker : blocked_workers_) worker->ScheduleResume();
+  blocked_workers_.clear();
+}
+
+void FiberStorage::Drain(Callback on_drained) {
+  is_stopped_ = true;
+  on_drained_ = std::move(on_drained);
+  ReportIfDrained();
+}
+
+void FiberStorage::AbortJobs() {
+  is_stopped_ = is_aborted_ = true;
+  simulation_.GetEventQueue().CancelAll(this);
+  idle_workers_.clear();
+  blocked_workers_.clear();
+  workers_.clear();
+}
+
+void FiberStorage::ReportIfDrained() {
+  if (!on_drained_ || stalled_write_count_ > 0) return;
+  simulation_.GetEventQueue().Schedule(Duration::zero(), std::exchange(on_drained_, nullptr), this);
+}
+
+}  // namespace godwit::simulation

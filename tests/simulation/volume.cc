@@ -1,0 +1,155 @@
+#include "simulation/volume.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/check.h"
+
+namespace godwit::simulation {
+namespace {
+
+void RevertData(Inode& inode) {
+  inode.data = inode.synced_data;
+  inode.has_unsynced_data = false;
+  inode.caching_host.reset();
+}
+
+}  // namespace
+
+Volume::Volume(const EventQueue& events)
+    : events_(events), root_(CreateInode(FileType::kDirectory, 0777, {})) {
+  root_->metadata.link_count = 1;
+}
+
+void Volume::CreateDirectories(std::string_view path) {
+  if (!FindInode(path)) AddDurableEntry(path, CreateInode(FileType::kDirectory, 0777, {}));
+}
+
+void Volume::WriteFile(std::string_view path, std::string_view content) {
+  if (!FindInode(path)) AddDurableEntry(path, CreateInode(FileType::kRegular, 0666, {}));
+  const auto inode = FindInode(path);
+  inode->synced_data = content;
+  RevertData(*inode);
+  MarkModified(*inode);
+}
+
+void Volume::CreateSymbolicLink(std::string_view path, std::string_view target) {
+  const auto inode = CreateInode(FileType::kSymbolicLink, 0777, {});
+  inode->data = inode->synced_data = target;
+  AddDurableEntry(path, inode);
+}
+
+void Volume::CreateHardLink(std::string_view path, std::string_view existing_path) {
+  const auto inode = FindInode(existing_path);
+  GODWIT_CHECK(inode, "existing_path={:?} does not exist", existing_path);
+  AddDurableEntry(path, inode);
+}
+
+std::optional<std::string> Volume::ReadFile(std::string_view path) const {
+  const auto inode = FindInode(path);
+  if (!inode) return std::nullopt;
+  return inode->data;
+}
+
+std::shared_ptr<Inode> Volume::FindInode(std::string_view path) const {
+  std::shared_ptr<Inode> inode = root_;
+  for (const auto& name : std::filesystem::path(path).relative_path()) {
+    if (name.empty()) continue;
+    const auto entry = inode->entries.find(name.native());
+    if (entry == inode->entries.end()) return nullptr;
+    inode = entry->second;
+  }
+  return inode;
+}
+
+void Volume::LoseUnsyncedState() {
+  for (const auto& [number, inode] : inodes_) {
+    GODWIT_CHECK(inode->open_count == 0, "inode {} is open in a running process", number);
+    inode->metadata.link_count = 0;
+  }
+  inodes_.clear();
+  RestoreSyncedState(root_);
+}
+
+void Volume::LoseCachedData(NodeId host) {
+  for (const auto& [number, inode] : inodes_) {
+    if (inode->caching_host == host) RevertData(*inode);
+  }
+}
+
+WallTime Volume::GetTimestamp() const {
+  const Duration time = kWallClockStart + events_.GetTime();
+  return WallTime(time - time % timestamp_resolution_);
+}
+
+std::uint64_t Volume::GetAvailableSpace() const {
+  std::uint64_t used_space = 0;
+  for (const auto& [number, inode] : inodes_) used_space += inode->data.size();
+  return capacity_ - std::min(capacity_, used_space);
+}
+
+std::shared_ptr<Inode> Volume::CreateInode(FileType type, std::uint32_t mode, Credentials owner) {
+  auto inode = std::make_shared<Inode>();
+  inode->metadata = {.type = type, .mode = mode, .uid = owner.uid, .gid = owner.gid};
+  if (has_birth_times_) inode->metadata.birth_time = GetTimestamp();
+  inode->metadata.access_time = GetTimestamp();
+  MarkModified(*inode);
+  AssignNumber(inode);
+  return inode;
+}
+
+void Volume::AssignNumber(const std::shared_ptr<Inode>& inode) {
+  const bool has_gap = !inodes_.empty() && inodes_.rbegin()->first != inodes_.size();
+  std::uint64_t number = has_gap ? 1 : inodes_.size() + 1;
+  while (inodes_.contains(number)) ++number;
+  inode->metadata.inode = number;
+  inodes_.emplace(number, inode);
+}
+
+void Volume::FreeIfUnreferenced(const Inode& inode) {
+  const std::uint64_t number = inode.metadata.inode;
+  if (inode.metadata.link_count == 0 && inode.open_count == 0) inodes_.erase(number);
+}
+
+void Volume::AddEntry(Inode& directory, std::string_view name,
+                      const std::shared_ptr<Inode>& inode) {
+  const bool is_inserted = directory.entries.emplace(name, inode).second;
+  GODWIT_CHECK(is_inserted, "name={:?} exists", name);
+  ++inode->metadata.link_count;
+  inode->metadata.change_time = GetTimestamp();
+  MarkModified(directory);
+}
+
+void Volume::RemoveEntry(Inode& directory, std::string_view name) {
+  const auto entry = directory.entries.extract(directory.entries.find(name));
+  Inode& inode = *entry.mapped();
+  --inode.metadata.link_count;
+  inode.metadata.change_time = GetTimestamp();
+  MarkModified(directory);
+  FreeIfUnreferenced(inode);
+}
+
+void Volume::MarkModified(Inode& inode) const {
+  inode.metadata.modification_time = inode.metadata.change_time = GetTimestamp();
+}
+
+void Volume::AddDurableEntry(std::string_view path, const std::shared_ptr<Inode>& inode) {
+  GODWIT_CHECK(path.starts_with('/'), "path={:?} is not absolute", path);
+  const std::string_view parent_path = path.substr(0, path.rfind('/'));
+  const std::string_view name = path.substr(parent_path.size() + 1);
+  CreateDirectories(parent_path);
+  const auto parent = FindInode(parent_path);
+  AddEntry(*parent, name, inode);
+  parent->synced_entries.insert_or_assign(std::string(name), inode);
+}
+
+void Volume::RestoreSyncedState(const std::shared_ptr<Inode>& inode) {
+  if (++inode->metadata.link_count > 1) return;
+  // An unsynced unlink can bring back a file whose number was reused meanwhile.
+  if (!inodes_.emplace(inode->metadata.inode, inode).second) AssignNumber(inode);
+  RevertData(*inode);
+  inode->entries = inode->synced_entries;
+  for (const auto& [name, child] : inode->entries) RestoreSyncedState(child);
+}
+
+}  // namespace godwit::simulation

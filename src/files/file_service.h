@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster_log/view.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
+#include "effects/transport.h"
+#include "files/tree.h"
+#include "files/types.h"
+#include "godwit/proto/files.pb.h"
+#include "records/lock_service.h"
+
+namespace godwit::files {
+
+struct FileServiceOptions {
+  std::size_t max_idle_descriptor_count = 4096;
+  std::size_t max_directory_cache_bytes = std::size_t{64} << 20;
+};
+
+// Files with Windows semantics, consistent across the cluster; see docs/file-semantics.md.
+//
+// A path is UTF-8, case-insensitive, relative to its tree's root and separated by '/' or '\'; ""
+// is the root. The caller keeps the tree, paths and buffers alive until a call completes, and
+// checks the lease before it answers a client. Calls may overlap, also on one handle.
+class FileService {
+ public:
+  FileService(Environment environment, Storage& storage, records::LockService& locks,
+              PeerSender<proto::FilesMessage> send, FileServiceOptions options = {});
+  ~FileService();
+
+  void HandleView(const cluster_log::View& view);
+  void HandleMessage(NodeId sender, const proto::FilesMessage& message);
+
+  // Fails with kBadNetworkName if the root cannot be opened. Costs one storage job.
+  Task<Result<TreePointer>> ConnectTree(TreeOptions options);
+
+  Task<Result<OpenResult>> Open(const Tree& tree, std::string_view path, OpenOptions options);
+
+  // Waits for the handle's other calls, except pending locks, which fail with kRangeNotLocked.
+  // Makes a written or created file durable. The handle is closed even if the status is an error.
+  // Requires: no call on the handle starts after this one.
+  Task<Status> Close(Handle& handle);
+
+  // Returns the byte count, which is below `buffer.size()` only at the end of the file. Fails
+  // with kEndOfFile if `buffer` is not empty and there is no byte at `offset`.
+  Task<Result<std::size_t>> Read(Handle& handle, std::uint64_t offset, std::span<char> buffer);
+  Task<Status> Write(Handle& handle, std::uint64_t offset, std::string_view data);
+
+  // Makes the handle's completed writes durable. Once that has failed, every later write, flush
+  // and close of the handle fails too.
+  Task<Status> Flush(Handle& handle);
+
+  // If the first element unlocks, releases the ranges in order up to the first failure, after the
+  // handle's I/O in progress, and returns a zero version. Otherwise acquires all ranges or none,
+  // and returns the fencing token. A single element without kFailImmediately queues if `wait` is
+  // not null, as LockService::Lock describes; with several elements, each needs that flag.
+  Task<Result<Version>> ChangeLocks(Handle& handle, std::span<const LockElement> elements,
+                                    records::LockWait* wait = nullptr);
+
+  HandleInfo GetHandleInfo(const Handle& handle) const;
+  Task<Result<FileInfo>> QueryInfo(Handle& handle);
+  Task<Status> SetAttributes(Handle& handle, AttributeUpdate update);     // Needs kWriteAttributes.
+  Task<Status> SetSize(Handle& handle, std::uint64_t size);               // Needs kWriteData.
+  Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);  // Needs kDelete.
+
+  // `new_path` is in the handle's tree. Both are durable when they succeed. Rename needs kDelete.
+  Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace);
+  Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace);
+
+  Task<Result<ListPage>> List(Handle& directory, ListOptions options);  // Needs kReadData.
+
+  // These use no record: share modes do not apply, and a delete-pending name is still visible.
+  Task<Result<FileInfo>> StatPath(const Tree& tree, std::string_view path);
+  Task<Result<ListPage>> ListPath(const Tree& tree, std::string_view path, ListOptions options);
+  Task<Result<SpaceUsage>> GetSpaceUsage(const Tree& tree);
+
+  // Each of these opens `path`, sharing everything, applies one operation and closes it.
+  Task<Status> CreateDirectory(const Tree& tree, std::string_view path);
+  Task<Status> DeletePath(const Tree& tree, std::string_view path);
+  Task<Status> RenamePath(const Tree& tree, std::string_view path, std::string_view new_path,
+                          bool can_replace);
+  Task<Status> LinkPath(const Tree& tree, std::string_view path, std::string_view new_path,
+                        bool can_replace);
+
+  std::size_t GetHandleCount() const;
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,139 @@
+#pragma once
+
+// The parameters and results of FileService.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "locking/byte_range.h"
+#include "locking/share_mode.h"
+#include "records/record_key.h"
+
+namespace godwit::files {
+
+// An open file or directory. Owned by the FileService; valid until Close completes.
+struct Handle;
+
+// A Windows access mask, with generic rights already mapped. Other bits are stored and ignored.
+enum class AccessMask : std::uint32_t {
+  kNone = 0,
+  kReadData = 0x1,  // On a directory: list it.
+  kWriteData = 0x2,
+  kAppendData = 0x4,
+  kExecute = 0x20,
+  kReadAttributes = 0x80,  // Every handle can read attributes.
+  kWriteAttributes = 0x100,
+  kDelete = 0x10000,
+};
+
+constexpr AccessMask operator|(AccessMask left, AccessMask right) {
+  return static_cast<AccessMask>(ToInteger(left) | ToInteger(right));
+}
+
+constexpr bool HasAny(AccessMask mask, AccessMask rights) {
+  return (ToInteger(mask) & ToInteger(rights)) != 0;
+}
+
+// The values are those of the SMB2 CreateDisposition field.
+enum class Disposition : std::uint8_t {
+  kSupersede,
+  kOpen,
+  kCreate,
+  kOpenIf,
+  kOverwrite,
+  kOverwriteIf,
+};
+
+// The values are those of the SMB2 CreateAction field.
+enum class CreateAction : std::uint8_t { kSuperseded, kOpened, kCreated, kOverwritten };
+
+// kAny creates a regular file.
+enum class FileKind : std::uint8_t { kAny, kRegular, kDirectory };
+
+struct FileInfo {
+  bool is_directory = false;
+  bool is_read_only = false;  // Always false for a directory.
+  std::uint32_t link_count = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;  // Zero for a directory, like `allocated_size`.
+  std::uint64_t allocated_size = 0;
+  WallTime creation_time;
+  WallTime access_time;
+  WallTime modification_time;
+  WallTime change_time;
+};
+
+struct OpenOptions {
+  AccessMask access = AccessMask::kNone;
+  locking::Access share = locking::Access::kAll;
+  Disposition disposition = Disposition::kOpen;
+  FileKind kind = FileKind::kAny;
+  bool is_delete_on_close = false;
+  bool is_write_through = false;
+  bool is_created_read_only = false;  // The attribute of a file that the open creates or truncates.
+};
+
+struct OpenResult {
+  Handle* handle = nullptr;
+  CreateAction action = CreateAction::kOpened;
+  Version version;  // The fencing token.
+  FileInfo info;    // Read after the grant.
+};
+
+// What this node knows of a handle without accessing the storage.
+struct HandleInfo {
+  std::string path;  // In the handle's share, with '/'. Follows renames.
+  records::RecordKey key;
+  AccessMask access = AccessMask::kNone;
+  locking::Access share = locking::Access::kAll;
+  bool is_directory = false;
+  bool is_delete_on_close = false;
+  bool is_write_through = false;
+  bool is_delete_pending = false;
+};
+
+// Absent fields remain unchanged.
+struct AttributeUpdate {
+  std::optional<WallTime> access_time;
+  std::optional<WallTime> modification_time;
+  std::optional<bool> is_read_only;  // Ignored for a directory.
+};
+
+// One element of a lock request, with the flags of an SMB2_LOCK_ELEMENT.
+struct LockElement {
+  static constexpr std::uint32_t kShared = 0x1;
+  static constexpr std::uint32_t kExclusive = 0x2;
+  static constexpr std::uint32_t kUnlock = 0x4;
+  static constexpr std::uint32_t kFailImmediately = 0x10;
+
+  locking::ByteRange range;
+  std::uint32_t flags = 0;
+};
+
+struct ListOptions {
+  std::string_view cursor;         // Empty, or ListPage::GetCursorAfter of the previous page.
+  std::string_view pattern = "*";  // Case-insensitive, with the Windows wildcards * ? < > ".
+  std::size_t max_entry_count = 1024;
+};
+
+struct ListEntry {
+  std::string name;
+  FileInfo info;
+};
+
+// The pages of a listing contain each name that exists throughout it exactly once.
+struct ListPage {
+  // Returns the cursor that continues after `entry`, which need not be the page's last.
+  std::string GetCursorAfter(const ListEntry& entry) const { return cursor_prefix + entry.name; }
+
+  std::vector<ListEntry> entries;  // Sorted by name, without "." and "..".
+  bool is_last = false;            // If false, `entries` is not empty.
+  std::string cursor_prefix;
+};
+
+}  // namespace godwit::files

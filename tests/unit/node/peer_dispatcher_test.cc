@@ -71,8 +71,9 @@ TEST_F(PeerDispatcherTest, ExchangesMessagesWithEvictedNodeUntilItIsDeclaredDead
     second.SendText(first, text);
     simulation.RunFor(1s);
   };
-  first.HandleView(
-      {.generation = Generation{2}, .members = {first.member}, .evicted = {second.member}});
+  view = {.generation = Generation{2}, .members = {first.member}, .evicted = {second.member}};
+  first.HandleView(view);
+  second.HandleView(view);
   exchange_text("evicted");
   first.HandleView({.generation = Generation{3}, .members = {first.member}});
   exchange_text("dead");

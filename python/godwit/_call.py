@@ -1,0 +1,91 @@
+"""One request and its outcome."""
+
+import time
+
+import godwit.proto.client_pb2 as messages
+from godwit._errors import Error, Status, make_error
+
+WAIT_FOREVER_MS = 0xFFFFFFFF
+
+_REPEATABLE_DISPOSITIONS = (messages.OpenRequest.OPEN, messages.OpenRequest.OPEN_IF)
+_REPEATABLE_ADMIN_REQUESTS = {
+    "cluster_status",
+    "database_commit",
+    "database_get",
+    "database_list",
+    "database_names",
+    "id_map_list",
+    "share_list",
+    "user_list",
+}
+
+
+class Call:
+    """Guarded by its channel's mutex until `outcome` is set.
+
+    An epoch numbers the successive server sessions of a channel. `handle_epoch` is that of the
+    handle in `request`, if it has one, and `response_epoch` is that of the response.
+    """
+
+    outcome: "messages.Response | Error | None" = None
+    response_epoch = 0
+    retry_count = 0
+    first_retry_time = 0.0
+    is_transmitted = False
+    is_queued = False
+    is_cancelled = False
+    is_abandoned = False
+
+    def __init__(self, request: messages.Request, handle_epoch: int | None) -> None:
+        self.request = request
+        self.handle_epoch = handle_epoch
+        self.start_time = time.monotonic()
+
+    def get_response(self) -> messages.Response:
+        """Returns the successful response, or raises the failure."""
+        assert self.outcome is not None
+        if isinstance(self.outcome, Error):
+            raise type(self.outcome)(str(self.outcome), self.outcome.status)
+        if self.outcome.status != Status.SUCCESS:
+            detail = f"{self._describe_request()} {self.outcome.error_message}"
+            raise make_error(self.outcome.status, detail.rstrip())
+        return self.outcome
+
+    def can_move_to_new_session(self) -> bool:
+        if self.handle_epoch is not None:
+            return False
+        if not self.is_transmitted:
+            return True
+        operation = self.request.WhichOneof("body")
+        if operation == "open":
+            body = self.request.open
+            return body.disposition in _REPEATABLE_DISPOSITIONS and not body.delete_on_close
+        if operation == "admin":
+            return self.request.admin.WhichOneof("body") in _REPEATABLE_ADMIN_REQUESTS
+        return operation in ("echo", "list", "stat", "tree_connect")
+
+    def deduct_elapsed_time(self) -> None:
+        """Shortens a lock timeout, so that a retry does not extend it."""
+        now = time.monotonic()
+        if 0 < (timeout_ms := self.request.lock.timeout_ms) < WAIT_FOREVER_MS:
+            self.request.lock.timeout_ms = max(1, timeout_ms - int((now - self.start_time) * 1000))
+        self.start_time = now
+
+    def make_undo_request(self) -> "messages.Request | None":
+        """Returns the request that releases what this call acquired, if anything."""
+        if self.outcome is None or self.outcome.status != Status.SUCCESS:
+            return None
+        if self.request.HasField("open"):
+            return messages.Request(close={"handle_id": self.get_response().open.handle_id})
+        if self.request.HasField("lock"):
+            body = self.request.lock
+            ranges = [{"offset": each.offset, "length": each.length} for each in body.ranges]
+            return messages.Request(unlock={"handle_id": body.handle_id, "ranges": ranges})
+        return None
+
+    def _describe_request(self) -> str:
+        operation = self.request.WhichOneof("body")
+        fields = getattr(self.request, operation).ListFields() if operation else []
+        names = ("share", "path", "new_path", "handle_id", "offset", "length")
+        values = [f"{field.name}={value!r}" for field, value in fields if field.name in names]
+        return " ".join([operation or "request", *values])

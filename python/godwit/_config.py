@@ -1,0 +1,88 @@
+"""Reads client.toml."""
+
+import dataclasses
+import ssl
+import tomllib
+from pathlib import Path
+from typing import Any, TypeVar
+
+from godwit._errors import ConfigError
+
+Address = tuple[str, int]
+_Value = TypeVar("_Value")
+
+
+@dataclasses.dataclass
+class Config:
+    user: str
+    password: str = dataclasses.field(repr=False)
+    tls_context: ssl.SSLContext
+    server_name: str
+    public_addresses: list[Address]
+    node_addresses: dict[int, Address]
+
+    def get_all_addresses(self) -> list[Address]:
+        return list(dict.fromkeys([*self.public_addresses, *self.node_addresses.values()]))
+
+
+def parse_address(text: object) -> Address:
+    host, _, port = str(text).rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ValueError(f"address {text!r} is invalid; expected host:port")
+    return host.strip("[]"), int(port)
+
+
+def load_config(path: Path, overrides: dict[str, str]) -> Config:
+    """Returns the file's settings, with `overrides` replacing the keys of the same name."""
+    try:
+        return _parse_config(tomllib.loads(path.read_text("utf-8-sig")) | overrides, path.parent)
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"{path}: {error}") from None
+
+
+def _parse_config(table: dict[str, Any], directory: Path) -> Config:
+    config = Config(
+        user=_take_value(table, "user", str),
+        password=_take_value(table, "password", str),
+        tls_context=_make_tls_context(directory / _take_value(table, "ca_file", str)),
+        server_name=_take_value(table, "server_name", str, "godwit"),
+        public_addresses=list(map(parse_address, _take_value(table, "public_addresses", list, []))),
+        node_addresses=dict(map(_parse_node, _take_value(table, "nodes", list, []))),
+    )
+    _reject_remaining_keys(table)
+    if not config.get_all_addresses():
+        raise ValueError("no address; expected 'public_addresses' or a [[nodes]] table")
+    return config
+
+
+def _parse_node(table: object) -> tuple[int, Address]:
+    if not isinstance(table, dict):
+        raise ValueError(f"'nodes' contains {table!r}; expected [[nodes]] tables")
+    node = _take_value(table, "id", int), parse_address(_take_value(table, "address", str))
+    _reject_remaining_keys(table)
+    return node
+
+
+def _make_tls_context(ca_path: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(ca_path)
+    except OSError as error:
+        raise ValueError(f"cannot load ca_file={str(ca_path)!r}: {error}") from None
+    return context
+
+
+def _take_value(
+    table: dict[str, Any], key: str, value_type: type[_Value], default: _Value | None = None
+) -> _Value:
+    value = table.pop(key, default)
+    if not isinstance(value, value_type):
+        problem = "is missing" if value is None else f"has type {type(value).__name__}"
+        raise ValueError(f"key {key!r} {problem}; expected type {value_type.__name__}")
+    return value
+
+
+def _reject_remaining_keys(table: dict[str, Any]) -> None:
+    if table:
+        raise ValueError(f"unknown key {next(iter(table))!r}")

@@ -1,0 +1,150 @@
+"""Frames over one TLS connection."""
+
+import collections
+import contextlib
+import select
+import socket
+import ssl
+import struct
+import time
+
+import godwit.proto.client_pb2 as messages
+from godwit._config import Address, Config
+
+MAX_FRAME_SIZE = 2 << 20
+
+_LENGTH = struct.Struct(">I")
+_SMALL_RECEIVE_SIZE = 16 << 10
+_BULK_RECEIVE_SIZE = 256 << 10
+
+
+class Connection:
+    """Not thread-safe, except where stated. A failure raises OSError.
+
+    TLS runs over memory buffers, so that one system call transfers any number of TLS records.
+    """
+
+    def __init__(self, config: Config, address: Address, timeout: float) -> None:
+        """Connects and completes the TLS handshake within `timeout` seconds."""
+        deadline = time.monotonic() + timeout
+        self.address = address
+        self.responses: collections.deque[messages.Response] = collections.deque()
+        self._input = bytearray()
+        self._output: collections.deque[memoryview] = collections.deque()
+        self._tls_input = ssl.MemoryBIO()
+        self._tls_output = ssl.MemoryBIO()
+        self._tls = config.tls_context.wrap_bio(
+            self._tls_input, self._tls_output, server_hostname=config.server_name
+        )
+        self._socket = socket.create_connection(address, timeout)
+        self._descriptor = self._socket.fileno()
+        try:
+            self._socket.setblocking(False)
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            self._run_handshake(deadline)
+        except BaseException:
+            self.close()
+            raise
+
+    def send(self, *payloads: bytes) -> bool:
+        """Queues one frame for each payload, and returns the result of `flush`."""
+        for payload in payloads:
+            self._tls.write(_LENGTH.pack(len(payload)) + payload)
+        self._output.append(memoryview(self._tls_output.read()))
+        return self.flush()
+
+    def flush(self) -> bool:
+        """Writes queued output without blocking. Returns True if none remains."""
+        while self._output:
+            try:
+                sent_size = self._socket.send(self._output[0], socket.MSG_NOSIGNAL)
+            except BlockingIOError:
+                return False
+            if sent_size < len(self._output[0]):
+                self._output[0] = self._output[0][sent_size:]
+                return False
+            self._output.popleft()
+        return True
+
+    def receive(self) -> bool:
+        """Appends to `responses` without blocking. Returns True if any byte arrived."""
+        if not self._receive_ciphertext():
+            return False
+        try:
+            while self._tls_input.pending and (plaintext := self._tls.read(_SMALL_RECEIVE_SIZE)):
+                self._input += plaintext
+        except ssl.SSLWantReadError:
+            pass
+        self._decode_frames()
+        return True
+
+    def wait_for_response(self, timeout: float) -> messages.Response:
+        deadline = time.monotonic() + timeout
+        while not self.responses:
+            self._wait_until(deadline)
+            self.flush()
+            self.receive()
+        return self.responses.popleft()
+
+    def wait_until_ready(self, timeout: float, wakeup_descriptor: int | None = None) -> bool:
+        """Returns True once `flush` or `receive` can make progress, or `wakeup_descriptor` is
+        readable. Thread-safe."""
+        poller = select.poll()
+        poller.register(self._descriptor, select.POLLIN | (select.POLLOUT if self._output else 0))
+        if wakeup_descriptor is not None:
+            poller.register(wakeup_descriptor, select.POLLIN)
+        return bool(poller.poll(timeout * 1000))
+
+    def wait_for_hangup(self, timeout: float) -> bool:
+        """Returns True once either side has ended the connection; arriving data does not wake the
+        caller. Thread-safe."""
+        poller = select.poll()
+        poller.register(self._descriptor, select.POLLRDHUP)
+        return bool(poller.poll(timeout * 1000))
+
+    def shut_down(self) -> None:
+        """Sends FIN, and wakes the threads that wait for the connection. Thread-safe."""
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        self.shut_down()
+        self._socket.close()
+
+    def reset(self) -> None:
+        """Closes with a TCP reset, after which the server keeps the session for a resume."""
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._socket.close()
+
+    def _run_handshake(self, deadline: float) -> None:
+        while True:
+            try:
+                # The last handshake message is sent together with the first frame.
+                return self._tls.do_handshake()
+            except ssl.SSLWantReadError:
+                self.send()
+            self._wait_until(deadline)
+            self._receive_ciphertext()
+
+    def _wait_until(self, deadline: float) -> None:
+        if not self.wait_until_ready(max(0.0, deadline - time.monotonic())):
+            raise TimeoutError("the node did not answer")
+
+    def _receive_ciphertext(self) -> bool:
+        try:
+            data = self._socket.recv(_BULK_RECEIVE_SIZE if self._input else _SMALL_RECEIVE_SIZE)
+        except BlockingIOError:
+            return False
+        if not data:
+            raise ConnectionResetError("the node closed the connection")
+        self._tls_input.write(data)
+        return True
+
+    def _decode_frames(self) -> None:
+        while len(self._input) >= _LENGTH.size:
+            end = _LENGTH.size + _LENGTH.unpack_from(self._input)[0]
+            if len(self._input) < end:
+                return
+            with memoryview(self._input) as view:
+                self.responses.append(messages.Response.FromString(view[_LENGTH.size:end]))
+            del self._input[:end]

@@ -1,0 +1,258 @@
+"""Sessions, and the requests that need no handle."""
+
+import itertools
+import os
+import weakref
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, Self
+
+import godwit.proto.client_pb2 as messages
+from godwit._call import Call
+from godwit._channel import Channel
+from godwit._config import load_config
+from godwit._errors import ConfigError, Status
+from godwit._handle import Handle, list_entries
+from godwit._setup import shuffle_addresses, start_session
+from godwit._values import DirectoryEntry, FileInfo, decode_file_info
+
+_ACCESS_BITS = {
+    "r": messages.ACCESS_RIGHT_READ_DATA,
+    "w": messages.ACCESS_RIGHT_WRITE_DATA | messages.ACCESS_RIGHT_WRITE_ATTRIBUTES,
+    "d": messages.ACCESS_RIGHT_DELETE,
+    "a": messages.ACCESS_RIGHT_APPEND_DATA,
+    "x": messages.ACCESS_RIGHT_EXECUTE,
+    "m": messages.ACCESS_RIGHT_WRITE_ATTRIBUTES,
+}
+_SHARE_BITS = {
+    "r": messages.SHARE_ACCESS_READ,
+    "w": messages.SHARE_ACCESS_WRITE,
+    "d": messages.SHARE_ACCESS_DELETE,
+}
+_DISPOSITIONS = {name.lower(): value for name, value in messages.OpenRequest.Disposition.items()}
+_KINDS = {
+    None: messages.OpenRequest.ANY,
+    False: messages.OpenRequest.REGULAR_FILE,
+    True: messages.OpenRequest.DIRECTORY,
+}
+
+
+def connect(
+    config_path: str | os.PathLike[str],
+    node: int | None = None,
+    *,
+    user: str | None = None,
+    password: str | None = None,
+    timeout: float = 60.0,
+    retry: bool = True,
+) -> "Session":
+    """Starts a session on the node with ID `node`, or on any node.
+
+    `user` and `password` replace those of the configuration file. `timeout` is the time, in
+    seconds, for which the client tries to reach a node or repeats a request that got `Retry`.
+    Without `retry`, that exception is raised at once.
+    """
+    credentials = {"user": user, "password": password}
+    config = load_config(
+        Path(config_path), {key: value for key, value in credentials.items() if value is not None}
+    )
+    if node is None:
+        addresses = shuffle_addresses(config.public_addresses)
+        addresses += shuffle_addresses(config.node_addresses.values())
+    elif node in config.node_addresses:
+        addresses = [config.node_addresses[node]]
+    else:
+        raise ConfigError(
+            f"{config_path}: no [[nodes]] table has id={node!r}; "
+            f"expected one of {sorted(config.node_addresses)}"
+        )
+    return Session(Channel(config, start_session(config, addresses, timeout), timeout, retry))
+
+
+class Session:
+    """A user's connection to the cluster, from `connect`. Thread-safe.
+
+    After a connection failure it resumes with its handles and locks. If its node dies, those are
+    lost, and later requests use another node.
+    """
+
+    def __init__(self, channel: Channel) -> None:
+        self._channel = channel
+        self._tree_ids: dict[str, int] = {}
+        self._connected_shares: set[str] = set()
+        self._unused_tree_ids = itertools.count(1)
+        weakref.finalize(self, channel.close_from_finalizer).atexit = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @property
+    def id(self) -> int:
+        """The server's ID of the latest session."""
+        return int(self._channel.session.session_id)
+
+    @property
+    def node_id(self) -> int:
+        """The node that hosted the session most recently."""
+        return int(self._channel.session.node_id)
+
+    def close(self) -> None:
+        """Closes all handles and ends the session."""
+        self._channel.close()
+
+    def open(
+        self,
+        share: str,
+        path: str,
+        access: str = "r",
+        share_mode: str = "r",
+        disposition: str = "open",
+        *,
+        directory: bool | None = None,
+        delete_on_close: bool = False,
+        write_through: bool = False,
+    ) -> Handle:
+        """Opens or creates `path`.
+
+        `access` has the letters r (read), w (write), d (delete or rename), a (append), x (execute)
+        and m (change times and attributes, which w includes). `share_mode` has those of r, w and d
+        that other handles may have. `disposition` is "open", "create", "open_if", "overwrite",
+        "overwrite_if" or "supersede". `directory` requires or creates a directory if it is True,
+        and requires a regular file if it is False.
+        """
+        if disposition not in _DISPOSITIONS:
+            raise ValueError(
+                f"disposition={disposition!r} is invalid; expected one of {list(_DISPOSITIONS)}"
+            )
+        access_mask = _encode_mask("access", access, _ACCESS_BITS)
+        call = self._execute_in_share(
+            share,
+            "open",
+            path=path,
+            access=access_mask | messages.ACCESS_RIGHT_READ_ATTRIBUTES,
+            share_access=_encode_mask("share_mode", share_mode, _SHARE_BITS),
+            disposition=_DISPOSITIONS[disposition],
+            kind=_KINDS[directory],
+            delete_on_close=delete_on_close,
+            write_through=write_through,
+        )
+        return Handle(self, self._channel, call)
+
+    def stat(self, share: str, path: str) -> FileInfo:
+        call = self._execute_in_share(share, "stat", path=path)
+        return decode_file_info(call.get_response().stat)
+
+    def listdir(self, share: str, path: str = "") -> list[str]:
+        """Returns the names in a directory, without "." and ".."."""
+        body = messages.ListRequest(tree_id=self.connect_tree(share), path=path)
+        return [entry.name for entry in list_entries(self.call, body)]
+
+    def scandir(self, share: str, path: str = "", page_size: int = 0) -> Iterator[DirectoryEntry]:
+        """Yields a directory's entries, fetching `page_size` at a time; 0 is the maximum."""
+        body = messages.ListRequest(
+            tree_id=self.connect_tree(share), path=path, max_entry_count=page_size
+        )
+        for entry in list_entries(self.call, body):
+            yield DirectoryEntry(entry.name, decode_file_info(entry.info))
+
+    def mkdir(self, share: str, path: str) -> None:
+        self._execute_in_share(share, "make_directory", path=path).get_response()
+
+    def rename(self, share: str, path: str, new_path: str, replace: bool = False) -> None:
+        fields = {"path": path, "new_path": new_path, "replace": replace}
+        self._execute_in_share(share, "rename", **fields).get_response()
+
+    def link(self, share: str, path: str, new_path: str, replace: bool = False) -> None:
+        """Creates the hard link `new_path`."""
+        fields = {"path": path, "new_path": new_path, "replace": replace}
+        self._execute_in_share(share, "hard_link", **fields).get_response()
+
+    def delete(self, share: str, path: str) -> None:
+        """Deletes a file or an empty directory, once its last handle is closed."""
+        self._execute_in_share(share, "remove", path=path).get_response()
+
+    def get(self, database: str, key: bytes) -> bytes | None:
+        """Returns the value of `key` in a persistent database, or None if it is absent."""
+        body = self.administer("database_get", database=database, key=key)
+        return bytes(body.value) if body.HasField("value") else None
+
+    def items(self, database: str, prefix: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
+        """Yields each (key, value) whose key begins with `prefix`, in key order."""
+        last_key = None
+        while True:
+            page = self.administer(
+                "database_list", database=database, prefix=prefix, start_after=last_key
+            )
+            yield from ((entry.key, entry.value) for entry in page.entries)
+            if not page.has_more:
+                return
+            last_key = page.entries[-1].key
+
+    def commit(
+        self,
+        database: str,
+        compare: Mapping[bytes, bytes | None] | None = None,
+        put: Mapping[bytes, bytes] | None = None,
+        delete: Iterable[bytes] | None = None,
+    ) -> None:
+        """Applies `put` and `delete` on all nodes if each key in `compare` has its value, where
+        None expects an absent key. Otherwise raises `CompareFailed`."""
+        self.administer(
+            "database_commit",
+            transaction_id=os.urandom(16),
+            database=database,
+            comparisons=[{"key": key, "value": value} for key, value in (compare or {}).items()],
+            puts=[{"key": key, "value": value} for key, value in (put or {}).items()],
+            deletes=list(delete or ()),
+        )
+
+    def echo(self) -> None:
+        """Makes one round trip."""
+        self.call(messages.Request(echo={}))
+
+    def administer(self, operation: str, /, **fields: object) -> Any:
+        """Sends the field `operation` of admin.proto's AdminRequest. Returns the response's body,
+        or None if it has none."""
+        response = self.call(messages.Request(admin={operation: fields})).admin
+        body_name = response.WhichOneof("body")
+        return getattr(response, body_name) if body_name else None
+
+    def call(self, request: messages.Request) -> messages.Response:
+        """Sends any request of client.proto, and raises unless it succeeds. Handle IDs in
+        `request` are not checked against the loss of their session."""
+        return self._channel.execute(request).get_response()
+
+    def connect_tree(self, share: str) -> int:
+        """Returns the tree ID of `share`. The other methods call this when they need it."""
+        if share not in self._connected_shares:
+            tree_id = self._tree_ids.setdefault(share, next(self._unused_tree_ids))
+            self.call(messages.Request(tree_connect={"tree_id": tree_id, "share": share}))
+            self._connected_shares.add(share)
+        return self._tree_ids[share]
+
+    def disconnect_tree(self, share: str) -> None:
+        """Closes this session's handles in `share`."""
+        call = self._execute_in_share(share, "tree_disconnect")
+        self._connected_shares.discard(share)
+        call.get_response()
+
+    def _execute_in_share(self, share: str, operation: str, **fields: object) -> Call:
+        fields["tree_id"] = self.connect_tree(share)
+        call = self._channel.execute(messages.Request(**{operation: fields}))
+        if call.outcome is not None and call.outcome.status == Status.NETWORK_NAME_DELETED:
+            self._connected_shares.discard(share)
+        return call
+
+
+def _encode_mask(parameter: str, letters: str, bits: Mapping[str, int]) -> int:
+    mask = 0
+    for letter in letters:
+        if letter not in bits:
+            raise ValueError(
+                f"{parameter}={letters!r} is invalid; expected letters of {''.join(bits)!r}"
+            )
+        mask |= bits[letter]
+    return mask

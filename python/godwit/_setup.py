@@ -1,0 +1,145 @@
+"""Finds a node that starts or resumes a session."""
+
+import contextlib
+import itertools
+import random
+import ssl
+import threading
+import time
+from collections.abc import Callable, Collection
+from typing import NamedTuple
+
+import godwit.proto.client_pb2 as messages
+from godwit._config import Address, Config
+from godwit._connection import Connection
+from godwit._errors import ConnectionFailed, Error, Retry, SessionLost, Status, make_error
+
+_ATTEMPT_TIMEOUT = 2.0
+_ATTEMPT_INTERVAL = 0.1
+_OTHER_ADDRESS_DELAY = 0.25
+_LOGON_TIMEOUT = 15.0  # Password checks queue when many clients reconnect at once.
+
+_NEGOTIATE_PAYLOAD = messages.Request(
+    id=1, negotiate={"versions": [messages.PROTOCOL_VERSION_1]}
+).SerializeToString()
+SETUP_REQUEST_ID = 2
+
+
+class Attachment(NamedTuple):
+    """A connection, and the session that it carries."""
+
+    connection: Connection
+    session: messages.SessionResponse
+
+
+def shuffle_addresses(addresses: Collection[Address]) -> list[Address]:
+    # SystemRandom leaves the application's seeded generator unchanged.
+    return random.SystemRandom().sample(list(addresses), len(addresses))
+
+
+def start_session(
+    config: Config, addresses: list[Address], timeout: float, stop: threading.Event | None = None
+) -> Attachment:
+    """Logs on at the first of `addresses` that accepts, trying for `timeout` seconds.
+
+    Without `stop`, fails as soon as no address has a running node. With it, waits for a node to
+    start until it is set.
+    """
+    request = messages.Request(
+        id=SETUP_REQUEST_ID, session_setup={"user": config.user, "password": config.password}
+    )
+    deadline = time.monotonic() + timeout
+    while True:
+        failures: dict[Address, Exception] = {}
+        for address in addresses:
+            try:
+                return _attach(config, address, request, min(timeout, _LOGON_TIMEOUT))
+            except (OSError, Retry) as error:
+                failures[address] = error
+        if time.monotonic() >= deadline or (
+            stop.is_set() if stop else not any(map(_is_transient, failures.values()))
+        ):
+            causes = (f"{host}:{port}: {error}" for (host, port), error in failures.items())
+            raise ConnectionFailed(f"cannot start a session: {'; '.join(causes)}")
+        time.sleep(_ATTEMPT_INTERVAL)
+
+
+def _is_transient(error: Exception) -> bool:
+    return isinstance(error, (Retry, TimeoutError, ConnectionResetError, ssl.SSLEOFError))
+
+
+def _attach(
+    config: Config, address: Address, request: messages.Request, timeout: float
+) -> Attachment:
+    """Sends the session_setup or session_resume `request` on a new connection."""
+    with contextlib.ExitStack() as cleanup:
+        connection = Connection(config, address, _ATTEMPT_TIMEOUT)
+        cleanup.callback(connection.close)
+        connection.send(_NEGOTIATE_PAYLOAD, request.SerializeToString())
+        for operation in ("negotiate", request.WhichOneof("body")):
+            response = connection.wait_for_response(timeout)
+            if response.status != Status.SUCCESS:
+                detail = f"{operation} user={config.user!r} {response.error_message}"
+                raise make_error(response.status, detail.rstrip())
+        cleanup.pop_all()
+        return Attachment(connection, response.session)
+
+
+class Reconnection:
+    """Background attempts to get a connection with a session.
+
+    `report` receives each conclusive outcome on the attempt's thread, even after `cancel`, and
+    owns the connection in it.
+    """
+
+    def __init__(
+        self,
+        config: Config,
+        timeout: float,
+        report: Callable[["Reconnection", Attachment | Error], None],
+    ) -> None:
+        self.start_time = time.monotonic()
+        self._config = config
+        self._timeout = timeout
+        self._report = report
+        self._stop = threading.Event()
+        self._first_failure = threading.Event()
+
+    def start_new_session(self, addresses: list[Address]) -> None:
+        self._start_thread(lambda: self._log_on(addresses))
+
+    def start_resume(self, address: Address, request: messages.Request) -> None:
+        others = [other for other in self._config.get_all_addresses() if other != address]
+        self._start_thread(lambda: self._resume([address], request, delay=0))
+        self._start_thread(
+            lambda: self._resume(shuffle_addresses(others), request, _OTHER_ADDRESS_DELAY)
+        )
+
+    def cancel(self) -> None:
+        self._stop.set()
+
+    @staticmethod
+    def _start_thread(target: Callable[[], None]) -> None:
+        threading.Thread(target=target, name="godwit-reconnect", daemon=True).start()
+
+    def _log_on(self, addresses: list[Address]) -> None:
+        try:
+            self._report(self, start_session(self._config, addresses, self._timeout, self._stop))
+        except Error as error:
+            self._report(self, error)
+
+    def _resume(self, addresses: list[Address], request: messages.Request, delay: float) -> None:
+        self._first_failure.wait(delay)
+        for address in itertools.cycle(addresses):
+            if self._stop.is_set():
+                return
+            try:
+                return self._report(self, _attach(self._config, address, request, _ATTEMPT_TIMEOUT))
+            except SessionLost as error:
+                return self._report(self, error)
+            except (OSError, Error) as error:
+                if time.monotonic() >= self.start_time + self._timeout:
+                    message = f"cannot resume within timeout={self._timeout} s: {error}"
+                    return self._report(self, ConnectionFailed(message))
+            self._first_failure.set()
+            self._stop.wait(_ATTEMPT_INTERVAL)

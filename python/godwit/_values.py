@@ -1,0 +1,53 @@
+"""The values that requests return."""
+
+import dataclasses
+from typing import NamedTuple
+
+import godwit.proto.client_pb2 as messages
+
+
+class FencingToken(NamedTuple):
+    """Compares greater for each later grant on the same file, also across node failures."""
+
+    generation: int
+    sequence_number: int
+
+
+@dataclasses.dataclass(frozen=True)
+class FileInfo:
+    """A file's metadata. Times are nanoseconds since the Unix epoch."""
+
+    is_directory: bool
+    is_read_only: bool
+    file_id: int
+    size: int
+    allocated_size: int
+    link_count: int
+    creation_time: int
+    access_time: int
+    modification_time: int
+    change_time: int
+
+
+@dataclasses.dataclass(frozen=True)
+class HandleInfo(FileInfo):
+    """An open file's metadata. `path` follows renames."""
+
+    path: str
+    is_delete_pending: bool
+
+
+class DirectoryEntry(NamedTuple):
+    name: str
+    info: FileInfo
+
+
+_FILE_INFO_FIELDS = [field.name for field in dataclasses.fields(FileInfo)]
+
+
+def decode_file_info(info: messages.FileInfo) -> FileInfo:
+    return FileInfo(*[getattr(info, name) for name in _FILE_INFO_FIELDS])
+
+
+def decode_fencing_token(token: messages.FencingToken) -> FencingToken:
+    return FencingToken(token.generation, token.sequence_number)

@@ -1,0 +1,1 @@
+"""The messages of the native protocol, which the build generates."""

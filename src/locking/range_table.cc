@@ -7,11 +7,15 @@
 namespace godwit::locking {
 namespace {
 
+// Symmetric: a shared lock must not overtake its own handle's exclusive request, which it would
+// block.
 bool HasConflict(const RangeRequest& request, const RangeRequest& earlier) {
+  const bool is_same_owner = request.owner == earlier.owner;
   for (const RangeLock& requested : request.locks) {
     for (const RangeLock& held : earlier.locks) {
       if (HasOverlap(requested.range, held.range) &&
-          HasModeConflict(requested.mode, held.mode, request.owner == earlier.owner)) {
+          (HasModeConflict(requested.mode, held.mode, is_same_owner) ||
+           HasModeConflict(held.mode, requested.mode, is_same_owner))) {
         return true;
       }
     }
@@ -73,18 +77,18 @@ RangeOutcome RangeTable::TryGrant(Waiter& waiter, Queue::const_iterator position
 RangeTable::Obstacle RangeTable::FindObstacle(const RangeRequest& request,
                                               Queue::const_iterator position) const {
   if (HasLockConflict(request, std::nullopt)) return Obstacle::kBlocked;
+  bool is_delayed = std::ranges::any_of(request.locks, [&](RangeLock lock) {
+    return granted_.HasReservationConflict(request.owner, lock);
+  });
   for (auto earlier = waiters_.begin(); earlier != position; ++earlier) {
-    if (earlier->request.IsReservation() || !HasConflict(request, earlier->request)) continue;
-    if (request.IsReservation()) {
-      if (earlier->obstacle == Obstacle::kDelayed) return Obstacle::kDelayed;
+    if (!HasConflict(request, earlier->request)) continue;
+    if (request.IsReservation() || earlier->request.IsReservation()) {
+      is_delayed |= earlier->obstacle == Obstacle::kDelayed;
     } else if (!HasLockConflict(earlier->request, request.owner)) {
       return Obstacle::kBlocked;
     }
   }
-  const bool is_reserved = std::ranges::any_of(request.locks, [&](RangeLock lock) {
-    return granted_.HasReservationConflict(request.owner, lock);
-  });
-  return is_reserved ? Obstacle::kDelayed : Obstacle::kNone;
+  return is_delayed ? Obstacle::kDelayed : Obstacle::kNone;
 }
 
 bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const {
@@ -93,7 +97,7 @@ bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<Entr
   });
 }
 
-// One pass suffices, because a grant never removes an obstacle of an earlier waiter.
+// One pass suffices, because a grant never changes the obstacle of an earlier waiter.
 void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const RangeOutcome outcome = TryGrant(*waiter, waiter);

@@ -40,7 +40,8 @@ struct Resolution {
 // A lock request is *blocked* by a conflicting lock, or by an earlier conflicting waiter that the
 // requester's own locks do not block. It then waits if it is blocking, and is refused otherwise.
 // Any request can also be *delayed*, which is brief and never a reason to refuse it: a lock by a
-// conflicting reservation, and a reservation by a delayed lock, so that I/O cannot starve locks.
+// conflicting reservation, held or waiting, and a reservation by a delayed lock, so that I/O cannot
+// starve locks.
 class RangeTable {
  public:
   RangeOutcome Acquire(RangeRequest request);

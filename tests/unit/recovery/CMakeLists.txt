@@ -1,0 +1,3 @@
+godwit_add_test(recovery
+  SOURCES link_state_test.cc migration_test.cc record_cluster.cc recovery_test.cc waiter_order_test.cc
+  DEPENDS godwit::recovery godwit::simulation)

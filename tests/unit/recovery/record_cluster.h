@@ -1,0 +1,119 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "recovery/recovery.h"
+#include "simulation/peer_bus.h"
+
+namespace godwit::recovery {
+
+inline constexpr locking::ShareMode kShareAll{locking::Access::kAll, locking::Access::kAll};
+inline constexpr locking::ShareMode kDenyAll{locking::Access::kAll, locking::Access::kNone};
+inline constexpr locking::RangeLock kLock{{0, 10}, locking::RangeMode::kExclusive};
+
+struct Handle {
+  records::LockService& service;
+  records::HandleClaim& claim;
+  Version version;
+};
+
+// A blocking request for kLock.
+struct Waiter {
+  Waiter(Handle owner, std::optional<Duration> timeout)
+      : handle(owner),
+        wait(timeout, [this] { ++interim_answer_count; }),
+        result(owner.service.Lock(owner.claim, {&kLock, 1}, &wait)) {}
+
+  Status GetStatus() {
+    if (!result.IsReady()) return Status::kPending;
+    return result.GetResult() ? Status::kSuccess : result.GetResult().error();
+  }
+
+  Handle handle;
+  int interim_answer_count = 0;
+  records::LockWait wait;
+  simulation::Future<Result<Version>> result;
+};
+
+// Five nodes' records and recovery, on one file whose location master is node 4. The test takes
+// the role of membership.
+class RecordCluster : public testing::Test {
+ protected:
+  static constexpr int kNodeCount = 5;
+  static constexpr int kLocationMaster = 4;
+
+  void StartCluster(const records::Options& record_options, const Options& recovery_options = {});
+  void StartNode(int node);
+  void CrashNode(int node) { nodes_[node]->process.Crash(); }
+  // Gives all running nodes a view of themselves, with the lowest as recovery master.
+  void StartRecovery();
+  void Recover();
+  void RunUntilIdle() { simulation.RunFor(100ms); }
+  void HoldLink(int sender, int recipient);
+  void ReleaseLink(int sender, int recipient);
+
+  records::RecordManager& GetRecords(int node) { return nodes_[node]->records; }
+  bool IsDataMaster(int node) {
+    return GetRecords(node).GetRouter().GetStore().Find(key) != nullptr;
+  }
+  Counters& GetCounters(int node) { return nodes_[node]->process.GetCounters(); }
+
+  Handle Open(int node, locking::ShareMode mode = kShareAll);
+  Status Probe(int node, locking::ShareMode mode = kDenyAll);
+  Task<Status> StartClose(Handle handle);
+  void Close(Handle handle);
+  bool TryLock(Handle handle);
+  void Unlock(Handle handle);
+  Waiter& StartWaiter(Handle handle, std::optional<Duration> timeout = std::nullopt);
+  // Expects that each waiter is granted exactly when its predecessor unlocks.
+  void ExpectGrantOrder(const std::vector<Waiter*>& waiters);
+
+  simulation::Simulation simulation;
+  records::RecordKey key;
+  int record_message_count = 0;
+  int unlink_count = 0;
+  std::vector<NodeId> eviction_requests;
+
+ private:
+  struct Node {
+    Node(RecordCluster& cluster, NodeId id);
+
+    simulation::Process process;
+    records::RecordManager records;
+    Recovery recovery;
+  };
+
+  simulation::PeerBus<records::wire::RecordMessage> record_bus_{simulation};
+  simulation::PeerBus<wire::RecoveryMessage> recovery_bus_{simulation};
+  records::Options record_options_;
+  Options recovery_options_;
+  cluster_log::View view_;
+  std::deque<Node> incarnations_;
+  std::array<Node*, kNodeCount> nodes_{};
+  std::deque<Waiter> waiters_;
+};
+
+// Runs a test with every migration mode and selection mode.
+class RecordClusterInEveryMode
+    : public RecordCluster,
+      public testing::WithParamInterface<std::tuple<records::MigrationMode, SelectionMode>> {
+ public:
+  static auto GetModes() {
+    using enum records::MigrationMode;
+    return testing::Combine(
+        testing::Values(kAlways, kSticky, kAdaptive),
+        testing::Values(SelectionMode::kCentralized, SelectionMode::kDistributed));
+  }
+
+ protected:
+  void SetUp() override {
+    StartCluster({.migration_mode = std::get<0>(GetParam()), .empty_record_capacity = 0},
+                 {.selection_mode = std::get<1>(GetParam()), .chunk_size = 1});
+  }
+};
+
+}  // namespace godwit::recovery

@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+
+#include "unit/recovery/record_cluster.h"
+
+namespace godwit::recovery {
+namespace {
+
+using simulation::Future;
+using RecoveryTest = RecordClusterInEveryMode;
+INSTANTIATE_TEST_SUITE_P(, RecoveryTest, RecoveryTest::GetModes());
+
+TEST_P(RecoveryTest, KeepsSurvivorsGrantsAndDropsTheDeadDataMasters) {
+  const Handle dead = Open(0);
+  const Handle survivor = Open(1);
+  ASSERT_TRUE(TryLock(dead));
+  ASSERT_TRUE(IsDataMaster(0));
+  CrashNode(0);
+  CrashNode(kLocationMaster);
+  Recover();
+  EXPECT_EQ(Probe(2), Status::kSharingViolation);
+  EXPECT_TRUE(TryLock(survivor));
+  Close(survivor);
+  EXPECT_EQ(Probe(2), Status::kSuccess);
+}
+
+TEST_P(RecoveryTest, KeepsAnOpenMadeBetweenTwoRecoveriesWithoutMigration) {
+  const Handle first = Open(0, kDenyAll);
+  Recover();
+  Close(first);
+  EXPECT_GT(Open(0, kDenyAll).version, first.version);
+  Recover();
+  EXPECT_EQ(Probe(1), Status::kSharingViolation);
+}
+
+TEST_P(RecoveryTest, ClosedFileStaysClosedWhenVacuumIsInterrupted) {
+  const Handle handle = Open(1, kDenyAll);
+  HoldLink(1, kLocationMaster);
+  Close(handle);
+  RunUntilIdle();
+  ASSERT_EQ(GetCounters(1).GetCount("records.vacuumed"), 1U);
+  ReleaseLink(1, kLocationMaster);
+  Recover();
+  EXPECT_EQ(GetCounters(kLocationMaster).GetCount("records.stale_message_dropped"), 1U);
+  Open(2, kDenyAll);
+  EXPECT_EQ(Probe(3), Status::kSharingViolation);
+}
+
+// The dropped reply is a grant or the record itself, depending on the migration mode.
+TEST_P(RecoveryTest, DropsAReplyOfThePreviousGeneration) {
+  Open(0, {});
+  HoldLink(0, 1);
+  Future open(GetRecords(1).GetLockService().Open(key, {kDenyAll}));
+  RunUntilIdle();
+  ReleaseLink(0, 1);
+  StartRecovery();
+  Future competing_open(GetRecords(0).GetLockService().Open(key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_EQ(GetCounters(1).GetCount("records.stale_message_dropped"), 1U);
+  EXPECT_NE(open.GetResult().has_value(), competing_open.GetResult().has_value());
+}
+
+TEST_P(RecoveryTest, HoldsAMessageOfTheNewGenerationUntilThaw) {
+  Open(1, kDenyAll);
+  GetCounters(1).SetObserver([&](std::string_view name) {
+    if (name == "recovery.thaw") HoldLink(0, 1);
+  });
+  StartRecovery();
+  Future probe(GetRecords(2).GetLockService().ProbeOpen(key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_EQ(GetCounters(1).GetCount("records.message_held_until_thaw"), 1U);
+  ReleaseLink(0, 1);
+  RunUntilIdle();
+  EXPECT_EQ(probe.GetResult(), Status::kSharingViolation);
+}
+
+TEST_P(RecoveryTest, FreezeDiscardsCachedLocations) {
+  const Handle owner = Open(0);
+  const Handle other = Open(1);
+  ASSERT_TRUE(TryLock(owner));
+  CrashNode(0);
+  Recover();
+  EXPECT_TRUE(TryLock(other));
+  Close(other);
+  RunUntilIdle();
+  EXPECT_EQ(Probe(1), Status::kSuccess);
+}
+
+TEST_P(RecoveryTest, SurvivesTheRecoveryMasterFailingInEachStep) {
+  ASSERT_TRUE(TryLock(Open(1)));
+  Waiter& waiter = StartWaiter(Open(2));
+  for (const std::string_view step : {"recovery.freeze", "recovery.select", "recovery.merge",
+                                      "recovery.queue", "recovery.thaw"}) {
+    SCOPED_TRACE(step);
+    GetCounters(0).SetObserver([this, step](std::string_view name) {
+      if (name == step) CrashNode(0);
+    });
+    StartRecovery();
+    RunUntilIdle();
+    ASSERT_TRUE(GetRecords(1).IsFrozen());
+    Recover();
+    StartNode(0);
+    Recover();
+    EXPECT_FALSE(TryLock(Open(0)));
+    EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+  }
+}
+
+TEST_P(RecoveryTest, RecoveryMasterEvictsOnlyTheStalledMember) {
+  HoldLink(2, 3);
+  StartRecovery();
+  simulation.RunFor(7s);
+  EXPECT_THAT(eviction_requests, testing::ElementsAre(NodeId{3}));
+}
+
+TEST_P(RecoveryTest, ReservationAndNameLockSurvive) {
+  const Handle writer = Open(1);
+  const Handle locker = Open(2);
+  const records::RecordKey name = records::MakeNameKey(0, 1, {});
+  auto reservation = simulation.RunTask(
+      writer.service.ReserveRange(writer.claim, {kLock.range, locking::RangeMode::kWrite}));
+  records::ScopedLock name_lock = simulation.RunTask(writer.service.LockName(name));
+  Future lock(locker.service.Lock(locker.claim, {&kLock, 1}));
+  Future next_name_lock(locker.service.LockName(name));
+  RunUntilIdle();
+  Recover();
+  EXPECT_FALSE(lock.IsReady());
+  EXPECT_FALSE(next_name_lock.IsReady());
+  *reservation = {};
+  name_lock = {};
+  RunUntilIdle();
+  EXPECT_TRUE(lock.GetResult());
+  EXPECT_TRUE(next_name_lock.IsReady());
+}
+
+}  // namespace
+}  // namespace godwit::recovery

@@ -1,0 +1,3 @@
+godwit_add_library(cluster_log
+  SOURCES cluster_log.cc compaction.cc directory.cc encoding.cc entry_reader.cc staged_file.cc
+  DEPENDS godwit::effects godwit::log_proto PkgConfig::xxhash)

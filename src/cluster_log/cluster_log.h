@@ -67,6 +67,8 @@ class ClusterLog {
   LogResult<Snapshot> ReadSnapshot();
 
  private:
+  LogResult<ClusterState> AppendState(const ClusterState& base, ClusterState state);
+
   FileSystem& file_system_;
   std::string cluster_directory_;
 };

@@ -1,0 +1,2 @@
+add_subdirectory(godwit)
+add_subdirectory(godwitd)

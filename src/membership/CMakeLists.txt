@@ -1,0 +1,16 @@
+godwit_add_library(membership
+  SOURCES
+    admission.cc
+    cluster_status.cc
+    coherence_proof.cc
+    death_monitor.cc
+    election.cc
+    eviction_plan.cc
+    failure_detector.cc
+    fencer.cc
+    incarnation_file.cc
+    joiner.cc
+    lease_keeper.cc
+    membership.cc
+    status_report.cc
+  DEPENDS godwit::cluster_log godwit::membership_proto)

@@ -1,15 +1,23 @@
 #pragma once
 
-#include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/function.h"
 #include "cluster_log/view.h"
 #include "effects/environment.h"
 #include "effects/storage.h"
 #include "effects/transport.h"
+#include "membership/admission.h"
 #include "membership/cluster_status.h"
+#include "membership/context.h"
+#include "membership/death_monitor.h"
+#include "membership/election.h"
+#include "membership/failure_detector.h"
+#include "membership/fencer.h"
 #include "membership/host.h"
+#include "membership/joiner.h"
+#include "membership/lease_keeper.h"
 #include "membership/options.h"
 
 namespace godwit::membership {
@@ -31,7 +39,6 @@ class Membership {
   Membership(Environment environment, Options options, Storage& storage,
              DatagramTransport& transport, Host& host, Scheduler& record_scheduler,
              Listener listener);
-  ~Membership();
 
   // Sets the transport's receiver and starts to join.
   void Start();
@@ -51,6 +58,45 @@ class Membership {
   void ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion);
 
   ClusterStatus GetStatus() const;
+
+ private:
+  Task<> RegisterAndJoin();
+  Task<> RemovePredecessorFiles();
+  bool IsCurrent(Generation generation) const;
+
+  void HandleTick();
+  void ProbeRecordLoop();
+  void HandleState(cluster_log::ClusterState state);
+  void HandleLease(Time expiry);
+  void HandleMessage(Member sender, std::string_view payload);
+  void HandleHeartbeat(Member sender, const proto::MembershipMessage& message);
+
+  proto::MembershipMessage BuildHeartbeat() const;
+  void BroadcastHeartbeat();
+  void SendHeartbeat(NodeId recipient);
+  void SendEvictionNotice(Member recipient);
+
+  void RestartProcess(std::string_view reason);
+  void RefuseToServe(const std::string& reason);
+
+  Context context_;
+  Scheduler& record_scheduler_;
+  Listener listener_;
+  FailureDetector detector_;
+  DeathMonitor monitor_;
+  Fencer fencer_;
+  Admission admission_;
+  Joiner joiner_;
+  LeaseKeeper lease_keeper_;
+  Election election_;
+
+  Registration registration_;
+  Timer tick_timer_;
+  Time next_heartbeat_time_;
+  Duration record_probe_time_{};  // On the running clock.
+  bool is_record_probe_pending_ = false;
+  ThrottledWarning warning_;
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::membership

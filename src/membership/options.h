@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,6 +15,12 @@ enum class FencingMethod : std::uint8_t {
   kCommand,  // Host::RunFenceAgent.
   kStorage,  // The file system's own fencing of a lost client.
 };
+
+// Returns the value of the configuration key `fencing`.
+constexpr std::string_view GetFencingMethodName(FencingMethod method) {
+  constexpr std::string_view kNames[] = {"process", "command", "storage"};
+  return kNames[ToInteger(method)];
+}
 
 struct Options {
   std::string cluster_directory;  // Initialized by ClusterLog::CreateCluster.

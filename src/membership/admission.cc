@@ -1,0 +1,139 @@
+#include "membership/admission.h"
+
+#include <algorithm>
+
+#include "membership/coherence_proof.h"
+
+namespace godwit::membership {
+namespace {
+
+constexpr Duration kApplicantTimeout = 1s;
+
+// Unless all nodes are present, a group is admitted when it stops growing, or after the maximum.
+constexpr Duration kGroupIdleDelay = 150ms;
+constexpr Duration kMaxGroupDelay = 600ms;
+
+// The readmission delay doubles with each further removal within the window.
+constexpr Duration kBackoffWindow = 60s;
+constexpr std::size_t kFreeRemovalCount = 2;
+constexpr Duration kMinBackoff = 1s;
+constexpr std::size_t kMaxDoublingCount = 3;
+
+}  // namespace
+
+void Admission::HandleView(const cluster_log::View& previous_view) {
+  const cluster_log::View& view = context_.GetView();
+  for (const Member member : previous_view.members) {
+    if (!view.HasMember(member)) RecordRemoval(member.id);
+  }
+  for (const Member member : view.members) {
+    if (!previous_view.HasMember(member)) RemoveApplicant(member.id);
+  }
+  // Readiness refers to the members of one view.
+  for (auto& [id, applicant] : applicants_) applicant.ready_time.reset();
+}
+
+void Admission::HandleTick() {
+  const Time oldest_time = context_.GetTime() - kApplicantTimeout;
+  for (auto next = applicants_.begin(); next != applicants_.end();) {
+    const auto& [id, applicant] = *next++;
+    if (applicant.request_time < oldest_time) RemoveApplicant(id);
+  }
+}
+
+void Admission::HandleRequest(Member sender, const proto::MembershipMessage& message) {
+  if (context_.GetView().HasMember(sender)) return;
+  if (applicants_[sender.id].incarnation != sender.incarnation) RemoveApplicant(sender.id);
+  Applicant& applicant = applicants_[sender.id];
+  applicant.incarnation = sender.incarnation;
+  applicant.process_id = message.process_id();
+  applicant.request_time = context_.GetTime();
+
+  const proto::JoinRequest& request = message.join_request();
+  if (!request.is_ready() || Generation{message.generation()} != context_.GetView().generation) {
+    applicant.ready_time.reset();
+  } else if (!applicant.ready_time) {
+    applicant.ready_time = applicant.request_time;
+  }
+
+  if (Incarnation{request.challenger_incarnation()} != context_.self.incarnation) return;
+  if (applicant.challenge_state == ChallengeState::kWritten) {
+    SendChallenge(sender);
+  } else if (applicant.challenge_state == ChallengeState::kNone) {
+    applicant.challenge_state = ChallengeState::kWriting;
+    tasks_.Spawn(WriteChallenge(sender));
+  }
+}
+
+void Admission::RemoveApplicant(NodeId id) {
+  const auto entry = applicants_.extract(id);
+  if (entry && entry.mapped().challenge_file) context_.CloseFile(*entry.mapped().challenge_file);
+}
+
+std::optional<std::uint32_t> Admission::FindProcessId(NodeId id) const {
+  const auto entry = applicants_.find(id);
+  if (entry == applicants_.end()) return std::nullopt;
+  return entry->second.process_id;
+}
+
+std::vector<Member> Admission::SelectJoiners() const {
+  const std::vector<Member>& members = context_.GetView().members;
+  const Time now = context_.GetTime();
+  std::vector<Member> joiners;
+  Time first_ready_time = Time::max();
+  Time last_ready_time = Time::min();
+  for (const auto& [id, applicant] : applicants_) {
+    if (!applicant.ready_time || std::ranges::count(members, id, &Member::id) > 0) continue;
+    if (backoffs_.contains(id) && now < backoffs_.at(id).end_time) continue;
+    joiners.push_back({id, applicant.incarnation});
+    first_ready_time = std::min(first_ready_time, *applicant.ready_time);
+    last_ready_time = std::max(last_ready_time, *applicant.ready_time);
+  }
+  const bool is_due = members.size() + joiners.size() >= context_.options.node_ids.size() ||
+                      last_ready_time <= now - kGroupIdleDelay ||
+                      first_ready_time <= now - kMaxGroupDelay;
+  if (!is_due) joiners.clear();
+  return joiners;
+}
+
+Task<> Admission::WriteChallenge(Member joiner) {
+  const auto file = co_await context_.RunIncarnationJob([&](const Directory& directory) {
+    return WriteCoherenceChallenge(directory, joiner, context_.self);
+  });
+  const auto entry = applicants_.find(joiner.id);
+  if (entry == applicants_.end() || entry->second.incarnation != joiner.incarnation ||
+      entry->second.challenge_state != ChallengeState::kWriting) {
+    if (file && *file) context_.CloseFile(**file);
+  } else if (file) {
+    entry->second.challenge_state = ChallengeState::kWritten;
+    entry->second.challenge_file = *file;
+    SendChallenge(joiner);
+  } else {
+    entry->second.challenge_state = ChallengeState::kNone;
+    warning_.Log(context_, file.error().message);
+  }
+}
+
+void Admission::SendChallenge(Member joiner) {
+  proto::MembershipMessage message;
+  proto::JoinChallenge& challenge = *message.mutable_join_challenge();
+  challenge.set_joiner_incarnation(ToInteger(joiner.incarnation));
+  challenge.set_fencing_method(std::string(GetFencingMethodName(context_.options.fencing_method)));
+  challenge.set_boot_id(context_.identity.boot_id);
+  context_.transport.Send(joiner.id, context_.EncodeMessage(std::move(message)));
+}
+
+void Admission::RecordRemoval(NodeId id) {
+  const Time now = context_.GetTime();
+  Backoff& backoff = backoffs_[id];
+  backoff.removal_times.push_back(now);
+  while (backoff.removal_times.front() < now - kBackoffWindow) backoff.removal_times.pop_front();
+  backoff.end_time = now;
+  if (const std::size_t count = backoff.removal_times.size(); count > kFreeRemovalCount) {
+    context_.counters.Increment("membership.readmission_backoff");
+    backoff.end_time +=
+        kMinBackoff * (1 << std::min(count - kFreeRemovalCount - 1, kMaxDoublingCount));
+  }
+}
+
+}  // namespace godwit::membership

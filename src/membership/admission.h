@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+
+namespace godwit::membership {
+
+// A member's side of admission. Every member tracks the applicants; the master challenges them and
+// admits them in groups, since each view costs a recovery.
+class Admission {
+ public:
+  explicit Admission(const Context& context) : context_(context) {}
+
+  void HandleView(const cluster_log::View& previous_view);
+  void HandleTick();
+  void HandleRequest(Member sender, const proto::MembershipMessage& message);
+  void RemoveApplicant(NodeId id);
+
+  // Returns nullopt unless `id` is an applicant.
+  std::optional<std::uint32_t> FindProcessId(NodeId id) const;
+
+  // Returns the applicants to admit now.
+  std::vector<Member> SelectJoiners() const;
+
+ private:
+  enum class ChallengeState : std::uint8_t { kNone, kWriting, kWritten };
+
+  struct Applicant {
+    Incarnation incarnation{};
+    std::uint32_t process_id = 0;
+    Time request_time;
+    std::optional<Time> ready_time;
+    ChallengeState challenge_state = ChallengeState::kNone;
+    std::optional<Descriptor> challenge_file;
+  };
+
+  struct Backoff {
+    std::deque<Time> removal_times;
+    Time end_time;
+  };
+
+  Task<> WriteChallenge(Member joiner);
+  void SendChallenge(Member joiner);
+  void RecordRemoval(NodeId id);
+
+  const Context& context_;
+  std::map<NodeId, Applicant> applicants_;
+  std::map<NodeId, Backoff> backoffs_;
+  ThrottledWarning warning_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::membership

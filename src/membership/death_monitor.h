@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+#include "membership/failure_detector.h"
+#include "membership/incarnation_file.h"
+#include "membership/poll_timer.h"
+
+namespace godwit::membership {
+
+// Polls the incarnation files of evicted nodes and of members whose heartbeats are late, to learn
+// that they are dead or that their leases have ended.
+class DeathMonitor {
+ public:
+  // `handle_death` runs whenever a new proof of death is found.
+  DeathMonitor(const Context& context, const FailureDetector& detector, Callback handle_death);
+
+  void Start(Registration registration);
+  void HandleView();
+
+  // Polls the view's incarnation of `id` now, and at short intervals for a moment.
+  void ExpectDeath(NodeId id);
+
+  // These require that the view lists `member`.
+  bool IsProvenDead(Member member) const;
+  bool HasLeaseEnded(Member member) const;
+  bool HasCounterStopped(Member member) const;
+
+ private:
+  struct Observation {
+    bool is_dead = false;
+    std::optional<std::uint64_t> counter;
+    Time first_read_time;  // The end of the first read that returned `counter`.
+    Time last_read_time;
+    Duration unchanged_duration{};
+    Time fast_poll_deadline = Time::min();
+    Time eviction_time = Time::max();  // When this node saw the eviction.
+    Time lease_end = Time::max();      // Includes the fencing margin.
+  };
+
+  Task<> PollIncarnations(Registration registration);
+  Task<> ProbeTargets(std::vector<Member> targets, const Registration& registration);
+  bool IsTarget(Member member, const Observation& observation) const;
+  Duration GetPollInterval() const;
+  void RecordCounter(Observation& observation, std::uint64_t counter, Time read_start_time);
+
+  const Context& context_;
+  const FailureDetector& detector_;
+  Callback handle_death_;
+  std::map<Member, Observation> observations_;
+  PollTimer poll_timer_;
+  ThrottledWarning warning_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::membership

@@ -1,0 +1,121 @@
+#include "membership/election.h"
+
+#include <algorithm>
+
+#include "cluster_log/cluster_log.h"
+#include "membership/timing.h"
+
+namespace godwit::membership {
+
+using cluster_log::View;
+
+Election::Election(const Context& context, const FailureDetector& detector,
+                   const DeathMonitor& monitor, const Fencer& fencer, const Admission& admission,
+                   Callback read_log)
+    : context_(context),
+      detector_(detector),
+      monitor_(monitor),
+      fencer_(fencer),
+      admission_(admission),
+      read_log_(std::move(read_log)) {}
+
+void Election::ProposeIfDue() {
+  if (context_.is_stopped || context_.is_record_loop_stuck) return;
+  if (is_appending_ || superseded_index_ == context_.state.index) return;
+  std::optional<View> view = context_.IsMember() ? PlanSuccessor() : PlanTakeover();
+  if (view) tasks_.Spawn(AppendView(std::move(*view)));
+}
+
+// A non-member judges by the storage, not by the network: otherwise the losers of a partition
+// would restart and evict the winners.
+std::optional<View> Election::PlanTakeover() {
+  std::vector<NodeId> evicted_ids;
+  for (const Member member : context_.GetView().members) {
+    if (!monitor_.IsProvenDead(member) && !monitor_.HasCounterStopped(member)) return std::nullopt;
+    evicted_ids.push_back(member.id);
+  }
+  View view = BuildView(evicted_ids, {context_.self});
+  // A node cannot fence its own ID.
+  const auto predecessor = std::ranges::find(view.evicted, context_.self.id, &Member::id);
+  if (predecessor == view.evicted.end()) return view;
+  warning_.Log(context_,
+               fmt::format("cannot start: this node's previous process is not proven dead; once "
+                           "it cannot write, create the file {}",
+                           GetDeathFilePath(context_.options.cluster_directory, *predecessor)));
+  return std::nullopt;
+}
+
+std::optional<View> Election::PlanSuccessor() {
+  if (!context_.HasLease()) {
+    round_.eviction_wait_start.reset();
+    return std::nullopt;
+  }
+  const auto evicted_ids = SelectEvictions();
+  if (!evicted_ids) return std::nullopt;
+  if (!evicted_ids->empty()) return BuildView(*evicted_ids, {});
+  if (!context_.IsMaster()) return std::nullopt;
+
+  if (!context_.GetView().IsSettled()) {
+    View view = BuildView({}, {});
+    if (view.evicted == context_.GetView().evicted) return std::nullopt;
+    return view;
+  }
+  std::vector<Member> joiners;
+  if (round_.is_recovered && !fencer_.IsAgentRunning()) joiners = admission_.SelectJoiners();
+  if (joiners.empty() && !round_.is_new_view_requested) return std::nullopt;
+  return BuildView({}, std::move(joiners));
+}
+
+std::optional<std::vector<NodeId>> Election::SelectEvictions() {
+  std::vector<MemberHealth> members;
+  for (const Member member : context_.GetView().members) {
+    MemberHealth& health = members.emplace_back(detector_.GetHealth(member));
+    health.is_dead = monitor_.IsProvenDead(member);
+    health.has_failed |= round_.failed_ids.contains(member.id);
+  }
+  EvictionPlan plan = PlanEvictions(members, context_.self.id, context_.GetView().recovery_master);
+  if (plan.evicted_ids.empty()) {
+    round_.eviction_wait_start.reset();
+    return plan.evicted_ids;
+  }
+  const Duration now = context_.running_clock.GetElapsed();
+  if (!round_.eviction_wait_start) round_.eviction_wait_start = now;
+  if (now - *round_.eviction_wait_start < plan.delay) return std::nullopt;
+  return plan.evicted_ids;
+}
+
+View Election::BuildView(const std::vector<NodeId>& evicted_ids,
+                         std::vector<Member> joiners) const {
+  View view{.members = std::move(joiners),
+            .recovery_master = context_.self.id,
+            .evicted = context_.GetView().evicted};
+  for (const Member member : context_.GetView().members) {
+    const bool is_evicted = std::ranges::binary_search(evicted_ids, member.id);
+    (is_evicted ? view.evicted : view.members).push_back(member);
+  }
+  std::erase_if(view.evicted, [this](Member member) { return fencer_.CanDeclareDead(member); });
+  std::ranges::sort(view.members);
+  std::ranges::sort(view.evicted);
+  return view;
+}
+
+Task<> Election::AppendView(View view) {
+  is_appending_ = true;
+  context_.counters.Increment("membership.proposal");
+  const cluster_log::ClusterState base = context_.state;
+  const auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
+    return cluster_log::ClusterLog(file_system, context_.options.cluster_directory)
+        .AppendView(base, std::move(view));
+  });
+  read_log_();
+  if (appended || appended.error().code == cluster_log::LogErrorCode::kConflict) {
+    context_.counters.Increment(appended ? "membership.proposal_won" : "membership.proposal_lost");
+    superseded_index_ = base.index;
+  } else {
+    warning_.Log(context_, "cannot append a view: " + appended.error().message);
+    co_await SleepFor(context_.scheduler, kRenewalInterval);
+  }
+  is_appending_ = false;
+}
+
+}  // namespace godwit::membership

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "membership/admission.h"
+#include "membership/context.h"
+#include "membership/death_monitor.h"
+#include "membership/failure_detector.h"
+#include "membership/fencer.h"
+
+namespace godwit::membership {
+
+// Decides whether this node proposes the next view, and appends it. The winner is the master.
+class Election {
+ public:
+  // `read_log` asks for the log's tail to be read now.
+  Election(const Context& context, const FailureDetector& detector, const DeathMonitor& monitor,
+           const Fencer& fencer, const Admission& admission, Callback read_log);
+
+  void HandleView() { round_ = {}; }
+
+  // These apply to the current view.
+  void HandleRecoveryCompletion() { round_.is_recovered = true; }
+  void RequestEviction(NodeId id) { round_.failed_ids.insert(id); }
+  void RequestNewView() { round_.is_new_view_requested = true; }
+
+  void ProposeIfDue();
+
+ private:
+  // What is forgotten with each view.
+  struct Round {
+    bool is_recovered = false;
+    bool is_new_view_requested = false;
+    std::set<NodeId> failed_ids;
+    std::optional<Duration> eviction_wait_start;  // On the running clock.
+  };
+
+  std::optional<cluster_log::View> PlanTakeover();
+  std::optional<cluster_log::View> PlanSuccessor();
+  // Returns nullopt while the delay of a planned eviction runs.
+  std::optional<std::vector<NodeId>> SelectEvictions();
+  cluster_log::View BuildView(const std::vector<NodeId>& evicted_ids,
+                              std::vector<Member> joiners) const;
+  Task<> AppendView(cluster_log::View view);
+
+  const Context& context_;
+  const FailureDetector& detector_;
+  const DeathMonitor& monitor_;
+  const Fencer& fencer_;
+  const Admission& admission_;
+  Callback read_log_;
+  Round round_;
+  bool is_appending_ = false;
+  std::optional<cluster_log::LogIndex> superseded_index_;  // A state known not to be the latest.
+  ThrottledWarning warning_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::membership

@@ -1,0 +1,113 @@
+#include "membership/eviction_plan.h"
+
+#include <algorithm>
+#include <bitset>
+#include <map>
+#include <optional>
+#include <tuple>
+
+namespace godwit::membership {
+namespace {
+
+constexpr Duration kRankDelay = 100ms;
+constexpr Duration kMaxRankDelay = 300ms;
+constexpr Duration kMinMinorityDelay = 400ms;
+constexpr Duration kMaxMinorityDelay = 1200ms;
+// For a node that the best side excludes: it proposes only if that side fails to.
+constexpr Duration kExcludedDelay = 2s;
+static_assert(kMaxRankDelay < kMinMinorityDelay);
+static_assert(kMaxMinorityDelay + kMaxRankDelay < kExcludedDelay);
+
+using NodeSet = std::bitset<kMaxNodeCount>;
+
+// For each node, the nodes with which a link has failed in either direction.
+using FailedLinks = std::map<NodeId, NodeSet>;
+
+FailedLinks CollectLinks(const std::vector<MemberHealth>& members,
+                         std::vector<NodeId> MemberHealth::* peer_ids) {
+  FailedLinks links;
+  for (const MemberHealth& member : members) {
+    NodeSet& peers = links[member.id];
+    for (const NodeId peer : member.*peer_ids) {
+      peers.set(ToInteger(peer));
+      links[peer].set(ToInteger(member.id));
+    }
+  }
+  return links;
+}
+
+// Returns the members that have not failed and that at least one reporting member hears.
+NodeSet FindCandidates(const std::vector<MemberHealth>& members) {
+  NodeSet heard;
+  NodeSet usable;
+  for (const MemberHealth& member : members) {
+    if (member.is_dead || member.has_failed) continue;
+    usable.set(ToInteger(member.id));
+    if (!member.has_report) continue;
+    NodeSet silent;
+    for (const NodeId peer : member.silent_ids) silent.set(ToInteger(peer));
+    heard |= ~silent;
+  }
+  return usable & heard;
+}
+
+// The greedy approximation of a maximum independent set. It is exact when the failed links isolate
+// single nodes or separate groups. Ties favor the master, then low IDs.
+NodeSet ChooseSide(const FailedLinks& links, NodeSet candidates, NodeId master,
+                   std::optional<NodeId> first) {
+  NodeSet side;
+  while (candidates.any()) {
+    std::optional<std::tuple<bool, std::size_t, bool, NodeId>> best;
+    for (const auto& [id, peers] : links) {
+      if (!candidates.test(ToInteger(id))) continue;
+      const std::tuple cost(id != first, (peers & candidates).count(), id != master, id);
+      if (!best || cost < *best) best = cost;
+    }
+    const auto chosen = std::get<NodeId>(*best);
+    side.set(ToInteger(chosen));
+    candidates &= ~(side | links.at(chosen));
+  }
+  return side;
+}
+
+Duration ComputeDelay(const std::vector<MemberHealth>& members, const NodeSet& side, NodeId self,
+                      NodeId master) {
+  const auto rank = std::ranges::count_if(members, [&](const MemberHealth& member) {
+    return self != master && member.id < self && side.test(ToInteger(member.id));
+  });
+  const Duration rank_delay = std::min(rank * kRankDelay, kMaxRankDelay);
+  const auto voter_count = std::ranges::count(members, false, &MemberHealth::is_dead);
+  const auto deficit = voter_count - 2 * static_cast<std::ptrdiff_t>(side.count());
+  if (deficit < 0) return rank_delay;
+  return rank_delay + kMinMinorityDelay +
+         (kMaxMinorityDelay - kMinMinorityDelay) * deficit / voter_count;
+}
+
+}  // namespace
+
+EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master) {
+  if (std::ranges::none_of(members, [](const MemberHealth& member) {
+        return member.is_dead || member.has_failed || !member.suspected_ids.empty();
+      })) {
+    return {};
+  }
+  // The links of one fault become suspected one by one, but by then all of them are silent.
+  const FailedLinks silent_links = CollectLinks(members, &MemberHealth::silent_ids);
+  const FailedLinks suspected_links = CollectLinks(members, &MemberHealth::suspected_ids);
+  const NodeSet candidates = FindCandidates(members);
+  const NodeSet side = ChooseSide(silent_links, candidates, master, self);
+
+  EvictionPlan plan;
+  for (const MemberHealth& member : members) {
+    if (member.is_dead || member.has_failed || (suspected_links.at(member.id) & side).any()) {
+      plan.evicted_ids.push_back(member.id);
+    }
+  }
+  if (self != master && !std::ranges::binary_search(plan.evicted_ids, master)) return {};
+  const NodeSet best_side = ChooseSide(silent_links, candidates, master, std::nullopt);
+  plan.delay =
+      best_side.test(ToInteger(self)) ? ComputeDelay(members, side, self, master) : kExcludedDelay;
+  return plan;
+}
+
+}  // namespace godwit::membership

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace godwit::membership {
+
+// What one node knows about one member of its view.
+struct MemberHealth {
+  NodeId id{};
+  bool is_dead = false;     // Proven dead.
+  bool has_failed = false;  // To be evicted whoever can reach it.
+  bool has_report = false;  // It is heard, so the lists below are current.
+  std::vector<NodeId> silent_ids;
+  std::vector<NodeId> suspected_ids;  // A subset of `silent_ids`.
+};
+
+struct EvictionPlan {
+  std::vector<NodeId> evicted_ids;  // Sorted.
+  Duration delay{};                 // The wait before `self` proposes it.
+};
+
+// Chooses a large side that contains `self` and whose members all reach each other, and evicts the
+// other members that have failed or are suspected. The plan is empty if there are none, or if
+// proposing it is the master's task. `members` is sorted by ID, and `self` has a report.
+EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master);
+
+}  // namespace godwit::membership

@@ -1,0 +1,92 @@
+#include "membership/failure_detector.h"
+
+#include <algorithm>
+
+#include "membership/timing.h"
+
+namespace godwit::membership {
+
+void FailureDetector::HandleView() {
+  const cluster_log::View& view = context_.GetView();
+  std::erase_if(peers_, [&](const auto& entry) { return !view.HasMember(entry.first); });
+  for (const Member member : view.members) {
+    if (member != context_.self) {
+      peers_.try_emplace(member, Peer{view.generation, context_.running_clock.GetElapsed()});
+    } else if (own_first_generation_ == Generation{}) {
+      own_first_generation_ = view.generation;
+    }
+  }
+}
+
+void FailureDetector::HandleTick() {
+  if (!context_.HasLease()) own_suspension_time_ = context_.running_clock.GetElapsed();
+}
+
+bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMessage& message) {
+  const auto entry = peers_.find(sender);
+  if (entry == peers_.end()) return false;
+  Peer& peer = entry->second;
+  peer.heard_at = context_.running_clock.GetElapsed();
+  peer.was_heard = true;
+  peer.message = message;
+  if (message.heartbeat().has_lease()) {
+    peer.suspended_since.reset();
+  } else if (!peer.suspended_since) {
+    peer.suspended_since = peer.heard_at;
+  }
+  return true;
+}
+
+Duration FailureDetector::GetSilence(const Peer& peer) const {
+  return context_.running_clock.GetElapsed() - peer.heard_at;
+}
+
+bool FailureDetector::HearsMajority() const {
+  const std::size_t member_count = context_.GetView().members.size();
+  return 2 * (member_count - GetOwnHealth().silent_ids.size()) > member_count;
+}
+
+MemberHealth FailureDetector::GetOwnHealth() const {
+  MemberHealth health{.id = context_.self.id, .has_report = true};
+  for (const auto& [member, peer] : peers_) {
+    const Duration silence = GetSilence(peer);
+    if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
+    if (silence >= kSuspicionTimeout) health.suspected_ids.push_back(member.id);
+  }
+  return health;
+}
+
+MemberHealth FailureDetector::GetHealth(Member member) const {
+  if (member == context_.self) return GetOwnHealth();
+  const Peer& peer = peers_.at(member);
+  MemberHealth health{.id = member.id};
+  // A peer is to blame only for the time during which this node had a lease.
+  health.has_failed =
+      peer.suspended_since &&
+      peer.heard_at - std::max(*peer.suspended_since, own_suspension_time_) >= kSuspicionTimeout;
+  health.has_report = peer.was_heard && GetSilence(peer) < kSilenceTimeout;
+  if (health.has_report) {
+    const Generation generation{peer.message.generation()};
+    health.silent_ids = FilterReport(peer.message.heartbeat().silent_node_ids(), generation);
+    health.suspected_ids = FilterReport(peer.message.heartbeat().suspected_node_ids(), generation);
+  }
+  return health;
+}
+
+// Drops the IDs by which the reporter meant an incarnation that is no longer a member.
+std::vector<NodeId> FailureDetector::FilterReport(
+    const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
+    Generation report_generation) const {
+  const std::vector<Member>& members = context_.GetView().members;
+  std::vector<NodeId> member_ids;
+  for (const std::uint32_t node_id : node_ids) {
+    const auto member = std::ranges::find(members, static_cast<NodeId>(node_id), &Member::id);
+    if (member == members.end()) continue;
+    const Generation first_generation =
+        *member == context_.self ? own_first_generation_ : peers_.at(*member).first_generation;
+    if (first_generation <= report_generation) member_ids.push_back(member->id);
+  }
+  return member_ids;
+}
+
+}  // namespace godwit::membership

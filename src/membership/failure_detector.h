@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+#include "membership/eviction_plan.h"
+
+namespace godwit::membership {
+
+// Tracks the heartbeats of the view's other members. All times are on the running clock.
+class FailureDetector {
+ public:
+  struct Peer {
+    Generation first_generation{};  // The first view in which this node saw it.
+    Duration heard_at{};            // The time of that view until its first heartbeat.
+    bool was_heard = false;
+    std::optional<Duration> suspended_since;
+    proto::MembershipMessage message;  // Its latest heartbeat.
+  };
+
+  explicit FailureDetector(const Context& context) : context_(context) {}
+
+  void HandleView();
+  void HandleTick();
+
+  // Returns false if `sender` is not a member.
+  bool HandleHeartbeat(Member sender, const proto::MembershipMessage& message);
+
+  const std::map<Member, Peer>& GetPeers() const { return peers_; }
+  Duration GetSilence(const Peer& peer) const;
+  bool HearsMajority() const;
+
+  // Returns this node's own report of whom it does not hear.
+  MemberHealth GetOwnHealth() const;
+  // Requires: `member` is in the view. Leaves `is_dead` unset.
+  MemberHealth GetHealth(Member member) const;
+
+ private:
+  std::vector<NodeId> FilterReport(const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
+                                   Generation report_generation) const;
+
+  const Context& context_;
+  std::map<Member, Peer> peers_;
+  Generation own_first_generation_{};
+  Duration own_suspension_time_{};  // When this node last had no lease.
+};
+
+}  // namespace godwit::membership

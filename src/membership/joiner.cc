@@ -1,0 +1,92 @@
+#include "membership/joiner.h"
+
+#include "membership/coherence_proof.h"
+#include "membership/timing.h"
+
+namespace godwit::membership {
+namespace {
+
+constexpr Duration kReachabilityProbeInterval = 400ms;
+constexpr Duration kReachabilityTimeout = 1s;
+
+}  // namespace
+
+void Joiner::RequestAdmission() {
+  // Admitting a node that some member cannot reach would evict one of the two.
+  const std::optional<NodeId> unreachable_id = FindUnreachableMember();
+  if (unreachable_id && context_.running_clock.GetElapsed() > 2 * kTakeoverTimeout) {
+    warning_.Log(context_, fmt::format("cannot join: no answer from node {}", *unreachable_id));
+  }
+  proto::MembershipMessage message;
+  proto::JoinRequest& request = *message.mutable_join_request();
+  request.set_is_ready(is_verified_ && !unreachable_id);
+  if (proof_) request.set_challenger_incarnation(ToInteger(proof_->master.incarnation));
+  const std::string payload = context_.EncodeMessage(std::move(message));
+
+  for (const auto& [member, peer] : detector_.GetPeers()) {
+    if (member.id == context_.self.id) continue;
+    const bool is_master = member.id == context_.GetView().recovery_master;
+    if (is_master || !peer.was_heard || detector_.GetSilence(peer) >= kReachabilityProbeInterval) {
+      context_.transport.Send(member.id, payload);
+    }
+    const bool needs_proof = !is_verified_ && !(proof_ && proof_->master == member);
+    if (is_master && peer.was_heard && needs_proof && !has_job_in_flight_) {
+      tasks_.Spawn(PrepareProof(member));
+    }
+  }
+}
+
+void Joiner::HandleChallenge(Member sender, const proto::JoinChallenge& challenge) {
+  if (has_job_in_flight_ || !proof_ || proof_->master != sender ||
+      Incarnation{challenge.joiner_incarnation()} != context_.self.incarnation) {
+    return;
+  }
+  const FencingMethod method = context_.options.fencing_method;
+  if (challenge.fencing_method() != GetFencingMethodName(method)) {
+    refuse_(fmt::format("this node has fencing={:?}, but node {} has fencing={:?}",
+                        GetFencingMethodName(method), sender.id, challenge.fencing_method()));
+  } else if (method == FencingMethod::kProcess &&
+             challenge.boot_id() != context_.identity.boot_id) {
+    refuse_(fmt::format(R"(node {} runs on another host, which fencing="process" cannot fence; )"
+                        R"(expected fencing="command" or fencing="storage")",
+                        sender.id));
+  } else {
+    tasks_.Spawn(VerifyProof());
+  }
+}
+
+std::optional<NodeId> Joiner::FindUnreachableMember() const {
+  for (const auto& [member, peer] : detector_.GetPeers()) {
+    if (!peer.was_heard || detector_.GetSilence(peer) >= kReachabilityTimeout) return member.id;
+  }
+  return std::nullopt;
+}
+
+Task<> Joiner::PrepareProof(Member master) {
+  DiscardProof();
+  has_job_in_flight_ = true;
+  const auto file = co_await context_.RunIncarnationJob([&](const Directory& directory) {
+    return PrepareCoherenceProof(directory, context_.self, master);
+  });
+  has_job_in_flight_ = false;
+  if (!file) co_return warning_.Log(context_, file.error().message);
+  proof_ = Proof{master, *file};
+}
+
+Task<> Joiner::VerifyProof() {
+  has_job_in_flight_ = true;
+  const auto incoherence = co_await context_.RunIncarnationJob([this](const Directory& directory) {
+    return FindIncoherence(directory, context_.self, proof_->master, proof_->file);
+  });
+  has_job_in_flight_ = false;
+  if (!incoherence) co_return warning_.Log(context_, incoherence.error().message);
+  DiscardProof();
+  if (*incoherence) co_return refuse_(**incoherence);
+  is_verified_ = true;
+}
+
+void Joiner::DiscardProof() {
+  if (proof_) context_.CloseFile(std::exchange(proof_, std::nullopt)->file);
+}
+
+}  // namespace godwit::membership

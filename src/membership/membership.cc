@@ -1,0 +1,273 @@
+#include "membership/membership.h"
+
+#include <algorithm>
+
+#include "cluster_log/cluster_log.h"
+#include "membership/status_report.h"
+#include "membership/timing.h"
+
+namespace godwit::membership {
+namespace {
+
+using cluster_log::ClusterState;
+using cluster_log::LogErrorCode;
+using cluster_log::View;
+
+std::string FormatNodeIds(const std::vector<Member>& members) {
+  std::vector<unsigned> ids;
+  ids.reserve(members.size());
+  for (const Member member : members) ids.push_back(ToInteger(member.id));
+  return fmt::format("[{}]", fmt::join(ids, ","));
+}
+
+}  // namespace
+
+Membership::Membership(Environment environment, Options options, Storage& storage,
+                       DatagramTransport& transport, Host& host, Scheduler& record_scheduler,
+                       Listener listener)
+    : context_{environment, std::move(options), host.GetIdentity(), storage, transport, host},
+      record_scheduler_(record_scheduler),
+      listener_(std::move(listener)),
+      detector_(context_),
+      monitor_(context_, detector_, [this] { election_.ProposeIfDue(); }),
+      fencer_(context_, monitor_),
+      admission_(context_),
+      joiner_(context_, detector_, [this](const std::string& reason) { RefuseToServe(reason); }),
+      lease_keeper_(
+          context_, detector_, [this](ClusterState state) { HandleState(std::move(state)); },
+          [this](Time expiry) { HandleLease(expiry); }),
+      election_(context_, detector_, monitor_, fencer_, admission_,
+                [this] { lease_keeper_.RequestRenewal(); }),
+      tick_timer_(environment.scheduler) {}
+
+void Membership::Start() { tasks_.Spawn(RegisterAndJoin()); }
+
+void Membership::HandleConnectionLoss(NodeId peer) {
+  monitor_.ExpectDeath(peer);
+  admission_.RemoveApplicant(peer);
+}
+
+void Membership::HandleRecoveryCompletion(Generation generation) {
+  if (!IsCurrent(generation)) return;
+  election_.HandleRecoveryCompletion();
+  election_.ProposeIfDue();
+}
+
+void Membership::RequestEviction(Generation generation, NodeId member) {
+  if (!IsCurrent(generation)) return;
+  if (member == context_.self.id) return RestartProcess("it makes no progress in recovery");
+  election_.RequestEviction(member);
+  election_.ProposeIfDue();
+}
+
+void Membership::RequestNewView(Generation generation) {
+  if (!IsCurrent(generation)) return;
+  election_.RequestNewView();
+  election_.ProposeIfDue();
+}
+
+void Membership::ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion) {
+  tasks_.Spawn([](Task<Result<void, std::string>> task, auto complete) -> Task<> {
+    complete(co_await task);
+  }(fencer_.ConfirmDeath(id), std::move(completion)));
+}
+
+ClusterStatus Membership::GetStatus() const {
+  return BuildClusterStatus(context_, detector_, admission_, BuildHeartbeat().heartbeat());
+}
+
+Task<> Membership::RegisterAndJoin() {
+  ClusterState state;
+  const auto register_incarnation = [&](const Directory& directory) -> LogResult<Registration> {
+    auto latest =
+        cluster_log::ClusterLog(directory.GetFileSystem(), context_.options.cluster_directory)
+            .ReadState();
+    if (!latest) return Fail(latest.error());
+    state = std::move(*latest);
+    return RegisterIncarnation(directory, context_.self, context_.identity);
+  };
+  LogResult<Registration> registration;
+  while (!(registration = co_await context_.RunIncarnationJob(register_incarnation))) {
+    const auto& [code, message] = registration.error();
+    if (code == LogErrorCode::kMissing || code == LogErrorCode::kDamaged) {
+      co_return RefuseToServe(message);
+    }
+    warning_.Log(context_, message);
+    co_await SleepFor(context_.scheduler, kRenewalInterval);
+  }
+  registration_ = std::move(*registration);
+  HandleState(std::move(state));
+  context_.transport.SetReceiver(
+      [this](Member sender, std::string_view payload) { HandleMessage(sender, payload); });
+  monitor_.Start(registration_);
+  lease_keeper_.Start();
+  HandleTick();
+}
+
+Task<> Membership::RemovePredecessorFiles() {
+  const auto removed = co_await context_.RunIncarnationJob([this](const Directory& directory) {
+    return RemovePredecessors(directory, context_.identity, registration_);
+  });
+  if (!removed) warning_.Log(context_, removed.error().message);
+}
+
+bool Membership::IsCurrent(Generation generation) const {
+  return context_.IsMember() && generation == context_.GetView().generation;
+}
+
+void Membership::HandleTick() {
+  if (context_.is_stopped) return;
+  tick_timer_.Start(kTickInterval, [this] { HandleTick(); });
+  context_.running_clock.HandleTick();
+  detector_.HandleTick();
+  admission_.HandleTick();
+  ProbeRecordLoop();
+  if (context_.is_record_loop_stuck) {
+    return warning_.Log(context_, "the record loop is stuck: heartbeats and renewals have stopped");
+  }
+  if (context_.IsMember()) {
+    if (context_.GetTime() >= next_heartbeat_time_) BroadcastHeartbeat();
+    lease_keeper_.PostponeKillTimer();
+    fencer_.HandleTick();
+  } else {
+    joiner_.RequestAdmission();
+  }
+  election_.ProposeIfDue();
+}
+
+void Membership::ProbeRecordLoop() {
+  const Duration now = context_.running_clock.GetElapsed();
+  if (is_record_probe_pending_) {
+    context_.is_record_loop_stuck = now - record_probe_time_ > kRecordLoopTimeout;
+  } else if (now - record_probe_time_ >= kRenewalInterval) {
+    is_record_probe_pending_ = true;
+    record_probe_time_ = now;
+    record_scheduler_.Post([this] {
+      context_.scheduler.Post(
+          [this] { is_record_probe_pending_ = context_.is_record_loop_stuck = false; });
+    });
+  }
+}
+
+void Membership::HandleState(ClusterState state) {
+  if (context_.is_stopped) return;
+  const View previous_view = std::exchange(context_.state, std::move(state)).view;
+  const View& view = context_.GetView();
+  if (view.generation == previous_view.generation) return;
+  detector_.HandleView();
+  monitor_.HandleView();
+  fencer_.HandleView();
+  admission_.HandleView(previous_view);
+
+  const bool was_member = previous_view.HasMember(context_.self);
+  if (!context_.IsMember()) {
+    if (was_member) RestartProcess(fmt::format("generation {} evicted it", view.generation));
+    return;
+  }
+  context_.logger.info("view: generation={} recovery_master={} members={} evicted={}",
+                       view.generation, view.recovery_master, FormatNodeIds(view.members),
+                       FormatNodeIds(view.evicted));
+  context_.counters.Increment("membership.view");
+  listener_.handle_view(view);
+  if (!was_member) tasks_.Spawn(RemovePredecessorFiles());
+  if (context_.IsMaster()) {
+    // A heartbeat with a new generation makes its recipient read the log.
+    BroadcastHeartbeat();
+    for (const Member member : view.evicted) SendEvictionNotice(member);
+  }
+}
+
+void Membership::HandleLease(Time expiry) {
+  const bool had_lease = context_.HasLease();
+  context_.lease_expiry = expiry;
+  listener_.handle_lease(expiry);
+  if (!had_lease) BroadcastHeartbeat();
+  election_.ProposeIfDue();
+}
+
+void Membership::HandleMessage(Member sender, std::string_view payload) {
+  if (context_.is_stopped) return;
+  proto::MembershipMessage message;
+  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return warning_.Log(context_, fmt::format("node {} sent a malformed message", sender.id));
+  }
+  if (message.cluster_id() != context_.state.cluster_id) {
+    return warning_.Log(
+        context_, fmt::format("node {} has cluster_id={:016x}, but {} has cluster_id={:016x}",
+                              sender.id, message.cluster_id(), context_.options.cluster_directory,
+                              context_.state.cluster_id));
+  }
+  if (Generation{message.generation()} > context_.GetView().generation) {
+    lease_keeper_.RequestRenewal();
+  }
+  switch (message.content_case()) {
+    case proto::MembershipMessage::kHeartbeat:
+      return HandleHeartbeat(sender, message);
+    case proto::MembershipMessage::kEvictionNotice:
+      if (Incarnation{message.eviction_notice().incarnation()} != context_.self.incarnation) return;
+      return RestartProcess(fmt::format("node {} reports its eviction", sender.id));
+    case proto::MembershipMessage::kJoinRequest:
+      if (!context_.IsMember()) return;
+      admission_.HandleRequest(sender, message);
+      return SendHeartbeat(sender.id);
+    case proto::MembershipMessage::kJoinChallenge:
+      return joiner_.HandleChallenge(sender, message.join_challenge());
+    case proto::MembershipMessage::CONTENT_NOT_SET:
+      return;
+  }
+}
+
+void Membership::HandleHeartbeat(Member sender, const proto::MembershipMessage& message) {
+  if (detector_.HandleHeartbeat(sender, message) || !context_.IsMember()) return;
+  // Only members send heartbeats, so the sender was evicted, or admitted in a view not yet read.
+  if (Generation{message.generation()} < context_.GetView().generation) {
+    SendEvictionNotice(sender);
+  } else {
+    SendHeartbeat(sender.id);
+  }
+}
+
+proto::MembershipMessage Membership::BuildHeartbeat() const {
+  proto::MembershipMessage message;
+  proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_has_lease(context_.HasLease());
+  const MemberHealth health = detector_.GetOwnHealth();
+  for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
+  for (const NodeId id : health.suspected_ids) heartbeat.add_suspected_node_ids(ToInteger(id));
+  fencer_.ReportErrors(heartbeat);
+  return message;
+}
+
+void Membership::BroadcastHeartbeat() {
+  // The tick nearest to the interval's end sends the next one.
+  next_heartbeat_time_ = context_.GetTime() - kTickInterval / 2 +
+                         GetHeartbeatInterval(context_.GetView().members.size());
+  const std::string payload = context_.EncodeMessage(BuildHeartbeat());
+  for (const auto& [member, peer] : detector_.GetPeers()) {
+    context_.transport.Send(member.id, payload);
+  }
+}
+
+void Membership::SendHeartbeat(NodeId recipient) {
+  if (context_.is_record_loop_stuck) return;
+  context_.transport.Send(recipient, context_.EncodeMessage(BuildHeartbeat()));
+}
+
+void Membership::SendEvictionNotice(Member recipient) {
+  proto::MembershipMessage message;
+  message.mutable_eviction_notice()->set_incarnation(ToInteger(recipient.incarnation));
+  context_.transport.Send(recipient.id, context_.EncodeMessage(std::move(message)));
+}
+
+void Membership::RestartProcess(std::string_view reason) {
+  if (std::exchange(context_.is_stopped, true)) return;
+  context_.logger.warn("this node restarts as a new incarnation: {}", reason);
+  context_.counters.Increment("membership.restart");
+  context_.host.RestartProcess();
+}
+
+void Membership::RefuseToServe(const std::string& reason) {
+  if (!std::exchange(context_.is_stopped, true)) context_.host.ExitProcess(reason);
+}
+
+}  // namespace godwit::membership

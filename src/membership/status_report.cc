@@ -1,0 +1,54 @@
+#include "membership/status_report.h"
+
+#include <map>
+
+#include "membership/timing.h"
+
+namespace godwit::membership {
+namespace {
+
+NodeState GetMemberState(const proto::Heartbeat& heartbeat) {
+  return heartbeat.has_lease() ? NodeState::kActive : NodeState::kSuspended;
+}
+
+NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::Peer& peer) {
+  if (detector.GetSilence(peer) >= kSilenceTimeout) return NodeState::kUnreachable;
+  return peer.was_heard ? GetMemberState(peer.message.heartbeat()) : NodeState::kJoining;
+}
+
+}  // namespace
+
+ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& detector,
+                                 const Admission& admission,
+                                 const proto::Heartbeat& own_heartbeat) {
+  const cluster_log::View& view = context.GetView();
+  std::map<NodeId, NodeStatus> nodes;
+  const proto::Heartbeat* master_heartbeat = &own_heartbeat;
+  for (const auto& [member, peer] : detector.GetPeers()) {
+    nodes[member.id] = {member.id, GetPeerState(detector, peer), peer.message.process_id()};
+    if (member.id == view.recovery_master) master_heartbeat = &peer.message.heartbeat();
+  }
+  nodes[context.self.id] = {
+      context.self.id, context.IsMember() ? GetMemberState(own_heartbeat) : NodeState::kJoining,
+      context.identity.process_id};
+  for (const Member member : view.evicted) {
+    NodeStatus& node = nodes[member.id] = {member.id, NodeState::kFencing};
+    for (const proto::FencingError& error : master_heartbeat->fencing_errors()) {
+      if (error.node_id() == ToInteger(member.id)) node.fencing_error = error.message();
+    }
+  }
+
+  ClusterStatus status{.view = view};
+  for (const NodeId id : context.options.node_ids) {
+    if (nodes.contains(id)) {
+      status.nodes.push_back(nodes.at(id));
+    } else if (const auto process_id = admission.FindProcessId(id)) {
+      status.nodes.push_back({id, NodeState::kJoining, *process_id});
+    } else {
+      status.nodes.push_back({id, NodeState::kDown});
+    }
+  }
+  return status;
+}
+
+}  // namespace godwit::membership

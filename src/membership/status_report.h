@@ -1,0 +1,14 @@
+#pragma once
+
+#include "membership/admission.h"
+#include "membership/cluster_status.h"
+#include "membership/context.h"
+#include "membership/failure_detector.h"
+
+namespace godwit::membership {
+
+// Describes every node from the view and the latest messages; sends none.
+ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& detector,
+                                 const Admission& admission, const proto::Heartbeat& own_heartbeat);
+
+}  // namespace godwit::membership

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+// The intervals that depend on each other. They are not configurable, because safety needs the
+// same values on every node.
+namespace godwit::membership {
+
+inline constexpr Duration kTickInterval = 50ms;
+
+inline constexpr Duration kRenewalInterval = 250ms;
+inline constexpr Duration kLeaseDuration = 3s;
+inline constexpr Duration kKillDelay = 250ms;      // From the lease's end to the kill timer.
+inline constexpr Duration kFencingMargin = 500ms;  // From the lease's end until peers rely on it.
+static_assert(kKillDelay < kFencingMargin);
+
+// A silent peer does not count toward a side of a partition; a suspected one can be evicted.
+inline constexpr Duration kSilenceTimeout = 1500ms;
+inline constexpr Duration kSuspicionTimeout = 3s;
+
+inline constexpr Duration kRecordLoopTimeout = 2s;
+
+// How long a member's counter must not change before a non-member evicts it.
+inline constexpr Duration kTakeoverTimeout = 4s;
+
+// Heartbeats go from every member to every other, so a large cluster sends fewer.
+constexpr Duration GetHeartbeatInterval(std::size_t member_count) {
+  return member_count <= 32 ? 250ms : 500ms;
+}
+
+}  // namespace godwit::membership

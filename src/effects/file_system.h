@@ -28,7 +28,7 @@ struct FileMetadata {
   std::uint64_t inode = 0;
   std::uint64_t size = 0;
   std::uint64_t allocated_size = 0;
-  std::uint32_t mode = 0;  // Permission bits.
+  std::uint32_t mode = 0;  // Permission, set-ID and sticky bits.
   std::uint32_t link_count = 0;
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
@@ -65,8 +65,8 @@ enum class OpenMode : std::uint8_t {
 // Blocking POSIX file calls, available inside a Storage job.
 //
 // A `path` is relative to `directory`, uses '/', and never resolves outside `directory`: an escape
-// through ".." or a symbolic link fails with cross_device_link. A `name` is one component, and is
-// not followed if it is a symbolic link.
+// through ".." fails with cross_device_link. A `name` is one component. Neither follows symbolic
+// links: opening through one fails with too_many_symbolic_link_levels.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -75,6 +75,8 @@ class FileSystem {
   // owns; nullopt selects the daemon's own, with which every job starts. Has no effect in a daemon
   // that does not run as root.
   virtual void SetCredentials(std::optional<Credentials> credentials) = 0;
+  // Returns the user as whom this job's calls check permissions.
+  virtual std::uint32_t GetUserId() const = 0;
 
   // Opens a configured directory for reading.
   virtual SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) = 0;
@@ -90,6 +92,8 @@ class FileSystem {
   virtual SystemResult<FileMetadata> GetMetadata(Descriptor file) = 0;
   virtual SystemResult<FileMetadata> GetMetadataAt(Descriptor directory,
                                                    const std::string& name) = 0;
+  virtual SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
+                                                     const std::string& name) = 0;
   virtual SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) = 0;
   // Succeeds if the current credentials may write `file`, or create names in it if it is a
   // directory.

@@ -1,0 +1,24 @@
+godwit_add_library(files
+  SOURCES
+    attributes.cc
+    close.cc
+    descriptor_cache.cc
+    directory_cache.cc
+    durability.cc
+    file_service.cc
+    handle_table.cc
+    io.cc
+    link_locator.cc
+    list.cc
+    member_poll.cc
+    metadata.cc
+    name_change_log.cc
+    names.cc
+    open.cc
+    owned_descriptor.cc
+    path_resolver.cc
+    range_locks.cc
+    rename.cc
+    rename_barriers.cc
+    share_roots.cc
+  DEPENDS godwit::effects godwit::files_proto godwit::records PkgConfig::utf8proc PkgConfig::xxhash)

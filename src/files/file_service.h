@@ -19,9 +19,13 @@
 
 namespace godwit::files {
 
+struct Context;
+
 struct FileServiceOptions {
-  std::size_t max_idle_descriptor_count = 4096;
+  std::size_t max_idle_descriptor_count = 6144;
   std::size_t max_directory_cache_bytes = std::size_t{64} << 20;
+  // From this size on, asking every member for a directory's changes replaces scanning it again.
+  std::size_t large_directory_entry_count = 4096;
 };
 
 // Files with Windows semantics, consistent across the cluster; see docs/file-semantics.md.
@@ -53,8 +57,8 @@ class FileService {
   Task<Result<std::size_t>> Read(Handle& handle, std::uint64_t offset, std::span<char> buffer);
   Task<Status> Write(Handle& handle, std::uint64_t offset, std::string_view data);
 
-  // Makes the handle's completed writes durable. Once that has failed, every later write, flush
-  // and close of the handle fails too.
+  // Makes the file's completed writes durable. Once that has failed, every later write, flush and
+  // close of the handle fails too. Needs kWriteData or kAppendData.
   Task<Status> Flush(Handle& handle);
 
   // If the first element unlocks, releases the ranges in order up to the first failure, after the
@@ -92,9 +96,7 @@ class FileService {
   std::size_t GetHandleCount() const;
 
  private:
-  struct Components;
-
-  std::unique_ptr<Components> components_;
+  std::unique_ptr<Context> context_;
 };
 
 }  // namespace godwit::files

@@ -13,7 +13,6 @@ constexpr std::uint32_t kReadBit = 4;
 constexpr std::uint32_t kWriteBit = 2;
 constexpr std::uint32_t kSearchBit = 1;
 constexpr std::size_t kMaxNameLength = 255;
-constexpr int kMaxLinkDepth = 40;
 constexpr std::uint64_t kBlockSize = 4096;
 
 std::string JoinPath(std::string directory, std::string_view name) {
@@ -126,7 +125,7 @@ SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
   return RunCall(FileOperation::kOpen, directory, path,
                  [&](File& base) -> SystemResult<Descriptor> {
                    std::vector<InodePointer> ancestors{base.inode};
-                   if (auto result = ResolvePath(ancestors, path, 0); !result)
+                   if (auto result = ResolvePath(ancestors, path); !result)
                      return Fail(result.error());
                    const InodePointer& inode = ancestors.back();
                    if (IsDirectory(*inode) && IsWritable(mode)) return Fail(errc::is_a_directory);
@@ -164,6 +163,18 @@ SystemResult<FileMetadata> SimulatedFileSystem::GetMetadataAt(Descriptor directo
       return ReadMetadata(*inode, caller_.id);
     });
   });
+}
+
+SystemResult<std::string> SimulatedFileSystem::ReadSymbolicLink(Descriptor directory,
+                                                                const std::string& name) {
+  return RunCall(FileOperation::kGetMetadata, directory, name,
+                 [&](File& parent) -> SystemResult<std::string> {
+                   const auto inode = LookUpName(parent.inode, name);
+                   if (!inode) return Fail(inode.error());
+                   if ((*inode)->metadata.type != FileType::kSymbolicLink)
+                     return Fail(errc::invalid_argument);
+                   return (*inode)->data;
+                 });
 }
 
 SystemResult<SpaceUsage> SimulatedFileSystem::GetSpaceUsage(Descriptor file) {
@@ -390,10 +401,9 @@ SystemResult<> SimulatedFileSystem::RemoveName(const InodePointer& directory, st
 
 // `ancestors` leads from the base directory to the current inode, as with RESOLVE_BENEATH.
 SystemResult<> SimulatedFileSystem::ResolvePath(std::vector<InodePointer>& ancestors,
-                                                std::string_view path, int link_depth) const {
+                                                std::string_view path) const {
   if (path.empty()) return Fail(errc::no_such_file_or_directory);
   if (path.starts_with('/')) return Fail(errc::cross_device_link);
-  if (link_depth > kMaxLinkDepth) return Fail(errc::too_many_symbolic_link_levels);
   while (!path.empty()) {
     const std::string_view name = path.substr(0, path.find('/'));
     path.remove_prefix(std::min(path.size(), name.size() + 1));
@@ -406,11 +416,10 @@ SystemResult<> SimulatedFileSystem::ResolvePath(std::vector<InodePointer>& ances
     }
     const auto inode = LookUpName(ancestors.back(), name);
     if (!inode) return Fail(inode.error());
-    if ((*inode)->metadata.type != FileType::kSymbolicLink) {
-      ancestors.push_back(*inode);
-    } else if (auto result = ResolvePath(ancestors, (*inode)->data, link_depth + 1); !result) {
-      return result;
+    if ((*inode)->metadata.type == FileType::kSymbolicLink) {
+      return Fail(errc::too_many_symbolic_link_levels);
     }
+    ancestors.push_back(*inode);
   }
   return {};
 }

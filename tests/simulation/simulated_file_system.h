@@ -49,6 +49,7 @@ class SimulatedFileSystem final : public FileSystem {
       : volume_(volume), descriptors_(descriptors), caller_(caller), gate_(std::move(gate)) {}
 
   void SetCredentials(std::optional<Credentials> credentials) override;
+  std::uint32_t GetUserId() const override { return credentials_.uid; }
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override;
   SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
                                     OpenMode mode) override;
@@ -57,6 +58,8 @@ class SimulatedFileSystem final : public FileSystem {
   void CloseFile(Descriptor file) override { descriptors_.CloseFile(file); }
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override;
   SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override;
+  SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
+                                             const std::string& name) override;
   SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override;
   SystemResult<> CheckWriteAccess(Descriptor file) override;
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override;
@@ -99,8 +102,7 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> CheckNewName(const InodePointer& directory, std::string_view name) const;
   SystemResult<> RemoveName(const InodePointer& directory, std::string_view name,
                             bool expects_directory);
-  SystemResult<> ResolvePath(std::vector<InodePointer>& ancestors, std::string_view path,
-                             int link_depth) const;
+  SystemResult<> ResolvePath(std::vector<InodePointer>& ancestors, std::string_view path) const;
   void MarkWritten(Inode& inode);
 
   Volume& volume_;

@@ -134,15 +134,13 @@ TEST_F(SimulationTest, InodeNumberIsReusedAfterLastClose) {
 }
 
 TEST_F(SimulationTest, PathsResolveOnlyBeneathTheirDirectory) {
-  volume.CreateSymbolicLink("/shared/directory/inside", "../file");
-  volume.CreateSymbolicLink("/shared/outside", "../shared/file");
-  volume.CreateSymbolicLink("/shared/loop", "loop");
+  volume.CreateSymbolicLink("/shared/directory/link", "../file");
   FileSystem& file_system = first.GetFileSystem();
   const Descriptor root = *file_system.OpenRoot("/shared");
-  EXPECT_TRUE(file_system.OpenFile(root, "directory/inside", OpenMode::kRead));
-  EXPECT_EQ(file_system.OpenFile(root, "outside", OpenMode::kRead),
+  EXPECT_TRUE(file_system.OpenFile(root, "directory/../file", OpenMode::kRead));
+  EXPECT_EQ(file_system.OpenFile(root, "../shared/file", OpenMode::kRead),
             Fail(std::errc::cross_device_link));
-  EXPECT_EQ(file_system.OpenFile(root, "loop", OpenMode::kRead),
+  EXPECT_EQ(file_system.OpenFile(root, "directory/link", OpenMode::kRead),
             Fail(std::errc::too_many_symbolic_link_levels));
 }
 

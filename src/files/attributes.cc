@@ -1,0 +1,82 @@
+// The operations of FileService that read and set metadata.
+
+#include "files/context.h"
+
+namespace godwit::files {
+namespace {
+
+SystemResult<> ApplyUpdate(FileSystem& file_system, const Tree& tree, Descriptor file,
+                           const AttributeUpdate& update) {
+  const auto metadata = file_system.GetMetadata(file);
+  if (!metadata) return Fail(metadata.error());
+  // Windows lets any writer set attributes, and POSIX only the owner, so the daemon sets them.
+  file_system.SetCredentials(tree.options.credentials);
+  SystemResult<> result;
+  if (file_system.GetUserId() != metadata->uid) result = file_system.CheckWriteAccess(file);
+  file_system.SetCredentials(std::nullopt);
+
+  if (result && (update.access_time || update.modification_time)) {
+    result = file_system.SetTimes(file, update.access_time, update.modification_time);
+  }
+  if (result && !IsDirectory(*metadata) && update.is_read_only == !IsReadOnly(*metadata)) {
+    result = file_system.SetMode(file, metadata->mode ^ kOwnerWriteBit);
+  }
+  return result;
+}
+
+}  // namespace
+
+HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
+  const locking::LinkState* link = context_->locks.FindLinkState(*handle.claim);
+  const std::string& root_path = handle.tree->root->path;
+  std::string path = std::move(GetCandidatePaths(handle, link).front());
+  // A file that has left the share keeps the path that the client knows.
+  path = IsBelow(path, root_path) ? path.substr(root_path.size()) : handle.opened_path.get();
+  return {.path = path.erase(0, 1),
+          .key = records::MakeFileKey(handle.tree->options.file_system_id, handle.identity.inode),
+          .access = handle.access,
+          .share = handle.share,
+          .is_directory = handle.is_directory,
+          .is_delete_on_close = handle.is_delete_on_close,
+          .is_write_through = handle.is_write_through,
+          .is_delete_pending = link != nullptr && link->is_delete_pending};
+}
+
+Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
+  const HandleTable::Call call(context_->handles, handle);
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  const auto metadata = co_await context_->storage.Run(
+      [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
+  if (!metadata) co_return Fail(ToStatus(metadata));
+  co_return ToFileInfo(*metadata);
+}
+
+Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
+  if (!HasAny(handle.access, AccessMask::kWriteAttributes)) co_return Status::kAccessDenied;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return pin.error();
+  co_return ToStatus(co_await context_->storage.Run([&](FileSystem& file_system) {
+    return ApplyUpdate(file_system, *handle.tree, *(*pin)->descriptor, update);
+  }));
+}
+
+Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
+  auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  const auto location =
+      co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path), {});
+  if (!location) co_return Fail(location.error());
+  if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
+  co_return ToFileInfo(*location->metadata);
+}
+
+Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {
+  const auto usage = co_await context_->storage.Run(
+      [&](FileSystem& file_system) { return file_system.GetSpaceUsage(*tree.root->descriptor); });
+  if (!usage) co_return Fail(ToStatus(usage));
+  co_return *usage;
+}
+
+}  // namespace godwit::files

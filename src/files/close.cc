@@ -1,0 +1,93 @@
+// FileService::Close and FileService::SetDeletePending.
+
+#include "files/context.h"
+#include "files/durability.h"
+
+namespace godwit::files {
+namespace {
+
+Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_directory) {
+  if (is_directory) {
+    const auto entries = ReadDirectory(file_system, file);
+    return entries && !entries->empty() ? Status::kDirectoryNotEmpty : ToStatus(entries);
+  }
+  const auto metadata = file_system.GetMetadata(file);
+  return metadata && IsReadOnly(*metadata) ? Status::kCannotDelete : ToStatus(metadata);
+}
+
+// Removes the handle's link, if one of `paths` still refers to its file. Stores a descriptor of the
+// file in `inode_reference`.
+Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths,
+                        OwnedDescriptor& inode_reference) {
+  auto location = co_await context.locator.SearchPaths(handle, std::move(paths), OpenMode::kPath);
+  if (!location) co_return location.error();
+  inode_reference = std::move(location->descriptor);
+
+  const records::ScopedLock name_lock = co_await context.locks.LockName(location->GetNameKey());
+  context.environment.counters.Increment("files.deletions");
+  const auto remove_entry = [&](FileSystem& file_system) {
+    const Descriptor parent = *location->parent.descriptor;
+    const std::string name = location->GetName();
+    return file_system.GetMetadataAt(parent, name).and_then([&](const FileMetadata& current) {
+      if (GetIdentity(current) != handle.identity) return SystemResult<>();
+      // Runs as the daemon: the permission is that of the handle that requested the deletion.
+      return handle.is_directory ? file_system.RemoveDirectory(parent, name)
+                                 : file_system.UnlinkFile(parent, name);
+    });
+  };
+  std::vector<NameChangeLog::Change> changes{{.directory = &location->parent}};
+  co_return ToStatus(co_await context.changes.ApplyChange(std::move(changes), remove_entry));
+}
+
+}  // namespace
+
+Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
+  if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
+  const HandleTable::Call call(context_->handles, handle);
+  if (is_delete_pending) {
+    const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+    if (!pin) co_return pin.error();
+    const Status status = co_await context_->storage.Run([&](FileSystem& file_system) {
+      return CheckDeletable(file_system, *(*pin)->descriptor, handle.is_directory);
+    });
+    if (status != Status::kSuccess) co_return status;
+  }
+  if (!handle.is_closing) handle.has_set_delete_pending = is_delete_pending;
+  co_return co_await context_->locks.UpdateLink(*handle.claim,
+                                                {.is_delete_pending = is_delete_pending});
+}
+
+Task<Status> FileService::Close(Handle& handle) {
+  Context& context = *context_;
+  handle.is_closing = true;
+  while (handle.call_count > 0) co_await context.handles.WaitForProgress();
+
+  // The sync precedes the release, so that the next editor builds on durable data.
+  Status sync_status = Status::kSuccess;
+  if (handle.is_modified) sync_status = co_await SyncHandle(context, handle);
+  Status delete_status = Status::kSuccess;
+  if (handle.is_delete_on_close) {
+    delete_status = co_await (
+        handle.is_directory ? SetDeletePending(handle, true)
+                            : context.locks.UpdateLink(*handle.claim, {.is_delete_pending = true}));
+  }
+
+  context.descriptors.RemoveDescriptor(handle);
+  const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
+  const RenameBarriers::Operation operation(context.barriers);
+  // Keeps a new file from getting this inode number while the record is delete-pending.
+  OwnedDescriptor inode_reference;
+  const Status unlink_status =
+      co_await context.locks.Close(*handle.claim, [&](const locking::LinkState& link) {
+        return RemoveLink(context, handle, GetCandidatePaths(handle, &link), inode_reference);
+      });
+
+  if (sync_status != Status::kSuccess) co_return sync_status;
+  if (delete_status == Status::kSuccess) delete_status = unlink_status;
+  const bool is_ignored =
+      delete_status == Status::kObjectNameNotFound ||
+      (delete_status == Status::kDirectoryNotEmpty && !handle.has_set_delete_pending);
+  co_return is_ignored ? Status::kSuccess : delete_status;
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+
+#include "files/descriptor_cache.h"
+#include "files/directory_cache.h"
+#include "files/file_service.h"
+#include "files/handle_table.h"
+#include "files/link_locator.h"
+#include "files/member_poll.h"
+#include "files/name_change_log.h"
+#include "files/path_resolver.h"
+#include "files/rename_barriers.h"
+#include "files/share_roots.h"
+
+namespace godwit::files {
+
+// The state of a FileService. Its operations are in open.cc, close.cc, io.cc, range_locks.cc,
+// attributes.cc, rename.cc and list.cc.
+struct Context {
+  Context(Environment node_environment, Storage& node_storage, records::LockService& lock_service,
+          PeerSender<proto::FilesMessage> send, FileServiceOptions service_options)
+      : environment(node_environment),
+        storage(node_storage),
+        locks(lock_service),
+        options(service_options),
+        poll(environment.scheduler, std::move(send)) {}
+
+  Environment environment;
+  Storage& storage;
+  records::LockService& locks;
+  FileServiceOptions options;
+  MemberPoll poll;
+  DescriptorCloser closer{environment.scheduler, storage};
+  ShareRoots roots{storage, closer};
+  HandleTable handles{environment.scheduler, locks};
+  LinkLocator locator{environment, storage, closer, locks};
+  DescriptorCache descriptors{environment, storage, handles, locator,
+                              options.max_idle_descriptor_count};
+  NameChangeLog changes{environment.scheduler, storage, poll};
+  DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
+                             options.large_directory_entry_count};
+  PathResolver resolver{storage, closer, directories};
+  RenameBarriers barriers{environment, poll, [this](std::string_view directory) {
+                            return roots.HasRootAtOrBelow(directory) ||
+                                   handles.HasHandleBelow(directory);
+                          }};
+  std::size_t active_open_count = 0;
+  WaitQueue open_completion{environment.scheduler};
+};
+
+// An operation that loses a race for a name starts again. The client gets kRetry after this number
+// of attempts.
+inline constexpr int kMaxAttemptCount = 24;
+
+inline Task<> DelayNextAttempt(Context& context, int attempt_count) {
+  context.environment.counters.Increment("files.retries");
+  return SleepFor(context.environment.scheduler,
+                  50us * ((1 << std::min(attempt_count - 1, 10)) - 1));
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,91 @@
+#include "files/descriptor_cache.h"
+
+namespace godwit::files {
+namespace {
+
+// Beyond this number, descriptors are written faster than the storage syncs them.
+constexpr std::size_t kMaxEvictingCount = 256;
+
+}  // namespace
+
+void DescriptorCache::Unpinner::operator()(CachedDescriptor* entry) const {
+  if (--entry->pin_count == 0) cache->idle_entries_.push_back(*entry);
+}
+
+DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, OwnedDescriptor descriptor) {
+  if (!handle.cached_descriptor) {
+    handle.cached_descriptor = std::make_unique<CachedDescriptor>(handle, std::move(descriptor));
+    idle_entries_.push_back(*handle.cached_descriptor);
+  }
+  Pin pin = PinDescriptor(*handle.cached_descriptor);
+  EvictIdleDescriptors();
+  return pin;
+}
+
+void DescriptorCache::RemoveDescriptor(Handle& handle) {
+  if (!handle.cached_descriptor) return;
+  idle_entries_.erase(idle_entries_.iterator_to(*handle.cached_descriptor));
+  handle.cached_descriptor.reset();
+}
+
+Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& handle) {
+  while (evicting_count_ >= kMaxEvictingCount && HasAccess(handle, locking::Access::kWrite)) {
+    co_await sync_completion_.Wait();
+  }
+  if (handle.cached_descriptor) co_return PinDescriptor(*handle.cached_descriptor);
+  environment_.counters.Increment("files.descriptor_reopens");
+  auto location =
+      co_await locator_.LocateLink(handle, GetOpenMode(GetAccessClasses(handle.access)));
+  if (!location) co_return Fail(location.error());
+  co_return AddDescriptor(handle, std::move(location->descriptor));
+}
+
+Task<Status> DescriptorCache::SyncWrites(Handle& handle) {
+  if (!handle.cached_descriptor) co_return handle.sync_status;
+  const Pin entry = PinDescriptor(*handle.cached_descriptor);
+  const std::uint64_t required_count = entry->write_count;
+  // Of concurrent syncs of one descriptor, only one would report a failure.
+  while (entry->is_syncing && entry->synced_write_count < required_count) {
+    co_await sync_completion_.Wait();
+  }
+  if (entry->synced_write_count >= required_count) co_return handle.sync_status;
+
+  entry->is_syncing = true;
+  const std::uint64_t write_count = entry->write_count;
+  const SystemResult<> synced = co_await storage_.Run(
+      [&](FileSystem& file_system) { return file_system.SyncFile(*entry->descriptor); });
+  entry->is_syncing = false;
+  entry->synced_write_count = write_count;
+  sync_completion_.NotifyAll();
+  // The kernel has discarded the data, so a later sync would succeed without storing it.
+  if (!synced && handle.sync_status == Status::kSuccess) {
+    handle.sync_status = ToStatus(synced);
+    environment_.counters.Increment("files.sync_failures");
+    environment_.logger.error("sync of path={:?} failed: {}",
+                              GetCandidatePaths(handle, nullptr).front(),
+                              std::make_error_code(synced.error()).message());
+  }
+  co_return handle.sync_status;
+}
+
+void DescriptorCache::EvictIdleDescriptors() {
+  while (idle_entries_.size() > max_idle_count_) {
+    environment_.counters.Increment("files.descriptor_evictions");
+    if (const CachedDescriptor& entry = idle_entries_.front(); entry.IsDirty()) {
+      tasks_.Spawn(SyncAndEvict(entry.handle));
+    } else {
+      RemoveDescriptor(entry.handle);
+    }
+  }
+}
+
+Task<> DescriptorCache::SyncAndEvict(Handle& handle) {
+  const HandleTable::Call call(handles_, handle);
+  ++evicting_count_;
+  std::ignore = co_await SyncWrites(handle);
+  --evicting_count_;
+  const CachedDescriptor& entry = *handle.cached_descriptor;
+  if (entry.pin_count == 0 && !entry.IsDirty()) RemoveDescriptor(handle);
+}
+
+}  // namespace godwit::files

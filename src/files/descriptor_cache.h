@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "effects/environment.h"
+#include "files/handle_table.h"
+#include "files/link_locator.h"
+
+namespace godwit::files {
+
+// Keeps descriptors open for the most recently used handles, and reopens the others on demand.
+//
+// Handles do not share descriptors, and a written one is synced before it is evicted. The kernel
+// therefore reports a failed writeback to every handle whose data it may have lost.
+class DescriptorCache {
+ public:
+  struct Unpinner {
+    void operator()(CachedDescriptor* entry) const;
+
+    DescriptorCache* cache;
+  };
+  // Keeps a descriptor from being evicted. Its holder also holds a HandleTable::Call, and
+  // increments `write_count` after each modification of the file's data.
+  using Pin = std::unique_ptr<CachedDescriptor, Unpinner>;
+
+  DescriptorCache(Environment environment, Storage& storage, HandleTable& handles,
+                  LinkLocator& locator, std::size_t max_idle_count)
+      : environment_(environment),
+        storage_(storage),
+        handles_(handles),
+        locator_(locator),
+        max_idle_count_(max_idle_count),
+        sync_completion_(environment.scheduler) {}
+
+  // Does nothing if the handle has a descriptor.
+  Pin AddDescriptor(Handle& handle, OwnedDescriptor descriptor);
+  // Requires: the handle's descriptor, if any, is not pinned.
+  void RemoveDescriptor(Handle& handle);
+
+  // Returns a descriptor with the handle's access.
+  Task<Result<Pin>> AcquireDescriptor(Handle& handle);
+
+  // Makes the handle's completed writes durable, and returns its `sync_status`.
+  Task<Status> SyncWrites(Handle& handle);
+
+ private:
+  Pin PinDescriptor(CachedDescriptor& entry);
+  void EvictIdleDescriptors();
+  Task<> SyncAndEvict(Handle& handle);
+
+  Environment environment_;
+  Storage& storage_;
+  HandleTable& handles_;
+  LinkLocator& locator_;
+  std::size_t max_idle_count_;
+  boost::intrusive::list<CachedDescriptor> idle_entries_;  // Least recently used first.
+  std::size_t evicting_count_ = 0;
+  WaitQueue sync_completion_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::files

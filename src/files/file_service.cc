@@ -1,0 +1,98 @@
+#include "files/file_service.h"
+
+#include <algorithm>
+
+#include "files/context.h"
+
+namespace godwit::files {
+namespace {
+
+// Removes repeated and trailing separators, so that overlapping shares agree on absolute paths.
+std::string NormalizeRootPath(std::string path) {
+  const auto is_repeated = [](char left, char right) { return left == '/' && right == '/'; };
+  path.erase(std::ranges::unique(path, is_repeated).begin(), path.end());
+  if (path.ends_with('/')) path.pop_back();
+  return path;
+}
+
+// Opens `path`, awaits `apply`, if any, and closes the handle. Returns the first failure.
+Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_view path,
+                         OpenOptions options, Function<Task<Status>(Handle&)> apply) {
+  const auto opened = co_await service.Open(tree, path, options);
+  if (!opened) co_return opened.error();
+  Status status = Status::kSuccess;
+  if (apply) status = co_await apply(*opened->handle);
+  const Status close_status = co_await service.Close(*opened->handle);
+  co_return status == Status::kSuccess ? close_status : status;
+}
+
+}  // namespace
+
+FileService::FileService(Environment environment, Storage& storage, records::LockService& locks,
+                         PeerSender<proto::FilesMessage> send, FileServiceOptions options)
+    : context_(std::make_unique<Context>(environment, storage, locks, std::move(send), options)) {}
+
+FileService::~FileService() = default;
+
+void FileService::HandleView(const cluster_log::View& view) {
+  context_->poll.HandleView(view);
+  context_->barriers.HandleView();
+}
+
+void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
+  if (message.has_response()) {
+    context_->poll.HandleResponse(sender, message);
+  } else if (message.has_read_changes()) {
+    context_->changes.HandleRequest(sender, message);
+  } else {
+    context_->barriers.HandleRequest(sender, message);
+  }
+}
+
+Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
+  if (!options.root_path.starts_with('/')) co_return Fail(Status::kBadNetworkName);
+  const std::string root_path = NormalizeRootPath(options.root_path);
+  const std::string content_path = JoinPath(root_path, "");
+  std::optional<RenameBarriers::Operation> operation;
+  while (operation.emplace(context_->barriers).IsBlocked(content_path)) {
+    co_await operation->YieldToBarrier(content_path);
+  }
+
+  auto root = co_await context_->roots.OpenRoot(root_path);
+  if (!root) {
+    context_->environment.logger.warn("cannot open share root_path={:?}: {}", options.root_path,
+                                      std::make_error_code(root.error()).message());
+    co_return Fail(Status::kBadNetworkName);
+  }
+  auto tree = std::make_unique<Tree>();
+  tree->options = std::move(options);
+  tree->root = std::move(*root);
+  co_return TreePointer(tree.release());
+}
+
+Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view path) {
+  return ApplyToPath(*this, tree, path,
+                     {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory}, nullptr);
+}
+
+Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path) {
+  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete},
+                     [this](Handle& handle) { return SetDeletePending(handle, true); });
+}
+
+Task<Status> FileService::RenamePath(const Tree& tree, std::string_view path,
+                                     std::string_view new_path, bool can_replace) {
+  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete},
+                     [=, this](Handle& handle) { return Rename(handle, new_path, can_replace); });
+}
+
+Task<Status> FileService::LinkPath(const Tree& tree, std::string_view path,
+                                   std::string_view new_path, bool can_replace) {
+  return ApplyToPath(*this, tree, path, {}, [=, this](Handle& handle) {
+    return CreateHardLink(handle, new_path, can_replace);
+  });
+}
+
+std::size_t FileService::GetHandleCount() const { return context_->handles.GetSize(); }
+
+}  // namespace godwit::files

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include <boost/intrusive/list.hpp>
+
+#include "files/metadata.h"
+#include "files/owned_descriptor.h"
+#include "files/tree.h"
+#include "files/types.h"
+#include "records/lock_service.h"
+
+namespace godwit::files {
+
+// A handle's entry in the DescriptorCache. It is linked while it is not pinned.
+struct CachedDescriptor
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+  CachedDescriptor(Handle& owner, OwnedDescriptor opened)
+      : handle(owner), descriptor(std::move(opened)) {}
+
+  bool IsDirty() const { return synced_write_count < write_count; }
+
+  Handle& handle;
+  OwnedDescriptor descriptor;
+  std::uint64_t write_count = 0;
+  std::uint64_t synced_write_count = 0;
+  std::uint32_t pin_count = 0;
+  bool is_syncing = false;
+};
+
+// A node can have millions, so size matters. Once a handle is flushed and idle, it depends on this
+// node only through `tree` and `claim`.
+struct Handle : boost::intrusive::list_base_hook<> {
+  TreePointer tree;
+  records::HandleClaim* claim = nullptr;
+  FileIdentity identity;
+  // Null-terminated and relative to the tree's root. The names in the link state supersede it.
+  std::unique_ptr<char[]> opened_path;
+  std::unique_ptr<CachedDescriptor> cached_descriptor;
+  AccessMask access = AccessMask::kNone;
+  Status sync_status = Status::kSuccess;  // The first failure.
+  std::uint32_t call_count = 0;           // Calls in progress, except pending locks.
+  std::uint32_t io_count = 0;             // Those of them that read or write.
+  locking::Access share = locking::Access::kAll;
+  bool is_directory = false;
+  bool is_delete_on_close = false;
+  bool is_write_through = false;
+  bool has_set_delete_pending = false;
+  bool is_modified = false;  // It created or wrote the file.
+  bool is_name_durable = false;
+  bool is_unlocking : 1 = false;
+  bool is_closing : 1 = false;
+};
+
+static_assert(sizeof(Handle) <= 88);
+
+constexpr locking::Access GetAccessClasses(AccessMask mask) {
+  using enum AccessMask;
+  using locking::Access;
+  return (HasAny(mask, kReadData | kExecute) ? Access::kRead : Access::kNone) |
+         (HasAny(mask, kWriteData | kAppendData) ? Access::kWrite : Access::kNone) |
+         (HasAny(mask, kDelete) ? Access::kDelete : Access::kNone);
+}
+
+constexpr OpenMode GetOpenMode(locking::Access access) {
+  const bool can_read = HasAny(access, locking::Access::kRead);
+  if (!HasAny(access, locking::Access::kWrite)) return can_read ? OpenMode::kRead : OpenMode::kPath;
+  return can_read ? OpenMode::kReadWrite : OpenMode::kWrite;
+}
+
+inline bool HasAccess(const Handle& handle, locking::Access classes) {
+  return HasAny(GetAccessClasses(handle.access), classes);
+}
+
+// A share's root can be opened with delete access, but neither deleted nor renamed.
+inline bool CanRemoveName(const Handle& handle) {
+  return HasAccess(handle, locking::Access::kDelete) && handle.opened_path[0] != '\0';
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,64 @@
+#include "files/handle_table.h"
+
+#include <algorithm>
+
+#include "files/share_roots.h"
+
+namespace godwit::files {
+
+HandleTable::Call::Call(HandleTable& table, Handle& handle, Kind kind)
+    : table_(table), handle_(handle), kind_(kind) {
+  ++handle_.call_count;
+  if (kind_ == Kind::kIo) ++handle_.io_count;
+}
+
+HandleTable::Call::~Call() {
+  const bool is_last_call = --handle_.call_count == 0;
+  const bool is_last_io = kind_ == Kind::kIo && --handle_.io_count == 0;
+  if ((is_last_call && handle_.is_closing) || (is_last_io && handle_.is_unlocking)) {
+    table_.NotifyProgress();
+  }
+}
+
+Handle& HandleTable::AddHandle(const Tree& tree, const Location& location,
+                               records::HandleClaim& claim) {
+  const std::string_view path = std::string_view(location.path).substr(tree.root->path.size());
+  auto handle = std::make_unique<Handle>();
+  handle->tree = &tree;
+  handle->claim = &claim;
+  handle->identity = GetIdentity(*location.metadata);
+  handle->is_directory = IsDirectory(*location.metadata);
+  handle->opened_path = std::make_unique<char[]>(path.size() + 1);
+  std::ranges::copy(path, handle->opened_path.get());
+  handles_.push_back(*handle.release());
+  return handles_.back();
+}
+
+std::unique_ptr<Handle> HandleTable::ExtractHandle(Handle& handle) {
+  handles_.erase(handles_.iterator_to(handle));
+  return std::unique_ptr<Handle>(&handle);
+}
+
+bool HandleTable::HasHandleBelow(std::string_view directory) const {
+  std::string path;  // Unlike GetCandidatePaths, allocates once for all handles.
+  return std::ranges::any_of(handles_, [&](const Handle& handle) {
+    const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
+    if (link == nullptr || link->names.empty()) {
+      return IsBelow(path.assign(handle.tree->root->path).append(handle.opened_path.get()),
+                     directory);
+    }
+    return std::ranges::any_of(
+        link->names, [&](const locking::LinkName& name) { return IsBelow(name.path, directory); });
+  });
+}
+
+std::vector<std::string> GetCandidatePaths(const Handle& handle, const locking::LinkState* link) {
+  if (link == nullptr || link->names.empty()) {
+    return {handle.tree->root->path + handle.opened_path.get()};
+  }
+  std::vector<std::string> paths(link->names.size());
+  std::ranges::transform(link->names, paths.begin(), &locking::LinkName::path);
+  return paths;
+}
+
+}  // namespace godwit::files

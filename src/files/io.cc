@@ -1,0 +1,103 @@
+// FileService::Read, Write, Flush and SetSize.
+
+#include <limits>
+
+#include "files/context.h"
+#include "files/durability.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+using locking::RangeMode;
+
+constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
+constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
+
+// Runs `transfer(file_system, descriptor)`, which returns a byte count, while no conflicting lock
+// can be granted on the range of `reservation`.
+template <typename Transfer>
+Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
+                                       locking::RangeLock reservation, Transfer transfer) {
+  const bool is_write = reservation.mode == RangeMode::kWrite;
+  const locking::ByteRange range = reservation.range;
+  if (!HasAccess(handle, is_write ? Access::kWrite : Access::kRead)) {
+    co_return Fail(Status::kAccessDenied);
+  }
+  if (handle.is_directory) co_return Fail(Status::kInvalidDeviceRequest);
+  if (!range.IsValid()) co_return Fail(Status::kInvalidParameter);
+
+  const HandleTable::Call call(context.handles, handle);
+  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
+  const auto reserved = co_await context.locks.ReserveRange(*handle.claim, reservation);
+  if (!reserved) co_return Fail(reserved.error());
+  // Checked only now, because locks are enforced beyond these limits too.
+  if (range.GetEnd() > (is_write && range.length > 0 ? kMaxFileSize : kMaxOffset)) {
+    co_return Fail(Status::kInvalidParameter);
+  }
+  if (range.length == 0) co_return 0;
+
+  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  const SystemResult<std::size_t> byte_count = co_await context.storage.Run(
+      [&](FileSystem& file_system) { return transfer(file_system, *(*pin)->descriptor); });
+  if (is_write) MarkWritten(**pin);
+  if (!byte_count) co_return Fail(ToStatus(byte_count));
+  if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
+  co_return *byte_count;
+}
+
+}  // namespace
+
+Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset,
+                                            std::span<char> buffer) {
+  return TransferData(*context_, handle, {{offset, buffer.size()}, RangeMode::kRead},
+                      [offset, buffer](FileSystem& file_system, Descriptor file) {
+                        return file_system.ReadFile(file, offset, buffer);
+                      });
+}
+
+Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
+  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto written = co_await TransferData(
+      *context_, handle, {{offset, data.size()}, RangeMode::kWrite},
+      [offset, data](FileSystem& file_system, Descriptor file) {
+        return file_system.WriteFile(file, offset, data).map([data] { return data.size(); });
+      });
+  if (!written) co_return written.error();
+  if (handle.is_write_through) co_return co_await SyncHandle(*context_, handle);
+  co_return Status::kSuccess;
+}
+
+Task<Status> FileService::Flush(Handle& handle) {
+  if (!HasAccess(handle, Access::kWrite)) co_return Status::kAccessDenied;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return pin.error();
+  MarkWritten(**pin);  // A flush also covers what other handles wrote.
+  co_return co_await SyncHandle(*context_, handle);
+}
+
+Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
+  if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
+  if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
+  const HandleTable::Call call(context_->handles, handle);
+  while (handle.is_unlocking) co_await context_->handles.WaitForProgress();
+  {
+    // Locks do not restrict the size, but a client that changes it under a lock relies on that
+    // lock.
+    const HandleTable::Call io(context_->handles, handle, HandleTable::Call::Kind::kIo);
+    const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+    if (!pin) co_return pin.error();
+    const SystemResult<> truncated = co_await context_->storage.Run([&](FileSystem& file_system) {
+      return file_system.TruncateFile(*(*pin)->descriptor, size);
+    });
+    MarkWritten(**pin);
+    if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);
+  }
+  co_return co_await SyncHandle(*context_, handle);
+}
+
+}  // namespace godwit::files

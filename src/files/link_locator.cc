@@ -1,0 +1,70 @@
+#include "files/link_locator.h"
+
+#include "files/handle_table.h"
+
+namespace godwit::files {
+namespace {
+
+Version GetVersion(const locking::LinkState* link) {
+  return link == nullptr ? Version{} : link->version;
+}
+
+// Opens `location.path` and its parent.
+SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer, OpenMode mode,
+                            Location& location) {
+  return file_system.OpenRoot(ToSystemPath(GetParentPath(location.path)))
+      .and_then([&](Descriptor parent) {
+        location.parent.descriptor = OwnedDescriptor(closer, parent);
+        return file_system.GetMetadata(parent);
+      })
+      .and_then([&](const FileMetadata& parent) {
+        location.parent.metadata = parent;
+        return file_system.OpenFile(*location.parent.descriptor, location.GetName(), mode);
+      })
+      .and_then([&](Descriptor file) {
+        location.descriptor = OwnedDescriptor(closer, file);
+        return file_system.GetMetadata(file);
+      })
+      .map([&](const FileMetadata& file) { location.metadata = file; });
+}
+
+bool IsOutdatedPathError(std::errc error) {
+  return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory ||
+         error == std::errc::is_a_directory || error == std::errc::too_many_symbolic_link_levels;
+}
+
+}  // namespace
+
+Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, OpenMode mode) {
+  // A new name reaches this node before the rename takes effect, so a search that a rename has
+  // defeated finds a new version afterwards.
+  Version version;
+  do {
+    const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
+    version = GetVersion(link);
+    auto location = co_await SearchPaths(handle, GetCandidatePaths(handle, link), mode);
+    if (location || location.error() != Status::kObjectNameNotFound) co_return location;
+  } while (version != GetVersion(locks_.FindLinkState(*handle.claim)));
+
+  environment_.counters.Increment("files.missing_open_files");
+  environment_.logger.warn("open file path={:?} was removed or replaced directly on the storage",
+                           GetCandidatePaths(handle, locks_.FindLinkState(*handle.claim)).front());
+  co_return Fail(Status::kUnexpectedIoError);
+}
+
+Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
+                                                std::vector<std::string> paths, OpenMode mode) {
+  if (handle.is_directory && mode != OpenMode::kPath) mode = OpenMode::kRead;
+  for (std::string& path : paths) {
+    Location location{.path = std::move(path),
+                      .parent = {.file_system_id = handle.tree->options.file_system_id}};
+    const SystemResult<> opened = co_await storage_.Run([&](FileSystem& file_system) {
+      return OpenLocation(file_system, closer_, mode, location);
+    });
+    if (opened && GetIdentity(*location.metadata) == handle.identity) co_return location;
+    if (!opened && !IsOutdatedPathError(opened.error())) co_return Fail(ToStatus(opened));
+  }
+  co_return Fail(Status::kObjectNameNotFound);
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "files/metadata.h"
+#include "files/names.h"
+#include "files/owned_descriptor.h"
+#include "records/record_key.h"
+
+namespace godwit::files {
+
+// An open directory, with metadata that was read during the current request.
+struct Directory {
+  records::RecordKey GetKey() const { return records::MakeFileKey(file_system_id, metadata.inode); }
+
+  std::uint32_t file_system_id = 0;
+  OwnedDescriptor descriptor;  // In any mode.
+  FileMetadata metadata;
+};
+
+// A directory has one link. A constant hash lets a node address it without knowing its parent.
+inline constexpr locking::NameHash kDirectoryLinkHash{};
+
+// A directory entry, which need not exist. A share's root is its own parent.
+struct Location {
+  std::string GetName() const { return std::string(GetLastName(path)); }
+
+  locking::NameHash GetNameHash() const {
+    return locking::NameHash{HashName(GetLastName(path), parent.metadata.inode)};
+  }
+
+  // Returns the hash by which `file`'s record knows a link with this name.
+  locking::NameHash GetLinkHash(const FileMetadata& file) const {
+    return IsDirectory(file) ? kDirectoryLinkHash : GetNameHash();
+  }
+
+  records::RecordKey GetNameKey() const {
+    return records::MakeNameKey(parent.file_system_id, parent.metadata.inode, GetNameHash());
+  }
+
+  // Requires: the entry exists.
+  records::RecordKey GetFileKey() const {
+    return records::MakeFileKey(parent.file_system_id, metadata->inode);
+  }
+
+  std::string path;  // Absolute, in the stored case, and without symbolic links.
+  Directory parent;
+  std::optional<FileMetadata> metadata;  // Absent if the entry is.
+  OwnedDescriptor descriptor;            // While it is open, the inode number is not reused.
+  bool is_root = false;
+  bool is_symbolic_link_target = false;  // The requested path's last name is a symbolic link.
+
+  // The caller's permissions, if they were requested and the entry exists.
+  bool can_write_parent = false;
+  bool can_remove = false;
+};
+
+// Makes the names in `directory` durable. The descriptor can have any mode.
+inline SystemResult<> SyncDirectory(FileSystem& file_system, Descriptor directory) {
+  return file_system.OpenFile(directory, ".", OpenMode::kRead).and_then([&](Descriptor readable) {
+    return file_system.SyncFile(*ScopedDescriptor(file_system, readable));
+  });
+}
+
+// The descriptor can have any mode.
+inline SystemResult<std::vector<DirectoryEntry>> ReadDirectory(FileSystem& file_system,
+                                                               Descriptor directory) {
+  return file_system.OpenFile(directory, ".", OpenMode::kRead).and_then([&](Descriptor readable) {
+    return file_system.ListDirectory(*ScopedDescriptor(file_system, readable));
+  });
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,65 @@
+#include "files/metadata.h"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace godwit::files {
+
+FileInfo ToFileInfo(const FileMetadata& file) {
+  const bool is_directory = IsDirectory(file);
+  return {.is_directory = is_directory,
+          .is_read_only = IsReadOnly(file),
+          .link_count = is_directory ? 1 : file.link_count,
+          .inode = file.inode,
+          .size = is_directory ? 0 : file.size,
+          .allocated_size = is_directory ? 0 : file.allocated_size,
+          .creation_time = file.birth_time != WallTime{}
+                               ? file.birth_time
+                               : std::min(file.modification_time, file.change_time),
+          .access_time = file.access_time,
+          .modification_time = file.modification_time,
+          .change_time = file.change_time};
+}
+
+Status ToStatus(std::errc error) {
+  switch (ToInteger(error)) {
+    case ENOENT:
+      return Status::kObjectNameNotFound;
+    case ENOTDIR:
+      return Status::kObjectPathNotFound;
+    case EEXIST:
+      return Status::kObjectNameCollision;
+    case ENAMETOOLONG:
+      return Status::kObjectNameInvalid;
+    case EISDIR:
+      return Status::kFileIsADirectory;
+    case ENOTEMPTY:
+      return Status::kDirectoryNotEmpty;
+    case EXDEV:
+      return Status::kNotSameDevice;
+    case EINVAL:
+      return Status::kInvalidParameter;
+    case EOPNOTSUPP:
+      return Status::kNotSupported;
+    case EACCES:
+    case ELOOP:
+    case ENXIO:
+    case EPERM:
+    case EROFS:
+    case ETXTBSY:
+      return Status::kAccessDenied;
+    case EDQUOT:
+    case EFBIG:
+    case ENOSPC:
+      return Status::kDiskFull;
+    case EMFILE:
+    case EMLINK:
+    case ENFILE:
+    case ENOMEM:
+      return Status::kInsufficientResources;
+    default:
+      return Status::kUnexpectedIoError;
+  }
+}
+
+}  // namespace godwit::files

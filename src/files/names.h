@@ -1,0 +1,64 @@
+#pragma once
+
+// The syntax and comparison of names and paths.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace godwit::files {
+
+// In bytes of UTF-8.
+inline constexpr std::size_t kMaxNameSize = 255;
+inline constexpr std::size_t kMaxPathSize = 4095;
+
+// Returns false if `name` is empty, too long, not UTF-8, or has a character that Windows forbids.
+bool IsValidName(std::string_view name);
+
+// Returns true for the valid names that Win32 applications cannot open: device names, with any
+// extension, and names that end in a period or a space.
+bool IsReservedName(std::string_view name);
+
+// Maps each UTF-16 code unit to upper case. Names are equivalent if the results are equal.
+std::string FoldName(std::string_view name);
+
+// Equal for equivalent names, on every node and in every release.
+std::uint64_t HashName(std::string_view name, std::uint64_t seed = 0);
+
+// Implements the wildcards of MS-FSA 2.1.4.4, ignoring case.
+bool MatchPattern(std::string_view pattern, std::string_view name);
+
+// Returns a client's `path` with '/' before each name, and without "." and "..". The root is "".
+Result<std::string> NormalizePath(std::string_view path);
+
+// The remaining functions take paths of that form.
+
+inline std::string_view GetParentPath(std::string_view path) {
+  return path.substr(0, path.rfind('/'));
+}
+
+inline std::string_view GetLastName(std::string_view path) {
+  return path.substr(path.rfind('/') + 1);
+}
+
+inline std::string JoinPath(std::string_view directory, std::string_view name) {
+  return std::string(directory).append("/").append(name);
+}
+
+inline std::string ToSystemPath(std::string_view absolute_path) {
+  return std::string(absolute_path.empty() ? "/" : absolute_path);
+}
+
+// A directory is not below itself.
+inline bool IsBelow(std::string_view path, std::string_view directory) {
+  return path.size() > directory.size() && path[directory.size()] == '/' &&
+         path.starts_with(directory);
+}
+
+inline bool IsAtOrBelow(std::string_view path, std::string_view directory) {
+  return path == directory || IsBelow(path, directory);
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,303 @@
+// FileService::Open.
+
+#include "files/context.h"
+#include "files/durability.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+
+// Each open in progress holds two descriptors, possibly throughout a recovery.
+constexpr std::size_t kMaxActiveOpenCount = 1024;
+
+bool CanCreate(Disposition disposition) {
+  return disposition != Disposition::kOpen && disposition != Disposition::kOverwrite;
+}
+
+CreateAction GetActionOnExistingFile(Disposition disposition) {
+  if (disposition == Disposition::kSupersede) return CreateAction::kSuperseded;
+  const bool is_overwrite =
+      disposition == Disposition::kOverwrite || disposition == Disposition::kOverwriteIf;
+  return is_overwrite ? CreateAction::kOverwritten : CreateAction::kOpened;
+}
+
+bool IsTruncating(Disposition disposition) {
+  return GetActionOnExistingFile(disposition) != CreateAction::kOpened;
+}
+
+// Returns the access that the open of an existing file holds until it has truncated the file.
+Access GetInitialAccess(const OpenOptions& options) {
+  return GetAccessClasses(options.access) |
+         (IsTruncating(options.disposition) ? Access::kWrite : Access::kNone) |
+         (options.disposition == Disposition::kSupersede ? Access::kDelete : Access::kNone);
+}
+
+Status CheckOptions(const Tree& tree, const OpenOptions& options) {
+  if (options.disposition > Disposition::kOverwriteIf || options.share > Access::kAll ||
+      (options.is_delete_on_close && !HasAny(options.access, AccessMask::kDelete)) ||
+      (options.kind == FileKind::kDirectory && IsTruncating(options.disposition))) {
+    return Status::kInvalidParameter;
+  }
+  const bool is_modifying = HasAny(GetInitialAccess(options), Access::kWrite | Access::kDelete) ||
+                            HasAny(options.access, AccessMask::kWriteAttributes);
+  return tree.options.is_read_only && is_modifying ? Status::kAccessDenied : Status::kSuccess;
+}
+
+Status CheckExistingFile(const Location& location, const OpenOptions& options) {
+  const FileMetadata& file = *location.metadata;
+  if (!IsDirectory(file) && options.kind == FileKind::kDirectory) return Status::kNotADirectory;
+  if (IsDirectory(file) &&
+      (options.kind == FileKind::kRegular || IsTruncating(options.disposition))) {
+    return Status::kFileIsADirectory;
+  }
+  if (IsReadOnly(file) && HasAny(GetInitialAccess(options), Access::kWrite)) {
+    return Status::kAccessDenied;
+  }
+  // Through a symbolic link, a deletion or rename would apply to a name that the client never gave.
+  if (HasAny(options.access, AccessMask::kDelete) &&
+      (!location.can_remove || location.is_symbolic_link_target)) {
+    return Status::kAccessDenied;
+  }
+  if (options.is_delete_on_close && location.is_root) return Status::kAccessDenied;
+  if (options.is_delete_on_close && IsReadOnly(file)) return Status::kCannotDelete;
+  return Status::kSuccess;
+}
+
+Status CheckNewFile(const Tree& tree, const Location& location, const OpenOptions& options) {
+  if (!CanCreate(options.disposition) || location.is_root) return Status::kObjectNameNotFound;
+  if (IsReservedName(GetLastName(location.path))) return Status::kObjectNameInvalid;
+  if (tree.options.is_read_only) return Status::kAccessDenied;
+  if (options.is_delete_on_close && options.is_created_read_only) return Status::kCannotDelete;
+  return Status::kSuccess;
+}
+
+// Returns the file's current metadata, or kRetry if the name no longer refers to it.
+Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& location) {
+  const auto current = file_system.GetMetadataAt(*location.parent.descriptor,
+                                                 location.is_root ? "." : location.GetName());
+  if (current && GetIdentity(*current) == GetIdentity(*location.metadata)) return *current;
+  if (current || current.error() == std::errc::no_such_file_or_directory) {
+    return Fail(Status::kRetry);
+  }
+  return Fail(ToStatus(current));
+}
+
+// One attempt to open a file. It fails with kRetry if it loses a race for the name.
+class OpenAttempt {
+ public:
+  OpenAttempt(FileService& service, Context& context, const Tree& tree, const std::string& path,
+              const OpenOptions& options)
+      : service_(service),
+        context_(context),
+        tree_(tree),
+        path_(path),
+        options_(options),
+        operation_(context.barriers) {}
+
+  Task<Result<OpenResult>> Run() {
+    const bool can_create = CanCreate(options_.disposition);
+    auto location = co_await ResolvePath(/*needs_proof_of_absence=*/!can_create);
+    if (!location) co_return Fail(location.error());
+
+    // A creator holds the name lock until its open is granted, so that no other open precedes it.
+    if (!location->is_root &&
+        (location->metadata ? HasCreationMarker(*location->metadata) : can_create)) {
+      const records::RecordKey name_key = location->GetNameKey();
+      name_lock_ = co_await context_.locks.LockName(name_key);
+      location = co_await ResolvePath(/*needs_proof_of_absence=*/true);
+      if (!location) co_return Fail(location.error());
+      if (location->GetNameKey() != name_key) co_return Fail(Status::kRetry);
+    }
+
+    location_ = std::move(*location);
+    if (operation_.IsBlocked(location_.path)) {
+      name_lock_ = {};
+      co_await operation_.YieldToBarrier(location_.path);
+      co_return Fail(Status::kRetry);
+    }
+    co_return co_await (location_.metadata ? OpenExistingFile() : OpenNewFile());
+  }
+
+ private:
+  Task<Result<Location>> ResolvePath(bool needs_proof_of_absence) {
+    const Access access =
+        options_.disposition == Disposition::kCreate ? Access::kNone : GetInitialAccess(options_);
+    const bool denies_read = access != Access::kNone && !HasAny(options_.share, Access::kRead);
+    return context_.resolver.ResolvePath(
+        tree_, path_,
+        {.mode = GetOpenMode(access),
+         .needs_permissions = denies_read || HasAny(access, Access::kDelete),
+         .needs_proof_of_absence = needs_proof_of_absence});
+  }
+
+  Task<Result<OpenResult>> OpenExistingFile() {
+    name_lock_ = {};
+    records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata)};
+    if (options_.disposition == Disposition::kCreate) {
+      const Status status = co_await context_.locks.ProbeOpen(location_.GetFileKey(), request);
+      co_return Fail(co_await VerifyRefusal(
+          status == Status::kSuccess ? Status::kObjectNameCollision : status));
+    }
+    if (const Status status = CheckExistingFile(location_, options_); status != Status::kSuccess) {
+      co_return Fail(status);
+    }
+
+    request.mode = {GetInitialAccess(options_), options_.share};
+    // A caller who cannot write the directory must not keep others from reading its files.
+    if (!location_.can_write_parent || tree_.options.is_read_only) {
+      request.mode.share = request.mode.share | Access::kRead;
+    }
+    const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+    if (!grant) co_return Fail(co_await VerifyRefusal(grant.error()));
+    co_return co_await CompleteOpen(*grant, request.mode.access,
+                                    GetActionOnExistingFile(options_.disposition));
+  }
+
+  // A refusal by a file that has lost the name is no answer for that name.
+  Task<Status> VerifyRefusal(Status refusal) {
+    return context_.storage.Run([this, refusal](FileSystem& file_system) {
+      const auto metadata = VerifyName(file_system, location_);
+      return metadata ? refusal : metadata.error();
+    });
+  }
+
+  Task<Result<OpenResult>> OpenNewFile() {
+    Status status = CheckNewFile(tree_, location_, options_);
+    if (status == Status::kSuccess) status = co_await CreateFile();
+    if (status != Status::kSuccess) co_return Fail(status);
+    context_.environment.counters.Increment("files.creations");
+
+    const records::OpenRequest request{.mode = {GetAccessClasses(options_.access), options_.share},
+                                       .name = location_.GetLinkHash(*location_.metadata)};
+    auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+    // A refusal comes from a deleted file with this inode number, whose close is in progress.
+    for (int attempt_count = 1; !grant && attempt_count < kMaxAttemptCount; ++attempt_count) {
+      co_await DelayNextAttempt(context_, attempt_count);
+      grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+    }
+    // A file keeps the lock until its marker is cleared, which would undo another handle's change
+    // of the read-only attribute. A directory has no such attribute, and is synced first.
+    if (IsDirectory(*location_.metadata)) name_lock_ = {};
+    // The file exists now, so neither kRetry nor a conflict status would be true.
+    if (!grant) co_return Fail(Status::kUnexpectedIoError);
+    co_return co_await CompleteOpen(*grant, request.mode.access, CreateAction::kCreated);
+  }
+
+  Task<Status> CreateFile() {
+    const Status parent_status =
+        co_await context_.locks.ProbeOpen(location_.parent.GetKey(), {.name = kDirectoryLinkHash});
+    if (parent_status != Status::kSuccess) co_return parent_status;
+    std::vector<NameChangeLog::Change> changes{{&location_.parent, location_.GetName()}};
+    const Status status = ToStatus(co_await context_.changes.ApplyChange(
+        std::move(changes), [this](FileSystem& file_system) { return CreateEntry(file_system); }));
+    // The parent was removed, or a program that bypasses the cluster took the name.
+    const bool is_race =
+        status == Status::kObjectNameNotFound || status == Status::kObjectNameCollision;
+    co_return is_race ? Status::kRetry : status;
+  }
+
+  // The entry inherits its parent's permissions, so that those who share a directory share its
+  // files.
+  SystemResult<> CreateEntry(FileSystem& file_system) {
+    file_system.SetCredentials(tree_.options.credentials);
+    const Descriptor parent = *location_.parent.descriptor;
+    const std::string name = location_.GetName();
+    const std::uint32_t mode = (location_.parent.metadata.mode & 0777) | 0700 | kCreationMarker;
+    const std::uint32_t file_mask = 0111 | (options_.is_created_read_only ? kOwnerWriteBit : 0);
+    const auto opened = options_.kind == FileKind::kDirectory
+                            ? file_system.CreateDirectory(parent, name, mode).and_then([&] {
+                                return file_system.OpenFile(parent, name, OpenMode::kRead);
+                              })
+                            : file_system.CreateFile(parent, name, mode & ~file_mask);
+    if (!opened) return Fail(opened.error());
+    location_.descriptor = OwnedDescriptor(context_.closer, *opened);
+    return file_system.GetMetadata(*opened).map(
+        [this](const FileMetadata& metadata) { location_.metadata = metadata; });
+  }
+
+  Task<Result<OpenResult>> CompleteOpen(records::OpenGrant grant, Access granted_access,
+                                        CreateAction action) {
+    Handle& handle = context_.handles.AddHandle(tree_, location_, *grant.claim);
+    const auto metadata = co_await context_.storage.Run(
+        [&](FileSystem& file_system) { return PrepareFile(file_system, action); });
+    if (!metadata) {
+      name_lock_ = {};
+      std::ignore = co_await service_.Close(handle);
+      co_return Fail(metadata.error());
+    }
+
+    handle.access = options_.access;
+    handle.share = options_.share;
+    handle.is_delete_on_close = options_.is_delete_on_close;
+    handle.is_write_through = options_.is_write_through;
+    const DescriptorCache::Pin pin =
+        context_.descriptors.AddDescriptor(handle, std::move(location_.descriptor));
+    if (action != CreateAction::kOpened && !handle.is_directory) MarkWritten(*pin);
+    if (const Access access = GetAccessClasses(options_.access); access != granted_access) {
+      co_await context_.locks.ReduceAccess(*grant.claim, access);
+    }
+    co_return OpenResult{&handle, action, grant.version, ToFileInfo(*metadata)};
+  }
+
+  // Does what must follow the grant, and returns the resulting metadata.
+  Result<FileMetadata> PrepareFile(FileSystem& file_system, CreateAction action) {
+    if (action == CreateAction::kCreated) {
+      const SystemResult<> cleared = ClearCreationMarker(file_system);
+      if (!cleared) return Fail(ToStatus(cleared));
+      return *location_.metadata;
+    }
+    auto metadata = VerifyName(file_system, location_);
+    if (!metadata || action == CreateAction::kOpened) return metadata;
+
+    const Descriptor file = *location_.descriptor;
+    SystemResult<> truncated = file_system.TruncateFile(file, 0);
+    if (truncated && options_.is_created_read_only) {
+      truncated = file_system.SetMode(file, metadata->mode & ~kOwnerWriteBit);
+    }
+    return truncated.and_then([&] { return file_system.GetMetadata(file); })
+        .map_error([](std::errc error) { return ToStatus(error); });
+  }
+
+  SystemResult<> ClearCreationMarker(FileSystem& file_system) {
+    if (IsDirectory(*location_.metadata)) {
+      if (auto synced = SyncName(file_system, tree_, location_); !synced) return synced;
+    }
+    return file_system.SetMode(*location_.descriptor, location_.metadata->mode & ~kCreationMarker);
+  }
+
+  FileService& service_;
+  Context& context_;
+  const Tree& tree_;
+  const std::string& path_;
+  const OpenOptions& options_;
+  RenameBarriers::Operation operation_;
+  Location location_;
+  records::ScopedLock name_lock_;
+};
+
+}  // namespace
+
+Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view path,
+                                           OpenOptions options) {
+  const auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  if (const Status status = CheckOptions(tree, options); status != Status::kSuccess) {
+    co_return Fail(status);
+  }
+
+  Context& context = *context_;
+  while (context.active_open_count >= kMaxActiveOpenCount) co_await context.open_completion.Wait();
+  ++context.active_open_count;
+  Result<OpenResult> result;
+  for (int attempt_count = 1;; ++attempt_count) {
+    result = co_await OpenAttempt(*this, context, tree, *normalized_path, options).Run();
+    if (result || result.error() != Status::kRetry || attempt_count == kMaxAttemptCount) break;
+    co_await DelayNextAttempt(context, attempt_count);
+  }
+  --context.active_open_count;
+  context.open_completion.NotifyOne();
+  co_return result;
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "effects/scheduler.h"
+#include "effects/storage.h"
+
+namespace godwit::files {
+
+// Closes descriptors in batches, so that no request spends a storage job on it.
+class DescriptorCloser {
+ public:
+  DescriptorCloser(Scheduler& scheduler, Storage& storage) : storage_(storage), timer_(scheduler) {}
+
+  void CloseLater(Descriptor descriptor);
+
+ private:
+  void SubmitBatch();
+
+  Storage& storage_;
+  std::vector<Descriptor> batch_;
+  Timer timer_;
+};
+
+// Owns a descriptor between storage jobs. A job may assign to an empty one; any other is destroyed
+// on the event loop.
+class OwnedDescriptor {
+ public:
+  OwnedDescriptor() = default;
+  OwnedDescriptor(DescriptorCloser& closer, Descriptor descriptor)
+      : closer_(&closer), descriptor_(descriptor) {}
+  OwnedDescriptor(OwnedDescriptor&& other) noexcept
+      : closer_(std::exchange(other.closer_, nullptr)), descriptor_(other.descriptor_) {}
+  OwnedDescriptor& operator=(OwnedDescriptor&& other) noexcept {
+    std::swap(closer_, other.closer_);
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~OwnedDescriptor() {
+    if (closer_ != nullptr) closer_->CloseLater(descriptor_);
+  }
+
+  // Returns an alias that closes nothing, and that must not be used after this object's lifetime.
+  OwnedDescriptor Borrow() const {
+    OwnedDescriptor alias;
+    alias.descriptor_ = descriptor_;
+    return alias;
+  }
+
+  Descriptor operator*() const { return descriptor_; }
+
+ private:
+  DescriptorCloser* closer_ = nullptr;
+  Descriptor descriptor_{-1};
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,81 @@
+// FileService::ChangeLocks.
+
+#include <boost/container/small_vector.hpp>
+
+#include "files/context.h"
+
+namespace godwit::files {
+namespace {
+
+using RangeLocks = boost::container::small_vector<locking::RangeLock, 1>;
+
+Result<RangeLocks> ParseLocks(std::span<const LockElement> elements) {
+  RangeLocks locks;
+  for (const auto& [range, flags] : elements) {
+    const std::uint32_t mode = flags & ~LockElement::kFailImmediately;
+    const bool is_blocking = mode == flags;
+    if ((mode != LockElement::kShared && mode != LockElement::kExclusive) ||
+        (is_blocking && elements.size() > 1)) {
+      return Fail(Status::kInvalidParameter);
+    }
+    if (!range.IsValid()) return Fail(Status::kInvalidLockRange);
+    locks.push_back({range, mode == LockElement::kShared ? locking::RangeMode::kShared
+                                                         : locking::RangeMode::kExclusive});
+  }
+  return locks;
+}
+
+// Requires: no other unlock of the handle has set `is_unlocking`.
+Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const LockElement> elements) {
+  const HandleTable::Call call(context.handles, handle);
+  // I/O in progress may rely on a lock, so later calls are held back until the last release. A
+  // single release that need not wait takes effect at once, and holds nothing back.
+  const bool is_exclusive = handle.io_count > 0 || elements.size() > 1;
+  if (is_exclusive) handle.is_unlocking = true;
+  while (handle.io_count > 0) co_await context.handles.WaitForProgress();
+
+  Status status = Status::kSuccess;
+  for (const auto& [range, flags] : elements) {
+    if (flags != LockElement::kUnlock) {
+      status = Status::kInvalidParameter;
+    } else if (!range.IsValid()) {
+      status = Status::kInvalidLockRange;
+    } else {
+      status = co_await context.locks.Unlock(*handle.claim, range);
+    }
+    if (status != Status::kSuccess) break;
+  }
+  if (is_exclusive) {
+    handle.is_unlocking = false;
+    context.handles.NotifyProgress();
+  }
+  co_return status;
+}
+
+}  // namespace
+
+Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
+                                               std::span<const LockElement> elements,
+                                               records::LockWait* wait) {
+  if (elements.empty() || handle.is_directory) co_return Fail(Status::kInvalidParameter);
+  if (!HasAny(handle.access, AccessMask::kReadData | AccessMask::kWriteData)) {
+    co_return Fail(Status::kAccessDenied);
+  }
+  {
+    const HandleTable::Call call(context_->handles, handle);
+    while (handle.is_unlocking) co_await context_->handles.WaitForProgress();
+  }
+
+  if ((elements.front().flags & LockElement::kUnlock) != 0) {
+    const Status status = co_await UnlockRanges(*context_, handle, elements);
+    if (status != Status::kSuccess) co_return Fail(status);
+    co_return Version{};
+  }
+  const auto locks = ParseLocks(elements);
+  if (!locks) co_return Fail(locks.error());
+  if ((elements.front().flags & LockElement::kFailImmediately) != 0) wait = nullptr;
+  // Close does not wait for this request, so `handle` may be gone when it ends.
+  co_return co_await context_->locks.Lock(*handle.claim, {locks->data(), locks->size()}, wait);
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,254 @@
+// FileService::Rename and FileService::CreateHardLink.
+
+#include <set>
+
+#include <fmt/format.h>
+
+#include "files/context.h"
+#include "files/durability.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+
+struct NamingRequest {
+  std::string path;
+  bool can_replace = false;
+  bool is_hard_link = false;
+};
+
+// One attempt to give an open file a new name. It fails with kRetry if it loses a race for either
+// name.
+class NamingAttempt {
+ public:
+  NamingAttempt(Context& context, Handle& handle, const NamingRequest& request)
+      : context_(context), handle_(handle), tree_(*handle.tree), request_(request) {}
+
+  Task<Status> Run() {
+    Status status = co_await SyncSource();
+    if (status == Status::kSuccess) status = co_await ChangeNames();
+    if (status != Status::kSuccess) co_return status;
+    co_return ToStatus(co_await context_.storage.Run([this](FileSystem& file_system) {
+      // The new name comes first, so that a power loss leaves at least one.
+      return SyncName(file_system, tree_, target_).and_then([&] {
+        if (request_.is_hard_link || HasOneParent()) return SystemResult<>();
+        return SyncDirectory(file_system, *source_.parent.descriptor);
+      });
+    }));
+  }
+
+ private:
+  // The data must be durable before the name is, whichever handle wrote it.
+  Task<Status> SyncSource() {
+    const Status status = co_await context_.descriptors.SyncWrites(handle_);
+    if (status != Status::kSuccess) co_return status;
+    auto source = co_await context_.locator.LocateLink(handle_, OpenMode::kRead);
+    if (!source) co_return source.error();
+    source_ = std::move(*source);
+    if (!IsBelow(source_.path, tree_.root->path)) co_return Status::kAccessDenied;
+    co_return ToStatus(co_await context_.storage.Run(
+        [this](FileSystem& file_system) { return file_system.SyncFile(*source_.descriptor); }));
+  }
+
+  // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
+  Task<Status> ChangeNames() {
+    Result<records::ScopedLock> barrier;
+    if (handle_.is_directory) barrier = co_await context_.barriers.RaiseBarrier(source_.path);
+    if (!barrier) co_return barrier.error();
+
+    RenameBarriers::Operation operation(context_.barriers);
+    Status status = co_await ResolveTarget({.needs_proof_of_absence = false});
+    if (status != Status::kSuccess) co_return status;
+    if (IsBelow(target_.path, source_.path)) co_return Status::kAccessDenied;
+    if (operation.IsBlocked(target_.path)) {
+      barrier = records::ScopedLock();  // The other barrier's owner may be waiting for this one.
+      co_await operation.YieldToBarrier(target_.path);
+      co_return Status::kRetry;
+    }
+
+    const std::set<records::RecordKey> name_keys{source_.GetNameKey(), target_.GetNameKey()};
+    std::vector<records::ScopedLock> name_locks;
+    name_locks.reserve(name_keys.size());
+    for (const records::RecordKey key : name_keys) {
+      name_locks.push_back(co_await context_.locks.LockName(key));
+    }
+    status = co_await RefreshLocations();
+    if (status == Status::kSuccess) status = co_await CheckTarget();
+    if (status != Status::kSuccess || (IsOwnName() && GetNewPath() == source_.path)) {
+      co_return status;
+    }
+    co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
+  }
+
+  Task<Status> ResolveTarget(ResolveOptions options) {
+    auto target = co_await context_.resolver.ResolvePath(tree_, request_.path, options);
+    if (!target) co_return target.error();
+    if (target->is_symbolic_link_target) {
+      co_return request_.can_replace ? Status::kAccessDenied : Status::kObjectNameCollision;
+    }
+    target_ = std::move(*target);
+    co_return Status::kSuccess;
+  }
+
+  // Reads both entries again, now that their names are locked.
+  Task<Status> RefreshLocations() {
+    const auto get_locked_names = [this] {
+      return std::tuple(source_.path, source_.GetNameKey(), GetNewPath(), target_.GetNameKey());
+    };
+    const auto locked_names = get_locked_names();
+    auto source = co_await context_.locator.LocateLink(handle_, OpenMode::kPath);
+    if (!source) co_return source.error();
+    source_ = std::move(*source);
+    const Status status = co_await ResolveTarget({.mode = OpenMode::kPath});
+    if (status != Status::kSuccess) co_return status;
+    co_return get_locked_names() == locked_names ? Status::kSuccess : Status::kRetry;
+  }
+
+  Task<Status> CheckTarget() {
+    if (IsDeletePending()) co_return Status::kAccessDenied;
+    if (IsReplacing()) {
+      if (!request_.can_replace) co_return Status::kObjectNameCollision;
+      const FileMetadata& target = *target_.metadata;
+      if (IsDirectory(target) || IsReadOnly(target)) co_return Status::kAccessDenied;
+    }
+    // Windows opens the destination directory in this mode.
+    co_return co_await context_.locks.ProbeOpen(
+        target_.parent.GetKey(),
+        {.mode = {Access::kWrite, Access::kRead | Access::kWrite}, .name = kDirectoryLinkHash});
+  }
+
+  Task<Status> ReplaceTarget() {
+    const auto grant = co_await context_.locks.Open(
+        target_.GetFileKey(), {.name = target_.GetNameHash(), .is_replacing = true});
+    if (!grant) co_return grant.error();
+    const Status status = co_await AssignName();
+    // The link had no other handle, so it cannot have become delete-pending.
+    std::ignore = co_await context_.locks.Close(
+        *grant->claim,
+        [](const locking::LinkState&) -> Task<Status> { co_return Status::kSuccess; });
+    co_return status;
+  }
+
+  Task<Status> AssignName() { return request_.is_hard_link ? ChangeEntries() : MoveLink(); }
+
+  // Every node that has the link open learns each name that it may have before it has that name,
+  // and so finds the file whenever this node dies.
+  Task<Status> MoveLink() {
+    const locking::LinkName old_name{source_.GetLinkHash(*source_.metadata), source_.path};
+    const locking::LinkName new_name{target_.GetLinkHash(*source_.metadata), GetNewPath()};
+    locking::LinkUpdate update{.names = {old_name, {new_name.hash, GetInitialPath()}}};
+    if (update.names.back() != new_name) update.names.push_back(new_name);
+    Status status = co_await context_.locks.UpdateLink(*handle_.claim, update);
+    if (status == Status::kDeletePending) co_return Status::kAccessDenied;
+    if (status != Status::kSuccess) co_return status;
+
+    context_.environment.counters.Increment("files.renames_announced");
+    status = IsDeletePending() ? Status::kAccessDenied : co_await ChangeEntries();
+    if (status == Status::kSuccess) {
+      context_.environment.counters.Increment("files.renames");
+      update.names = {new_name};
+    } else {
+      // A call that failed may have taken effect.
+      const auto actual = co_await context_.locator.LocateLink(handle_, OpenMode::kPath);
+      if (!actual) co_return status;
+      update.names = {{actual->GetLinkHash(*actual->metadata), actual->path}};
+    }
+    // This update adds no name, so it cannot fail.
+    std::ignore = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
+    co_return status;
+  }
+
+  Task<Status> ChangeEntries() {
+    const std::string new_name(GetLastName(request_.path));
+    const std::string initial_name(GetLastName(GetInitialPath()));
+    std::vector<NameChangeLog::Change> changes{{&target_.parent, new_name}};
+    if (!HasOneParent()) changes.push_back({.directory = &source_.parent});
+    co_return ToStatus(
+        co_await context_.changes.ApplyChange(std::move(changes), [&](FileSystem& file_system) {
+          file_system.SetCredentials(tree_.options.credentials);
+          const Descriptor directory = *target_.parent.descriptor;
+          return AddEntry(file_system, initial_name).and_then([&] {
+            if (initial_name == new_name) return SystemResult<>();
+            return file_system.RenameFile(directory, initial_name, directory, new_name);
+          });
+        }));
+  }
+
+  SystemResult<> AddEntry(FileSystem& file_system, const std::string& name) const {
+    const Descriptor source_directory = *source_.parent.descriptor;
+    const Descriptor directory = *target_.parent.descriptor;
+    if (!request_.is_hard_link) {
+      return file_system.RenameFile(source_directory, source_.GetName(), directory, name);
+    }
+    if (!IsReplacing()) {
+      return file_system.LinkFile(source_directory, source_.GetName(), directory, name);
+    }
+    // link() cannot replace a name. Clients can neither see nor take this one, which has a colon.
+    const std::string temporary_name =
+        fmt::format(".godwit:{:x}:{:x}", ToInteger(context_.environment.self.incarnation),
+                    ToInteger(target_.GetNameHash()));
+    return file_system.LinkFile(source_directory, source_.GetName(), directory, temporary_name)
+        .and_then([&] {
+          const auto renamed = file_system.RenameFile(directory, temporary_name, directory, name);
+          if (!renamed) std::ignore = file_system.UnlinkFile(directory, temporary_name);
+          return renamed;
+        });
+  }
+
+  // Returns the target's path with its last name in the requested case.
+  std::string GetNewPath() const {
+    return JoinPath(GetParentPath(target_.path), GetLastName(request_.path));
+  }
+
+  // A target is replaced under its stored name, so that the directory never has both spellings.
+  std::string GetInitialPath() const { return IsReplacing() ? target_.path : GetNewPath(); }
+
+  bool HasOneParent() const { return source_.parent.GetKey() == target_.parent.GetKey(); }
+  bool IsOwnName() const { return !request_.is_hard_link && target_.path == source_.path; }
+  bool IsReplacing() const { return target_.metadata && !IsOwnName(); }
+
+  bool IsDeletePending() const {
+    const locking::LinkState* link = context_.locks.FindLinkState(*handle_.claim);
+    return link != nullptr && link->is_delete_pending;
+  }
+
+  Context& context_;
+  Handle& handle_;
+  const Tree& tree_;
+  const NamingRequest& request_;
+  Location source_;
+  Location target_;
+};
+
+Task<Status> AddName(Context& context, Handle& handle, NamingRequest request) {
+  auto path = NormalizePath(request.path);
+  if (!path) co_return path.error();
+  if (path->empty() || IsReservedName(GetLastName(*path))) co_return Status::kObjectNameInvalid;
+  request.path = std::move(*path);
+  if (request.is_hard_link && handle.is_directory) co_return Status::kFileIsADirectory;
+  if (request.is_hard_link ? handle.tree->options.is_read_only : !CanRemoveName(handle)) {
+    co_return Status::kAccessDenied;
+  }
+
+  const HandleTable::Call call(context.handles, handle);
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Status status = co_await NamingAttempt(context, handle, request).Run();
+    if (status != Status::kRetry || attempt_count == kMaxAttemptCount) co_return status;
+    co_await DelayNextAttempt(context, attempt_count);
+  }
+}
+
+}  // namespace
+
+Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace) {
+  return AddName(*context_, handle, {.path = std::string(new_path), .can_replace = can_replace});
+}
+
+Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
+                                         bool can_replace) {
+  return AddName(*context_, handle,
+                 {.path = std::string(new_path), .can_replace = can_replace, .is_hard_link = true});
+}
+
+}  // namespace godwit::files

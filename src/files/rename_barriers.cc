@@ -1,0 +1,120 @@
+#include "files/rename_barriers.h"
+
+#include <algorithm>
+
+#include "files/names.h"
+
+namespace godwit::files {
+namespace {
+
+// Covers every path until this node knows the barriers that were raised before it joined.
+constexpr std::uint64_t kJoinBarrierId = 0;
+
+}  // namespace
+
+RenameBarriers::Operation::Operation(RenameBarriers& barriers)
+    : barriers_(barriers), scope_(std::in_place, barriers.operations_) {
+  for (const auto& [key, directory] : barriers.barriers_) blocked_paths_.push_back(directory);
+}
+
+bool RenameBarriers::Operation::IsBlocked(std::string_view path) const {
+  return std::ranges::any_of(
+      blocked_paths_, [path](const std::string& directory) { return IsBelow(path, directory); });
+}
+
+Task<> RenameBarriers::Operation::YieldToBarrier(std::string path) {
+  scope_.reset();
+  barriers_.environment_.counters.Increment("files.barrier_waits");
+  const auto covers_path = [&path](const auto& barrier) { return IsBelow(path, barrier.second); };
+  while (std::ranges::any_of(barriers_.barriers_, covers_path)) {
+    co_await barriers_.barrier_removal_.Wait();
+  }
+}
+
+RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll,
+                               Function<bool(std::string_view)> is_in_use)
+    : environment_(environment),
+      poll_(poll),
+      is_in_use_(std::move(is_in_use)),
+      operations_(environment.scheduler),
+      barriers_{{{environment.self, kJoinBarrierId}, ""}},
+      barrier_removal_(environment.scheduler) {}
+
+void RenameBarriers::HandleView() {
+  const cluster_log::View& view = poll_.GetView();
+  if (!view.HasMember(environment_.self)) return;
+  // An evicted node's rename can still take effect until it is declared dead.
+  std::erase_if(barriers_,
+                [this](const auto& barrier) { return !poll_.IsLive(barrier.first.first); });
+  barrier_removal_.NotifyAll();
+  for (const Member member : view.members) {
+    if (std::ranges::binary_search(previous_members_, member)) continue;
+    if (member == environment_.self) tasks_.Spawn(JoinCluster());
+    for (const auto& [barrier_id, request] : own_requests_) poll_.SendMessage(member.id, request);
+  }
+  previous_members_ = view.members;
+}
+
+void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& request) {
+  const auto member = std::ranges::find(poll_.GetLiveMembers(), sender, &Member::id);
+  if (member == poll_.GetLiveMembers().end()) return;
+  MemberPoll::Response response;
+  if (request.has_raise_barrier()) {
+    barriers_[{*member, request.raise_barrier().barrier_id()}] = request.raise_barrier().path();
+    tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
+  } else if (request.has_check_use()) {
+    response.set_is_in_use(is_in_use_(request.check_use()));
+    // A close in progress has no handle any more, but may still unlink a path.
+    tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
+  } else if (request.has_lower_barrier()) {
+    barriers_.erase({*member, request.lower_barrier()});
+    barrier_removal_.NotifyAll();
+  } else if (request.has_join()) {
+    // This node has seen the joiner's view, so HandleView has already sent its barriers.
+    poll_.SendResponse(sender, request.request_id(), response);
+  }
+}
+
+Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string directory) {
+  const std::uint64_t barrier_id = ++last_barrier_id_;
+  proto::FilesMessage& raise = own_requests_[barrier_id];
+  raise.mutable_raise_barrier()->set_barrier_id(barrier_id);
+  raise.mutable_raise_barrier()->set_path(directory);
+  records::ScopedLock barrier([this, barrier_id] { LowerBarrier(barrier_id); });
+  co_await poll_.AskMembers(raise);
+  environment_.counters.Increment("files.barriers_raised");
+
+  // The check needs its own round: until all nodes have the barrier, one of them can move a file
+  // that another has open into the directory.
+  proto::FilesMessage check;
+  check.set_check_use(std::move(directory));
+  const MemberPoll::Responses responses = co_await poll_.AskMembers(std::move(check));
+  for (const auto& [node, response] : responses) {
+    if (response.is_in_use()) co_return Fail(Status::kAccessDenied);
+  }
+  co_return barrier;
+}
+
+Task<> RenameBarriers::JoinCluster() {
+  proto::FilesMessage request;
+  request.set_join(true);
+  co_await poll_.AskMembers(std::move(request));
+  barriers_.erase({environment_.self, kJoinBarrierId});
+  barrier_removal_.NotifyAll();
+}
+
+Task<> RenameBarriers::RespondWhenDrained(Member sender, std::uint64_t request_id,
+                                          MemberPoll::Response response) {
+  co_await operations_.WaitForEarlierOperations();
+  // A later incarnation of the sender uses the same request IDs.
+  if (poll_.IsLive(sender)) poll_.SendResponse(sender.id, request_id, std::move(response));
+}
+
+void RenameBarriers::LowerBarrier(std::uint64_t barrier_id) {
+  own_requests_.erase(barrier_id);
+  proto::FilesMessage message;
+  message.set_lower_barrier(barrier_id);
+  for (const Member member : poll_.GetView().members) poll_.SendMessage(member.id, message);
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "files/member_poll.h"
+#include "files/operation_tracker.h"
+#include "records/lock_service.h"
+
+namespace godwit::files {
+
+// Keeps every node from using the paths below a directory while it is renamed. The paths of open
+// files therefore change only through their own link state. All paths here are absolute.
+class RenameBarriers {
+ public:
+  // Spans an operation that resolves a path, and then opens it or gives it to an open file. A
+  // barrier that is raised later waits for the operation; the operation yields to earlier ones.
+  // Its holder must not wait for a barrier, except through YieldToBarrier.
+  class Operation {
+   public:
+    explicit Operation(RenameBarriers& barriers);
+
+    // If true, `path` may already be outdated, and must be resolved again in a new Operation.
+    bool IsBlocked(std::string_view path) const;
+
+    // Ends this operation, and waits until no barrier covers `path`.
+    Task<> YieldToBarrier(std::string path);
+
+   private:
+    RenameBarriers& barriers_;
+    std::optional<OperationTracker::Scope> scope_;
+    std::vector<std::string> blocked_paths_;
+  };
+
+  // `is_in_use` tells whether this node depends on a path below a directory.
+  RenameBarriers(Environment environment, MemberPoll& poll,
+                 Function<bool(std::string_view directory)> is_in_use);
+
+  // Requires: the MemberPoll has handled the view.
+  void HandleView();
+  void HandleRequest(NodeId sender, const proto::FilesMessage& request);
+
+  // Fails with kAccessDenied if any node uses a path below `directory`.
+  // Requires: the caller holds no Operation and no name lock.
+  Task<Result<records::ScopedLock>> RaiseBarrier(std::string directory);
+
+ private:
+  using BarrierKey = std::pair<Member, std::uint64_t>;
+
+  Task<> JoinCluster();
+  Task<> RespondWhenDrained(Member sender, std::uint64_t request_id, MemberPoll::Response response);
+  void LowerBarrier(std::uint64_t barrier_id);
+
+  Environment environment_;
+  MemberPoll& poll_;
+  Function<bool(std::string_view)> is_in_use_;
+  OperationTracker operations_;
+  std::map<BarrierKey, std::string> barriers_;  // Those in force on this node.
+  WaitQueue barrier_removal_;
+  std::vector<Member> previous_members_;
+  std::uint64_t last_barrier_id_ = 0;
+  std::map<std::uint64_t, proto::FilesMessage> own_requests_;  // By barrier ID.
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,265 @@
+#include "cluster_log/cluster_log.h"
+
+#include <deque>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "godwit/proto/log.pb.h"
+#include "simulation/process.h"
+
+namespace godwit::cluster_log {
+namespace {
+
+using simulation::FileCall;
+using simulation::FileFault;
+using simulation::FileOperation;
+using simulation::Future;
+using testing::AllOf;
+using testing::HasSubstr;
+using enum LogErrorCode;
+
+constexpr char kDirectory[] = "/shared/cluster";
+constexpr Member kMember{NodeId{3}, Incarnation{33}};
+constexpr Generation kGeneration{1};
+
+template <typename Value>
+std::optional<LogErrorCode> GetErrorCode(const LogResult<Value>& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
+}
+
+std::string GetEntryPath(LogIndex index) { return fmt::format("{}/log/{}", kDirectory, index); }
+
+// Starts with a log whose entry 1 is a view.
+class ClusterLogTest : public testing::Test {
+ protected:
+  ClusterLogTest() {
+    volume_.CreateDirectories(kDirectory);
+    EXPECT_TRUE(log_.CreateCluster(/*cluster_id=*/7));
+    state_ = log_.AppendView(log_.ReadState().value(), view_).value();
+  }
+
+  void AppendBatches(LogIndex first_index, LogIndex last_index) {
+    for (LogIndex index = first_index; index <= last_index; ++index) {
+      ASSERT_TRUE(log_.AppendBatch(index, kGeneration, fmt::format("batch {}", index)));
+    }
+  }
+
+  void InjectFault(FileOperation operation, std::string_view path_part, FileFault fault) {
+    volume_.SetFaultInjector([=](const FileCall& call) -> std::optional<FileFault> {
+      if (call.operation != operation || call.path.find(path_part) == std::string::npos) return {};
+      return fault;
+    });
+  }
+
+  template <typename Job>
+  auto RunJob(Job job) {
+    return process_.GetStorage().Run(
+        [job](FileSystem& file_system) { return job(ClusterLog(file_system, kDirectory)); });
+  }
+
+  simulation::Simulation simulation_;
+  simulation::Volume& volume_ = simulation_.GetVolume();
+  simulation::Process process_{simulation_, NodeId{0}};
+  ClusterLog log_{process_.GetFileSystem(), kDirectory};
+  View view_{.members = {kMember},
+             .recovery_master = kMember.id,
+             .evicted = {{NodeId{1}, Incarnation{11}}}};
+  ClusterState state_;
+};
+
+TEST_F(ClusterLogTest, ReadsBackViewAndAddresses) {
+  view_.generation = kGeneration;
+  EXPECT_EQ(state_, (ClusterState{.index = 1, .cluster_id = 7, .view = view_}));
+  AppendBatches(2, 3);
+  const AddressAssignment addresses{{"10.0.0.1", kMember}};
+  const ClusterState assigned = log_.AppendAddresses(state_, addresses).value();
+  EXPECT_EQ(assigned, (ClusterState{4, 7, view_, addresses}));
+  AppendBatches(5, 5);
+  const ClusterState latest = log_.AppendView(assigned, view_).value();
+  EXPECT_EQ(latest.view.generation, Generation{6});
+  EXPECT_EQ(latest.addresses, addresses);
+  EXPECT_EQ(log_.ReadState().value(), latest);
+  EXPECT_EQ(log_.ReadStateChanges({}).value().states, (std::vector{state_, assigned, latest}));
+  EXPECT_EQ(process_.GetDescriptorCount(), 0);
+  EXPECT_TRUE(volume_.FindInode("/shared/cluster/temporary")->entries.empty());
+}
+
+TEST_F(ClusterLogTest, CreateClusterLeavesExistingClusterUnchanged) {
+  EXPECT_TRUE(log_.CreateCluster(/*cluster_id=*/8));
+  EXPECT_EQ(log_.ReadState().value(), state_);
+}
+
+TEST_F(ClusterLogTest, RefusesUnmountedStorageAndNamesThePath) {
+  volume_.CreateDirectories("/mount");
+  ClusterLog unmounted(process_.GetFileSystem(), "/mount");
+  const auto state = unmounted.ReadState();
+  ASSERT_EQ(GetErrorCode(state), kMissing);
+  EXPECT_THAT(state.error().message, AllOf(HasSubstr("/mount/log"), HasSubstr("not mounted")));
+  EXPECT_EQ(GetErrorCode(unmounted.ReadEntries(1, 100)), kMissing);
+}
+
+TEST_F(ClusterLogTest, FindsTailWithLogarithmicCallCount) {
+  int call_count = 0;
+  volume_.SetFaultInjector([&](const FileCall&) {
+    ++call_count;
+    return std::nullopt;
+  });
+  for (LogIndex index = 2; index <= 1100; ++index) {
+    AppendBatches(index, index);
+    call_count = 0;
+    const StateChanges changes = log_.ReadStateChanges({1, 1}).value();
+    ASSERT_EQ(changes.cursor.tail_index, index);
+    ASSERT_TRUE(changes.states.empty());
+    ASSERT_LE(call_count, 30);
+  }
+}
+
+TEST_F(ClusterLogTest, ExactlyOneOfConcurrentIdenticalAppendsWins) {
+  std::deque<Future<LogResult<>>> appends;
+  for (int count = 0; count < 8; ++count) {
+    appends.emplace_back(
+        RunJob([](ClusterLog log) { return log.AppendBatch(2, kGeneration, "a"); }));
+  }
+  simulation_.RunFor(1s);
+  std::map<std::optional<LogErrorCode>, int> counts;
+  for (auto& append : appends) ++counts[GetErrorCode(append.GetResult())];
+  EXPECT_EQ(counts, (decltype(counts){{std::nullopt, 1}, {kConflict, 7}}));
+}
+
+TEST_F(ClusterLogTest, DeposedMasterCannotAppend) {
+  ASSERT_TRUE(log_.AppendView(state_, view_));
+  EXPECT_EQ(GetErrorCode(log_.AppendBatch(2, kGeneration, "a")), kConflict);
+  EXPECT_EQ(GetErrorCode(log_.AppendBatch(3, kGeneration, "a")), kConflict);
+  EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view_)), kConflict);
+  EXPECT_EQ(GetErrorCode(log_.AppendAddresses(state_, {})), kConflict);
+}
+
+TEST_F(ClusterLogTest, ContinuousBatchesDoNotStarveView) {
+  Future batches(RunJob([](ClusterLog log) {
+    LogIndex index = 2;
+    while (log.AppendBatch(index, kGeneration, "a")) ++index;
+    return index;
+  }));
+  simulation_.RunFor(500ms);
+  const ClusterState state =
+      simulation_
+          .RunTask(RunJob([&](ClusterLog log) { return log.AppendView(state_, view_); }), 20ms)
+          .value();
+  simulation_.RunFor(100ms);
+  EXPECT_GT(state.index, 100);
+  EXPECT_EQ(batches.GetResult(), state.index);
+}
+
+TEST_F(ClusterLogTest, ReportsEachFailureOfAnAppend) {
+  struct TestCase {
+    const char* name;
+    FileOperation operation;
+    const char* path_part;
+    FileFault fault;
+    std::optional<LogErrorCode> expected_code;
+    bool is_visible;
+  };
+  using enum FileOperation;
+  const TestCase test_cases[] = {
+      {"full disk", kWrite, "/temporary", {std::errc::no_space_on_device}, kDiskFull, false},
+      {"file sync", kSync, "/temporary", {}, kIoError, false},
+      {"link", kLink, "/log", {}, kOutcomeUnknown, false},
+      {"lost link reply", kLink, "/log", {std::errc::file_exists, true}, std::nullopt, true},
+      {"directory sync", kSync, "/log", {}, kOutcomeUnknown, true},
+  };
+  LogIndex index = 2;
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    InjectFault(test_case.operation, test_case.path_part, test_case.fault);
+    EXPECT_EQ(GetErrorCode(log_.AppendBatch(index, kGeneration, "a")), test_case.expected_code);
+    ASSERT_EQ(volume_.ReadFile(GetEntryPath(index)).has_value(), test_case.is_visible);
+    if (test_case.is_visible) ++index;
+  }
+}
+
+TEST_F(ClusterLogTest, LookupErrorDoesNotMarkTheTail) {
+  InjectFault(FileOperation::kGetMetadata, "/log/2", {});
+  EXPECT_EQ(GetErrorCode(log_.ReadStateChanges({1, 1})), kIoError);
+  InjectFault(FileOperation::kOpen, "/log/2", {});
+  EXPECT_EQ(GetErrorCode(log_.ReadEntries(2, 100)), kIoError);
+}
+
+TEST_F(ClusterLogTest, RefusesEveryFlippedByteAndEveryTruncation) {
+  const std::string original = volume_.ReadFile(GetEntryPath(1)).value();
+  for (std::size_t offset = 0; offset < original.size(); ++offset) {
+    std::string flipped = original;
+    flipped[offset] ^= 0x10;
+    for (const std::string& content : {flipped, original.substr(0, offset)}) {
+      volume_.WriteFile(GetEntryPath(1), content);
+      const auto state = log_.ReadState();
+      ASSERT_EQ(GetErrorCode(state), kDamaged) << "offset=" << offset;
+      EXPECT_THAT(state.error().message, HasSubstr(GetEntryPath(1)));
+    }
+  }
+}
+
+TEST_F(ClusterLogTest, RefusesUnknownFormatVersion) {
+  proto::LogFile file;
+  ASSERT_TRUE(file.ParseFromString(volume_.ReadFile(GetEntryPath(1)).value()));
+  file.set_format_version(2);
+  volume_.WriteFile(GetEntryPath(1), file.SerializeAsString());
+  const auto entries = log_.ReadEntries(1, 100);
+  ASSERT_EQ(GetErrorCode(entries), kDamaged);
+  EXPECT_THAT(entries.error().message, HasSubstr("format_version=2"));
+}
+
+TEST_F(ClusterLogTest, ReadEntriesStopsAtByteLimitOrTail) {
+  AppendBatches(2, 5);
+  const std::vector<Entry> entries = log_.ReadEntries(3, 1).value();
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(std::get<Batch>(entries[0].content).payload, "batch 3");
+  EXPECT_EQ(log_.ReadEntries(0, 1 << 20).value().size(), 6);
+  EXPECT_TRUE(log_.ReadEntries(6, 1 << 20).value().empty());
+}
+
+TEST_F(ClusterLogTest, CompactionEmptiesBatchesAndKeepsNamesAndViews) {
+  EXPECT_EQ(log_.ReadSnapshot().value().index, 0);
+  AppendBatches(2, 9);
+  ASSERT_TRUE(log_.CompactEntries({4, "old"}));
+  ASSERT_TRUE(log_.CompactEntries({9, "new"}));
+  ASSERT_TRUE(log_.CompactEntries({9, "new"}));
+  EXPECT_EQ(log_.ReadSnapshot().value().data, "new");
+  EXPECT_EQ(volume_.FindInode("/shared/cluster/snapshots")->entries.size(), 1);
+  for (LogIndex index = 2; index < 9; ++index) {
+    EXPECT_EQ(GetErrorCode(log_.ReadEntries(index, 1)), kCompacted);
+    EXPECT_EQ(GetErrorCode(log_.AppendBatch(index, kGeneration, "stale")), kConflict);
+  }
+  EXPECT_EQ(log_.ReadState().value(), state_);
+  AppendBatches(10, 10);
+}
+
+TEST_F(ClusterLogTest, CompactionEmptiesNothingUnlessSnapshotIsDurable) {
+  AppendBatches(2, 4);
+  InjectFault(FileOperation::kSync, "/snapshots", {});
+  EXPECT_FALSE(log_.CompactEntries({4, "data"}));
+  EXPECT_FALSE(log_.CompactEntries({4, "data"}));  // Now the name exists, but is not synced.
+  EXPECT_EQ(log_.ReadEntries(2, 1 << 20).value().size(), 3);
+}
+
+TEST_F(ClusterLogTest, RefusesDamagedSnapshot) {
+  ASSERT_TRUE(log_.CompactEntries({1, "data"}));
+  volume_.FindInode("/shared/cluster/snapshots/1")->data.back() = 'X';
+  EXPECT_EQ(GetErrorCode(log_.ReadSnapshot()), kDamaged);
+}
+
+TEST_F(ClusterLogTest, EntriesAndSnapshotSurvivePowerLoss) {
+  AppendBatches(2, 4);
+  ASSERT_TRUE(log_.CompactEntries({3, "data"}));
+  AppendBatches(5, 5);
+  process_.Crash();
+  volume_.LoseUnsyncedState();
+  simulation::Process restarted(simulation_, NodeId{0});
+  ClusterLog log(restarted.GetFileSystem(), kDirectory);
+  EXPECT_EQ(log.ReadState().value(), state_);
+  EXPECT_EQ(log.ReadSnapshot().value().data, "data");
+  EXPECT_EQ(log.ReadEntries(4, 1 << 20).value().size(), 2);
+}
+
+}  // namespace
+}  // namespace godwit::cluster_log

@@ -103,9 +103,9 @@ bool DeathMonitor::IsTarget(Member member, const Observation& observation) const
   if (!context_.GetView().HasMember(member)) return true;
   const FailureDetector::Peer& peer = detector_.GetPeers().at(member);
   const Duration interval = GetHeartbeatInterval(context_.GetView().members.size());
-  return detector_.GetSilence(peer) > interval + kHeartbeatTolerance ||
-         context_.GetTime() < observation.fast_poll_deadline ||
-         (!peer.was_heard && !context_.IsMember());
+  if (detector_.GetSilence(peer) > interval + kHeartbeatTolerance) return true;
+  if (context_.GetTime() < observation.fast_poll_deadline) return true;
+  return context_.IsMember() ? peer.suspended_since.has_value() : !peer.was_heard;
 }
 
 Duration DeathMonitor::GetPollInterval() const {

@@ -11,7 +11,7 @@
 
 namespace godwit::membership {
 
-// Polls the incarnation files of evicted nodes and of members whose heartbeats are late, to learn
+// Polls the incarnation files of evicted nodes and of members that are late or suspended, to learn
 // that they are dead or that their leases have ended.
 class DeathMonitor {
  public:

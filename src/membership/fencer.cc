@@ -20,7 +20,7 @@ void Fencer::HandleView() {
                 [&](const auto& entry) { return std::ranges::count(evicted, entry.first) == 0; });
   const Time now = context_.GetTime();
   for (const Member member : evicted) {
-    targets_.try_emplace(member, Target{now + kAgentStartDelay, now + kWarningInterval});
+    targets_.try_emplace(member, Target{now, now, now + kWarningInterval});
   }
 }
 
@@ -37,7 +37,8 @@ void Fencer::HandleTick() {
           member.id, GetDeathFilePath(context_.options.cluster_directory, member));
     }
     if (context_.options.fencing_method == FencingMethod::kCommand &&
-        now >= target.next_attempt_time) {
+        now >= target.next_attempt_time &&
+        (now >= target.eviction_time + kAgentStartDelay || monitor_.HasLeaseEnded(member))) {
       StartAgent(member, target);
     }
   }

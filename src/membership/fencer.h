@@ -30,6 +30,7 @@ class Fencer {
 
  private:
   struct Target {
+    Time eviction_time;
     Time next_attempt_time;  // Time::max() while an agent runs, and after it succeeded.
     Time next_warning_time;
     bool has_agent_succeeded = false;

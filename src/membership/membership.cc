@@ -158,6 +158,7 @@ void Membership::HandleState(ClusterState state) {
   monitor_.HandleView();
   fencer_.HandleView();
   admission_.HandleView(previous_view);
+  election_.HandleView();
 
   const bool was_member = previous_view.HasMember(context_.self);
   if (!context_.IsMember()) {

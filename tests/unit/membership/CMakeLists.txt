@@ -1,0 +1,3 @@
+godwit_add_test(membership
+  SOURCES admission_test.cc election_test.cc fencing_test.cc random_fault_test.cc test_cluster.cc
+  DEPENDS godwit::membership godwit::simulation)

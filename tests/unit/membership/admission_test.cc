@@ -1,0 +1,159 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/membership/test_cluster.h"
+
+namespace godwit::membership {
+namespace {
+
+using simulation::FileCall;
+using simulation::FileFault;
+using simulation::FileOperation;
+using testing::HasSubstr;
+using enum FencingMethod;
+
+// Starts node 0, then node 1, and returns why node 1 refused to serve.
+std::string GetJoinRefusal(TestCluster& cluster) {
+  cluster.StartNode(0);
+  EXPECT_TRUE(cluster.WaitForMembers({0}, 1s));
+  cluster.StartNode(1);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.latest_view.generation, Generation{1});
+  return cluster.GetDaemon(1).exit_reason;
+}
+
+TEST(AdmissionTest, ColdStartTakesFewViews) {
+  for (const int node_count : {1, 3, 24, 128}) {
+    TestCluster cluster(node_count);
+    cluster.StartAllNodes();
+    EXPECT_LE(cluster.latest_view.generation, Generation{3}) << "node_count=" << node_count;
+  }
+}
+
+TEST(AdmissionTest, RestartsAtOnceAfterCrashOfAllNodesAndRemovesOldFiles) {
+  TestCluster cluster(24);
+  cluster.StartAllNodes();
+  for (const int index : MakeRange(0, 24)) cluster.CrashNode(index);
+  cluster.StartAllNodes();
+  EXPECT_EQ(cluster.GetVolume().FindInode("/shared/cluster/incarnations")->entries.size(), 24);
+}
+
+TEST(AdmissionTest, RebootProvesDeathOfEveryNodeOnTheHost) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
+  cluster.GetVolume().LoseUnsyncedState();
+  cluster.StartNode(2);
+  EXPECT_TRUE(cluster.WaitForMembers({2}, 100ms));
+}
+
+TEST(AdmissionTest, ClonedHostIdIsNoProofOfDeath) {
+  TestCluster cluster(3, kStorage);
+  for (TestCluster::Node& node : cluster.nodes) node.identity.host_id = "clone";
+  cluster.StartAllNodes();
+  EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
+}
+
+TEST(AdmissionTest, NonMemberTakesOverOnlyAfterCountersHaveStopped) {
+  TestCluster cluster(3, kStorage);
+  cluster.StartAllNodes();
+  for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
+  const cluster_log::View view = cluster.latest_view;
+  cluster.StartNode(1);
+  cluster.RunFor(3900ms);
+  EXPECT_EQ(cluster.latest_view, view);
+  EXPECT_TRUE(cluster.WaitForMembers({1}, 1s));
+}
+
+TEST(AdmissionTest, IsolatedNonMemberDoesNotTakeOverAfterStorageOutage) {
+  for (const bool is_stall : {true, false}) {
+    TestCluster cluster(2, kStorage);
+    cluster.Partition({0}, {1});
+    cluster.StartNode(0);
+    ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+    cluster.StartNode(1);
+    cluster.RunFor(10s);
+
+    // The non-member gets its storage back first, and finds the counter unchanged after 10 s.
+    const auto member_stall = cluster.StallStorage(NodeId{0});
+    cluster.RunFor(500ms);
+    const auto stall = cluster.StallStorage([is_stall](const FileCall&) { return is_stall; });
+    cluster.GetVolume().SetFaultInjector([](const FileCall&) { return FileFault{}; });
+    cluster.RunFor(10s);
+    cluster.GetVolume().SetFaultInjector(nullptr);
+    cluster.EndStall(stall);
+    cluster.RunFor(2s);
+    cluster.EndStall(member_stall);
+    cluster.RunFor(10s);
+    EXPECT_EQ(cluster.latest_view.generation, Generation{1}) << "is_stall=" << is_stall;
+  }
+}
+
+TEST(AdmissionTest, RefusesMountThatCachesMissingNames) {
+  TestCluster cluster(2, kStorage);
+  cluster.GetVolume().SetFaultInjector([](const FileCall& call) -> std::optional<FileFault> {
+    if (call.caller.id != NodeId{1} || !call.path.ends_with(".created")) return std::nullopt;
+    return FileFault{std::errc::no_such_file_or_directory};
+  });
+  EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr("caches missing names"));
+}
+
+TEST(AdmissionTest, RefusesMountThatCachesData) {
+  TestCluster cluster(2, kStorage);
+  cluster.GetVolume().SetFaultInjector([&](const FileCall& call) {
+    if (call.operation == FileOperation::kRead && call.path.ends_with(".written")) {
+      const auto inode = cluster.GetVolume().FindInode(call.path);
+      inode->data = inode->synced_data;
+    }
+    return std::nullopt;
+  });
+  EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr("caches file data"));
+}
+
+TEST(AdmissionTest, RefusesSecondHostUnderProcessFencing) {
+  TestCluster cluster(2);
+  cluster.nodes[1].identity = {"other host", "other boot"};
+  EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr("another host"));
+}
+
+TEST(AdmissionTest, RefusesDifferentFencingMethod) {
+  TestCluster cluster(2, kStorage);
+  cluster.nodes[1].options.fencing_method = kCommand;
+  EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr(R"(node 0 has fencing="storage")"));
+}
+
+TEST(AdmissionTest, RefusesUnmountedStorage) {
+  TestCluster cluster(2);
+  cluster.nodes[1].options.cluster_directory = "/unmounted";
+  EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr("/unmounted"));
+}
+
+TEST(AdmissionTest, AdmitsNoJoinerDuringRecovery) {
+  TestCluster cluster(2);
+  cluster.completes_recoveries = false;
+  EXPECT_EQ(GetJoinRefusal(cluster), "");
+  Membership& master = *cluster.GetDaemon(0).membership;
+  EXPECT_EQ(master.GetStatus().nodes[1].state, NodeState::kJoining);
+  master.HandleRecoveryCompletion(Generation{1});
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 50ms));
+}
+
+TEST(AdmissionTest, ReadmitsFlappingNodeWithBackoff) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  const auto measure_readmission = [&] {
+    cluster.CrashNode(2);
+    const Duration start_time = cluster.GetTime();
+    cluster.StartNode(2);
+    EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 10s));
+    return std::chrono::floor<std::chrono::seconds>(cluster.GetTime() - start_time);
+  };
+  for (const Duration expected : {0s, 0s, 1s, 2s, 4s, 8s, 8s}) {
+    EXPECT_EQ(measure_readmission(), expected);
+  }
+  cluster.RunFor(60s);
+  EXPECT_EQ(measure_readmission(), 0s);
+}
+
+}  // namespace
+}  // namespace godwit::membership

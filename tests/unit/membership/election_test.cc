@@ -1,0 +1,182 @@
+#include <gtest/gtest.h>
+
+#include "unit/membership/test_cluster.h"
+
+namespace godwit::membership {
+namespace {
+
+using enum FencingMethod;
+
+constexpr Duration kSilentFailoverLimit = 4500ms;
+
+// 24 running nodes under each fencing method.
+class ElectionTest : public testing::TestWithParam<FencingMethod> {
+ protected:
+  ElectionTest() {
+    cluster_.StartAllNodes();
+    initial_view_ = cluster_.latest_view;
+  }
+
+  int GetMaster() const { return ToInteger(cluster_.latest_view.recovery_master); }
+
+  NodeIndexes ListAllExcept(int index) const {
+    NodeIndexes indexes = all_;
+    std::erase(indexes, index);
+    return indexes;
+  }
+
+  void ExpectStableView() {
+    const cluster_log::View view = cluster_.latest_view;
+    cluster_.RunFor(10s);
+    EXPECT_EQ(cluster_.latest_view, view);
+  }
+
+  // Expects that exactly `survivors` remain, as their first incarnations, and stay the members.
+  void ExpectSurvivors(const NodeIndexes& survivors, Duration timeout) {
+    ASSERT_TRUE(cluster_.WaitForMembers(survivors, timeout));
+    for (const Member member : cluster_.latest_view.members) {
+      EXPECT_TRUE(initial_view_.HasMember(member));
+    }
+    ExpectStableView();
+  }
+
+  const NodeIndexes all_ = MakeRange(0, 24);
+  TestCluster cluster_{24, GetParam()};
+  cluster_log::View initial_view_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, ElectionTest, testing::Values(kProcess, kCommand, kStorage),
+                         [](const auto& test) {
+                           return std::string(GetFencingMethodName(test.param));
+                         });
+
+TEST(CrashTest, DeclaresCrashedNodeDeadInOneView) {
+  TestCluster cluster(24);
+  cluster.StartAllNodes();
+  for (NodeIndexes survivors = MakeRange(0, 24); survivors.size() > 1;) {
+    const cluster_log::View view = cluster.latest_view;
+    const int victim =
+        survivors.size() % 2 == 0 ? ToInteger(view.recovery_master) : survivors.back();
+    std::erase(survivors, victim);
+    cluster.CrashNode(victim);
+    ASSERT_TRUE(cluster.WaitForMembers(survivors, 30ms));
+    EXPECT_EQ(ToInteger(cluster.latest_view.generation), ToInteger(view.generation) + 1);
+  }
+}
+
+TEST_P(ElectionTest, EvictsPausedMember) {
+  cluster_.nodes[23].is_supervised = false;
+  cluster_.GetDaemon(23).process.Pause();
+  ExpectSurvivors(ListAllExcept(23), kSilentFailoverLimit);
+}
+
+TEST_P(ElectionTest, EvictsPausedMaster) {
+  cluster_.nodes[GetMaster()].is_supervised = false;
+  cluster_.GetDaemon(GetMaster()).process.Pause();
+  ExpectSurvivors(ListAllExcept(GetMaster()), kSilentFailoverLimit);
+}
+
+TEST_P(ElectionTest, OneNodeSurvivesLossOfAllOthers) {
+  for (const int index : ListAllExcept(23)) cluster_.PowerOffNode(index);
+  ExpectSurvivors({23}, kSilentFailoverLimit);
+}
+
+TEST_P(ElectionTest, TwoSecondPauseEvictsNobody) {
+  for (const NodeIndexes& paused : {NodeIndexes{23}, {GetMaster()}, MakeRange(0, 13), all_}) {
+    for (const int index : paused) cluster_.GetDaemon(index).process.Pause();
+    cluster_.RunFor(2s);
+    for (const int index : paused) cluster_.GetDaemon(index).process.Resume();
+    cluster_.RunFor(3s);
+  }
+  ExpectSurvivors(all_, 0s);
+}
+
+TEST_P(ElectionTest, SlowNetworkAndStorageEvictNobody) {
+  cluster_.GetNetwork().SetLatency(100ms, 1500ms);
+  cluster_.SetStorageLatency(10ms, 150ms);
+  cluster_.RunFor(20s);
+  ExpectSurvivors(all_, 0s);
+}
+
+TEST_P(ElectionTest, ShortPauseDuringAnotherEvictionIsTolerated) {
+  cluster_.PowerOffNode(23);
+  cluster_.RunFor(1200ms);
+  cluster_.GetDaemon(22).process.Pause();
+  cluster_.RunFor(2s);
+  cluster_.GetDaemon(22).process.Resume();
+  ExpectSurvivors(ListAllExcept(23), 1300ms);
+}
+
+TEST_P(ElectionTest, MajorityWinsPartitionAndLosersRejoinAfterIt) {
+  ASSERT_LT(GetMaster(), 11);
+  cluster_.Partition(MakeRange(0, 11), MakeRange(11, 24));
+  ExpectSurvivors(MakeRange(11, 24), kSilentFailoverLimit);
+  cluster_.RestoreLinks();
+  EXPECT_TRUE(cluster_.WaitForMembers(all_, 1s));
+}
+
+TEST_P(ElectionTest, OneHalfWinsEvenPartition) {
+  cluster_.Partition(MakeRange(0, 12), MakeRange(12, 24));
+  cluster_.RunFor(kSilentFailoverLimit);
+  ExpectSurvivors(GetMaster() < 12 ? MakeRange(0, 12) : MakeRange(12, 24), 0s);
+}
+
+TEST_P(ElectionTest, EvictsOnlyTheNodeThatCannotSend) {
+  cluster_.CutLinks({23}, all_);
+  ExpectSurvivors(ListAllExcept(23), kSilentFailoverLimit);
+}
+
+TEST_P(ElectionTest, EvictsOnlyTheMasterThatCannotReceive) {
+  cluster_.CutLinks(all_, {GetMaster()});
+  ExpectSurvivors(ListAllExcept(GetMaster()), kSilentFailoverLimit);
+}
+
+TEST_P(ElectionTest, PartialPartitionEvictsFewestNodes) {
+  cluster_.Partition({GetMaster()}, {20, 21, 22});
+  ExpectSurvivors(ListAllExcept(GetMaster()), kSilentFailoverLimit);
+}
+
+TEST_P(ElectionTest, OneFailedLinkEvictsOneOfItsEnds) {
+  cluster_.CutLinks({20}, {21});
+  ExpectSurvivors(ListAllExcept(21), kSilentFailoverLimit);
+}
+
+TEST_P(ElectionTest, OutageOfWholeStorageOnlySuspends) {
+  const auto stall = cluster_.StallStorage();
+  cluster_.RunFor(30s);
+  for (const NodeStatus& node : cluster_.GetDaemon(5).membership->GetStatus().nodes) {
+    EXPECT_EQ(node.state, NodeState::kSuspended);
+    EXPECT_EQ(node.process_id, 1000 + ToInteger(node.id));
+  }
+  const auto last_stall = cluster_.StallStorage(NodeId{23});
+  cluster_.EndStall(stall);
+  cluster_.RunFor(2s);
+  cluster_.EndStall(last_stall);
+  ExpectSurvivors(all_, 100ms);
+}
+
+TEST_P(ElectionTest, EvictsMasterWhoseStorageStalls) {
+  cluster_.StallStorage(cluster_.latest_view.recovery_master);
+  ExpectSurvivors(ListAllExcept(GetMaster()), 7s);
+}
+
+TEST_P(ElectionTest, EvictsNodeWhoseRecordLoopIsStuck) {
+  cluster_.nodes[23].is_supervised = false;
+  cluster_.GetDaemon(23).process.GetEventLoop(simulation::Loop::kRecord).Pause();
+  ExpectSurvivors(ListAllExcept(23), 7s);
+}
+
+TEST_P(ElectionTest, HonorsRequestsOnlyForLatestGeneration) {
+  Membership& master = *cluster_.GetDaemon(GetMaster()).membership;
+  master.RequestNewView(initial_view_.generation);
+  cluster_.RunFor(50ms);
+  ASSERT_GT(cluster_.latest_view.generation, initial_view_.generation);
+  master.RequestEviction(initial_view_.generation, NodeId{22});
+  ExpectSurvivors(all_, 0s);
+  cluster_.nodes[23].is_supervised = false;
+  master.RequestEviction(cluster_.latest_view.generation, NodeId{23});
+  ExpectSurvivors(ListAllExcept(23), kSilentFailoverLimit);
+}
+
+}  // namespace
+}  // namespace godwit::membership

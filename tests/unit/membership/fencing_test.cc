@@ -1,0 +1,149 @@
+#include <gtest/gtest.h>
+
+#include "unit/membership/test_cluster.h"
+
+namespace godwit::membership {
+namespace {
+
+using enum FencingMethod;
+
+TEST(FencingTest, ProcessFencingWaitsForWriteInKernel) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  const auto stall = cluster.StallStorage(
+      [](const simulation::FileCall& call) { return call.path == "/shared/late"; });
+  simulation::Process& process = cluster.GetDaemon(2).process;
+  process.GetStorage().Submit(
+      [](FileSystem& file_system) {
+        std::ignore = file_system.CreateFile(*file_system.OpenRoot("/shared"), "late", 0600);
+      },
+      [] {});
+  cluster.RunFor(10ms);
+  process.Pause();
+  cluster.RunFor(30s);
+  EXPECT_FALSE(process.IsRunning());
+  EXPECT_EQ(cluster.latest_view.evicted, std::vector{process.GetMember()});
+  cluster.EndStall(stall);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 1s));
+}
+
+TEST(FencingTest, ResumedNodeGetsNoLeaseWithoutKillTimerOrEffectiveAgent) {
+  TestCluster cluster(3, kCommand);
+  cluster.has_kill_timer = false;
+  cluster.fence_agent = [](int, Host::FenceCompletion completion) { completion({}); };
+  cluster.StartAllNodes();
+  TestDaemon& paused = cluster.GetDaemon(2);
+  paused.process.Pause();
+  cluster.Partition({0, 1}, {2});
+  ASSERT_TRUE(cluster.WaitForMembers({0, 1}, 4500ms));
+  paused.process.Resume();
+  EXPECT_FALSE(cluster.RunUntil([&] { return paused.HasLease(); }, 1s));
+  EXPECT_TRUE(paused.process.HasExited());
+}
+
+TEST(FencingTest, SuccessfulAgentDoesNotShortenLease) {
+  TestCluster cluster(3, kCommand);
+  cluster.has_kill_timer = false;
+  cluster.fence_agent = [](int, Host::FenceCompletion completion) { completion({}); };
+  cluster.StartAllNodes();
+  // Node 2 renews until just before its eviction, of which it then cannot learn.
+  cluster.Partition({0, 1}, {2});
+  cluster.RunFor(2700ms);
+  cluster.StallStorage(NodeId{2});
+  ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.GetDaemon(2).HasLease(); }));
+  EXPECT_EQ(cluster.GetCount("membership.fence_agent_success"), 1);
+  EXPECT_FALSE(cluster.latest_view.IsSettled());
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
+}
+
+TEST(FencingTest, FreeLockOfAnotherHostIsNoProofAndFailingAgentIsRetried) {
+  TestCluster cluster(3, kCommand);
+  cluster.fence_agent = [](int, Host::FenceCompletion completion) {
+    completion(Fail(std::string("exit status 1")));
+  };
+  cluster.StartAllNodes();
+  cluster.CrashNode(2);
+  cluster.RunFor(20s);
+  EXPECT_GT(cluster.GetCount("membership.fence_agent_failure"), 10);
+  for (const int index : {0, 1}) {
+    const NodeStatus status = cluster.GetDaemon(index).membership->GetStatus().nodes[2];
+    EXPECT_EQ(status.state, NodeState::kFencing);
+    EXPECT_EQ(status.fencing_error, "exit status 1");
+  }
+  // The restarted daemon publishes the proof.
+  cluster.StartNode(2);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 1s));
+}
+
+TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
+  TestCluster cluster(5, kCommand);
+  std::map<int, Host::FenceCompletion> agents;
+  cluster.fence_agent = [&](int index, Host::FenceCompletion completion) {
+    EXPECT_TRUE(agents.emplace(index, std::move(completion)).second);
+  };
+  cluster.StartAllNodes();
+  cluster.PowerOffNode(3);
+  cluster.PowerOffNode(4);
+  cluster.RunFor(5s);
+  ASSERT_EQ(agents.size(), 2);
+  agents.at(3)({});
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.latest_view.evicted, std::vector{cluster.GetDaemon(4).process.GetMember()});
+
+  std::vector<bool> results;
+  for (const NodeId id : {NodeId{1}, NodeId{4}}) {
+    cluster.GetDaemon(2).membership->ConfirmDeath(
+        id, [&](const auto& result) { results.push_back(result.has_value()); });
+  }
+  ASSERT_TRUE(cluster.WaitForMembers({0, 1, 2}, 200ms));
+  EXPECT_EQ(results, (std::vector{false, true}));
+
+  // The hanging agent could still power off the new incarnation.
+  cluster.StartNode(4);
+  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 4}, 5s));
+  agents.at(4)(Fail(std::string("timeout")));
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 4}, 200ms));
+}
+
+TEST(FencingTest, StorageFencingKillsSuspendedNodeWithWriteInFlight) {
+  for (const FencingMethod method : {kProcess, kCommand, kStorage}) {
+    TestCluster cluster(3, method);
+    cluster.StartAllNodes();
+    TestDaemon& idle = cluster.GetDaemon(1);
+    TestDaemon& writer = cluster.GetDaemon(2);
+    writer.has_write_in_flight = true;
+    cluster.StallStorage();
+    ASSERT_TRUE(cluster.RunUntil([&] { return !writer.HasLease(); }));
+    cluster.RunFor(400ms);
+    EXPECT_EQ(writer.process.IsRunning(), method != kStorage);
+    EXPECT_TRUE(idle.process.IsRunning());
+  }
+}
+
+TEST(FencingTest, SuspendedNodeThatHearsNoMajorityIsKilled) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  cluster.Partition({0, 1}, {2});
+  cluster.StallStorage([](const simulation::FileCall& call) {
+    return call.caller.id == NodeId{2} && !call.IsModifying();
+  });
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 4500ms));
+}
+
+TEST(FencingTest, NewMasterDoesNotRestartLeaseWait) {
+  TestCluster cluster(5, kStorage);
+  cluster.StartAllNodes();
+  const int master = ToInteger(cluster.latest_view.recovery_master);
+  NodeIndexes survivors = MakeRange(0, 4);
+  ASSERT_EQ(std::erase(survivors, master), 1);
+  cluster.PowerOffNode(4);
+  ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.latest_view.IsSettled(); }));
+  cluster.PowerOffNode(master);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.members.size() == 3; }));
+  EXPECT_EQ(cluster.latest_view.evicted,
+            std::vector{cluster.GetDaemon(master).process.GetMember()});
+  EXPECT_TRUE(cluster.WaitForMembers(survivors, 1500ms));
+}
+
+}  // namespace
+}  // namespace godwit::membership

@@ -1,0 +1,185 @@
+#include "unit/membership/test_cluster.h"
+
+#include <numeric>
+
+#include <gtest/gtest.h>
+
+namespace godwit::membership {
+
+using cluster_log::View;
+using simulation::Loop;
+
+NodeIndexes MakeRange(int begin, int end) {
+  NodeIndexes indexes(end - begin);
+  std::iota(indexes.begin(), indexes.end(), begin);
+  return indexes;
+}
+
+TestDaemon::TestDaemon(TestCluster& cluster, int index)
+    : process(cluster, static_cast<NodeId>(index)), cluster_(cluster), index_(index) {
+  const auto handle_lease = [this](Time expiry) {
+    lease_expiry_ = expiry;
+    cluster_.CheckLeases();
+  };
+  membership.emplace(
+      process.GetEnvironment(Loop::kControl), cluster.nodes[index].options,
+      process.GetStorage(Loop::kControl), process.GetDatagramTransport(), *this,
+      process.GetEventLoop(Loop::kRecord),
+      Listener{[this](const View& new_view) { HandleView(new_view); }, handle_lease});
+  membership->Start();
+}
+
+ProcessIdentity TestDaemon::GetIdentity() const { return cluster_.nodes[index_].identity; }
+
+void TestDaemon::ArmKillTimer(Time deadline) {
+  kill_deadline_ = deadline;
+  cluster_.Schedule(deadline - GetTime(), [this, deadline] {
+    if (cluster_.has_kill_timer && deadline == kill_deadline_) process.Kill();
+  });
+}
+
+void TestDaemon::RunFenceAgent(Member target, FenceCompletion completion) {
+  cluster_.fence_agent(
+      ToInteger(target.id), [this, completion = std::move(completion)](const auto& result) mutable {
+        process.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(completion), result));
+      });
+}
+
+void TestDaemon::ExitProcess(const std::string& reason) {
+  exit_reason = reason;
+  cluster_.nodes[index_].is_supervised = false;
+  process.Kill();
+}
+
+void TestDaemon::HandleView(const View& new_view) {
+  EXPECT_TRUE(new_view.HasMember(process.GetMember()));
+  if (view.generation != Generation{}) {
+    EXPECT_EQ(ToInteger(new_view.generation), ToInteger(view.generation) + 1);
+  }
+  view = new_view;
+  if (view.generation > cluster_.latest_view.generation) {
+    cluster_.latest_view = view;
+    cluster_.CheckLeases();
+  }
+  if (!view.IsSettled() || !cluster_.completes_recoveries) return;
+  process.GetEventLoop(Loop::kControl).Post([this, generation = view.generation] {
+    membership->HandleRecoveryCompletion(generation);
+  });
+}
+
+TestCluster::TestCluster(int node_count, FencingMethod method, std::uint64_t seed)
+    : Simulation(seed) {
+  GetVolume().CreateDirectories(kClusterDirectory);
+  simulation::Process creator(*this, NodeId{0});
+  EXPECT_TRUE(cluster_log::ClusterLog(creator.GetFileSystem(), kClusterDirectory).CreateCluster(7));
+  Options options{.cluster_directory = kClusterDirectory, .fencing_method = method};
+  for (const int index : MakeRange(0, node_count)) {
+    options.node_ids.push_back(static_cast<NodeId>(index));
+  }
+  for (const NodeId id : options.node_ids) {
+    const NodeId host = method == FencingMethod::kProcess ? NodeId{0} : id;
+    nodes.push_back(
+        {options,
+         {fmt::format("host {}", host), fmt::format("boot {}", host), 1000U + ToInteger(id)}});
+  }
+  fence_agent = [this](int index, Host::FenceCompletion completion) {
+    GetDaemon(index).process.Crash();
+    completion({});
+  };
+  RestartExitedNodes();
+}
+
+TestCluster::~TestCluster() {
+  for (const auto& daemon : daemons_) daemon->process.Crash();
+}
+
+void TestCluster::StartNode(int index) {
+  nodes[index].is_supervised = true;
+  nodes[index].daemon = daemons_.emplace_back(std::make_unique<TestDaemon>(*this, index)).get();
+}
+
+void TestCluster::StartAllNodes() {
+  const NodeIndexes indexes = MakeRange(0, static_cast<int>(nodes.size()));
+  for (const int index : indexes) {
+    StartNode(index);
+    RunFor(GetRandom().DrawDuration(0ms, 10ms));
+  }
+  ASSERT_TRUE(WaitForMembers(indexes, 1s));
+  RunFor(GetRandom().DrawDuration(1s, 1500ms));
+}
+
+void TestCluster::CrashNode(int index) {
+  nodes[index].is_supervised = false;
+  GetDaemon(index).process.Crash();
+  for (const auto& daemon : daemons_) {
+    daemon->process.GetEventLoop(Loop::kControl).Post([&membership = daemon->membership, index] {
+      membership->HandleConnectionLoss(static_cast<NodeId>(index));
+    });
+  }
+}
+
+void TestCluster::PowerOffNode(int index) {
+  nodes[index].is_supervised = false;
+  nodes[index].identity.boot_id += "+";
+  GetDaemon(index).process.Crash();
+}
+
+void TestCluster::CutLinks(const NodeIndexes& senders, const NodeIndexes& recipients) {
+  for (const int sender : senders) {
+    for (const int recipient : recipients) {
+      cut_links_.emplace_back(static_cast<NodeId>(sender), static_cast<NodeId>(recipient));
+      GetNetwork().CutLink(cut_links_.back().first, cut_links_.back().second);
+    }
+  }
+}
+
+void TestCluster::Partition(const NodeIndexes& left, const NodeIndexes& right) {
+  CutLinks(left, right);
+  CutLinks(right, left);
+}
+
+void TestCluster::RestoreLinks() {
+  for (const auto& [sender, recipient] : cut_links_) GetNetwork().RestoreLink(sender, recipient);
+  cut_links_.clear();
+}
+
+bool TestCluster::WaitForMembers(const NodeIndexes& indexes, Duration timeout) {
+  const auto is_active = [this](int index) {
+    TestDaemon& daemon = GetDaemon(index);
+    return daemon.process.IsRunning() && daemon.view.generation == latest_view.generation &&
+           daemon.HasLease();
+  };
+  return RunUntil(
+      [&] {
+        return latest_view.IsSettled() && latest_view.members.size() == indexes.size() &&
+               std::ranges::all_of(indexes, is_active);
+      },
+      timeout);
+}
+
+std::uint64_t TestCluster::GetCount(std::string_view name) {
+  std::uint64_t count = 0;
+  for (const auto& daemon : daemons_) {
+    count += daemon->process.GetCounters(Loop::kControl).GetCount(name);
+  }
+  return count;
+}
+
+void TestCluster::RestartExitedNodes() {
+  for (const int index : MakeRange(0, static_cast<int>(nodes.size()))) {
+    if (nodes[index].is_supervised && GetDaemon(index).process.HasExited()) StartNode(index);
+  }
+  Schedule(20ms, [this] { RestartExitedNodes(); });
+}
+
+void TestCluster::CheckLeases() {
+  for (const auto& daemon : daemons_) {
+    if (daemon->process.HasExited() || !daemon->HasLease()) continue;
+    const Member member = daemon->process.GetMember();
+    EXPECT_TRUE(latest_view.HasMember(member) ||
+                std::ranges::count(latest_view.evicted, member) > 0)
+        << "node " << ToInteger(member.id) << " has a lease after it was declared dead";
+  }
+}
+
+}  // namespace godwit::membership

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/membership.h"
+#include "simulation/process.h"
+
+namespace godwit::membership {
+
+inline constexpr char kClusterDirectory[] = "/shared/cluster";
+
+using NodeIndexes = std::vector<int>;
+
+// Returns `begin` to `end - 1`.
+NodeIndexes MakeRange(int begin, int end);
+
+class TestCluster;
+
+// One incarnation that runs membership alone. Its recoveries complete at once.
+class TestDaemon final : public Host {
+ public:
+  TestDaemon(TestCluster& cluster, int index);
+
+  ProcessIdentity GetIdentity() const override;
+  void ArmKillTimer(Time deadline) override;
+  bool HasWriteInFlight() const override { return has_write_in_flight; }
+  void RunFenceAgent(Member target, FenceCompletion completion) override;
+  void RestartProcess() override { process.Kill(); }
+  void ExitProcess(const std::string& reason) override;
+
+  bool HasLease() { return GetTime() < lease_expiry_; }
+
+  simulation::Process process;
+  std::optional<Membership> membership;
+  cluster_log::View view;
+  bool has_write_in_flight = false;
+  std::string exit_reason;
+
+ private:
+  Time GetTime() { return process.GetEventLoop().GetTime(); }
+  void HandleView(const cluster_log::View& new_view);
+
+  TestCluster& cluster_;
+  int index_;
+  Time lease_expiry_ = Time::min();
+  Time kill_deadline_;
+};
+
+// A simulated cluster that fails the test if an incarnation has a lease after its declared death.
+class TestCluster : public simulation::Simulation {
+ public:
+  struct Node {
+    Options options;
+    ProcessIdentity identity;
+    TestDaemon* daemon = nullptr;  // The latest incarnation.
+    bool is_supervised = false;    // It is restarted after it exits.
+  };
+
+  // With process fencing, all nodes share one host; otherwise each has its own. Starts none.
+  explicit TestCluster(int node_count, FencingMethod method = FencingMethod::kProcess,
+                       std::uint64_t seed = 1);
+  ~TestCluster();
+
+  TestDaemon& GetDaemon(int index) { return *nodes.at(index).daemon; }
+
+  void StartNode(int index);
+  // Returns once all nodes are members and have exchanged heartbeats.
+  void StartAllNodes();
+  // These two end the node's supervision. After a crash, the peers see its connections close.
+  void CrashNode(int index);
+  void PowerOffNode(int index);
+
+  void CutLinks(const NodeIndexes& senders, const NodeIndexes& recipients);
+  void Partition(const NodeIndexes& left, const NodeIndexes& right);
+  void RestoreLinks();
+
+  // Waits until exactly `indexes` are the members of a settled view, and all have a lease in it.
+  [[nodiscard]] bool WaitForMembers(const NodeIndexes& indexes, Duration timeout);
+
+  // Sums a counter over all incarnations.
+  std::uint64_t GetCount(std::string_view name);
+
+  std::vector<Node> nodes;
+  cluster_log::View latest_view;
+  bool has_kill_timer = true;
+  bool completes_recoveries = true;
+  Function<void(int index, Host::FenceCompletion)> fence_agent;
+
+ private:
+  friend class TestDaemon;
+
+  void RestartExitedNodes();
+  void CheckLeases();
+
+  std::vector<std::unique_ptr<TestDaemon>> daemons_;
+  std::vector<std::pair<NodeId, NodeId>> cut_links_;
+};
+
+}  // namespace godwit::membership

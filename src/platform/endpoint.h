@@ -20,7 +20,11 @@ class Endpoint {
   static std::optional<Endpoint> Parse(std::string_view text);
   // `address` is "192.0.2.1" or "2001:db8::1".
   static std::optional<Endpoint> Parse(std::string_view address, std::uint16_t port);
+  // Both return the default if `socket` has no such endpoint.
+  static Endpoint GetLocalEndpoint(int socket);
+  static Endpoint GetRemoteEndpoint(int socket);
 
+  bool IsIpv6() const { return address_.generic.sa_family == AF_INET6; }
   std::string GetAddress() const;
   std::uint16_t GetPort() const;
   std::string ToString() const;

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include <absl/container/btree_map.h>
 #include <boost/intrusive/list.hpp>
+#include <sys/epoll.h>
 
 #include "effects/scheduler.h"
 #include "platform/unique_descriptor.h"
@@ -18,26 +21,35 @@ namespace godwit::platform {
 // produces for one connection leaves in one system call.
 //
 // Post and Stop are thread-safe. Every other call, also on the objects that use the loop, is made
-// on the loop's thread or while the loop is not running. The loop outlives those objects.
+// on the loop's thread or while the loop is not running. The loop outlives those objects and
+// every call that another thread makes.
 class EventLoop final : public Scheduler {
+  using Hook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
  public:
-  // Receives the events of one descriptor.
-  class Watcher : public boost::intrusive::list_base_hook<
-                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  // The target of the loop's I/O calls. Destroying it cancels its scheduled calls.
+  class Watcher {
    public:
     virtual ~Watcher() = default;
 
-    // `events` is a level-triggered epoll mask. It can be spurious.
-    virtual void HandleEvents(std::uint32_t events) = 0;
+    // `events` is a level-triggered epoll mask.
+    virtual void HandleEvents(std::uint32_t /*events*/) {}
     virtual void HandleFlush() {}
+    virtual void HandleBackgroundWork() {}
+
+   private:
+    friend EventLoop;
+
+    Hook flush_hook_;
+    Hook background_hook_;
   };
 
   EventLoop();
-  ~EventLoop() override;
 
   // Runs the loop on the calling thread until Stop is called. It can be run again afterwards.
   void Run();
-  // The current or next Run returns after its current iteration.
+  // The current or next Run returns once the callbacks posted so far have run.
   void Stop();
 
   Time GetTime() const override;
@@ -50,20 +62,35 @@ class EventLoop final : public Scheduler {
   void WatchDescriptor(int descriptor, std::uint32_t events, Watcher& watcher);
   // Must precede the closing of a watched descriptor. Does nothing if it is not watched.
   void UnwatchDescriptor(int descriptor);
-  // Calls watcher.HandleFlush() once at the end of this iteration, unless it is destroyed.
+  // Calls watcher.HandleFlush() once at the end of this iteration.
   void ScheduleFlush(Watcher& watcher);
+  // Calls watcher.HandleBackgroundWork() once, in FIFO order. For expensive steps, such as TLS
+  // handshakes: an iteration runs one, and more only while they have taken less time than the rest
+  // of the iteration.
+  void ScheduleBackgroundWork(Watcher& watcher);
 
  private:
+  template <Hook Watcher::* Member>
+  using WatcherQueue =
+      boost::intrusive::list<Watcher, boost::intrusive::member_hook<Watcher, Hook, Member>,
+                             boost::intrusive::constant_time_size<false>>;
+
   Duration GetPollTimeout() const;
-  void PollDescriptors();
+  void WaitForEvents();
+  void DispatchEvents();
+  void TakeRemoteCallbacks();
   void RunExpiredTimers();
   void RunPostedCallbacks();
   void RunFlushes();
+  void RunBackgroundWork(Time iteration_start);
 
   UniqueDescriptor epoll_;
   UniqueDescriptor wakeup_event_;
   std::vector<Watcher*> watchers_;  // Indexed by descriptor.
-  boost::intrusive::list<Watcher, boost::intrusive::constant_time_size<false>> flush_queue_;
+  std::array<epoll_event, 128> event_buffer_{};
+  std::span<epoll_event> pending_events_;
+  WatcherQueue<&Watcher::flush_hook_> flush_queue_;
+  WatcherQueue<&Watcher::background_hook_> background_queue_;
   absl::btree_map<TimerId, Callback> timers_;
   std::uint64_t timer_count_ = 0;
   std::vector<Callback> posted_callbacks_;

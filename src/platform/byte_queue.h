@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+
+namespace godwit::platform {
+
+// A FIFO of contiguous bytes. It holds no memory once it has been emptied, so an idle connection
+// has no buffers.
+class ByteQueue {
+ public:
+  bool IsEmpty() const { return begin_ == end_; }
+  std::size_t GetSize() const { return end_ - begin_; }
+  // Valid until the next modification.
+  std::string_view GetBytes() const { return {storage_.get() + begin_, GetSize()}; }
+
+  // Returns at least `size` writable bytes after the queued ones.
+  std::span<char> ReserveBytes(std::size_t size) {
+    if (capacity_ - end_ < size) Reallocate(GetSize() + std::max({size, GetSize(), kMinCapacity}));
+    return {storage_.get() + end_, capacity_ - end_};
+  }
+  // Appends the first `size` reserved bytes.
+  void CommitBytes(std::size_t size) { end_ += size; }
+
+  void AppendBytes(std::string_view bytes) {
+    std::ranges::copy(bytes, ReserveBytes(bytes.size()).data());
+    CommitBytes(bytes.size());
+  }
+
+  void ConsumeBytes(std::size_t size) {
+    begin_ += size;
+    if (IsEmpty()) *this = {};
+  }
+
+ private:
+  static constexpr std::size_t kMinCapacity = 512;
+
+  void Reallocate(std::size_t capacity) {
+    auto storage = std::make_unique_for_overwrite<char[]>(capacity);
+    std::ranges::copy(GetBytes(), storage.get());
+    end_ = GetSize();
+    begin_ = 0;
+    capacity_ = capacity;
+    storage_ = std::move(storage);
+  }
+
+  std::unique_ptr<char[]> storage_;
+  std::size_t capacity_ = 0;
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
+};
+
+}  // namespace godwit::platform

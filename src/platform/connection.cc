@@ -41,8 +41,9 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     CloseSocket();
   }
 
-  void StartAccepted(UniqueDescriptor socket) {
+  void StartAccepted(UniqueDescriptor socket, const ConnectionOptions& options) {
     socket_ = std::move(socket);
+    ConfigureConnectionSocket(*socket_, options.user_timeout);
     local_endpoint_ = Endpoint::GetLocalEndpoint(*socket_);
     remote_endpoint_ = Endpoint::GetRemoteEndpoint(*socket_);
     state_ = State::kHandshaking;
@@ -50,10 +51,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     if (!tls_) loop_.ScheduleBackgroundWork(*this);
   }
 
-  void StartConnecting(const Endpoint& destination, const std::optional<Endpoint>& source) {
+  void StartConnecting(const Endpoint& destination, const ConnectionOptions& options) {
     remote_endpoint_ = destination;
     socket_ = CreateTcpSocket(destination);
-    if (!socket_.IsOpen() || (source && !BindSource(*source)) ||
+    if (socket_.IsOpen()) ConfigureConnectionSocket(*socket_, options.user_timeout);
+    if (!socket_.IsOpen() || (options.source && !BindSource(*options.source)) ||
         (connect(*socket_, destination.GetSocketAddress(), destination.GetSocketAddressSize()) !=
              0 &&
          errno != EINPROGRESS)) {
@@ -326,7 +328,7 @@ std::unique_ptr<Connection> Connection::Accept(EventLoop& loop, UniqueDescriptor
                                                const ConnectionOptions& options, Handler& handler) {
   auto connection =
       std::make_unique<TcpConnection>(loop, options, TlsSession::Role::kServer, handler);
-  connection->StartAccepted(std::move(socket));
+  connection->StartAccepted(std::move(socket), options);
   return connection;
 }
 
@@ -335,7 +337,7 @@ std::unique_ptr<Connection> Connection::Connect(EventLoop& loop, const Endpoint&
                                                 Handler& handler) {
   auto connection =
       std::make_unique<TcpConnection>(loop, options, TlsSession::Role::kClient, handler);
-  connection->StartConnecting(destination, options.source);
+  connection->StartConnecting(destination, options);
   return connection;
 }
 

@@ -30,11 +30,12 @@ struct ConnectionOptions {
   const TlsContext* tls = nullptr;                    // Null selects plain TCP.
   std::size_t max_frame_size = std::size_t{2} << 20;  // Of a received payload.
   std::optional<Endpoint> source;                     // Connect only. Port 0 selects any port.
+  // The connection is reset when the peer's host has been unreachable for this long.
+  std::chrono::seconds user_timeout = 60s;
 };
 
 // A TCP connection, plain or TLS 1.3, that carries frames: a 4-byte big-endian length, then the
-// payload. It is reset when the peer's host has been silent for 60 s. It has no other timeout, so
-// its owner limits the time to connect and to authenticate.
+// payload. Its owner limits the time to connect and to authenticate.
 //
 // The destructor closes it in an orderly way, after sending as much of the unsent output as the
 // socket accepts without blocking.

@@ -1,27 +1,23 @@
 #include "platform/socket.h"
 
+#include <algorithm>
+
 #include <netinet/tcp.h>
 
 namespace godwit::platform {
-namespace {
-
-constexpr int kKeepaliveIdleSeconds = 30;
-constexpr int kKeepaliveIntervalSeconds = 10;
-// Bounds unacknowledged data as well as unanswered keepalive probes.
-constexpr int kUserTimeoutMilliseconds = 60'000;
-
-}  // namespace
 
 UniqueDescriptor CreateTcpSocket(const Endpoint& endpoint) {
-  UniqueDescriptor result(socket(endpoint.GetSocketAddress()->sa_family,
+  return UniqueDescriptor(socket(endpoint.GetSocketAddress()->sa_family,
                                  SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!result.IsOpen()) return result;
-  SetSocketOption(*result, IPPROTO_TCP, TCP_NODELAY, 1);
-  SetSocketOption(*result, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetSocketOption(*result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  SetSocketOption(*result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-  SetSocketOption(*result, IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
-  return result;
+}
+
+void ConfigureConnectionSocket(int socket, std::chrono::seconds user_timeout) {
+  const int timeout_seconds = static_cast<int>(user_timeout.count());
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, std::max(timeout_seconds / 2, 1));
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, std::max(timeout_seconds / 6, 1));
+  SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_seconds * 1000);
 }
 
 }  // namespace godwit::platform

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include <sys/socket.h>
 
 #include "platform/endpoint.h"
@@ -7,9 +9,12 @@
 
 namespace godwit::platform {
 
-// Returns a non-blocking socket of `endpoint`'s family, with TCP_NODELAY and a 60 s limit on the
-// peer's silence. Accepted sockets inherit both. After a failure, errno has the cause.
+// Returns a non-blocking socket of `endpoint`'s family, or none, with errno set.
 UniqueDescriptor CreateTcpSocket(const Endpoint& endpoint);
+
+// Sets TCP_NODELAY, and has the kernel reset the connection when the peer's host has not answered
+// a SYN, data or a keepalive probe for `user_timeout`.
+void ConfigureConnectionSocket(int socket, std::chrono::seconds user_timeout);
 
 // For options that cannot fail on an open TCP socket.
 template <typename Value>

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include <spdlog/logger.h>
+
+namespace spdlog::details {
+class thread_pool;
+}
+
+namespace godwit::platform {
+
+// A log on standard error, written by its own thread. Logging never blocks: while the output is
+// stalled, the oldest queued lines are dropped.
+class AsyncLog {
+ public:
+  AsyncLog(const std::string& name, spdlog::level::level_enum level);
+
+  spdlog::logger& GetLogger() { return *logger_; }
+
+  // Waits until the queued lines are written, or for 200 ms. Precedes _exit and execve.
+  void DrainQueue();
+
+ private:
+  std::shared_ptr<spdlog::details::thread_pool> writer_;
+  std::shared_ptr<spdlog::logger> logger_;
+};
+
+}  // namespace godwit::platform

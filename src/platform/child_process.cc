@@ -1,0 +1,128 @@
+#include "platform/child_process.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "effects/wait_queue.h"
+#include "platform/system_error.h"
+
+namespace godwit::platform {
+namespace {
+
+constexpr off_t kMaxReportedOutputSize = 512;
+
+// Awaits the exit of one child.
+class ExitWatcher final : private EventLoop::Watcher {
+ public:
+  ExitWatcher(EventLoop& loop, int process_descriptor)
+      : loop_(loop), process_descriptor_(process_descriptor), exit_(loop) {
+    loop_.WatchDescriptor(process_descriptor_, EPOLLIN, *this);
+  }
+  ~ExitWatcher() override { loop_.UnwatchDescriptor(process_descriptor_); }
+
+  WaitQueue::Awaiter WaitForExit() { return exit_.Wait(); }
+
+ private:
+  void HandleEvents(std::uint32_t /*events*/) override { exit_.NotifyAll(); }
+
+  EventLoop& loop_;
+  int process_descriptor_;
+  WaitQueue exit_;
+};
+
+// Starts a process group with default signal handling. The error is an errno code.
+Result<pid_t, int> SpawnProcess(std::vector<std::string>& arguments, int input, int output) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+
+  pid_t process_id = 0;
+  const int error = posix_spawn(&process_id, arguments.front().c_str(), &actions, &attributes,
+                                MakeArgumentVector(arguments).data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return Fail(error);
+  return process_id;
+}
+
+int ReapProcess(pid_t process_id) {
+  int status = W_EXITCODE(EXIT_FAILURE, 0);
+  waitpid(process_id, &status, 0);
+  return status;
+}
+
+std::string DescribeExitStatus(int status) {
+  return WIFEXITED(status) ? fmt::format("exited with status={}", WEXITSTATUS(status))
+                           : fmt::format("was terminated by signal={}", WTERMSIG(status));
+}
+
+std::string ReadOutputSuffix(int output) {
+  const off_t offset = std::max<off_t>(lseek(output, 0, SEEK_END) - kMaxReportedOutputSize, 0);
+  std::string text(kMaxReportedOutputSize, '\0');
+  text.resize(std::max<ssize_t>(pread(output, text.data(), text.size(), offset), 0));
+  return text;
+}
+
+}  // namespace
+
+Task<Result<void, std::string>> RunChildProcess(EventLoop& loop, ChildCommand command) {
+  const std::string& program = command.arguments.front();
+  const auto fail_to_start = [&](int error) {
+    return Fail(fmt::format("cannot run {:?}: {}", program, DescribeErrno(error)));
+  };
+  // Unlike pipes, memory files never block either side.
+  const UniqueDescriptor input(memfd_create("input", MFD_CLOEXEC));
+  const UniqueDescriptor output(memfd_create("output", MFD_CLOEXEC));
+  if (!input.IsOpen() || !output.IsOpen() ||
+      pwrite(*input, command.input.data(), command.input.size(), 0) != std::ssize(command.input)) {
+    co_return fail_to_start(errno);
+  }
+  const auto process_id = SpawnProcess(command.arguments, *input, *output);
+  if (!process_id) co_return fail_to_start(process_id.error());
+  const UniqueDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, *process_id, 0)));
+  if (!process.IsOpen()) {
+    const int error = errno;
+    killpg(*process_id, SIGKILL);
+    ReapProcess(*process_id);
+    co_return fail_to_start(error);
+  }
+
+  Timer timeout_timer(loop);
+  timeout_timer.Start(command.timeout, [&] { killpg(*process_id, SIGKILL); });
+  co_await ExitWatcher(loop, *process).WaitForExit();
+  const int status = ReapProcess(*process_id);
+  if (status == 0) co_return Result<void, std::string>();
+  const std::string outcome =
+      timeout_timer.IsPending()
+          ? DescribeExitStatus(status)
+          : fmt::format("was killed after timeout_ms={}", ToMilliseconds(command.timeout));
+  co_return Fail(fmt::format("{:?} {}; output={:?}", program, outcome, ReadOutputSuffix(*output)));
+}
+
+std::vector<char*> MakeArgumentVector(std::vector<std::string>& arguments) {
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(),
+                         [](std::string& text) { return text.data(); });
+  return pointers;
+}
+
+}  // namespace godwit::platform

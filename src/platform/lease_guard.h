@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/time.h"
+
+namespace godwit::platform {
+
+// Keeps storage threads from modifying a share while the node has no lease. Thread-safe.
+class LeaseGuard {
+ public:
+  void ExtendTo(Time expiry);
+
+  // Blocks until the lease is valid, then returns `write()`.
+  auto RunWrite(auto write) {
+    BeginWrite();
+    const auto result = write();
+    --write_count_;
+    return result;
+  }
+
+  // If this returns false after the lease has expired, no write starts until it is extended.
+  bool HasWriteInFlight() const { return write_count_ > 0; }
+
+ private:
+  void BeginWrite();
+  bool IsValid() const;
+
+  std::atomic<Time> expiry_ = Time::min();
+  std::atomic<int> write_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable renewal_;
+};
+
+}  // namespace godwit::platform

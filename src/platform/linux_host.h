@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/task.h"
+#include "membership/host.h"
+#include "platform/async_log.h"
+#include "platform/event_loop.h"
+#include "platform/kill_timer.h"
+#include "platform/lease_guard.h"
+
+namespace godwit::platform {
+
+struct HostOptions {
+  std::vector<std::string> restart_arguments;  // The daemon's absolute path and its arguments.
+  std::vector<std::string> fence_agent;        // Its path and its arguments.
+  Duration fence_agent_timeout = 10s;
+  std::map<NodeId, std::map<std::string, std::string>> fence_parameters;  // Per target.
+  // Replaces the machine ID and host name. Nodes with different values are on different hosts.
+  std::optional<std::string> host_id;
+  // Tests turn it off to show that lock state stays right when a fenced node resumes.
+  bool is_kill_timer_enabled = true;
+};
+
+class LinuxHost final : public membership::Host {
+ public:
+  // `loop` is the control loop, and `lease_guard` that of the record loop's storage.
+  LinuxHost(HostOptions options, EventLoop& loop, const LeaseGuard& lease_guard, AsyncLog& log);
+
+  membership::ProcessIdentity GetIdentity() const override { return identity_; }
+  void ArmKillTimer(Time deadline) override;
+  bool HasWriteInFlight() const override { return lease_guard_.HasWriteInFlight(); }
+  // Requires: options.fence_agent is not empty.
+  void RunFenceAgent(Member target, FenceCompletion completion) override;
+  [[noreturn]] void RestartProcess() override;
+  [[noreturn]] void ExitProcess(const std::string& reason) override;
+
+ private:
+  Task<> FenceNode(NodeId target, FenceCompletion completion);
+
+  HostOptions options_;
+  EventLoop& loop_;
+  const LeaseGuard& lease_guard_;
+  AsyncLog& log_;
+  membership::ProcessIdentity identity_;
+  KillTimer kill_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::platform

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "effects/environment.h"
+#include "godwit/proto/transport.pb.h"
+#include "platform/connection.h"
+#include "platform/listener.h"
+
+namespace godwit::platform {
+
+struct PeerMeshOptions {
+  std::string cluster_name;
+  TlsContext tls;                        // From TlsContext::CreateForPeer.
+  std::map<NodeId, Endpoint> endpoints;  // Of every node, including this one.
+};
+
+// Keeps one mutually authenticated connection to every other node, and identifies the incarnation
+// at its other end. The node with the higher ID connects, and reconnects after a failure.
+class PeerMesh {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // `connection` replaces any earlier connection to that node.
+    virtual void HandleConnected(Member peer, Connection& connection) = 0;
+    // Returns false if the frame is malformed, which closes the connection.
+    virtual bool HandleFrame(Member peer, std::string_view payload) = 0;
+    virtual void HandleDisconnected(NodeId /*peer*/) {}
+  };
+
+  // `environment` belongs to `loop`.
+  PeerMesh(Environment environment, EventLoop& loop, PeerMeshOptions options,
+           proto::PeerHello::Channel channel, Handler& handler);
+  ~PeerMesh();
+
+  // Listens on this node's endpoint and starts to connect.
+  Result<void, std::string> Start();
+
+  // Both return null while there is no connection. The pointer is valid in the current callback.
+  Connection* FindConnection(NodeId peer) const;
+  Connection* FindConnection(Member peer) const;
+
+ private:
+  class Link;
+
+  void ConnectToPeer(NodeId peer);
+  void LogRejection(const Endpoint& remote, const std::string& cause);
+
+  Environment environment_;
+  EventLoop& loop_;
+  PeerMeshOptions options_;
+  ConnectionOptions connection_options_;
+  proto::PeerHello hello_;
+  Handler& handler_;
+  std::unique_ptr<Listener> listener_;
+  std::list<Link> links_;
+  boost::unordered_flat_map<NodeId, Link*> established_links_;
+  std::map<NodeId, Timer> reconnect_timers_;
+  Time next_rejection_log_time_;
+};
+
+}  // namespace godwit::platform

@@ -68,6 +68,11 @@ Task<Status> DescriptorCache::SyncWrites(Handle& handle) {
   co_return handle.sync_status;
 }
 
+DescriptorCache::Pin DescriptorCache::PinDescriptor(CachedDescriptor& entry) {
+  if (entry.pin_count++ == 0) idle_entries_.erase(idle_entries_.iterator_to(entry));
+  return Pin(&entry, Unpinner{this});
+}
+
 void DescriptorCache::EvictIdleDescriptors() {
   while (idle_entries_.size() > max_idle_count_) {
     environment_.counters.Increment("files.descriptor_evictions");

@@ -1,0 +1,12 @@
+godwit_add_test(files
+  SOURCES
+    concurrency_test.cc
+    delete_test.cc
+    directory_test.cc
+    durability_test.cc
+    file_cluster.cc
+    io_test.cc
+    names_test.cc
+    open_test.cc
+    rename_test.cc
+  DEPENDS godwit::files godwit::recovery godwit::simulation)

@@ -1,0 +1,138 @@
+#include <set>
+
+#include "files/names.h"
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+using testing::AnyOf;
+
+// Clients on all nodes that race for a few names in two directories, which they rename too.
+class NameRace {
+ public:
+  explicit NameRace(std::uint64_t seed)
+      : cluster_({.max_idle_descriptor_count = 0, .large_directory_entry_count = seed % 2 * 100},
+                 seed) {
+    cluster_.volume.SetTimestampResolution(random_.DrawOneOf<Duration>({1us, 4ms, 1s}));
+    if (random_.DrawBool(0.5)) cluster_.volume.DisableBirthTimes();
+  }
+
+  void Run() {
+    for (int index = 0; index < 6; ++index) clients_.push_back(cluster_.Connect(index % 3));
+    std::deque<Future<>> runs;
+    for (Client& client : clients_) runs.emplace_back(RunClient(client));
+    cluster_.simulation.RunFor(random_.DrawDuration(0ms, 300ms));
+    cluster_.CrashNode(2);
+    cluster_.PublishView();
+    for (std::size_t index = 0; index < runs.size(); ++index) {
+      if (!clients_[index].process.IsRunning()) continue;
+      EXPECT_TRUE(cluster_.simulation.RunUntil([&] { return runs[index].IsReady(); }));
+    }
+    cluster_.RunUntilIdle();
+    ExpectDistinctNames(*cluster_.volume.FindInode("/share"));
+    EXPECT_EQ(clients_[0].service.GetHandleCount(), 0);
+    EXPECT_EQ(clients_[0].process.GetDescriptorCount(), 1);
+    cluster_.LosePower();
+  }
+
+ private:
+  static void ExpectDistinctNames(const simulation::Inode& directory) {
+    std::set<std::string> names;
+    for (const auto& [name, inode] : directory.entries) {
+      EXPECT_TRUE(names.insert(FoldName(name)).second) << name;
+      ExpectDistinctNames(*inode);
+    }
+  }
+
+  static void ExpectAnswer(Status status) {
+    EXPECT_THAT(status,
+                AnyOf(kSuccess, kObjectNameNotFound, kObjectPathNotFound, kObjectNameCollision,
+                      kSharingViolation, kDeletePending, kAccessDenied, kDirectoryNotEmpty));
+  }
+
+  std::string DrawDirectory() { return random_.DrawOneOf({"p", "P", "q", "p/q", "q/p"}); }
+  std::string DrawPath() {
+    const std::string directory = random_.DrawBool(0.5) ? DrawDirectory() : ".";
+    return JoinPath(directory, random_.DrawOneOf({"a", "A", "b", "B"}));
+  }
+
+  Task<> RunClient(Client& client) {
+    FileService& service = client.service;
+    const Tree& tree = *client.tree;
+    for (int step = 0; step < 60; ++step) {
+      const std::uint64_t choice = random_.DrawBelow(12);
+      const std::string path = choice < 3 ? DrawDirectory() : DrawPath();
+      const std::string new_path = choice < 3 ? DrawDirectory() : DrawPath();
+      if (choice == 0) {
+        ExpectAnswer(co_await service.CreateDirectory(tree, path));
+      } else if (choice == 1 || choice == 3) {
+        ExpectAnswer(co_await service.DeletePath(tree, path));
+      } else if (choice < 6) {
+        ExpectAnswer(co_await service.RenamePath(tree, path, new_path, choice != 2));
+      } else if (choice == 6) {
+        ExpectAnswer(co_await service.LinkPath(tree, path, new_path, /*can_replace=*/true));
+      } else {
+        co_await EditFile(client, path);
+      }
+    }
+  }
+
+  // Whatever happens to its names, the only writer of a file reads what it wrote.
+  Task<> EditFile(Client& client, const std::string& path) {
+    const auto opened =
+        co_await client.StartOpen(path, MakeOptions("rw", "rd", Disposition::kOverwriteIf));
+    ExpectAnswer(GetStatus(opened));
+    if (!opened) co_return;
+    const std::string content = std::to_string(random_.DrawBits());
+    EXPECT_EQ(co_await client.service.Write(*opened->handle, 0, content), kSuccess);
+    for (int index = 0; index < 3; ++index) {
+      co_await SleepFor(client.process.GetEventLoop(), random_.DrawDuration(0ms, 8ms));
+      std::string buffer(content.size(), '\0');
+      EXPECT_EQ(GetStatus(co_await client.service.Read(*opened->handle, 0, buffer)), kSuccess);
+      EXPECT_EQ(buffer, content);
+    }
+    EXPECT_EQ(co_await client.service.Close(*opened->handle), kSuccess);
+  }
+
+  FileCluster cluster_;
+  simulation::Random& random_ = cluster_.simulation.GetRandom();
+  std::deque<Client> clients_;
+};
+
+TEST(ConcurrencyTest, RacesForNamesLoseNoOpenFile) {
+  for (std::uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    NameRace(seed).Run();
+  }
+}
+
+TEST(ConcurrencyTest, ExactlyOneNodeCreatesAName) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    FileCluster cluster({}, seed);
+    const bool is_exclusive = seed % 2 == 0;
+    const OpenOptions options =
+        MakeOptions("rw", "rw", is_exclusive ? Disposition::kCreate : Disposition::kOpenIf);
+    std::array clients = {cluster.Connect(0), cluster.Connect(1), cluster.Connect(2)};
+    std::deque<Future<Result<OpenResult>>> opens;
+    for (const char* name : {"new", "NEW", "new"}) {
+      opens.emplace_back(clients[opens.size()].StartOpen(name, options));
+    }
+    cluster.RunUntilIdle();
+    int creation_count = 0;
+    for (auto& open : opens) {
+      const Result<OpenResult>& result = open.GetResult();
+      if (result && result->action == CreateAction::kCreated) {
+        ++creation_count;
+      } else {
+        EXPECT_EQ(GetStatus(result), is_exclusive ? kObjectNameCollision : kSuccess);
+      }
+    }
+    EXPECT_EQ(creation_count, 1) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -1,0 +1,92 @@
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+constexpr OpenOptions kDeleteOnClose{.access = AccessMask::kDelete, .is_delete_on_close = true};
+
+TEST_P(SemanticsTest, DeletePendingLinkIsRemovedByItsLastClose) {
+  OpenFile attribute_only = second.Open("file", "");
+  OpenFile reader = second.Open("file", "r");
+  EXPECT_EQ(first.Delete("file"), kSuccess);
+  EXPECT_EQ(first.TryOpen("FILE"), kDeletePending);
+  EXPECT_EQ(first.Create("file"), kDeletePending);
+  EXPECT_TRUE(reader.GetInfo().is_delete_pending);
+  EXPECT_EQ(reader.Read(), "old");
+  EXPECT_EQ(reader.Close(), kSuccess);
+  EXPECT_EQ(first.Stat("file"), kSuccess);
+  EXPECT_EQ(attribute_only.Close(), kSuccess);
+  EXPECT_EQ(first.Stat("file"), kObjectNameNotFound);
+}
+
+TEST_P(SemanticsTest, DeleteOnCloseIsPrivateToItsHandle) {
+  OpenFile file = first.Open("file", kDeleteOnClose);
+  OpenFile other = second.Open("file", "r");
+  EXPECT_EQ(file.SetDeletePending(false), kSuccess);
+  EXPECT_EQ(file.Close(), kSuccess);
+  EXPECT_EQ(first.TryOpen("file"), kDeletePending);
+  EXPECT_EQ(other.Close(), kSuccess);
+  EXPECT_EQ(first.TryOpen("file"), kObjectNameNotFound);
+}
+
+TEST_P(SemanticsTest, AnotherHandleClearsTheDisposition) {
+  OpenFile other = second.Open("file", "d");
+  EXPECT_EQ(first.Delete("file"), kSuccess);
+  EXPECT_EQ(other.SetDeletePending(false), kSuccess);
+  EXPECT_EQ(other.Close(), kSuccess);
+  EXPECT_EQ(first.TryOpen("file"), kSuccess);
+}
+
+TEST_F(FileClusterTest, RefusesInvalidDeletions) {
+  EXPECT_EQ(first.Open("file", "rw").SetDeletePending(), kAccessDenied);
+  EXPECT_EQ(first.TryOpen("file", {.is_delete_on_close = true}), kInvalidParameter);
+  EXPECT_EQ(
+      first.TryOpen("new", {.disposition = Disposition::kCreate, .is_created_read_only = true}),
+      kSuccess);
+  EXPECT_EQ(first.TryOpen("new", kDeleteOnClose), kCannotDelete);
+  EXPECT_EQ(first.Delete(""), kAccessDenied);
+  EXPECT_EQ(first.TryOpen("", kDeleteOnClose), kAccessDenied);
+}
+
+TEST_P(SemanticsTest, DeletesOnlyEmptyDirectories) {
+  EXPECT_EQ(second.Create("directory/file"), kSuccess);
+  EXPECT_EQ(first.Delete("directory"), kDirectoryNotEmpty);
+  EXPECT_EQ(first.TryOpen("directory", kDeleteOnClose), kSuccess);
+  EXPECT_EQ(second.Delete("directory/file"), kSuccess);
+
+  OpenFile directory = first.Open("directory", "d");
+  EXPECT_EQ(directory.SetDeletePending(), kSuccess);
+  EXPECT_EQ(second.Create("directory/file"), kDeletePending);
+  EXPECT_EQ(second.Rename("file", "directory/file"), kDeletePending);
+  EXPECT_EQ(directory.Rename("other"), kAccessDenied);
+  EXPECT_EQ(directory.Close(), kSuccess);
+  EXPECT_THAT(second.ListNames(""), ElementsAre("file"));
+}
+
+TEST_P(SemanticsTest, HardLinksShareLocksButNotDeletion) {
+  EXPECT_EQ(first.Link("directory", "link"), kFileIsADirectory);
+  EXPECT_EQ(first.Create("Link"), kSuccess);
+  EXPECT_EQ(first.Link("file", "link"), kObjectNameCollision);
+  EXPECT_EQ(first.Link("file", "link", /*can_replace=*/true), kSuccess);
+  OpenFile link = second.Open("link", "r", "rd");
+  EXPECT_EQ(first.TryOpen("file", MakeOptions("w")), kSharingViolation);
+  EXPECT_EQ(first.Delete("file"), kSuccess);
+  EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "link"));
+  EXPECT_EQ(link.Close(), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/link"), "old");
+  EXPECT_EQ(volume.FindInode("/share/link")->metadata.link_count, 1);
+}
+
+TEST_F(FileClusterTest, SurvivorCompletesTheDeletionOfADeadNode) {
+  OpenFile survivor = second.Open("file", "r");
+  EXPECT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
+  CrashNode(0);
+  PublishView();
+  EXPECT_EQ(survivor.Close(), kSuccess);
+  EXPECT_EQ(second.Stat("file"), kObjectNameNotFound);
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -1,0 +1,114 @@
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+class LargeDirectoryTest : public FileClusterTest {
+ protected:
+  LargeDirectoryTest() : FileClusterTest({.large_directory_entry_count = 2}) {}
+
+  // The first scan finds the directory large, and the second has a change log cursor.
+  void FillCache() {
+    EXPECT_EQ(first.Stat("absent"), kObjectNameNotFound);
+    EXPECT_EQ(first.Stat("absent"), kObjectNameNotFound);
+    EXPECT_EQ(GetScanCount(), 2);
+  }
+
+  std::uint64_t GetScanCount() { return first.GetCount("files.directory_scans"); }
+};
+
+TEST_F(FileClusterTest, DoesNotRescanAnUnchangedDirectory) {
+  EXPECT_EQ(first.Stat("absent"), kObjectNameNotFound);
+  simulation.RunFor(3s);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(first.Stat(std::to_string(index)), kObjectNameNotFound);
+  }
+  EXPECT_EQ(first.GetCount("files.directory_scans"), 2);
+  volume.WriteFile("/share/New", "");
+  EXPECT_EQ(first.Stat("new"), kSuccess);
+}
+
+TEST_F(FileClusterTest, SeesAChangeThatLeavesTheTimestampUnchanged) {
+  volume.SetTimestampResolution(1s);
+  const WallTime change_time = volume.FindInode("/share")->metadata.change_time;
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_EQ(first.Stat(fmt::format("NEW{}", index)), kObjectNameNotFound);
+    EXPECT_EQ(second.Create(fmt::format("new{}", index)), kSuccess);
+    EXPECT_EQ(first.Stat(fmt::format("NEW{}", index)), kSuccess);
+    RunUntilIdle();
+  }
+  EXPECT_EQ(volume.FindInode("/share")->metadata.change_time, change_time);
+}
+
+TEST_F(LargeDirectoryTest, FollowsChangesOfAllNodesWithoutRescanning) {
+  FillCache();
+  for (int index = 0; index < 20; ++index) {
+    Client& client = index % 2 == 0 ? first : second;
+    EXPECT_EQ(client.Create("new"), kSuccess);
+    EXPECT_EQ(first.Create("NEW"), kObjectNameCollision);
+    EXPECT_EQ(client.Rename("new", fmt::format("moved{}", index)), kSuccess);
+    EXPECT_EQ(first.Stat("NEW"), kObjectNameNotFound);
+    EXPECT_EQ(first.Delete(fmt::format("MOVED{}", index)), kSuccess);
+  }
+  EXPECT_EQ(GetScanCount(), 2);
+}
+
+TEST_F(LargeDirectoryTest, RescansAfterAChangeThatBypassedTheCluster) {
+  FillCache();
+  RunUntilIdle();
+  volume.WriteFile("/share/external", "");
+  RunUntilIdle();
+  EXPECT_EQ(second.Create("new"), kSuccess);
+  EXPECT_EQ(first.Stat("EXTERNAL"), kSuccess);
+}
+
+TEST_F(LargeDirectoryTest, RescansIfALogIsUnavailable) {
+  volume.SetTimestampResolution(1s);
+  FillCache();
+  EXPECT_EQ(second.Create("lost"), kSuccess);
+  CrashNode(1);
+  StartNode(1);
+  PublishView();
+  EXPECT_EQ(first.Stat("LOST"), kSuccess);
+
+  Client paused = Connect(2);
+  EXPECT_EQ(paused.Create("paused"), kSuccess);
+  paused.process.Pause();
+  EXPECT_EQ(first.Stat("PAUSED"), kSuccess);
+}
+
+TEST(DirectoryCacheTest, EvictsBeyondItsMemoryLimit) {
+  FileCluster cluster({.max_directory_cache_bytes = 1});
+  Client client = cluster.Connect(0);
+  EXPECT_EQ(client.Stat("DIRECTORY/absent"), kObjectNameNotFound);
+  EXPECT_EQ(client.Stat("FILE"), kSuccess);
+  EXPECT_EQ(client.GetCount("files.directory_evictions"), 2);
+}
+
+TEST_P(SemanticsTest, ListsEachUnchangedNameOnceFromOneScan) {
+  for (const char* name : {"a.dwg", "b.txt", "c.DWG", "d.dwg", "e.txt", "invalid:name"}) {
+    volume.WriteFile(fmt::format("/share/directory/{}", name), name);
+  }
+  OpenFile directory = first.Open("directory", "r");
+  const auto list = [&](ListOptions options) {
+    return simulation.RunTask(first.service.List(directory.handle, options)).value();
+  };
+  const ListPage first_page = list({.max_entry_count = 2});
+  ASSERT_EQ(first_page.entries.size(), 2);
+  EXPECT_FALSE(first_page.is_last);
+  EXPECT_EQ(first_page.entries[0].info.size, 5);
+
+  EXPECT_EQ(second.Delete("directory/b.txt"), kSuccess);
+  EXPECT_EQ(second.Delete("directory/d.dwg"), kSuccess);
+  const ListPage last_page = list({.cursor = first_page.GetCursorAfter(first_page.entries[1])});
+  EXPECT_TRUE(last_page.is_last);
+  EXPECT_THAT(last_page.entries, ElementsAre(testing::Field(&ListEntry::name, "c.DWG"),
+                                             testing::Field(&ListEntry::name, "e.txt")));
+  EXPECT_EQ(first.GetCount("files.directory_scans"), 1);
+  EXPECT_THAT(second.ListNames("directory", "*.dwg"), ElementsAre("a.dwg", "c.DWG"));
+}
+
+}  // namespace
+}  // namespace godwit::files

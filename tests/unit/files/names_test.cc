@@ -1,0 +1,60 @@
+#include "files/names.h"
+
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+TEST(NamesTest, NormalizesPaths) {
+  EXPECT_EQ(NormalizePath(""), "");
+  EXPECT_EQ(NormalizePath("a\\b//./c/"), "/a/b/c");
+  EXPECT_EQ(NormalizePath("a/b/../../c"), "/c");
+  EXPECT_EQ(NormalizePath("a/../../c"), Fail(kObjectPathSyntaxBad));
+  EXPECT_EQ(NormalizePath("\\a"), Fail(kInvalidParameter));
+  EXPECT_TRUE(NormalizePath(std::string(255, 'a')));
+  EXPECT_EQ(NormalizePath(std::string(256, 'a')), Fail(kObjectNameInvalid));
+  EXPECT_EQ(NormalizePath(std::string_view("a\0b", 3)), Fail(kObjectNameInvalid));
+  for (const char* name :
+       {"a\"", "a*", "a:b", "a<", "a>", "a?", "a|", "a\n", "a\xFF", "\xC0\xAF"}) {
+    EXPECT_EQ(NormalizePath(name), Fail(kObjectNameInvalid)) << name;
+  }
+}
+
+TEST(NamesTest, FoldsEachCodeUnitWithoutNormalization) {
+  EXPECT_EQ(FoldName("pl\u00E4n.\u0436"), "PL\u00C4N.\u0416");
+  for (const char* unchanged : {"\u00DF", "E\u0301", "\u0131", "\U00010428"}) {
+    EXPECT_EQ(FoldName(unchanged), unchanged);
+  }
+}
+
+TEST(NamesTest, DetectsReservedNames) {
+  for (const char* name : {"CON", "nul.txt", "Com1", "LPT9.a.b", "a.", "a "}) {
+    EXPECT_TRUE(IsReservedName(name)) << name;
+  }
+  for (const char* name : {"CONSOLE", "COM0", "COM10", "a.con", ".a"}) {
+    EXPECT_FALSE(IsReservedName(name)) << name;
+  }
+}
+
+TEST(NamesTest, MatchesWildcards) {
+  struct TestCase {
+    const char* pattern;
+    const char* name;
+    bool expected;
+  };
+  constexpr TestCase kTestCases[] = {
+      {"*.DWG", "a.b.dwg", true}, {"*.dwg", "a.dwl", false}, {"a?c", "abc", true},
+      {"a?c", "ac", false},       {"a*b*c", "abbc", true},   {"abc", "abcd", false},
+      {"<", "plan", true},        {"<", "plan.dwg", false},  {"<.dwg", "a.b.dwg", true},
+      {"a>>.x", "ab.x", true},    {"a>.x", "abc.x", false},  {"a\"*", "a", true},
+      {"a\"*", "a.b", true},      {"a\"*", "ab", false},
+  };
+  for (const auto& [pattern, name, expected] : kTestCases) {
+    EXPECT_EQ(MatchPattern(pattern, name), expected) << pattern << " " << name;
+  }
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -1,0 +1,151 @@
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+TEST_P(SemanticsTest, StateStaysWithARenamedFile) {
+  OpenFile reader = second.Open("file", "r", "rd");
+  EXPECT_EQ(reader.Rename("moved"), kAccessDenied);
+  EXPECT_EQ(first.Rename("file", "DIRECTORY\\moved"), kSuccess);
+  EXPECT_EQ(reader.GetInfo().path, "directory/moved");
+  EXPECT_EQ(first.TryOpen("directory/moved", MakeOptions("w")), kSharingViolation);
+  EXPECT_EQ(second.TryOpen("file", MakeOptions("w", "", Disposition::kCreate)), kSuccess);
+  EXPECT_EQ(first.Delete("directory/moved"), kSuccess);
+  EXPECT_EQ(reader.Read(), "old");
+  EXPECT_EQ(reader.Close(), kSuccess);
+  EXPECT_THAT(first.ListNames("directory"), ElementsAre());
+  EXPECT_EQ(first.Stat("file"), kSuccess);
+}
+
+TEST_P(SemanticsTest, ReplacesOnlyAClosedWritableFile) {
+  volume.WriteFile("/share/target", "target");
+  OpenFile target = second.Open("target", "");
+  EXPECT_EQ(first.Rename("file", "TARGET"), kObjectNameCollision);
+  EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kAccessDenied);
+  EXPECT_EQ(first.Rename("file", "directory", /*can_replace=*/true), kAccessDenied);
+  EXPECT_EQ(target.Close(), kSuccess);
+  volume.FindInode("/share/target")->metadata.mode = 0444;
+  EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kAccessDenied);
+  volume.FindInode("/share/target")->metadata.mode = 0644;
+  EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kSuccess);
+  EXPECT_THAT(second.ListNames(""), ElementsAre("TARGET", "directory"));
+  EXPECT_EQ(second.Open("target", "r").Read(), "old");
+}
+
+TEST_P(SemanticsTest, RenameChangesTheStoredCase) {
+  EXPECT_EQ(first.Rename("file", "file"), kSuccess);
+  EXPECT_EQ(first.Rename("file", "File"), kSuccess);
+  EXPECT_EQ(first.Rename("directory", "Directory"), kSuccess);
+  EXPECT_THAT(second.ListNames(""), ElementsAre("Directory", "File"));
+}
+
+TEST_P(SemanticsTest, RenameOpensTheDestinationDirectory) {
+  struct TestCase {
+    const char* access;
+    const char* share;
+    Status expected;
+  };
+  constexpr TestCase kTestCases[] = {{"d", "rwd", kSharingViolation},
+                                     {"r", "", kSharingViolation},
+                                     {"rw", "rwd", kSuccess},
+                                     {"", "", kSuccess}};
+  for (const auto& [access, share, expected] : kTestCases) {
+    volume.WriteFile("/share/file", "");
+    OpenFile directory = second.Open("directory", access, share);
+    EXPECT_EQ(first.Rename("file", "directory/file", /*can_replace=*/true), expected) << access;
+    EXPECT_EQ(directory.Close(), kSuccess);
+  }
+}
+
+TEST_P(SemanticsTest, DirectoryRenameRequiresNoHandleBelowIt) {
+  volume.CreateDirectories("/share/directory/inner");
+  OpenFile directory = second.Open("directory", "r");
+  OpenFile file = second.Open("file", "");
+  EXPECT_EQ(first.Rename("directory", "directory/inner/moved"), kAccessDenied);
+  EXPECT_EQ(first.Rename("file", "directory/inner/file"), kSuccess);
+  EXPECT_EQ(first.Rename("directory", "moved"), kAccessDenied);
+  EXPECT_EQ(first.Rename("directory/inner/file", "directory2"), kSuccess);
+  EXPECT_EQ(first.Rename("directory", "moved"), kSuccess);
+  EXPECT_EQ(directory.GetInfo().path, "moved");
+  EXPECT_EQ(file.GetInfo().path, "directory2");
+}
+
+TEST_P(SemanticsTest, OverlappingSharesSeeOneFile) {
+  volume.WriteFile("/share/directory/file", "inner");
+  Client inner = Connect(2, {.root_path = "/share//directory/"});
+  EXPECT_EQ(first.Rename("directory", "moved"), kAccessDenied);
+  OpenFile file = inner.Open("file", "r", "d");
+  EXPECT_EQ(first.TryOpen("directory/file", MakeOptions("r")), kSharingViolation);
+  EXPECT_EQ(first.Rename("directory/file", "outside"), kSuccess);
+  inner.Open("", "r");
+  EXPECT_EQ(file.Read(), "inner");
+  EXPECT_EQ(file.GetInfo().path, "file");
+}
+
+TEST_F(FileClusterTest, SurvivorFindsAFileWhoseRenamerDied) {
+  OpenFile survivor = second.Open("file", "rd");
+  first.process.GetCounters().SetObserver([this](std::string_view name) {
+    if (name == "files.renames") CrashNode(0);
+  });
+  const Future rename(first.StartRename("file", "moved"));
+  RunUntilIdle();
+  PublishView();
+  EXPECT_EQ(second.Create("file"), kSuccess);
+  EXPECT_EQ(survivor.SetDeletePending(), kSuccess);
+  EXPECT_EQ(second.TryOpen("moved"), kDeletePending);
+  EXPECT_EQ(survivor.Close(), kSuccess);
+  EXPECT_THAT(second.ListNames(""), ElementsAre("directory", "file"));
+}
+
+TEST_F(FileClusterTest, DirectoryRenameDelaysOpensOfMembersAndJoiners) {
+  volume.WriteFile("/share/directory/file", "");
+  CrashNode(2);
+  PublishView();
+  const auto stall = StallCalls(0, FileOperation::kRename);
+  Future rename(first.StartRename("directory", "moved"));
+  RunUntilIdle();
+  StartNode(2);
+  PublishView();
+  Client joiner = Connect(2);
+  Future member_open(second.StartOpen("DIRECTORY/file", {}));
+  Future joiner_open(joiner.StartOpen("directory/file", {}));
+  EXPECT_EQ(joiner.TryOpen("file"), kSuccess);
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+  EXPECT_EQ(GetStatus(member_open.GetResult()), kObjectPathNotFound);
+  EXPECT_EQ(GetStatus(joiner_open.GetResult()), kObjectPathNotFound);
+}
+
+TEST_F(FileClusterTest, BarrierLastsUntilItsOwnerIsDeclaredDead) {
+  volume.WriteFile("/share/directory/file", "");
+  StallCalls(0, FileOperation::kRename);
+  const Future rename(first.StartRename("directory", "moved"));
+  RunUntilIdle();
+  PublishView(/*evicted_node=*/0);
+  Future open(second.StartOpen("directory/file", {}));
+  RunUntilIdle();
+  EXPECT_FALSE(open.IsReady());
+  CrashNode(0);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(open.GetResult()), kSuccess);
+}
+
+TEST_F(FileClusterTest, DirectoryRenameWaitsUntilAnEvictedNodeIsDeclaredDead) {
+  second.Open("directory/file", MakeOptions("rw", "", Disposition::kCreate));
+  PublishView(/*evicted_node=*/1);
+  Future rename(first.StartRename("directory", "moved"));
+  RunUntilIdle();
+  EXPECT_FALSE(rename.IsReady());
+  CrashNode(1);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -64,10 +64,15 @@ def connect(exit_stack):
     )
 
 
+@pytest.fixture(scope="session")
+def shared_session(cluster):
+    with cluster.connect() as session:
+        yield session
+
+
 @pytest.fixture
-def test_directory(cluster):
+def test_directory(shared_session):
     """The name of a new, empty directory in the share `data` of the shared cluster."""
     name = uuid.uuid4().hex
-    with cluster.connect() as session:
-        session.mkdir("data", name)
+    shared_session.mkdir("data", name)
     return name

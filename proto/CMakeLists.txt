@@ -1,4 +1,5 @@
 # One line per schema: its name, then the schemas that it imports.
+godwit_add_proto(addresses)
 godwit_add_proto(log)
 godwit_add_proto(membership)
 godwit_add_proto(peer)

@@ -17,6 +17,7 @@ class Lease {
   explicit Lease(Scheduler& scheduler) : scheduler_(scheduler), renewal_(scheduler) {}
 
   bool IsValid() const { return scheduler_.GetTime() < expiry_; }
+  Time GetExpiry() const { return expiry_; }
 
   Task<> WaitUntilValid() {
     while (!IsValid()) co_await renewal_.Wait();

@@ -1,0 +1,41 @@
+#include "addresses/address_service.h"
+
+namespace godwit::addresses {
+
+AddressService::AddressService(Environment environment, Options options, Storage& storage,
+                               const membership::Lease& lease, Backend& backend,
+                               PeerSender<proto::AddressesMessage> send)
+    : options_(std::move(options)),
+      send_(std::move(send)),
+      holder_(environment, options_, lease, backend, send_),
+      assigner_(environment, options_, storage, send_) {}
+
+void AddressService::HandleView(const cluster_log::View& view) {
+  holder_.HandleView(view);
+  assigner_.HandleView(view);
+}
+
+void AddressService::HandleMessage(NodeId sender, const proto::AddressesMessage& message) {
+  switch (message.content_case()) {
+    case proto::AddressesMessage::kAssignment:
+      return holder_.HandleAssignment(message.assignment());
+    case proto::AddressesMessage::kReleaseRequest:
+      return holder_.HandleReleaseRequest(message.release_request());
+    case proto::AddressesMessage::kReport:
+      return assigner_.HandleReport(sender, message.report());
+    case proto::AddressesMessage::kConnections:
+      return holder_.HandleConnections(message.connections());
+    case proto::AddressesMessage::CONTENT_NOT_SET:
+      return;
+  }
+}
+
+std::vector<std::string> AddressService::ListAddresses(NodeId node) const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, holder] : holder_.GetAssignment()) {
+    if (holder.id == node) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+}  // namespace godwit::addresses

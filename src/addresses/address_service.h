@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "addresses/assigner.h"
+#include "addresses/holder.h"
+
+namespace godwit::addresses {
+
+// Keeps each public address on one healthy node. Runs on the record loop.
+class AddressService {
+ public:
+  AddressService(Environment environment, Options options, Storage& storage,
+                 const membership::Lease& lease, Backend& backend,
+                 PeerSender<proto::AddressesMessage> send);
+
+  void HandleView(const cluster_log::View& view);
+  // Call it after each extension of the lease, which extends the addresses' lifetimes.
+  void HandleLeaseRenewal() { holder_.HandleLeaseRenewal(); }
+  void HandleMessage(NodeId sender, const proto::AddressesMessage& message);
+
+  // Returns the addresses assigned to `node`, as far as this node knows.
+  std::vector<std::string> ListAddresses(NodeId node) const;
+
+ private:
+  const Options options_;
+  PeerSender<proto::AddressesMessage> send_;
+  Holder holder_;
+  Assigner assigner_;
+};
+
+}  // namespace godwit::addresses

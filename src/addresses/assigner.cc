@@ -1,0 +1,164 @@
+#include "addresses/assigner.h"
+
+#include <algorithm>
+
+namespace godwit::addresses {
+namespace {
+
+using cluster_log::ClusterLog;
+
+constexpr Duration kPollInterval = 500ms;
+
+// Without this wait the first node would take every address, and clients would pin them there.
+constexpr Duration kColdStartDelay = 3s;
+
+proto::AddressesMessage EncodeAssignment(const cluster_log::ClusterState& state) {
+  proto::AddressesMessage message;
+  message.mutable_assignment()->set_state_index(state.index);
+  for (const auto& [address, holder] : state.addresses) {
+    proto::AddressAssignment::Holder& entry = *message.mutable_assignment()->add_holders();
+    entry.set_address(address);
+    entry.set_node_id(ToInteger(holder.id));
+    entry.set_incarnation(ToInteger(holder.incarnation));
+  }
+  return message;
+}
+
+}  // namespace
+
+Assigner::Assigner(Environment environment, const Options& options, Storage& storage,
+                   PeerSender<proto::AddressesMessage>& send)
+    : environment_(environment),
+      options_(options),
+      storage_(storage),
+      send_(send),
+      poll_timer_(environment.scheduler) {}
+
+void Assigner::HandleView(const cluster_log::View& view) {
+  if (view_.members.empty() && view.members.size() == 1) {
+    cold_start_deadline_ = environment_.scheduler.GetTime() + kColdStartDelay;
+    for (const auto& [address, home] : options_.home_nodes) awaited_nodes_.insert(home);
+  }
+  for (const Member member : view.members) {
+    awaited_nodes_.erase(member.id);
+    if (!view_.HasMember(member)) reports_.erase(member.id);
+  }
+  view_ = view;
+  is_state_current_ = false;
+  if (view.recovery_master != environment_.self.id || options_.home_nodes.empty()) return;
+  if (tasks_.IsEmpty()) tasks_.Spawn(AssignAddresses());
+  poll_timer_.Expire();
+}
+
+void Assigner::HandleReport(NodeId sender, const proto::AddressReport& report) {
+  reports_[sender] = report;
+  poll_timer_.Expire();
+}
+
+Task<> Assigner::AssignAddresses() {
+  while (view_.recovery_master == environment_.self.id) {
+    if (environment_.scheduler.GetTime() >= cold_start_deadline_) awaited_nodes_.clear();
+    if (is_state_current_) {
+      co_await AdvanceMoves();
+    } else {
+      co_await AdoptState(co_await storage_.Run([this](FileSystem& file_system) {
+        return ClusterLog(file_system, options_.cluster_directory).ReadState();
+      }));
+    }
+    co_await poll_timer_.WaitFor(kPollInterval);
+  }
+}
+
+// Appends the moves of the addresses that nobody holds. If there are none, asks for the releases
+// that the remaining moves need.
+Task<> Assigner::AdvanceMoves() {
+  if (HasUnansweredRequest()) co_return;
+  cluster_log::AddressAssignment assignment;
+  std::map<NodeId, proto::AddressesMessage> requests;
+  for (const auto& [address, placement] : PlanMoves()) {
+    if (const std::optional<Member> holder = FindHolder(address)) {
+      assignment[address] = *holder;
+      if (placement.holder == holder->id) continue;
+      requests[holder->id].mutable_release_request()->add_addresses(address);
+    } else if (placement.holder) {
+      assignment[address] = *std::ranges::find(view_.members, *placement.holder, &Member::id);
+    }
+  }
+  // An entry ends every round of requests, even if nothing moved.
+  if (assignment != state_.addresses || !requested_nodes_.empty()) {
+    environment_.counters.Increment("addresses.assignment");
+    co_return co_await AdoptState(co_await storage_.Run([&](FileSystem& file_system) {
+      return ClusterLog(file_system, options_.cluster_directory)
+          .AppendAddresses(state_, assignment);
+    }));
+  }
+  for (auto& [node, message] : requests) {
+    requested_nodes_.insert(node);
+    message.mutable_release_request()->set_state_index(state_.index);
+    send_(node, std::move(message));
+  }
+}
+
+Task<> Assigner::AdoptState(cluster_log::LogResult<cluster_log::ClusterState> state) {
+  // If the log has a later view, HandleView will follow.
+  is_state_current_ = state && state->view.generation == view_.generation;
+  if (!state && state.error().code != cluster_log::LogErrorCode::kConflict) {
+    environment_.logger.warn("cannot assign public addresses: {}", state.error().message);
+    co_await SleepFor(environment_.scheduler, kPollInterval);
+  }
+  if (!is_state_current_) co_return;
+  if (state->index != state_.index) requested_nodes_.clear();
+  state_ = std::move(*state);
+  const proto::AddressesMessage message = EncodeAssignment(state_);
+  for (const Member member : view_.members) send_(member.id, message);
+  poll_timer_.Expire();
+}
+
+Placements Assigner::PlanMoves() const {
+  std::set<NodeId> eligible_nodes;
+  for (const Member member : view_.members) {
+    const auto report = reports_.find(member.id);
+    if (report == reports_.end() || report->second.is_eligible()) eligible_nodes.insert(member.id);
+  }
+  Placements placements;
+  for (const auto& [address, home] : options_.home_nodes) {
+    if (const std::optional<Member> holder = FindHolder(address)) {
+      // An evicted holder has no current report.
+      const proto::AddressReport* report = FindCurrentReport(holder->id);
+      const bool is_pinned =
+          report == nullptr || std::ranges::count(report->used_addresses(), address) > 0;
+      placements[address] = {home, holder->id, is_pinned};
+    } else if (!awaited_nodes_.contains(home)) {
+      placements[address] = {home};
+    }
+  }
+  return PlanPlacements(std::move(placements), eligible_nodes);
+}
+
+std::optional<Member> Assigner::FindHolder(const std::string& address) const {
+  const auto entry = state_.addresses.find(address);
+  if (entry == state_.addresses.end()) return std::nullopt;
+  const Member holder = entry->second;
+  if (std::ranges::count(view_.evicted, holder) > 0) return holder;
+  if (!view_.HasMember(holder)) return std::nullopt;
+  const proto::AddressReport* report = FindCurrentReport(holder.id);
+  if (report != nullptr && std::ranges::count(report->released_addresses(), address) > 0) {
+    return std::nullopt;
+  }
+  return holder;
+}
+
+const proto::AddressReport* Assigner::FindCurrentReport(NodeId node) const {
+  const auto entry = reports_.find(node);
+  if (entry == reports_.end() || entry->second.state_index() != state_.index) return nullptr;
+  return &entry->second;
+}
+
+bool Assigner::HasUnansweredRequest() const {
+  return std::ranges::any_of(requested_nodes_, [this](NodeId node) {
+    const proto::AddressReport* report = FindCurrentReport(node);
+    return report == nullptr || !report->has_handled_release_request();
+  });
+}
+
+}  // namespace godwit::addresses

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "addresses/options.h"
+#include "addresses/plan.h"
+#include "cluster_log/cluster_log.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
+#include "effects/transport.h"
+#include "godwit/proto/addresses.pb.h"
+#include "membership/poll_timer.h"
+
+namespace godwit::addresses {
+
+// The recovery master's part: plans the moves and appends them to the log. An address gets a new
+// holder only after the previous one released it or was declared dead.
+class Assigner {
+ public:
+  Assigner(Environment environment, const Options& options, Storage& storage,
+           PeerSender<proto::AddressesMessage>& send);
+
+  void HandleView(const cluster_log::View& view);
+  void HandleReport(NodeId sender, const proto::AddressReport& report);
+
+ private:
+  Task<> AssignAddresses();
+  Task<> AdvanceMoves();
+  Task<> AdoptState(cluster_log::LogResult<cluster_log::ClusterState> state);
+
+  Placements PlanMoves() const;
+  // Returns nullopt if no incarnation can be holding `address`.
+  std::optional<Member> FindHolder(const std::string& address) const;
+  // Returns null unless `node` has reported on the current state.
+  const proto::AddressReport* FindCurrentReport(NodeId node) const;
+  bool HasUnansweredRequest() const;
+
+  Environment environment_;
+  const Options& options_;
+  Storage& storage_;
+  PeerSender<proto::AddressesMessage>& send_;
+  cluster_log::View view_;
+  cluster_log::ClusterState state_;
+  bool is_state_current_ = false;  // `state_` is the log's latest, and its view is `view_`.
+  std::map<NodeId, proto::AddressReport> reports_;
+  std::set<NodeId> requested_nodes_;  // Sent a release request for `state_`.
+  std::set<NodeId> awaited_nodes_;    // Home nodes that have not joined since a cold start.
+  Time cold_start_deadline_;
+  membership::PollTimer poll_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::addresses

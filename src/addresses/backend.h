@@ -1,0 +1,49 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <set>
+#include <string>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "base/time.h"
+
+namespace godwit::addresses {
+
+// A client's TCP connection to one public address.
+struct TcpConnection {
+  std::uint16_t local_port = 0;
+  std::string remote_endpoint;  // host:port
+
+  friend auto operator<=>(const TcpConnection&, const TcpConnection&) = default;
+};
+
+using TcpConnections = std::set<TcpConnection>;
+
+// Makes public addresses reachable on this node. Called on the record loop, one task at a time.
+// Each `address` is a configured one.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // Accepts clients at `address`, or continues to. Unless this is called again, the host stops
+  // answering for it at about `expiry` or when the process exits.
+  virtual Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) = 0;
+
+  // Stops accepting clients before its first suspension, then removes `address` from the host.
+  virtual Task<> ReleaseAddress(const std::string& address) = 0;
+
+  // Tells the neighbors that `address` moved here, and makes the clients of `old_connections`,
+  // which its previous holder had, notice that they are broken.
+  virtual Task<> AnnounceAddress(const std::string& address,
+                                 const TcpConnections& old_connections) = 0;
+
+  // Returns true while moving `address` could cost a client its session.
+  virtual bool IsInUse(const std::string& address) const = 0;
+
+  // Returns the connections that the next holder must pass to AnnounceAddress.
+  virtual TcpConnections ListConnections(const std::string& address) const = 0;
+};
+
+}  // namespace godwit::addresses

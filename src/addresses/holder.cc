@@ -1,0 +1,157 @@
+#include "addresses/holder.h"
+
+namespace godwit::addresses {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kConnectionListInterval = 1s;
+constexpr int kToleratedFailureCount = 3;
+constexpr Duration kIneligibilityAfterFailure = 10s;
+
+// The interval doubles, so the last one follows the address's expiry on a crashed holder's host.
+constexpr int kAnnouncementCount = 5;
+constexpr Duration kFirstAnnouncementInterval = 250ms;
+
+}  // namespace
+
+Holder::Holder(Environment environment, const Options& options, const membership::Lease& lease,
+               Backend& backend, PeerSender<proto::AddressesMessage>& send)
+    : environment_(environment),
+      options_(options),
+      lease_(lease),
+      backend_(backend),
+      send_(send),
+      poll_timer_(environment.scheduler) {}
+
+void Holder::HandleView(const cluster_log::View& view) {
+  if (!std::ranges::includes(view_.members, view.members)) lists_.ForgetSentLists();
+  view_ = view;
+}
+
+void Holder::HandleAssignment(const proto::AddressAssignment& message) {
+  if (message.state_index() <= state_index_) return;
+  state_index_ = message.state_index();
+  has_release_request_ = false;
+  requested_addresses_.clear();
+  released_addresses_.clear();
+  assignment_.clear();
+  for (const auto& entry : message.holders()) {
+    const Member holder{static_cast<NodeId>(entry.node_id()), Incarnation{entry.incarnation()}};
+    assignment_[entry.address()] = holder;
+    if (holder == environment_.self && !options_.home_nodes.contains(entry.address())) {
+      RecordFailure(fmt::format("{} is not in this node's configuration", entry.address()));
+    }
+  }
+  if (tasks_.IsEmpty()) tasks_.Spawn(MaintainAddresses());
+  poll_timer_.Expire();
+}
+
+void Holder::HandleReleaseRequest(const proto::AddressReleaseRequest& request) {
+  if (request.state_index() != state_index_) return;
+  has_release_request_ = true;
+  requested_addresses_.insert(request.addresses().begin(), request.addresses().end());
+  poll_timer_.Expire();
+}
+
+// The only caller of the backend's tasks and the only sender of reports, so a report never
+// describes a release that is still in progress.
+Task<> Holder::MaintainAddresses() {
+  while (true) {
+    co_await ReleaseRequestedAddresses();
+    for (const auto& [address, home] : options_.home_nodes) {
+      if (ShouldHold(address)) {
+        if (lease_.IsValid()) co_await HoldAddress(address);
+      } else if (held_addresses_.erase(address) > 0) {
+        co_await backend_.ReleaseAddress(address);  // The master's configuration lacks it.
+      }
+    }
+    SendReportIfChanged();
+    SendConnectionLists();
+    co_await poll_timer_.WaitFor(kPollInterval);
+  }
+}
+
+Task<> Holder::ReleaseRequestedAddresses() {
+  while (!requested_addresses_.empty()) {
+    const std::string address = requested_addresses_.extract(requested_addresses_.begin()).value();
+    if (held_addresses_.contains(address) && backend_.IsInUse(address)) {
+      environment_.counters.Increment("addresses.release_refused");
+      continue;
+    }
+    released_addresses_.insert(address);
+    if (held_addresses_.erase(address) == 0) continue;
+    environment_.logger.info("releasing public address {}", address);
+    environment_.counters.Increment("addresses.release");
+    co_await backend_.ReleaseAddress(address);
+  }
+}
+
+Task<> Holder::HoldAddress(const std::string& address) {
+  const auto result = co_await backend_.HoldAddress(address, lease_.GetExpiry());
+  // Even after a failure, part of the address may be set up and must be released.
+  HeldAddress& held = held_addresses_[address];
+  if (!result) {
+    if (++held.consecutive_failure_count > kToleratedFailureCount) RecordFailure(result.error());
+    co_return;
+  }
+  held.consecutive_failure_count = 0;
+
+  const Time now = environment_.scheduler.GetTime();
+  if (held.announcement_count == 0) {
+    environment_.logger.info("took public address {}", address);
+    environment_.counters.Increment("addresses.take");
+    held.old_connections = lists_.TakeReceivedList(address);
+  } else if (held.announcement_count == kAnnouncementCount || now < held.next_announcement_time) {
+    co_return;
+  }
+  held.next_announcement_time = now + kFirstAnnouncementInterval * (1 << held.announcement_count);
+  co_await backend_.AnnounceAddress(address, held.old_connections);
+  if (++held.announcement_count == kAnnouncementCount) held.old_connections.clear();
+}
+
+bool Holder::ShouldHold(const std::string& address) const {
+  const auto entry = assignment_.find(address);
+  return entry != assignment_.end() && entry->second == environment_.self &&
+         !released_addresses_.contains(address);
+}
+
+void Holder::RecordFailure(std::string_view message) {
+  const Time now = environment_.scheduler.GetTime();
+  if (now < eligibility_time_) return;
+  eligibility_time_ = now + kIneligibilityAfterFailure;
+  environment_.logger.error("cannot hold a public address: {}", message);
+  environment_.counters.Increment("addresses.failure");
+}
+
+void Holder::SendReportIfChanged() {
+  proto::AddressesMessage message;
+  proto::AddressReport& report = *message.mutable_report();
+  report.set_state_index(state_index_);
+  report.set_is_eligible(environment_.scheduler.GetTime() >= eligibility_time_);
+  report.set_has_handled_release_request(has_release_request_ && requested_addresses_.empty());
+  for (const std::string& address : released_addresses_) report.add_released_addresses(address);
+  for (const auto& [address, held] : held_addresses_) {
+    if (backend_.IsInUse(address)) report.add_used_addresses(address);
+  }
+  std::string encoded = report.SerializeAsString();
+  if (encoded == sent_report_) return;
+  sent_report_ = std::move(encoded);
+  send_(view_.recovery_master, std::move(message));
+}
+
+void Holder::SendConnectionLists() {
+  const Time now = environment_.scheduler.GetTime();
+  if (now < next_list_time_) return;
+  next_list_time_ = now + kConnectionListInterval;
+  for (const auto& [address, held] : held_addresses_) {
+    auto update = lists_.BuildUpdate(address, backend_.ListConnections(address));
+    if (!update) continue;
+    proto::AddressesMessage message;
+    *message.mutable_connections() = std::move(*update);
+    for (const Member member : view_.members) {
+      if (member != environment_.self) send_(member.id, message);
+    }
+  }
+}
+
+}  // namespace godwit::addresses

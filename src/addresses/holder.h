@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "addresses/backend.h"
+#include "addresses/connection_lists.h"
+#include "addresses/options.h"
+#include "cluster_log/entry.h"
+#include "effects/environment.h"
+#include "effects/transport.h"
+#include "membership/lease.h"
+#include "membership/poll_timer.h"
+
+namespace godwit::addresses {
+
+// Every member's part: holds the addresses that are assigned to it, and releases them on request.
+//
+// A release refers to one state of the log, and the master can append the move only directly after
+// that state. A later assignment therefore settles it: the address moved, or is held again.
+class Holder {
+ public:
+  Holder(Environment environment, const Options& options, const membership::Lease& lease,
+         Backend& backend, PeerSender<proto::AddressesMessage>& send);
+
+  void HandleView(const cluster_log::View& view);
+  void HandleLeaseRenewal() { poll_timer_.Expire(); }
+  void HandleAssignment(const proto::AddressAssignment& message);
+  void HandleReleaseRequest(const proto::AddressReleaseRequest& request);
+  void HandleConnections(const proto::AddressConnections& update) { lists_.ApplyUpdate(update); }
+
+  const cluster_log::AddressAssignment& GetAssignment() const { return assignment_; }
+
+ private:
+  struct HeldAddress {
+    TcpConnections old_connections;
+    int announcement_count = 0;
+    Time next_announcement_time;
+    int consecutive_failure_count = 0;
+  };
+
+  Task<> MaintainAddresses();
+  Task<> ReleaseRequestedAddresses();
+  Task<> HoldAddress(const std::string& address);
+  bool ShouldHold(const std::string& address) const;
+  void RecordFailure(std::string_view message);
+  void SendReportIfChanged();
+  void SendConnectionLists();
+
+  Environment environment_;
+  const Options& options_;
+  const membership::Lease& lease_;
+  Backend& backend_;
+  PeerSender<proto::AddressesMessage>& send_;
+  cluster_log::View view_;
+
+  // These are replaced with each assignment.
+  cluster_log::LogIndex state_index_ = 0;
+  cluster_log::AddressAssignment assignment_;
+  bool has_release_request_ = false;
+  std::set<std::string> requested_addresses_;  // Not yet released or refused.
+  std::set<std::string> released_addresses_;
+
+  std::map<std::string, HeldAddress> held_addresses_;
+  ConnectionLists lists_;
+  std::string sent_report_;
+  Time eligibility_time_ = Time::min();
+  Time next_list_time_ = Time::min();
+  membership::PollTimer poll_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::addresses

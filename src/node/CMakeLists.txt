@@ -1,3 +1,3 @@
 godwit_add_library(node
-  SOURCES peer_dispatcher.cc
-  DEPENDS godwit::effects godwit::peer_proto)
+  SOURCES node.cc peer_dispatcher.cc
+  DEPENDS godwit::files godwit::membership godwit::peer_proto godwit::recovery)

@@ -1,0 +1,61 @@
+#include "node/node.h"
+
+namespace godwit::node {
+
+using proto::PeerEnvelope;
+
+Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options)
+    : control_loop_(std::move(control_loop)),
+      environment_(record_loop.environment),
+      membership_(control_loop_.environment, options.membership, control_loop_.storage,
+                  control_loop_.transport, control_loop_.host, environment_.scheduler,
+                  CreateMembershipListener()),
+      lease_(environment_.scheduler),
+      dispatcher_(environment_, record_loop.transport),
+      records_(
+          environment_,
+          dispatcher_.ConnectModule<records::wire::RecordMessage>(PeerEnvelope::RECORDS, &records_),
+          options.records),
+      recovery_(environment_, records_,
+                dispatcher_.ConnectModule<recovery::wire::RecoveryMessage>(PeerEnvelope::RECOVERY,
+                                                                           &recovery_),
+                CreateRecoveryHandlers(), options.recovery),
+      files_(environment_, record_loop.storage, records_.GetLockService(),
+             dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
+             options.files) {
+  control_loop_.environment.scheduler.Post([this] { membership_.Start(); });
+}
+
+void Node::HandleView(const cluster_log::View& view) {
+  dispatcher_.SetView(view);
+  recovery_.HandleView(view);
+  files_.HandleView(view);
+  dispatcher_.DeliverHeldMessages();
+}
+
+membership::Listener Node::CreateMembershipListener() {
+  membership::Listener listener;
+  listener.handle_view = [this](const cluster_log::View& view) {
+    environment_.scheduler.Post([this, view] { HandleView(view); });
+  };
+  listener.handle_lease = [this](Time expiry) {
+    control_loop_.extend_storage_lease(expiry);
+    environment_.scheduler.Post([this, expiry] { lease_.ExtendTo(expiry); });
+  };
+  return listener;
+}
+
+recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
+  Scheduler& control_scheduler = control_loop_.environment.scheduler;
+  recovery::Recovery::Handlers handlers;
+  handlers.evict_member = [this, &control_scheduler](Generation generation, NodeId member) {
+    control_scheduler.Post([=, this] { membership_.RequestEviction(generation, member); });
+  };
+  handlers.on_thawed = [this, &control_scheduler](Generation generation) {
+    thawed_generation_ = generation;
+    control_scheduler.Post([=, this] { membership_.HandleRecoveryCompletion(generation); });
+  };
+  return handlers;
+}
+
+}  // namespace godwit::node

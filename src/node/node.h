@@ -1,0 +1,69 @@
+#pragma once
+
+#include <string>
+
+#include "files/file_service.h"
+#include "membership/lease.h"
+#include "membership/membership.h"
+#include "node/peer_dispatcher.h"
+#include "records/record_manager.h"
+#include "recovery/recovery.h"
+
+namespace godwit::node {
+
+struct Options {
+  membership::Options membership;
+  records::Options records;
+  recovery::Options recovery;
+  files::FileServiceOptions files;
+};
+
+// The effects of the loop that runs membership only, so that no other work delays a heartbeat.
+struct ControlLoop {
+  Environment environment;
+  Storage& storage;
+  DatagramTransport& transport;
+  membership::Host& host;
+  // Receives each new lease expiry, for the lease check of the record loop's FileSystem.
+  Function<void(Time expiry)> extend_storage_lease;
+};
+
+// The effects of the loop that runs all other state machines.
+struct RecordLoop {
+  Environment environment;
+  Storage& storage;
+  ReliableTransport& transport;
+};
+
+// All state machines of one incarnation, as both the daemon and the simulator run them.
+//
+// Construct it before either loop runs, and destroy it after both have stopped. It starts to join
+// the cluster when the control loop runs. Its methods belong to the record loop.
+class Node {
+ public:
+  Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options);
+
+  // Returns true if a request would be served without waiting for admission, a recovery or the
+  // lease.
+  bool IsServing() const { return !records_.IsFrozen() && lease_.IsValid(); }
+
+  // The generation of the latest completed recovery; zero until the node has joined.
+  Generation GetThawedGeneration() const { return thawed_generation_; }
+
+ private:
+  void HandleView(const cluster_log::View& view);
+  membership::Listener CreateMembershipListener();
+  recovery::Recovery::Handlers CreateRecoveryHandlers();
+
+  ControlLoop control_loop_;
+  Environment environment_;
+  Generation thawed_generation_{};
+  membership::Membership membership_;
+  membership::Lease lease_;
+  PeerDispatcher dispatcher_;
+  records::RecordManager records_;
+  recovery::Recovery recovery_;
+  files::FileService files_;
+};
+
+}  // namespace godwit::node

@@ -1,0 +1,43 @@
+"""Checks the Spin models exhaustively, and that each of their mutations fails."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MUTATIONS = {
+    "records": [
+        "NO_GENERATION_CHECK", "DROPPED_CLAIM", "UNORDERED_NOTICES", "NO_HIGH_WATER_MARK",
+        "VACUUM_NONEMPTY"],
+    "fencing": [
+        "NO_LEASE_WAIT", "TIME_NOTED_AFTER_TAIL_READ", "COUNTER_ADVANCED_AFTER_TAIL_READ",
+        "COUNTER_READ_BEFORE_EVICTION", "NO_KILL_TIMER", "POSTPONED_WITH_WRITE_IN_FLIGHT",
+        "NO_FENCING_METHOD", "LOCK_PROOF_ACROSS_HOSTS"],
+}
+
+
+def run_verifier(directory, model, definitions):
+    source = Path(__file__).with_name(f"{model}.pml")
+    for command in (
+            ["spin", *(f"-D{definition}" for definition in definitions), "-a", source],
+            ["gcc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=4000", "pan.c", "-o", "pan"],
+            ["./pan", "-n", "-w24"]):
+        output = subprocess.check_output(command, cwd=directory, text=True)
+    return output
+
+
+@pytest.mark.parametrize("model, definitions", [
+    ("records", ["LOCK_COUNT=3", "RECOVERY_COUNT=1"]),
+    ("records", ["LOCK_COUNT=2", "RECOVERY_COUNT=2"]),
+    ("fencing", []),
+])
+def test_model_has_no_violation(tmp_path, model, definitions):
+    output = run_verifier(tmp_path, model, definitions)
+    assert "errors: 0" in output
+    assert "Search not completed" not in output and "max search depth too small" not in output
+
+
+@pytest.mark.parametrize(
+    "model, mutation", [(model, name) for model, names in MUTATIONS.items() for name in names])
+def test_mutation_violates_an_assertion(tmp_path, model, mutation):
+    assert "assertion violated" in run_verifier(tmp_path, model, [f"MUTATION={mutation}"])

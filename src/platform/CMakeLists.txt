@@ -9,3 +9,7 @@ godwit_add_library(platform
           linux_host.cc peer_mesh.cc tcp_datagram_transport.cc tcp_reliable_transport.cc
           thread_pool_storage.cc
   DEPENDS godwit::membership godwit::network godwit::transport_proto)
+
+godwit_add_library(public_addresses
+  SOURCES address_announcement.cc network_interface.cc public_addresses.cc
+  DEPENDS godwit::addresses godwit::network PkgConfig::mnl)

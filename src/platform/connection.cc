@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "platform/byte_queue.h"
+#include "platform/connection_registry.h"
 #include "platform/socket.h"
 #include "platform/system_error.h"
 #include "platform/tls_session.h"
@@ -38,7 +39,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   ~TcpConnection() override {
     if (is_destroyed_ != nullptr) *is_destroyed_ = true;
     if (state_ == State::kEstablished) SendFinalOutput();
-    CloseSocket();
+    CloseSocket(Kind::kOrderly);
   }
 
   void StartAccepted(UniqueDescriptor socket, const ConnectionOptions& options) {
@@ -46,6 +47,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     ConfigureConnectionSocket(*socket_, options.user_timeout);
     local_endpoint_ = Endpoint::GetLocalEndpoint(*socket_);
     remote_endpoint_ = Endpoint::GetRemoteEndpoint(*socket_);
+    if (options.registry != nullptr) {
+      usage_ = &options.registry->GetUsage(local_endpoint_.GetAddress());
+      usage_->connections.insert(this);
+    }
     state_ = State::kHandshaking;
     UpdateEventMask();
     if (!tls_) loop_.ScheduleBackgroundWork(*this);
@@ -97,7 +102,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   void Abort() override {
     if (socket_.IsOpen()) SetSocketOption(*socket_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1});
-    CloseSocket();
+    CloseSocket(Kind::kReset);
   }
 
   const Endpoint& GetLocalEndpoint() const override { return local_endpoint_; }
@@ -288,7 +293,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     return DescribeErrno(error == 0 ? ECONNRESET : error);
   }
 
-  void CloseSocket() {
+  void CloseSocket(Kind kind) {
+    if (usage_ != nullptr && usage_->connections.erase(this) > 0 && kind == Kind::kReset) {
+      usage_->last_reset_time = loop_.GetTime();
+    }
     loop_.UnwatchDescriptor(*socket_);
     socket_ = {};
     state_ = State::kClosed;
@@ -296,7 +304,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   // The handler may destroy the connection, so the caller returns without touching it.
   void ReportClose(Kind kind, std::string message) {
-    CloseSocket();
+    CloseSocket(kind);
     handler_.HandleClosed({kind, std::move(message)});
   }
 
@@ -320,6 +328,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   std::optional<TlsSession> tls_;
   Endpoint local_endpoint_;
   Endpoint remote_endpoint_;
+  ConnectionRegistry::Usage* usage_ = nullptr;
 };
 
 }  // namespace

@@ -14,6 +14,8 @@
 
 namespace godwit::platform {
 
+class ConnectionRegistry;
+
 struct CloseReason {
   enum class Kind : std::uint8_t {
     kOrderly,        // FIN or TLS close_notify.
@@ -32,6 +34,7 @@ struct ConnectionOptions {
   std::optional<Endpoint> source;                     // Connect only. Port 0 selects any port.
   // The connection is reset when the peer's host has been unreachable for this long.
   std::chrono::seconds user_timeout = 60s;
+  ConnectionRegistry* registry = nullptr;  // Accept only. It outlives the connection.
 };
 
 // A TCP connection, plain or TLS 1.3, that carries frames: a 4-byte big-endian length, then the

@@ -59,6 +59,11 @@ std::string Endpoint::GetAddress() const {
                   : inet_ntop(AF_INET, &address_.ipv4.sin_addr, text.data(), text.size());
 }
 
+std::span<const std::byte> Endpoint::GetAddressBytes() const {
+  return IsIpv6() ? std::as_bytes(std::span(&address_.ipv6.sin6_addr, 1))
+                  : std::as_bytes(std::span(&address_.ipv4.sin_addr, 1));
+}
+
 std::uint16_t Endpoint::GetPort() const {
   return ntohs(IsIpv6() ? address_.ipv6.sin6_port : address_.ipv4.sin_port);
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,7 @@ class Endpoint {
 
   bool IsIpv6() const { return address_.generic.sa_family == AF_INET6; }
   std::string GetAddress() const;
+  std::span<const std::byte> GetAddressBytes() const;  // In network byte order.
   std::uint16_t GetPort() const;
   std::string ToString() const;
 

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include <fmt/format.h>
+#include <linux/filter.h>
 
 #include "platform/socket.h"
 #include "platform/system_error.h"
@@ -14,19 +15,30 @@ constexpr int kBacklog = std::numeric_limits<int>::max();  // Capped by net.core
 constexpr int kMaxAcceptCountPerIteration = 32;
 constexpr Duration kRetryDelay = 50ms;
 
+// The filter selects the second socket of the SO_REUSEPORT group; without one, the first is used.
+void EnableTakeover(int socket) {
+  sock_filter select_second[] = {BPF_STMT(BPF_RET | BPF_K, 1)};
+  SetSocketOption(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, select_second});
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Listener>, std::string> Listener::Listen(EventLoop& loop,
                                                                 const Endpoint& endpoint,
-                                                                AcceptHandler handler) {
+                                                                AcceptHandler handler,
+                                                                Binding binding) {
   UniqueDescriptor socket = CreateTcpSocket(endpoint);
-  if (socket.IsOpen()) SetSocketOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (socket.IsOpen()) {
+    SetSocketOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, int{binding == Binding::kTakeover});
+  }
   if (!socket.IsOpen() ||
       bind(*socket, endpoint.GetSocketAddress(), endpoint.GetSocketAddressSize()) != 0 ||
       listen(*socket, kBacklog) != 0) {
     const std::string cause = DescribeErrno();
     return Fail(fmt::format("cannot listen on {}: {}", endpoint.ToString(), cause));
   }
+  if (binding == Binding::kTakeover) EnableTakeover(*socket);
   return std::unique_ptr<Listener>(new Listener(loop, std::move(socket), std::move(handler)));
 }
 

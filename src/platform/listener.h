@@ -18,10 +18,16 @@ class Listener final : private EventLoop::Watcher {
   // Receives a socket for Connection::Accept. It must not destroy the listener.
   using AcceptHandler = Function<void(UniqueDescriptor socket)>;
 
+  enum class Binding : std::uint8_t {
+    kExclusive,
+    // Gets all new connections, even if a paused process still has such a listener on the endpoint.
+    kTakeover,
+  };
+
   // Port 0 selects a free port. The error names the endpoint and the cause.
-  static Result<std::unique_ptr<Listener>, std::string> Listen(EventLoop& loop,
-                                                               const Endpoint& endpoint,
-                                                               AcceptHandler handler);
+  static Result<std::unique_ptr<Listener>, std::string> Listen(
+      EventLoop& loop, const Endpoint& endpoint, AcceptHandler handler,
+      Binding binding = Binding::kExclusive);
   ~Listener() override;
 
   Endpoint GetLocalEndpoint() const;

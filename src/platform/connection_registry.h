@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/time.h"
+#include "platform/connection.h"
+
+namespace godwit::platform {
+
+// The open accepted connections of one event loop, by local address. Connections add and remove
+// themselves; see ConnectionOptions::registry.
+class ConnectionRegistry {
+ public:
+  struct Usage {
+    boost::unordered_flat_set<const Connection*> connections;
+    Time last_reset_time = Time::min();
+  };
+
+  Usage& GetUsage(const std::string& local_address) { return usages_[local_address]; }
+
+ private:
+  std::map<std::string, Usage> usages_;
+};
+
+}  // namespace godwit::platform

@@ -1,0 +1,81 @@
+#include "platform/linux_host.h"
+
+#include <csignal>
+
+#include <gmock/gmock.h>
+
+#include "unit/platform/fixtures.h"
+
+namespace godwit::platform {
+namespace {
+
+using testing::HasSubstr;
+
+struct TestHost {
+  explicit TestHost(HostOptions options = {}) : host(std::move(options), loop, lease_guard, log) {}
+
+  EventLoop loop;
+  LeaseGuard lease_guard;
+  AsyncLog log{"test", spdlog::level::info};
+  LinuxHost host;
+};
+
+// Returns the error of fencing node 3, or "success".
+std::string RunAgent(std::vector<std::string> agent, Duration timeout = 60s) {
+  TestHost test({.fence_agent = std::move(agent),
+                 .fence_agent_timeout = timeout,
+                 .fence_parameters = {{NodeId{3}, {{"plug", "a b; $c"}}}}});
+  std::string outcome;
+  test.host.RunFenceAgent({NodeId{3}, Incarnation{1}}, [&](Result<void, std::string> result) {
+    outcome = result ? "success" : result.error();
+  });
+  EXPECT_EQ(outcome, "");
+  EXPECT_TRUE(RunUntil(test.loop, [&] { return !outcome.empty(); }));
+  return outcome;
+}
+
+TEST(FenceAgentTest, SucceedsOnExitStatusZero) { EXPECT_EQ(RunAgent({"/bin/true"}), "success"); }
+
+TEST(FenceAgentTest, ReceivesItsParametersOnStandardInput) {
+  EXPECT_EQ(RunAgent({"/bin/sh", "-c", "cat; exit 7"}),
+            R"("/bin/sh" exited with status=7; output="action=off\nnodename=3\nplug=a b; $c\n")");
+}
+
+TEST(FenceAgentTest, IsKilledAtItsTimeout) {
+  EXPECT_THAT(RunAgent({"/bin/sleep", "600"}, 50ms), HasSubstr("killed after timeout_ms=50"));
+}
+
+TEST(FenceAgentTest, ReportsAMissingProgram) {
+  EXPECT_EQ(RunAgent({"/nonexistent"}), R"(cannot run "/nonexistent": No such file or directory)");
+}
+
+TEST(LinuxHostTest, ConfiguredHostsHaveDifferentBootIds) {
+  EXPECT_EQ(TestHost().host.GetIdentity().boot_id, TestHost().host.GetIdentity().boot_id);
+  EXPECT_NE(TestHost({.host_id = "a"}).host.GetIdentity().boot_id,
+            TestHost({.host_id = "b"}).host.GetIdentity().boot_id);
+}
+
+TEST(LinuxHostDeathTest, KillTimerKillsAStoppedProcess) {
+  const auto run = [] {
+    TestHost test;
+    test.host.ArmKillTimer(test.loop.GetTime() + 50ms);
+    raise(SIGSTOP);
+  };
+  EXPECT_EXIT(run(), testing::KilledBySignal(SIGKILL), "");
+}
+
+TEST(LinuxHostDeathTest, RestartCancelsTheKillTimer) {
+  const auto run = [] {
+    TestHost test({.restart_arguments = {"/bin/sh", "-c", "sleep 1.2; exit 5"}});
+    test.host.ArmKillTimer(test.loop.GetTime() + 1s);
+    test.host.RestartProcess();
+  };
+  EXPECT_EXIT(run(), testing::ExitedWithCode(5), "");
+}
+
+TEST(LinuxHostDeathTest, ExitWritesItsReason) {
+  EXPECT_EXIT(TestHost().host.ExitProcess("no storage"), testing::ExitedWithCode(1), "no storage");
+}
+
+}  // namespace
+}  // namespace godwit::platform

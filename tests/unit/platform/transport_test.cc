@@ -1,0 +1,182 @@
+#include <random>
+
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+
+#include "platform/random.h"
+#include "platform/socket.h"
+#include "platform/tcp_datagram_transport.h"
+#include "platform/tcp_reliable_transport.h"
+#include "unit/platform/fixtures.h"
+
+namespace godwit::platform {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+template <typename Transport>
+struct Peer {
+  template <typename... Arguments>
+  Peer(EventLoop& loop, NodeId id, PeerMeshOptions options, Arguments... arguments)
+      : self{id, Incarnation{GenerateRandomInteger()}},
+        transport({self, loop, counters, logger}, loop, std::move(options), arguments...) {
+    transport.SetReceiver([this](Member sender, std::string_view payload) {
+      last_sender = sender;
+      messages.emplace_back(payload);
+    });
+    EXPECT_TRUE(transport.Start());
+  }
+
+  Member self;
+  Counters counters;
+  std::ostringstream log;
+  spdlog::logger logger{"peer", std::make_shared<spdlog::sinks::ostream_sink_st>(log)};
+  Transport transport;
+  Member last_sender;
+  std::vector<std::string> messages;
+};
+
+using ReliablePeer = Peer<TcpReliableTransport>;
+using DatagramPeer = Peer<TcpDatagramTransport>;
+
+constexpr NodeId kFirst{0};
+constexpr NodeId kSecond{1};
+
+void IgnoreConnectionLoss(NodeId /*peer*/) {}
+
+class TransportTest : public testing::Test {
+ protected:
+  // A bound socket that does not listen reserves its port for this test's listeners.
+  TransportTest() {
+    for (const NodeId id : {kFirst, kSecond}) {
+      const Endpoint any_port = *Endpoint::Parse("127.0.0.1:0");
+      const int socket = *reservations.emplace_back(CreateTcpSocket(any_port));
+      EXPECT_EQ(bind(socket, any_port.GetSocketAddress(), any_port.GetSocketAddressSize()), 0);
+      SetSocketOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+      endpoints[id] = Endpoint::GetLocalEndpoint(socket);
+    }
+  }
+
+  PeerMeshOptions GetOptions(NodeId id) const {
+    return {"test", TlsContext::CreateForPeer(authority.GetNodeFiles(id)).value(), endpoints};
+  }
+
+  // Closes the second node's socket underneath its transport.
+  void BreakConnection() const {
+    for (int socket = 0; socket < 64; ++socket) {
+      if (Endpoint::GetRemoteEndpoint(socket) == endpoints.at(kFirst)) shutdown(socket, SHUT_RDWR);
+    }
+  }
+
+  bool WaitForMessages(const auto& peer, std::size_t count) {
+    return RunUntil(loop, [&] { return peer.messages.size() >= count; });
+  }
+
+  // Returns the log of a first node that is offered a message by a second node with `options`.
+  std::string GetRejectionLog(PeerMeshOptions options) {
+    ReliablePeer first(loop, kFirst, GetOptions(kFirst));
+    ReliablePeer second(loop, kSecond, std::move(options));
+    second.transport.Send(first.self, "message");
+    EXPECT_TRUE(RunUntil(
+        loop, [&] { return first.counters.GetCount("transport.connection_rejected") > 1; }));
+    EXPECT_THAT(first.messages, ElementsAre());
+    return first.log.str();
+  }
+
+  EventLoop loop;
+  TestAuthority authority;
+  std::vector<UniqueDescriptor> reservations;
+  std::map<NodeId, Endpoint> endpoints;
+};
+
+TEST_F(TransportTest, DeliversExactlyOnceAndInOrderAcrossLostConnections) {
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst));
+  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
+  std::mt19937 random(1);
+  std::vector<std::string> expected;
+  for (int round = 0; round < 10; ++round) {
+    for (int index = 0; index < 200; ++index) {
+      expected.push_back(std::to_string(expected.size()) + std::string(random() % 30'000, 'x'));
+      first.transport.Send(second.self, expected.back());
+      second.transport.Send(first.self, expected.back());
+    }
+    ASSERT_TRUE(WaitForMessages(first, expected.size() - 150));
+    BreakConnection();
+  }
+  for (const ReliablePeer* peer : {&first, &second}) {
+    ASSERT_TRUE(
+        RunUntil(loop, [&] { return peer->transport.GetUnacknowledgedMessageCount() == 0; }));
+  }
+  EXPECT_TRUE(first.messages == expected);
+  EXPECT_TRUE(second.messages == expected);
+  EXPECT_GT(first.counters.GetCount("transport.duplicate_dropped"), 0);
+}
+
+TEST_F(TransportTest, DeliversOnlyToTheAddressedIncarnation) {
+  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
+  std::optional<ReliablePeer> first(std::in_place, loop, kFirst, GetOptions(kFirst));
+  const Member old_member = first->self;
+  second.transport.Send(old_member, "delivered to the old incarnation");
+  ASSERT_TRUE(WaitForMessages(*first, 1));
+
+  first.emplace(loop, kFirst, GetOptions(kFirst));
+  second.transport.Send(old_member, "never delivered");
+  second.transport.Send(first->self, "request");
+  first->transport.Send(second.self, "response");
+  ASSERT_TRUE(WaitForMessages(second, 1) && WaitForMessages(*first, 1));
+  second.transport.Disconnect(old_member);
+  EXPECT_TRUE(
+      RunUntil(loop, [&] { return second.transport.GetUnacknowledgedMessageCount() == 0; }));
+  EXPECT_THAT(first->messages, ElementsAre("request"));
+  EXPECT_EQ(second.last_sender, first->self);
+}
+
+TEST_F(TransportTest, RejectsAnotherClusterName) {
+  PeerMeshOptions options = GetOptions(kSecond);
+  options.cluster_name = "other";
+  EXPECT_THAT(GetRejectionLog(options), HasSubstr(R"(cluster.name="other"; expected "test")"));
+}
+
+TEST_F(TransportTest, RejectsACertificateOfAnotherAuthority) {
+  const TestAuthority other_authority;
+  TlsFiles files = other_authority.GetNodeFiles(kSecond);
+  files.ca_certificate = authority.GetFiles().certificate;
+  EXPECT_THAT(GetRejectionLog({"test", TlsContext::CreateForPeer(files).value(), endpoints}),
+              HasSubstr("certificate verify failed"));
+}
+
+TEST_F(TransportTest, RejectsACertificateOfAnUnconfiguredNode) {
+  EXPECT_THAT(GetRejectionLog(GetOptions(NodeId{5})), HasSubstr("another configured node"));
+}
+
+TEST_F(TransportTest, KeepsTheLatestDatagramsUntilConnectedAndReportsTheLoss) {
+  std::vector<NodeId> lost_peers;
+  DatagramPeer first(loop, kFirst, GetOptions(kFirst),
+                     [&](NodeId id) { lost_peers.push_back(id); });
+  for (int index = 0; index < 10; ++index) first.transport.Send(kSecond, std::to_string(index));
+  {
+    DatagramPeer second(loop, kSecond, GetOptions(kSecond), IgnoreConnectionLoss);
+    ASSERT_TRUE(WaitForMessages(second, 4));
+    EXPECT_THAT(second.messages, ElementsAre("6", "7", "8", "9"));
+    EXPECT_EQ(second.last_sender, first.self);
+  }
+  ASSERT_TRUE(RunUntil(loop, [&] { return !lost_peers.empty(); }));
+  EXPECT_THAT(lost_peers, ElementsAre(kSecond));
+}
+
+TEST_F(TransportTest, DropsDatagramsWhileOutputIsQueued) {
+  DatagramPeer first(loop, kFirst, GetOptions(kFirst), IgnoreConnectionLoss);
+  DatagramPeer second(loop, kSecond, GetOptions(kSecond), IgnoreConnectionLoss);
+  first.transport.Send(kSecond, "first");
+  ASSERT_TRUE(WaitForMessages(second, 1));
+  first.transport.Send(kSecond, std::string(1 << 20, 'x'));
+  first.transport.Send(kSecond, "dropped");
+  ASSERT_TRUE(WaitForMessages(second, 2));
+  first.transport.Send(kSecond, "last");
+  ASSERT_TRUE(WaitForMessages(second, 3));
+  EXPECT_EQ(second.messages[2], "last");
+}
+
+}  // namespace
+}  // namespace godwit::platform

@@ -50,6 +50,9 @@ class Node {
   // The generation of the latest completed recovery; zero until the node has joined.
   Generation GetThawedGeneration() const { return thawed_generation_; }
 
+  // Unlike the other methods, it belongs to the control loop.
+  void HandleConnectionLoss(NodeId peer) { membership_.HandleConnectionLoss(peer); }
+
  private:
   void HandleView(const cluster_log::View& view);
   membership::Listener CreateMembershipListener();

@@ -9,6 +9,7 @@ namespace {
 
 using std::errc;
 
+constexpr std::uint32_t kStickyBit = 01000;
 constexpr std::uint32_t kReadBit = 4;
 constexpr std::uint32_t kWriteBit = 2;
 constexpr std::uint32_t kSearchBit = 1;
@@ -375,7 +376,12 @@ SystemResult<SimulatedFileSystem::InodePointer> SimulatedFileSystem::LookUpName(
 SystemResult<SimulatedFileSystem::InodePointer> SimulatedFileSystem::LookUpRemovableName(
     const InodePointer& directory, std::string_view name) const {
   auto inode = LookUpName(directory, name);
-  if (inode && !CheckPermission(*directory, kWriteBit)) return Fail(errc::permission_denied);
+  if (!inode) return inode;
+  if (!CheckPermission(*directory, kWriteBit)) return Fail(errc::permission_denied);
+  if ((directory->metadata.mode & kStickyBit) != 0 && !CheckOwner(*directory) &&
+      !CheckOwner(**inode)) {
+    return Fail(errc::operation_not_permitted);
+  }
   return inode;
 }
 

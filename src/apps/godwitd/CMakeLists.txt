@@ -1,0 +1,8 @@
+godwit_add_library(daemon_configuration
+  SOURCES configuration.cc node_credentials.cc setting.cc
+  DEPENDS godwit::node godwit::platform tomlplusplus::tomlplusplus)
+
+godwit_add_executable(godwitd
+  SOURCES daemon.cc main.cc
+  DEPENDS godwit::daemon_configuration CLI11::CLI11)
+target_compile_definitions(godwitd PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,138 @@
+#include "apps/godwitd/configuration.h"
+
+#include <algorithm>
+#include <set>
+
+#include "apps/godwitd/setting.h"
+
+namespace godwit::daemon {
+namespace {
+
+using membership::FencingMethod;
+
+spdlog::level::level_enum ReadLogLevel(const Setting& setting) {
+  constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::debug, spdlog::level::info,
+                                                   spdlog::level::warn, spdlog::level::err};
+  return kLevels[setting.GetEnumerator<std::size_t>({"debug", "info", "warning", "error"})];
+}
+
+void ReadFencing(const Setting& cluster, Configuration& configuration) {
+  FencingMethod& method = configuration.node.membership.fencing_method;
+  if (const Setting fencing = cluster["fencing"]; fencing.IsPresent()) {
+    method = fencing.GetEnumerator<FencingMethod>({"process", "command", "storage"});
+  }
+  std::vector<std::string>& agent = configuration.host.fence_agent;
+  for (const Setting& argument : cluster["fence_agent"].GetElements()) {
+    agent.push_back(agent.empty() ? argument.GetPath().string() : argument.GetString());
+  }
+  if (method == FencingMethod::kCommand && agent.empty()) {
+    cluster["fence_agent"].ReportError("an array of the agent's path and arguments");
+  } else if (method != FencingMethod::kCommand && !agent.empty()) {
+    cluster["fencing"].ReportError(R"("command", because cluster.fence_agent is set)");
+  }
+  if (const Setting timeout = cluster["fence_agent_timeout_ms"]; timeout.IsPresent()) {
+    configuration.host.fence_agent_timeout = timeout.GetMilliseconds();
+  }
+}
+
+void ReadCluster(const Setting& cluster, Configuration& configuration) {
+  if (const Setting name = cluster["name"]; name.IsPresent()) {
+    configuration.cluster_name = name.GetString();
+  }
+  configuration.node.membership.cluster_directory = cluster["directory"].GetPath();
+  ReadFencing(cluster, configuration);
+}
+
+void ReadNodes(const Setting& nodes, Configuration& configuration) {
+  std::set<std::string> used_endpoints;
+  const auto read_endpoint = [&](const Setting& setting) {
+    const platform::Endpoint endpoint = setting.GetEndpoint();
+    if (!used_endpoints.insert(endpoint.ToString()).second) {
+      setting.ReportError("an address and port that no other key has");
+    }
+    if (endpoint.GetAddress() == "0.0.0.0" || endpoint.GetAddress() == "::") {
+      setting.ReportError("an address at which other hosts reach the node");
+    }
+    return endpoint;
+  };
+  std::vector<NodeId>& ids = configuration.node.membership.node_ids;
+  for (const Setting& node : nodes.GetElements()) {
+    const auto id = static_cast<NodeId>(node["id"].GetInteger(0, kMaxNodeCount - 1));
+    if (configuration.peer_endpoints.contains(id)) node["id"].ReportError("a unique ID");
+    ids.push_back(id);
+    configuration.peer_endpoints[id] = read_endpoint(node["peer_address"]);
+    configuration.control_endpoints[id] = read_endpoint(node["control_address"]);
+    configuration.client_endpoints[id] = read_endpoint(node["client_address"]);
+    for (const auto& [key, value] : node["fence_parameters"].GetEntries()) {
+      configuration.host.fence_parameters[id][key] = value.GetString();
+    }
+  }
+  std::ranges::sort(ids);
+  if (ids.empty()) nodes.ReportError("one [[nodes]] table per node");
+}
+
+BootstrapSettings ReadBootstrap(const Setting& bootstrap) {
+  BootstrapSettings settings{.administrator = bootstrap["administrator"].GetString(),
+                             .password_file = bootstrap["password_file"].GetPath()};
+  for (const auto& [name, directory] : bootstrap["shares"].GetEntries()) {
+    settings.shares[name] = directory.GetPath();
+  }
+  return settings;
+}
+
+void ReadRecords(const Setting& table, records::Options& options) {
+  if (const Setting mode = table["migration"]; mode.IsPresent()) {
+    options.migration_mode =
+        mode.GetEnumerator<records::MigrationMode>({"always", "sticky", "adaptive"});
+  }
+  if (const Setting time = table["pindown_ms"]; time.IsPresent()) {
+    options.pindown_time = time.GetMilliseconds();
+  }
+}
+
+void ReadRecovery(const Setting& table, recovery::Options& options) {
+  if (const Setting mode = table["selection"]; mode.IsPresent()) {
+    options.selection_mode =
+        mode.GetEnumerator<recovery::SelectionMode>({"centralized", "distributed"});
+  }
+}
+
+void ReadTesting(const Setting& table, platform::HostOptions& options) {
+  if (const Setting id = table["host_id"]; id.IsPresent()) options.host_id = id.GetString();
+  if (const Setting timer = table["kill_timer"]; timer.IsPresent()) {
+    options.is_kill_timer_enabled = timer.GetBoolean();
+  }
+}
+
+}  // namespace
+
+Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path& path) {
+  auto file = SettingsFile::Parse(path);
+  if (!file) return Fail(file.error());
+  const Setting root = file->GetRoot();
+
+  Configuration configuration;
+  configuration.node_id = static_cast<NodeId>(root["node_id"].GetInteger(0, kMaxNodeCount - 1));
+  configuration.state_directory = root["state_directory"].GetPath();
+  if (const Setting level = root["log_level"]; level.IsPresent()) {
+    configuration.log_level = ReadLogLevel(level);
+  }
+  ReadCluster(root["cluster"], configuration);
+  ReadNodes(root["nodes"], configuration);
+  if (!configuration.peer_endpoints.contains(configuration.node_id)) {
+    root["node_id"].ReportError("the id of a [[nodes]] table");
+  }
+  configuration.tls = {.ca_certificate = root["tls"]["ca_certificate"].GetPath(),
+                       .certificate = root["tls"]["certificate"].GetPath(),
+                       .private_key = root["tls"]["private_key"].GetPath()};
+  if (const Setting bootstrap = root["bootstrap"]; bootstrap.IsPresent()) {
+    configuration.bootstrap = ReadBootstrap(bootstrap);
+  }
+  ReadRecords(root["records"], configuration.node.records);
+  ReadRecovery(root["recovery"], configuration.node.recovery);
+  ReadTesting(root["testing"], configuration.host);
+  if (const auto checked = file->CheckSettings(); !checked) return Fail(checked.error());
+  return configuration;
+}
+
+}  // namespace godwit::daemon

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include <spdlog/common.h>
+
+#include "node/node.h"
+#include "platform/endpoint.h"
+#include "platform/linux_host.h"
+#include "platform/tls_context.h"
+
+namespace godwit::daemon {
+
+struct BootstrapSettings {
+  std::string administrator;
+  std::filesystem::path password_file;
+  std::map<std::string, std::filesystem::path> shares;
+};
+
+// One node's configuration file; see docs/configuration.md. Paths are absolute.
+struct Configuration {
+  NodeId node_id{};
+  std::filesystem::path state_directory;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+  std::string cluster_name = "godwit";
+  // Each has every node.
+  std::map<NodeId, platform::Endpoint> peer_endpoints;
+  std::map<NodeId, platform::Endpoint> control_endpoints;
+  std::map<NodeId, platform::Endpoint> client_endpoints;
+  platform::TlsFiles tls;
+  platform::HostOptions host;
+  node::Options node;
+  std::optional<BootstrapSettings> bootstrap;
+};
+
+// Reads no other file. The error has one line per problem, with the file, key and expected value.
+Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path& path);
+
+}  // namespace godwit::daemon

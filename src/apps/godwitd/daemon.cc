@@ -1,0 +1,128 @@
+#include "apps/godwitd/daemon.h"
+
+#include <csignal>
+#include <thread>
+
+#include <malloc.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include "node/node.h"
+#include "platform/async_log.h"
+#include "platform/random.h"
+#include "platform/tcp_datagram_transport.h"
+#include "platform/tcp_reliable_transport.h"
+#include "platform/thread_pool_storage.h"
+
+namespace godwit::daemon {
+namespace {
+
+sigset_t GetStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+void ConfigureProcess() {
+  const sigset_t stop_signals = GetStopSignals();
+  sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+  // The failed write reports these conditions.
+  signal(SIGPIPE, SIG_IGN);
+  signal(SIGXFSZ, SIG_IGN);
+  umask(0);
+  // By default glibc returns large buffers to the kernel, and each frame faults them in again.
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+}
+
+// An event loop and what belongs to it.
+struct Loop {
+  Loop(Member self, spdlog::logger& logger, platform::LeaseGuard* lease_guard)
+      : environment{self, events, counters, logger}, storage(events, lease_guard) {}
+
+  platform::EventLoop events;
+  Counters counters;
+  Environment environment;
+  platform::ThreadPoolStorage storage;
+};
+
+// Connects the node's state machines to the platform. It is never destroyed: a node must survive a
+// kill at any instant, so an orderly exit has nothing more to save.
+class Daemon {
+ public:
+  Daemon(const Configuration& configuration, const NodeCredentials& credentials)
+      : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
+        log_(fmt::format("node={}", self_.id), configuration.log_level),
+        control_(self_, log_.GetLogger(), nullptr),
+        record_(self_, log_.GetLogger(), &lease_guard_),
+        host_(configuration.host, control_.events, lease_guard_, log_),
+        datagram_transport_(
+            control_.environment, control_.events,
+            {configuration.cluster_name, credentials.peer_tls, configuration.control_endpoints},
+            [this](NodeId peer) { node_.HandleConnectionLoss(peer); }),
+        reliable_transport_(
+            record_.environment, record_.events,
+            {configuration.cluster_name, credentials.peer_tls, configuration.peer_endpoints}),
+        node_({.environment = control_.environment,
+               .storage = control_.storage,
+               .transport = datagram_transport_,
+               .host = host_,
+               .extend_storage_lease = [this](Time expiry) { lease_guard_.ExtendTo(expiry); }},
+              {.environment = record_.environment,
+               .storage = record_.storage,
+               .transport = reliable_transport_},
+              configuration.node) {}
+
+  [[noreturn]] void Run() {
+    ExitOnError(datagram_transport_.Start());
+    ExitOnError(reliable_transport_.Start());
+    log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
+                          self_.incarnation);
+    std::jthread signal_thread([this] { WaitForStopSignal(); });
+    std::jthread record_thread([this] { record_.events.Run(); });
+    pthread_setname_np(signal_thread.native_handle(), "signal");
+    pthread_setname_np(record_thread.native_handle(), "record");
+    control_.events.Run();
+    host_.ExitProcess("the control loop stopped");
+  }
+
+ private:
+  void ExitOnError(const Result<void, std::string>& result) {
+    if (!result) host_.ExitProcess(result.error());
+  }
+
+  void WaitForStopSignal() {
+    const sigset_t signals = GetStopSignals();
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    log_.GetLogger().info("stopping: signal=SIG{}", sigabbrev_np(signal_number));
+    log_.DrainQueue();
+    _exit(EXIT_SUCCESS);
+  }
+
+  const Member self_;
+  platform::AsyncLog log_;
+  platform::LeaseGuard lease_guard_;
+  Loop control_;
+  Loop record_;
+  platform::LinuxHost host_;
+  platform::TcpDatagramTransport datagram_transport_;
+  platform::TcpReliableTransport reliable_transport_;
+  node::Node node_;
+};
+
+}  // namespace
+
+void RunDaemon(const Configuration& configuration, const NodeCredentials& credentials) {
+  ConfigureProcess();
+  Daemon(configuration, credentials).Run();
+}
+
+}  // namespace godwit::daemon

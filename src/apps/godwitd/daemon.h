@@ -1,0 +1,12 @@
+#pragma once
+
+#include "apps/godwitd/configuration.h"
+#include "apps/godwitd/node_credentials.h"
+
+namespace godwit::daemon {
+
+// Runs the node until the process exits or re-executes itself.
+// Requires: the process has one thread.
+[[noreturn]] void RunDaemon(const Configuration& configuration, const NodeCredentials& credentials);
+
+}  // namespace godwit::daemon

@@ -1,0 +1,79 @@
+#include <cstdlib>
+#include <filesystem>
+
+#include <CLI/CLI.hpp>
+
+#include "apps/godwitd/daemon.h"
+#include "cluster_log/cluster_log.h"
+#include "platform/linux_file_system.h"
+#include "platform/random.h"
+
+namespace godwit::daemon {
+namespace {
+
+// Restarting the daemon cannot repair its command line or its configuration.
+constexpr int kUsageExitStatus = 2;
+
+struct Arguments {
+  std::string configuration_path;
+  bool should_check = false;
+  bool should_create_cluster = false;
+};
+
+int ReportError(const std::string& message, int exit_status) {
+  fmt::print(stderr, "{}\n", message);
+  return exit_status;
+}
+
+int CreateCluster(const std::string& directory) {
+  const auto file_system = platform::CreateLinuxFileSystem(nullptr);
+  const auto created = cluster_log::ClusterLog(*file_system, directory)
+                           .CreateCluster(platform::GenerateRandomInteger());
+  if (!created) return ReportError(created.error().message, EXIT_FAILURE);
+  fmt::print("The cluster directory {:?} is initialized.\n", directory);
+  return EXIT_SUCCESS;
+}
+
+int RunCommand(const Arguments& arguments) {
+  auto configuration = ReadConfiguration(arguments.configuration_path);
+  if (!configuration) return ReportError(configuration.error(), kUsageExitStatus);
+  const auto credentials = LoadNodeCredentials(*configuration);
+  if (!credentials) {
+    return ReportError(arguments.configuration_path + ": " + credentials.error(), kUsageExitStatus);
+  }
+  if (arguments.should_check) {
+    fmt::print("The configuration is valid: node_id={} node_count={} cluster.name={:?}\n",
+               configuration->node_id, configuration->peer_endpoints.size(),
+               configuration->cluster_name);
+    return EXIT_SUCCESS;
+  }
+  if (arguments.should_create_cluster) {
+    return CreateCluster(configuration->node.membership.cluster_directory);
+  }
+  // Resolved now, so that a restart after an upgrade runs the new program.
+  configuration->host.restart_arguments = {std::filesystem::read_symlink("/proc/self/exe"),
+                                           "--config", arguments.configuration_path};
+  RunDaemon(*configuration, *credentials);
+}
+
+}  // namespace
+}  // namespace godwit::daemon
+
+int main(int argc, char** argv) {
+  godwit::daemon::Arguments arguments;
+  CLI::App app("Runs one node of a Godwit cluster.", "godwitd");
+  app.set_version_flag("--version", GODWIT_VERSION);
+  app.add_option("--config", arguments.configuration_path, "The node's TOML file")
+      ->type_name("FILE")
+      ->required();
+  app.add_flag("--check", arguments.should_check, "Validate the configuration and exit");
+  app.add_flag("--create-cluster", arguments.should_create_cluster,
+               "Initialize cluster.directory and exit; needed once per cluster")
+      ->excludes("--check");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : godwit::daemon::kUsageExitStatus;
+  }
+  return godwit::daemon::RunCommand(arguments);
+}

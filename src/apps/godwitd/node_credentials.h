@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "apps/godwitd/configuration.h"
+#include "platform/tls_context.h"
+
+namespace godwit::daemon {
+
+// The contents of the private files that a configuration names.
+struct NodeCredentials {
+  platform::TlsContext peer_tls;
+  platform::TlsContext server_tls;
+  std::string bootstrap_password;  // Empty without a [bootstrap] table.
+};
+
+Result<NodeCredentials, std::string> LoadNodeCredentials(const Configuration& configuration);
+
+}  // namespace godwit::daemon

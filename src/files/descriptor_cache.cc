@@ -1,12 +1,6 @@
 #include "files/descriptor_cache.h"
 
 namespace godwit::files {
-namespace {
-
-// Beyond this number, descriptors are written faster than the storage syncs them.
-constexpr std::size_t kMaxEvictingCount = 256;
-
-}  // namespace
 
 void DescriptorCache::Unpinner::operator()(CachedDescriptor* entry) const {
   if (--entry->pin_count == 0) cache->idle_entries_.push_back(*entry);
@@ -29,9 +23,7 @@ void DescriptorCache::RemoveDescriptor(Handle& handle) {
 }
 
 Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& handle) {
-  while (evicting_count_ >= kMaxEvictingCount && HasAccess(handle, locking::Access::kWrite)) {
-    co_await sync_completion_.Wait();
-  }
+  while (IsCongested() && HasAccess(handle, locking::Access::kWrite)) co_await WaitForSync();
   if (handle.cached_descriptor) co_return PinDescriptor(*handle.cached_descriptor);
   environment_.counters.Increment("files.descriptor_reopens");
   auto location =

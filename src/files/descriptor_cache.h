@@ -37,6 +37,10 @@ class DescriptorCache {
   // Requires: the handle's descriptor, if any, is not pinned.
   void RemoveDescriptor(Handle& handle);
 
+  // While descriptors are written faster than the storage syncs them, writers wait.
+  bool IsCongested() const { return evicting_count_ >= kMaxEvictingCount; }
+  WaitQueue::Awaiter WaitForSync() { return sync_completion_.Wait(); }
+
   // Returns a descriptor with the handle's access.
   Task<Result<Pin>> AcquireDescriptor(Handle& handle);
 
@@ -44,6 +48,8 @@ class DescriptorCache {
   Task<Status> SyncWrites(Handle& handle);
 
  private:
+  static constexpr std::size_t kMaxEvictingCount = 64;
+
   Pin PinDescriptor(CachedDescriptor& entry);
   void EvictIdleDescriptors();
   Task<> SyncAndEvict(Handle& handle);

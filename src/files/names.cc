@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 
+#include <fmt/format.h>
 #include <utf8proc.h>
 #include <xxhash.h>
 
@@ -60,6 +61,21 @@ std::u32string DecodeFolded(std::string_view text) {
   return folded;
 }
 
+template <typename Buffer>
+Buffer Fold(std::string_view name) {
+  Buffer folded;
+  while (!name.empty()) {
+    const CodePoint code_point = FoldCodePoint(TakeCodePoint(name));
+    if (code_point < 0x80) {
+      folded.push_back(static_cast<char>(code_point));
+    } else {
+      std::array<utf8proc_uint8_t, 4> bytes{};
+      folded.append(bytes.begin(), bytes.begin() + utf8proc_encode_char(code_point, bytes.data()));
+    }
+  }
+  return folded;
+}
+
 }  // namespace
 
 bool IsValidName(std::string_view name) {
@@ -78,23 +94,10 @@ bool IsReservedName(std::string_view name) {
          stem[3] >= '1' && stem[3] <= '9';
 }
 
-std::string FoldName(std::string_view name) {
-  std::string folded;
-  folded.reserve(name.size());
-  while (!name.empty()) {
-    const CodePoint code_point = FoldCodePoint(TakeCodePoint(name));
-    if (code_point < 0x80) {
-      folded.push_back(static_cast<char>(code_point));
-    } else {
-      std::array<utf8proc_uint8_t, 4> bytes{};
-      folded.append(bytes.begin(), bytes.begin() + utf8proc_encode_char(code_point, bytes.data()));
-    }
-  }
-  return folded;
-}
+std::string FoldName(std::string_view name) { return Fold<std::string>(name); }
 
 std::uint64_t HashName(std::string_view name, std::uint64_t seed) {
-  const std::string folded = FoldName(name);
+  const auto folded = Fold<fmt::memory_buffer>(name);  // Does not allocate.
   return XXH3_64bits_withSeed(folded.data(), folded.size(), seed);
 }
 

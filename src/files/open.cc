@@ -176,11 +176,17 @@ class OpenAttempt {
       co_await DelayNextAttempt(context_, attempt_count);
       grant = co_await context_.locks.Open(location_.GetFileKey(), request);
     }
+    // The file exists now, so neither kRetry nor a conflict status would be true.
+    if (!grant) co_return Fail(Status::kUnexpectedIoError);
+    // Such a close also keeps the deleted file's last path in the record.
+    if (context_.locks.FindLinkState(*grant->claim) != nullptr) {
+      locking::LinkUpdate update{.names = {{request.name, location_.path}}};
+      std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
+    }
     // A file keeps the lock until its marker is cleared, which would undo another handle's change
     // of the read-only attribute. A directory has no such attribute, and is synced first.
     if (IsDirectory(*location_.metadata)) name_lock_ = {};
-    // The file exists now, so neither kRetry nor a conflict status would be true.
-    if (!grant) co_return Fail(Status::kUnexpectedIoError);
+
     co_return co_await CompleteOpen(*grant, request.mode.access, CreateAction::kCreated);
   }
 
@@ -287,6 +293,9 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   }
 
   Context& context = *context_;
+  while (options.disposition != Disposition::kOpen && context.descriptors.IsCongested()) {
+    co_await context.descriptors.WaitForSync();
+  }
   while (context.active_open_count >= kMaxActiveOpenCount) co_await context.open_completion.Wait();
   ++context.active_open_count;
   Result<OpenResult> result;

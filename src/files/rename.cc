@@ -18,6 +18,10 @@ struct NamingRequest {
   bool is_hard_link = false;
 };
 
+locking::LinkName GetLinkName(const Location& location) {
+  return {location.GetLinkHash(*location.metadata), location.path};
+}
+
 // One attempt to give an open file a new name. It fails with kRetry if it loses a race for either
 // name.
 class NamingAttempt {
@@ -130,16 +134,22 @@ class NamingAttempt {
     co_return status;
   }
 
-  Task<Status> AssignName() { return request_.is_hard_link ? ChangeEntries() : MoveLink(); }
+  Task<Status> AssignName() { return request_.is_hard_link ? AddLink() : MoveLink(); }
+
+  Task<Status> AddLink() {
+    // After a rename whose node died, the source's link may still claim the name of the new one.
+    const locking::LinkState* link = context_.locks.FindLinkState(*handle_.claim);
+    if (link != nullptr && link->names.size() > 1) co_await ConfirmName(GetLinkName(source_));
+    co_return co_await ChangeEntries();
+  }
 
   // Every node that has the link open learns each name that it may have before it has that name,
   // and so finds the file whenever this node dies.
   Task<Status> MoveLink() {
-    const locking::LinkName old_name{source_.GetLinkHash(*source_.metadata), source_.path};
     const locking::LinkName new_name{target_.GetLinkHash(*source_.metadata), GetNewPath()};
-    locking::LinkUpdate update{.names = {old_name, {new_name.hash, GetInitialPath()}}};
+    locking::LinkUpdate update{.names = {GetLinkName(source_), {new_name.hash, GetInitialPath()}}};
     if (update.names.back() != new_name) update.names.push_back(new_name);
-    Status status = co_await context_.locks.UpdateLink(*handle_.claim, update);
+    Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
     if (status == Status::kDeletePending) co_return Status::kAccessDenied;
     if (status != Status::kSuccess) co_return status;
 
@@ -147,16 +157,19 @@ class NamingAttempt {
     status = IsDeletePending() ? Status::kAccessDenied : co_await ChangeEntries();
     if (status == Status::kSuccess) {
       context_.environment.counters.Increment("files.renames");
-      update.names = {new_name};
+      co_await ConfirmName(new_name);
     } else {
       // A call that failed may have taken effect.
       const auto actual = co_await context_.locator.LocateLink(handle_, OpenMode::kPath);
-      if (!actual) co_return status;
-      update.names = {{actual->GetLinkHash(*actual->metadata), actual->path}};
+      if (actual) co_await ConfirmName(GetLinkName(*actual));
     }
-    // This update adds no name, so it cannot fail.
-    std::ignore = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
     co_return status;
+  }
+
+  // Discards the link's other candidate names. The update adds none, so it cannot fail.
+  Task<> ConfirmName(locking::LinkName name) {
+    locking::LinkUpdate update{.names = {std::move(name)}};
+    std::ignore = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
   }
 
   Task<Status> ChangeEntries() {

@@ -92,7 +92,7 @@ TEST_F(FileClusterTest, SurvivorFindsAFileWhoseRenamerDied) {
   const Future rename(first.StartRename("file", "moved"));
   RunUntilIdle();
   PublishView();
-  EXPECT_EQ(second.Create("file"), kSuccess);
+  EXPECT_EQ(second.Link("moved", "file"), kSuccess);
   EXPECT_EQ(survivor.SetDeletePending(), kSuccess);
   EXPECT_EQ(second.TryOpen("moved"), kDeletePending);
   EXPECT_EQ(survivor.Close(), kSuccess);

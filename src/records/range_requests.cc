@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include <absl/cleanup/cleanup.h>
+
 namespace godwit::records {
 namespace {
 
@@ -63,6 +65,8 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
                             [this, &request] { StartCancel(request, Status::kLockNotGranted); });
     }
   }
+  // At shutdown this task is destroyed while it waits, and destroying another can release a lock.
+  const absl::Cleanup unregister = [&] { requests_.erase(request.ranges.id); };
   co_await request.completion.Wait();
   co_return *request.result;
 }

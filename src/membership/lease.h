@@ -17,6 +17,10 @@ class Lease {
   explicit Lease(Scheduler& scheduler) : scheduler_(scheduler), renewal_(scheduler) {}
 
   bool IsValid() const { return scheduler_.GetTime() < expiry_; }
+  Duration GetRemainingTime() const {
+    const Time now = scheduler_.GetTime();
+    return std::max(expiry_, now) - now;
+  }
   Time GetExpiry() const { return expiry_; }
 
   Task<> WaitUntilValid() {

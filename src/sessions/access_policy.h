@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "files/tree.h"
+#include "godwit/proto/admin.pb.h"
+
+namespace godwit::sessions {
+
+// An authenticated user. The SID distinguishes it from a later user with the same name.
+struct User {
+  std::string name;
+  std::string sid;
+};
+
+struct AdminError {
+  Status status = Status::kInvalidParameter;
+  std::string message;
+};
+
+using AdminResult = Result<proto::AdminResponse, AdminError>;
+
+// Decides who may log on, use a share and administer the cluster.
+class AccessPolicy {
+ public:
+  virtual ~AccessPolicy() = default;
+
+  // Fails with kLogonFailure, or with kRetry under overload.
+  virtual Task<Result<User>> Authenticate(std::string name, std::string password) = 0;
+
+  // Fails with kBadNetworkName or kAccessDenied.
+  virtual Task<Result<files::TreeOptions>> AuthorizeShare(const User& user, std::string share) = 0;
+
+  // Fails with kAccessDenied unless `user` is an administrator now.
+  virtual Task<AdminResult> Administer(const User& user, const proto::AdminRequest& request) = 0;
+
+  // Returns a number that changes whenever a result of AuthorizeShare may have changed.
+  virtual std::uint64_t GetVersion() const = 0;
+};
+
+}  // namespace godwit::sessions

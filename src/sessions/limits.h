@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace godwit::sessions {
+
+// The limits of one session; docs/security.md lists them for users.
+struct Limits {
+  // A request beyond one of these fails with kInsufficientResources.
+  std::size_t max_tree_count = 1024;
+  std::size_t max_handle_count = std::size_t{1} << 20;
+  std::size_t max_lock_count = std::size_t{1} << 20;  // Held and requested.
+  std::size_t max_waiter_count = std::size_t{1} << 14;
+  std::size_t max_range_count = std::size_t{1} << 14;  // Of one lock request.
+
+  // At one of these, the front end stops reading requests. Waiting lock requests do not count.
+  std::size_t max_request_count = 256;
+  std::size_t max_request_bytes = std::size_t{16} << 20;
+
+  std::size_t max_replay_bytes = std::size_t{16} << 20;
+  Duration resume_timeout = 10s;
+};
+
+}  // namespace godwit::sessions

@@ -1,0 +1,55 @@
+#include "sessions/replay_log.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace godwit::sessions {
+namespace {
+
+constexpr std::size_t kMaxIdleCapacity = 4096;
+
+}  // namespace
+
+bool ReplayLog::RegisterRequest(std::uint64_t request_id) {
+  if (request_id <= last_request_id_) return false;
+  last_request_id_ = request_id;
+  return true;
+}
+
+void ReplayLog::RetainResponse(std::string_view response) {
+  const auto size = static_cast<ResponseSize>(response.size());
+  buffer_.append(reinterpret_cast<const char*>(&size), sizeof(size)).append(response);
+  ++response_count_;
+  while (buffer_.size() - start_offset_ > max_byte_count_) {
+    last_evicted_sequence_number_ = discarded_count_ + 1;
+    AcknowledgeResponses(last_evicted_sequence_number_);
+  }
+}
+
+void ReplayLog::AcknowledgeResponses(std::uint64_t sequence_number) {
+  for (; discarded_count_ < std::min(sequence_number, response_count_); ++discarded_count_) {
+    ReadResponse(start_offset_);
+  }
+  if (start_offset_ <= buffer_.size() / 2) return;
+  buffer_.erase(0, std::exchange(start_offset_, 0));
+  if (buffer_.capacity() > std::max(kMaxIdleCapacity, 8 * buffer_.size())) buffer_.shrink_to_fit();
+}
+
+std::vector<std::string_view> ReplayLog::GetResponses() const {
+  std::vector<std::string_view> responses;
+  for (std::size_t offset = start_offset_; offset < buffer_.size();) {
+    responses.push_back(ReadResponse(offset));
+  }
+  return responses;
+}
+
+std::string_view ReplayLog::ReadResponse(std::size_t& offset) const {
+  ResponseSize size = 0;
+  std::memcpy(&size, &buffer_[offset], sizeof(size));
+  const std::string_view response(&buffer_[offset + sizeof(size)], size);
+  offset += sizeof(size) + size;
+  return response;
+}
+
+}  // namespace godwit::sessions

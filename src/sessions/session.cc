@@ -1,0 +1,258 @@
+#include "sessions/session.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace godwit::sessions {
+namespace {
+
+// Bounds the closes in progress, and those that one iteration of the event loop starts.
+constexpr std::size_t kCloseBatchSize = 512;
+
+// Returns the first error.
+Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles) {
+  Status first_error = Status::kSuccess;
+  std::size_t running_count = 0;
+  WaitQueue completion(context.environment.scheduler);
+  const auto close_handle = [&](files::Handle* handle) -> Task<> {
+    ++running_count;
+    const Status status = co_await context.files.Close(*handle);
+    if (first_error == Status::kSuccess) first_error = status;
+    --running_count;
+    completion.NotifyAll();
+  };
+
+  TaskScope closes;
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    if ((index + 1) % kCloseBatchSize == 0) co_await SleepFor(context.environment.scheduler, 1us);
+    while (running_count >= kCloseBatchSize) co_await completion.Wait();
+    closes.Spawn(close_handle(handles[index]));
+  }
+  while (running_count > 0) co_await completion.Wait();
+  co_return first_error;
+}
+
+}  // namespace
+
+Session::Session(Context& context, SessionId id, User user, std::string resume_token)
+    : context_(context),
+      id_(id),
+      user_(std::move(user)),
+      resume_token_(std::move(resume_token)),
+      replay_log_(context.limits.max_replay_bytes),
+      request_budget_(context.limits),
+      waiter_removal_(context.environment.scheduler) {}
+
+Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
+  auto authorized = co_await AuthorizeTree({.share = std::move(share)});
+  if (!authorized) co_return authorized.error();
+  if (has_ended_) co_return Status::kSessionLost;
+  if (const auto entry = trees_.find(tree_id); entry != trees_.end()) {
+    if (entry->second.share != authorized->share) co_return Status::kInvalidParameter;
+  } else if (trees_.size() >= context_.limits.max_tree_count) {
+    co_return Status::kInsufficientResources;
+  }
+  trees_[tree_id] = std::move(*authorized);
+  co_return Status::kSuccess;
+}
+
+Task<Status> Session::DisconnectTree(TreeId tree_id) {
+  if (trees_.erase(tree_id) == 0) co_return Status::kNetworkNameDeleted;
+  co_return co_await CloseOrphanedHandles();
+}
+
+Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
+  entry.policy_version = context_.policy.GetVersion();
+  const auto options = co_await context_.policy.AuthorizeShare(user_, entry.share);
+  Result<files::TreePointer> tree = options.map([&](const auto&) { return entry.tree; });
+  if (options && (!entry.tree || entry.tree->options != *options)) {
+    tree = co_await context_.files.ConnectTree(*options);
+  }
+  co_await context_.lease.WaitUntilValid();
+  if (!tree) co_return Fail(tree.error());
+  entry.tree = std::move(*tree);
+  co_return entry;
+}
+
+Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
+  auto entry = trees_.find(tree_id);
+  if (entry == trees_.end()) co_return Fail(Status::kNetworkNameDeleted);
+  if (entry->second.policy_version == context_.policy.GetVersion()) co_return entry->second.tree;
+
+  const auto authorized = co_await AuthorizeTree(entry->second);
+  if (!authorized) {
+    const bool is_removed = authorized.error() == Status::kBadNetworkName;
+    co_return Fail(is_removed ? Status::kNetworkNameDeleted : authorized.error());
+  }
+  entry = trees_.find(tree_id);
+  if (entry == trees_.end() || entry->second.share != authorized->share) {
+    co_return Fail(Status::kNetworkNameDeleted);
+  }
+  entry->second = *authorized;
+  co_return authorized->tree;
+}
+
+Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
+                                       files::OpenOptions options) {
+  const auto tree = co_await FindTree(tree_id);
+  if (!tree) co_return Fail(tree.error());
+  if (handles_.size() >= context_.limits.max_handle_count) {
+    co_return Fail(Status::kInsufficientResources);
+  }
+  const auto opened = co_await context_.files.Open(**tree, path, options);
+  if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
+  if (!opened) co_return Fail(opened.error());
+
+  if (!trees_.contains(tree_id)) {
+    context_.environment.counters.Increment("sessions.opens_after_disconnect");
+    std::ignore = co_await context_.files.Close(*opened->handle);
+    co_return Fail(Status::kNetworkNameDeleted);
+  }
+  const HandleId handle_id{++last_handle_id_};
+  handles_.emplace(handle_id, HandleEntry{.handle = opened->handle, .tree_id = tree_id});
+  co_return OpenedFile{handle_id, opened->action, opened->version, opened->info};
+}
+
+Task<Status> Session::Close(HandleId handle_id) {
+  const auto entry = handles_.find(handle_id);
+  if (entry == handles_.end()) co_return Status::kFileClosed;
+  files::Handle& handle = *entry->second.handle;
+  lock_count_ -= entry->second.lock_count;
+  handles_.erase(entry);
+  const Status status = co_await context_.files.Close(handle);
+  if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
+  co_return status;
+}
+
+Task<Result<Version>> Session::ChangeLocks(HandleId handle_id,
+                                           std::span<const files::LockElement> elements,
+                                           std::optional<WaitOptions> wait_options) {
+  const bool is_unlock =
+      !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
+  return is_unlock ? Unlock(handle_id, elements)
+                   : Lock(handle_id, elements, std::move(wait_options));
+}
+
+Task<Result<Version>> Session::Lock(HandleId handle_id,
+                                    std::span<const files::LockElement> elements,
+                                    std::optional<WaitOptions> wait_options) {
+  const auto entry = handles_.find(handle_id);
+  if (entry == handles_.end()) co_return Fail(Status::kFileClosed);
+  if (elements.size() > context_.limits.max_range_count ||
+      lock_count_ + elements.size() > context_.limits.max_lock_count ||
+      (wait_options && waiters_.size() >= context_.limits.max_waiter_count)) {
+    co_return Fail(Status::kInsufficientResources);
+  }
+
+  std::optional<records::LockWait> wait;
+  if (wait_options) {
+    wait.emplace(wait_options->timeout, [this, &wait_options] {
+      waiters_.at(wait_options->request_id).is_queued = true;
+      wait_options->on_queued();
+    });
+    if (!waiters_.emplace(wait_options->request_id, Waiter{&*wait, handle_id}).second) {
+      co_return Fail(Status::kInvalidParameter);
+    }
+  }
+  AdjustLockCount(handle_id, std::ssize(elements));
+  const auto version =
+      co_await context_.files.ChangeLocks(*entry->second.handle, elements, wait ? &*wait : nullptr);
+  if (!version) AdjustLockCount(handle_id, -std::ssize(elements));
+  if (wait_options) {
+    waiters_.erase(wait_options->request_id);
+    waiter_removal_.NotifyAll();
+  }
+  const bool is_orphaned = version == Fail(Status::kCancelled) && !handles_.contains(handle_id);
+
+  if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
+  if (is_orphaned) co_return Fail(Status::kRangeNotLocked);
+  co_return version;
+}
+
+// Releases one range at a time, because the lock count depends on how many precede a failure.
+Task<Result<Version>> Session::Unlock(HandleId handle_id,
+                                      std::span<const files::LockElement> elements) {
+  for (const files::LockElement& element : elements) {
+    if (element.flags != files::LockElement::kUnlock) co_return Fail(Status::kInvalidParameter);
+    const auto result =
+        co_await CallOnHandle(handle_id, &files::FileService::ChangeLocks, {&element, 1}, nullptr);
+    if (!result) co_return result;
+    AdjustLockCount(handle_id, -1);
+  }
+  co_return Version{};
+}
+
+void Session::AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference) {
+  // The removal of a handle has already subtracted all of its locks.
+  if (const auto entry = handles_.find(handle_id); entry != handles_.end()) {
+    entry->second.lock_count += static_cast<std::uint32_t>(difference);
+    lock_count_ += difference;
+  }
+}
+
+void Session::CancelLock(RequestId request_id) {
+  if (const auto entry = waiters_.find(request_id); entry != waiters_.end()) {
+    entry->second.wait->Cancel();
+  }
+}
+
+std::vector<RequestId> Session::GetQueuedRequests() const {
+  std::vector<RequestId> request_ids;
+  for (const auto& [request_id, waiter] : waiters_) {
+    if (waiter.is_queued) request_ids.push_back(request_id);
+  }
+  return request_ids;
+}
+
+Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
+  const auto entry = handles_.find(handle_id);
+  if (entry == handles_.end()) return Fail(Status::kFileClosed);
+  return context_.files.GetHandleInfo(*entry->second.handle);
+}
+
+Task<Duration> Session::ConfirmLease() {
+  co_await context_.lease.WaitUntilValid();
+  co_return context_.lease.GetRemainingTime();
+}
+
+Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
+  AdminResult result = co_await context_.policy.Administer(user_, request);
+  co_await context_.lease.WaitUntilValid();
+  co_return result;
+}
+
+Task<> Session::CancelOrphanedWaiters() {
+  std::vector<RequestId> request_ids;
+  for (const auto& [request_id, waiter] : waiters_) {
+    if (!handles_.contains(waiter.handle_id)) request_ids.push_back(request_id);
+  }
+  // Latest first: cancelling a waiter can grant those behind it.
+  std::ranges::sort(request_ids, std::greater());
+  for (const RequestId request_id : request_ids) CancelLock(request_id);
+  for (const RequestId request_id : request_ids) {
+    while (waiters_.contains(request_id)) co_await waiter_removal_.Wait();
+  }
+}
+
+Task<Status> Session::CloseOrphanedHandles() {
+  std::vector<files::Handle*> handles;
+  boost::unordered::erase_if(handles_, [&](const auto& entry) {
+    if (trees_.contains(entry.second.tree_id)) return false;
+    handles.push_back(entry.second.handle);
+    lock_count_ -= entry.second.lock_count;
+    return true;
+  });
+  // Otherwise closing one of these handles could grant a lock to another of them.
+  co_await CancelOrphanedWaiters();
+  const Status status = co_await CloseHandles(context_, std::move(handles));
+  co_await context_.lease.WaitUntilValid();
+  co_return status;
+}
+
+Task<Status> Session::ReleaseAll() {
+  has_ended_ = true;
+  trees_.clear();
+  co_return co_await CloseOrphanedHandles();
+}
+
+}  // namespace godwit::sessions

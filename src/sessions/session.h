@@ -1,0 +1,201 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "effects/environment.h"
+#include "effects/wait_queue.h"
+#include "files/file_service.h"
+#include "membership/lease.h"
+#include "sessions/access_policy.h"
+#include "sessions/limits.h"
+#include "sessions/replay_log.h"
+#include "sessions/request_budget.h"
+
+namespace godwit::sessions {
+
+enum class SessionId : std::uint64_t {};  // Random, so it stays unique on another node.
+enum class TreeId : std::uint32_t {};     // Chosen by the front end.
+enum class HandleId : std::uint64_t {};   // Nonzero, and never reused in its session.
+enum class RequestId : std::uint64_t {};  // Chosen by the front end.
+
+// What the sessions of one node share.
+struct Context {
+  Environment environment;
+  membership::Lease& lease;
+  files::FileService& files;
+  AccessPolicy& policy;
+  Limits limits;
+};
+
+// A front end's connection, as its session sees it.
+class ClientLink {
+ public:
+  virtual ~ClientLink() = default;
+
+  // Sends one encoded response, which is `head` followed by `tail`.
+  virtual void SendResponse(std::string_view head, std::string_view tail) = 0;
+
+  // Closes the connection, which the session no longer refers to.
+  virtual void HandleDetached() = 0;
+};
+
+struct Attachment {
+  ClientLink* link = nullptr;  // Null while the session awaits a resume.
+  std::string client_address;  // host:port
+  std::string server_address;
+};
+
+struct OpenedFile {
+  HandleId handle_id{};
+  files::CreateAction action{};
+  Version version;
+  files::FileInfo info;
+};
+
+// Lets a lock request wait; see records::LockWait.
+struct WaitOptions {
+  RequestId request_id{};
+  std::optional<Duration> timeout;
+  Callback on_queued;
+};
+
+// One user's trees, handles and lock requests on this node, independent of the wire format.
+//
+// Every task that reads cluster state completes under a valid lease, so its caller answers the
+// client without suspending again. The caller holds a SessionPointer meanwhile. An unknown tree
+// gives kNetworkNameDeleted and an unknown handle kFileClosed. A share's access lists are checked
+// for each use of a tree; as in Windows, a handle keeps the access that it was opened with.
+class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
+ public:
+  Session(Context& context, SessionId id, User user, std::string resume_token);
+
+  SessionId GetId() const { return id_; }
+  const User& GetUser() const { return user_; }
+  const std::string& GetResumeToken() const { return resume_token_; }
+  const Attachment& GetAttachment() const { return attachment_; }
+  ReplayLog& GetReplayLog() { return replay_log_; }
+  RequestBudget& GetRequestBudget() { return request_budget_; }
+  std::size_t GetHandleCount() const { return handles_.size(); }
+  std::size_t GetLockCount() const { return lock_count_; }
+
+  // Fails with kInvalidParameter if `tree_id` refers to another share.
+  Task<Status> ConnectTree(TreeId tree_id, std::string share);
+  // Closes the tree's handles, and returns the first error of that.
+  Task<Status> DisconnectTree(TreeId tree_id);
+
+  Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options);
+  Task<Status> Close(HandleId handle_id);
+  Task<Result<Version>> ChangeLocks(HandleId handle_id,
+                                    std::span<const files::LockElement> elements,
+                                    std::optional<WaitOptions> wait_options = std::nullopt);
+  // Does nothing unless `request_id` is a waiting lock request.
+  void CancelLock(RequestId request_id);
+  // Returns the lock requests in progress whose `on_queued` has run.
+  std::vector<RequestId> GetQueuedRequests() const;
+
+  // These call any other method of FileService:
+  //
+  //   co_await session.CallOnHandle(handle_id, &files::FileService::Write, offset, data);
+  template <typename Value, typename... Parameters>
+  Task<Value> CallOnHandle(HandleId handle_id,
+                           Task<Value> (files::FileService::*method)(files::Handle&, Parameters...),
+                           std::type_identity_t<Parameters>... arguments) {
+    const auto entry = handles_.find(handle_id);
+    if (entry == handles_.end()) co_return MakeFailure<Value>(Status::kFileClosed);
+    Value result = co_await (context_.files.*method)(*entry->second.handle, arguments...);
+    if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
+    co_return result;
+  }
+
+  template <typename Value, typename... Parameters>
+  Task<Value> CallOnTree(TreeId tree_id,
+                         Task<Value> (files::FileService::*method)(const files::Tree&,
+                                                                   Parameters...),
+                         std::type_identity_t<Parameters>... arguments) {
+    const auto tree = co_await FindTree(tree_id);
+    if (!tree) co_return MakeFailure<Value>(tree.error());
+    Value result = co_await (context_.files.*method)(**tree, arguments...);
+    if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
+    co_return result;
+  }
+
+  Result<files::HandleInfo> GetHandleInfo(HandleId handle_id) const;
+
+  // Returns the time for which the lease remains valid.
+  Task<Duration> ConfirmLease();
+
+  Task<AdminResult> Administer(const proto::AdminRequest& request);
+
+ private:
+  friend class SessionManager;
+
+  struct TreeEntry {
+    std::string share;
+    files::TreePointer tree;
+    std::uint64_t policy_version = 0;  // At which the access was authorized.
+  };
+
+  struct HandleEntry {
+    files::Handle* handle = nullptr;
+    TreeId tree_id{};
+    std::uint32_t lock_count = 0;  // Held and requested.
+  };
+
+  struct Waiter {
+    records::LockWait* wait = nullptr;
+    HandleId handle_id{};
+    bool is_queued = false;
+  };
+
+  template <typename Value>
+  static Value MakeFailure(Status status) {
+    if constexpr (std::is_same_v<Value, Status>) {
+      return status;
+    } else {
+      return Fail(status);
+    }
+  }
+
+  // Reuses `entry.tree` if the user's access has not changed.
+  Task<Result<TreeEntry>> AuthorizeTree(TreeEntry entry);
+  Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
+  void AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference);
+  Task<Result<Version>> Lock(HandleId handle_id, std::span<const files::LockElement> elements,
+                             std::optional<WaitOptions> wait_options);
+  Task<Result<Version>> Unlock(HandleId handle_id, std::span<const files::LockElement> elements);
+  // Ends the lock requests of the handles that are no longer in `handles_`.
+  Task<> CancelOrphanedWaiters();
+  // Closes the handles of the trees that are no longer in `trees_`.
+  Task<Status> CloseOrphanedHandles();
+  Task<Status> ReleaseAll();
+
+  Context& context_;
+  SessionId id_;
+  User user_;
+  std::string resume_token_;
+  Attachment attachment_;
+  Duration expiry_time_{};  // On the SessionManager's serving clock, while there is no link.
+  bool has_ended_ = false;
+  ReplayLog replay_log_;
+  RequestBudget request_budget_;
+  boost::unordered_flat_map<TreeId, TreeEntry> trees_;
+  boost::unordered_flat_map<HandleId, HandleEntry> handles_;
+  boost::unordered_flat_map<RequestId, Waiter> waiters_;
+  std::uint64_t last_handle_id_ = 0;
+  std::size_t lock_count_ = 0;
+  WaitQueue waiter_removal_;
+};
+
+using SessionPointer = boost::intrusive_ptr<Session>;
+
+}  // namespace godwit::sessions

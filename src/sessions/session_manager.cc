@@ -1,0 +1,165 @@
+#include "sessions/session_manager.h"
+
+#include <algorithm>
+
+#include <openssl/crypto.h>
+
+#include "godwit/proto/session.pb.h"
+
+namespace godwit::sessions {
+namespace {
+
+constexpr Duration kServingClockInterval = 100ms;
+constexpr std::size_t kSecretSize = 16;
+
+bool AreEqualInConstantTime(std::string_view left, std::string_view right) {
+  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+}  // namespace
+
+SessionManager::SessionManager(const Context& context, Dependencies dependencies)
+    : context_(context),
+      dependencies_(std::move(dependencies)),
+      serving_clock_timer_(context.environment.scheduler) {}
+
+Task<Result<User>> SessionManager::Authenticate(std::string name, std::string password) {
+  if (!IsServing()) co_return Fail(Status::kRetry);
+  auto user = co_await context_.policy.Authenticate(std::move(name), std::move(password));
+  if (!user && user.error() == Status::kLogonFailure) {
+    context_.environment.counters.Increment("sessions.logon_failures");
+  }
+  co_return user;
+}
+
+Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment) {
+  if (!IsServing()) return Fail(Status::kRetry);
+  const SessionId id = GenerateSessionId();
+  proto::ResumeToken token;
+  token.set_session_id(ToInteger(id));
+  token.set_secret(dependencies_.generate_random_bytes(kSecretSize));
+  token.set_node_id(ToInteger(context_.environment.self.id));
+  token.set_incarnation(ToInteger(context_.environment.self.incarnation));
+  token.set_generation(ToInteger(view_.generation));
+
+  SessionPointer session(new Session(context_, id, std::move(user), token.SerializeAsString()));
+  session->attachment_ = std::move(attachment);
+  sessions_.emplace(id, session);
+  context_.environment.counters.Increment("sessions.started");
+  return session;
+}
+
+Task<Result<SessionPointer>> SessionManager::FindResumableSession(
+    std::string resume_token, std::uint64_t acknowledged_sequence_number) {
+  proto::ResumeToken token;
+  if (!token.ParseFromString(resume_token)) co_return Fail(Status::kSessionLost);
+  const auto entry = sessions_.find(SessionId{token.session_id()});
+  if (entry == sessions_.end()) {
+    const Member host{static_cast<NodeId>(token.node_id()), Incarnation{token.incarnation()}};
+    const bool may_exist =
+        host != context_.environment.self && MayBeAlive(host, Generation{token.generation()});
+    co_return Fail(may_exist ? Status::kRetry : Status::kSessionLost);
+  }
+
+  SessionPointer session = entry->second;
+  if (!AreEqualInConstantTime(resume_token, session->GetResumeToken())) {
+    co_return Fail(Status::kSessionLost);
+  }
+  co_await context_.lease.WaitUntilValid();
+  if (!session->GetReplayLog().CanReplayAfter(acknowledged_sequence_number)) {
+    context_.environment.counters.Increment("sessions.replay_overflows");
+    std::ignore = co_await ForceCloseSession(session->GetId());
+  }
+  if (session->has_ended_) co_return Fail(Status::kSessionLost);
+  co_return session;
+}
+
+void SessionManager::AttachSession(Session& session, Attachment attachment) {
+  context_.environment.counters.Increment("sessions.resumed");
+  ClientLink* const previous_link = std::exchange(session.attachment_, std::move(attachment)).link;
+  if (previous_link != nullptr) previous_link->HandleDetached();
+}
+
+void SessionManager::DetachSession(Session& session) {
+  session.attachment_.link = nullptr;
+  // The clock's current interval began before now, so it does not count.
+  session.expiry_time_ = serving_time_ + kServingClockInterval + context_.limits.resume_timeout;
+  expiry_queue_.emplace_back(session.expiry_time_, session.GetId());
+  if (!serving_clock_timer_.IsPending()) AdvanceServingClock();
+}
+
+void SessionManager::AbandonSession(Session& session) {
+  session.attachment_.link = nullptr;
+  tasks_.Spawn(EndSessionInBackground(&session));
+}
+
+Task<Status> SessionManager::EndSession(SessionPointer session) {
+  if (sessions_.erase(session->GetId()) == 0) co_return Status::kSessionLost;
+  context_.environment.counters.Increment("sessions.ended");
+  const Status status = co_await session->ReleaseAll();
+  session->attachment_.link = nullptr;
+  co_return status;
+}
+
+Task<Status> SessionManager::ForceCloseSession(SessionId id) {
+  const auto entry = sessions_.find(id);
+  if (entry == sessions_.end()) co_return Status::kSessionLost;
+  SessionPointer session = entry->second;
+  ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
+  if (link != nullptr) link->HandleDetached();
+  co_return co_await EndSession(std::move(session));
+}
+
+std::vector<SessionPointer> SessionManager::ListSessions() const {
+  std::vector<SessionPointer> sessions;
+  sessions.reserve(sessions_.size());
+  for (const auto& [id, session] : sessions_) sessions.push_back(session);
+  std::ranges::sort(sessions, {}, &Session::GetId);
+  return sessions;
+}
+
+bool SessionManager::IsServing() const {
+  return view_.HasMember(context_.environment.self) && context_.lease.IsValid();
+}
+
+bool SessionManager::MayBeAlive(Member host, Generation generation) const {
+  return view_.generation < generation || view_.HasMember(host) ||
+         std::ranges::find(view_.evicted, host) != view_.evicted.end();
+}
+
+SessionId SessionManager::GenerateSessionId() {
+  SessionId id{};
+  while (id == SessionId{} || sessions_.contains(id)) {
+    dependencies_.generate_random_bytes(sizeof(id)).copy(reinterpret_cast<char*>(&id), sizeof(id));
+  }
+  return id;
+}
+
+Task<> SessionManager::EndSessionInBackground(SessionPointer session) {
+  const Status status = co_await EndSession(session);
+  if (status != Status::kSuccess && status != Status::kSessionLost) {
+    context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
+                                     session->GetUser().name, session->attachment_.client_address,
+                                     GetStatusName(status));
+  }
+}
+
+// Counting intervals, instead of reading the clock, also excludes a pause of the process.
+void SessionManager::AdvanceServingClock() {
+  if (IsServing() && !dependencies_.is_frozen()) serving_time_ += kServingClockInterval;
+  while (!expiry_queue_.empty() && expiry_queue_.front().first <= serving_time_) {
+    const auto entry = sessions_.find(expiry_queue_.front().second);
+    expiry_queue_.pop_front();
+    if (entry == sessions_.end()) continue;
+    Session& session = *entry->second;
+    if (session.attachment_.link == nullptr && session.expiry_time_ <= serving_time_) {
+      context_.environment.counters.Increment("sessions.expired");
+      AbandonSession(session);
+    }
+  }
+  if (!expiry_queue_.empty()) {
+    serving_clock_timer_.Start(kServingClockInterval, [this] { AdvanceServingClock(); });
+  }
+}
+
+}  // namespace godwit::sessions

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster_log/view.h"
+#include "sessions/session.h"
+
+namespace godwit::sessions {
+
+// The sessions of one node: their creation, resumption and end.
+class SessionManager {
+ public:
+  struct Dependencies {
+    Function<std::string(std::size_t size)> generate_random_bytes;  // Unpredictable in a daemon.
+    Function<bool()> is_frozen;                                     // True during a recovery.
+  };
+
+  SessionManager(const Context& context, Dependencies dependencies);
+
+  const Environment& GetEnvironment() const { return context_.environment; }
+
+  // Is called after the recovery has seen `view`, so that a client which is told that its session
+  // is lost cannot conflict with that session's handles.
+  void HandleView(const cluster_log::View& view) { view_ = view; }
+
+  // Checks a password. Fails with kLogonFailure, or with kRetry while the node is not serving.
+  Task<Result<User>> Authenticate(std::string name, std::string password);
+
+  // Starts a session for a user whom Authenticate or the front end has authenticated. Fails with
+  // kRetry while the node is not serving.
+  Result<SessionPointer> CreateSession(User user, Attachment attachment);
+
+  // Returns the session of `resume_token`, under a valid lease. Fails with kRetry if it may exist
+  // on another node, and otherwise with kSessionLost. A session that cannot repeat the responses
+  // after `acknowledged_sequence_number` is ended.
+  Task<Result<SessionPointer>> FindResumableSession(std::string resume_token,
+                                                    std::uint64_t acknowledged_sequence_number);
+
+  // Moves `session` to a new connection, and closes its previous one.
+  void AttachSession(Session& session, Attachment attachment);
+
+  // For a connection that failed: the session ends unless it is attached within the resume timeout.
+  void DetachSession(Session& session);
+
+  // For a connection that was closed in an orderly way: ends the session in the background.
+  void AbandonSession(Session& session);
+
+  // Releases everything that `session` holds, waiters first, and returns the first error of closing
+  // a handle. The connection stays attached until then, to receive the waiters' responses.
+  Task<Status> EndSession(SessionPointer session);
+
+  // Closes the session's connection too. Fails with kSessionLost if this node does not have it.
+  Task<Status> ForceCloseSession(SessionId id);
+
+  // Returns the sessions that have not ended, in ID order.
+  std::vector<SessionPointer> ListSessions() const;
+
+ private:
+  bool IsServing() const;
+  // Returns false if `host`, a member in `generation`, is known to have been declared dead.
+  bool MayBeAlive(Member host, Generation generation) const;
+  SessionId GenerateSessionId();
+  Task<> EndSessionInBackground(SessionPointer session);
+  void AdvanceServingClock();
+
+  Context context_;
+  Dependencies dependencies_;
+  cluster_log::View view_;
+  boost::unordered_flat_map<SessionId, SessionPointer> sessions_;
+  // Advances only while a client could resume, and a session awaits that.
+  Duration serving_time_{};
+  std::deque<std::pair<Duration, SessionId>> expiry_queue_;
+  Timer serving_clock_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::sessions

@@ -1,0 +1,244 @@
+#include "frontend/native/client_connection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "frontend/native/operations.h"
+#include "frontend/native/request_traits.h"
+#include "frontend/native/responses.h"
+
+namespace godwit::frontend::native {
+namespace {
+
+// A request for one range is larger only if it is padded.
+constexpr std::size_t kMaxLockRequestSize = 128;
+
+// After a failure the request has no body, but still has its ID if that preceded the error. This
+// way a path that is not UTF-8 gets an answer.
+bool DecodeRequest(std::string_view payload, Exchange& exchange) {
+  proto::Request& request = exchange.GetRequest();
+  if (request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return true;
+  request.clear_body();
+  exchange.GetResponse().set_error_message("the request is malformed, or a string is not UTF-8");
+  return false;
+}
+
+}  // namespace
+
+ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
+                                   platform::UniqueDescriptor socket)
+    : server_(server),
+      id_(id),
+      transport_(platform::Connection::Accept(server.loop, std::move(socket), {.tls = &server.tls},
+                                              *this)),
+      authentication_timer_(server.loop) {
+  AwaitAuthentication();
+}
+
+void ClientConnection::Reset() {
+  transport_->Abort();
+  if (session_) server_.sessions.DetachSession(*session_);
+  Close();
+}
+
+void ClientConnection::HandleFrame(std::string_view payload) {
+  is_resume_unconfirmed_ = false;
+  server_.requests.Spawn(session_ ? ServeSessionRequest(payload) : ServeSetupRequest(payload));
+}
+
+void ClientConnection::HandleClosed(const platform::CloseReason& reason) {
+  using Kind = platform::CloseReason::Kind;
+  if (reason.kind == Kind::kProtocolError) return ResetAfterProtocolError(reason.message);
+  if (!session_ || reason.kind != Kind::kOrderly || is_resume_unconfirmed_) return Reset();
+  server_.sessions.AbandonSession(*session_);
+  Close();
+}
+
+void ClientConnection::SendResponse(std::string_view head, std::string_view tail) {
+  transport_->SendFrame(head, tail);
+  UpdateFlowControl();
+}
+
+void ClientConnection::HandleDetached() {
+  session_ = nullptr;
+  Reset();
+}
+
+Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
+  const ClientConnectionPointer self(this);
+  const sessions::SessionPointer session = session_;
+  Exchange exchange;
+  const proto::Request& request = exchange.GetRequest();
+  const bool is_well_formed = DecodeRequest(payload, exchange);
+  if (request.id() == 0) co_return ResetAfterProtocolError("a frame has no request ID");
+
+  sessions::ReplayLog& replay_log = session->GetReplayLog();
+  replay_log.AcknowledgeResponses(request.acknowledged_sequence_number());
+  const bool is_retained = !IsIdempotent(request);
+  if (!replay_log.RegisterRequest(request.id()) && is_retained) {
+    server_.sessions.GetEnvironment().counters.Increment("native.repeated_requests");
+    co_return;
+  }
+  if (request.has_logoff()) co_return co_await LogOff(exchange);
+
+  // A waiting lock request must not keep the unlock or cancel that ends it from being read. A tree
+  // connect takes the whole budget, so that later requests wait for it even on a new connection.
+  sessions::RequestBudget& budget = session->GetRequestBudget();
+  const bool is_budgeted = !CanWaitForLock(request) || payload.size() > kMaxLockRequestSize;
+  const std::size_t cost = request.has_tree_connect()
+                               ? budget.GetMaxByteCount()
+                               : payload.size() + EstimateResponseSize(request);
+  if (is_budgeted) budget.AddRequest(cost);
+  if (budget.IsExhausted()) transport_->PauseReading();
+  Status status = Status::kInvalidParameter;
+  if (is_well_formed) status = co_await ExecuteRequest(*session, exchange);
+  if (is_budgeted) budget.RemoveRequest(cost);
+
+  if (is_retained) exchange.GetResponse().set_sequence_number(replay_log.GetNextSequenceNumber());
+  const std::string_view response = EncodeResponse(exchange, status, server_.encoding_buffer);
+  if (is_retained) replay_log.RetainResponse(response);
+  if (sessions::ClientLink* const link = session->GetAttachment().link) {
+    link->SendResponse(response, exchange.GetResponseData());
+  }
+}
+
+Task<> ClientConnection::ServeSetupRequest(std::string_view payload) {
+  const ClientConnectionPointer self(this);
+  Exchange exchange;
+  const bool is_well_formed = DecodeRequest(payload, exchange);
+  if (exchange.GetRequest().id() == 0)
+    co_return ResetAfterProtocolError("a frame has no request ID");
+
+  is_changing_session_ = true;
+  UpdateFlowControl();
+  Status status = Status::kInvalidParameter;
+  if (is_well_formed) status = co_await ExecuteSetupRequest(exchange);
+  is_changing_session_ = false;
+  if (!transport_) co_return;
+  SendResponse(EncodeResponse(exchange, status, server_.encoding_buffer), {});
+  if (session_) RepeatResponses();
+}
+
+Task<Status> ClientConnection::ExecuteSetupRequest(Exchange& exchange) {
+  const proto::Request& request = exchange.GetRequest();
+  if (request.has_negotiate()) co_return NegotiateVersion(exchange);
+  if (!is_negotiated_) {
+    exchange.GetResponse().set_error_message("expected negotiate as the first request");
+    co_return Status::kInvalidParameter;
+  }
+  if (request.has_session_setup()) co_return co_await StartSession(exchange);
+  if (request.has_session_resume()) co_return co_await ResumeSession(exchange);
+  co_return Status::kSessionLost;
+}
+
+Status ClientConnection::NegotiateVersion(Exchange& exchange) {
+  constexpr std::uint32_t kVersion = proto::PROTOCOL_VERSION_1;
+  if (std::ranges::count(exchange.GetRequest().negotiate().versions(), kVersion) == 0) {
+    exchange.GetResponse().set_error_message(fmt::format("expected protocol version {}", kVersion));
+    return Status::kNotSupported;
+  }
+  is_negotiated_ = true;
+  exchange.GetResponse().mutable_negotiate()->set_version(kVersion);
+  return Status::kSuccess;
+}
+
+Task<Status> ClientConnection::StartSession(Exchange& exchange) {
+  const proto::SessionSetupRequest& request = exchange.GetRequest().session_setup();
+  auto user = co_await server_.sessions.Authenticate(request.user(), request.password());
+  if (!user) co_return user.error();
+  if (!transport_) co_return Status::kSessionLost;
+  auto session = server_.sessions.CreateSession(std::move(*user), MakeAttachment());
+  if (!session) co_return session.error();
+  BindSession(std::move(*session), exchange);
+  co_return Status::kSuccess;
+}
+
+Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
+  const proto::Request& request = exchange.GetRequest();
+  auto session = co_await server_.sessions.FindResumableSession(
+      request.session_resume().resume_token(), request.acknowledged_sequence_number());
+  if (!session) co_return session.error();
+  if (!transport_) co_return Status::kSessionLost;
+  server_.sessions.AttachSession(**session, MakeAttachment());
+  BindSession(std::move(*session), exchange);
+  session_->GetReplayLog().AcknowledgeResponses(request.acknowledged_sequence_number());
+  is_resume_unconfirmed_ = true;
+  co_return Status::kSuccess;
+}
+
+Task<> ClientConnection::LogOff(Exchange& exchange) {
+  is_changing_session_ = true;
+  UpdateFlowControl();
+  const Status status = co_await server_.sessions.EndSession(session_);
+  is_changing_session_ = false;
+  if (!transport_) co_return;
+  AwaitAuthentication();
+  SendResponse(EncodeResponse(exchange, status, server_.encoding_buffer), {});
+}
+
+sessions::Attachment ClientConnection::MakeAttachment() {
+  return {.link = this,
+          .client_address = transport_->GetRemoteEndpoint().ToString(),
+          .server_address = transport_->GetLocalEndpoint().ToString()};
+}
+
+void ClientConnection::BindSession(sessions::SessionPointer session, Exchange& exchange) {
+  proto::SessionResponse& response = *exchange.GetResponse().mutable_session();
+  response.set_session_id(ToInteger(session->GetId()));
+  response.set_resume_token(session->GetResumeToken());
+  response.set_node_id(ToInteger(server_.sessions.GetEnvironment().self.id));
+
+  session_ = std::move(session);
+  server_.unauthenticated_ids.erase(id_);
+  transport_->SetMaxFrameSize(server_.limits.max_frame_size);
+  authentication_timer_.Cancel();
+}
+
+void ClientConnection::AwaitAuthentication() {
+  session_ = nullptr;
+  server_.unauthenticated_ids.insert(id_);
+  transport_->SetMaxFrameSize(server_.limits.max_unauthenticated_frame_size);
+  authentication_timer_.Start(server_.limits.authentication_timeout, [this] {
+    server_.sessions.GetEnvironment().counters.Increment("native.authentication_timeouts");
+    Reset();
+  });
+}
+
+void ClientConnection::RepeatResponses() {
+  for (const std::string_view response : session_->GetReplayLog().GetResponses()) {
+    SendResponse(response, {});
+  }
+  for (const sessions::RequestId request_id : session_->GetQueuedRequests()) {
+    SendInterimResponse(*session_, request_id);
+  }
+}
+
+void ClientConnection::UpdateFlowControl() {
+  const std::size_t max_unsent_bytes =
+      session_ ? server_.limits.max_unsent_bytes : server_.limits.max_unauthenticated_frame_size;
+  if (is_changing_session_ || transport_->GetUnsentByteCount() > max_unsent_bytes ||
+      (session_ && session_->GetRequestBudget().IsExhausted())) {
+    transport_->PauseReading();
+  } else {
+    transport_->ResumeReading();
+  }
+}
+
+void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
+  const Environment& environment = server_.sessions.GetEnvironment();
+  environment.counters.Increment("native.protocol_errors");
+  environment.logger.debug("reset the connection of client={}: {}",
+                           transport_->GetRemoteEndpoint().ToString(), cause);
+  Reset();
+}
+
+void ClientConnection::Close() {
+  transport_ = nullptr;
+  session_ = nullptr;
+  authentication_timer_.Cancel();
+  server_.unauthenticated_ids.erase(id_);
+  const ClientConnectionPointer self(this);
+  server_.connections.erase(id_);
+}
+
+}  // namespace godwit::frontend::native

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include <absl/container/btree_set.h>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "platform/connection.h"
+#include "sessions/session_manager.h"
+
+namespace godwit::frontend::native {
+
+class Exchange;
+struct ServerContext;
+
+// docs/security.md lists these for users.
+struct ConnectionLimits {
+  // Leaves descriptors for the storage in a process that has 20,000. At this count, a new
+  // connection replaces the oldest one without a session, or is refused.
+  std::size_t max_connection_count = 12'000;
+  Duration authentication_timeout = 20s;
+  std::size_t max_unauthenticated_frame_size = std::size_t{4} << 10;
+  std::size_t max_frame_size = std::size_t{2} << 20;
+  // Reading stops beyond this much unsent output, or beyond one frame of it without a session.
+  std::size_t max_unsent_bytes = std::size_t{4} << 20;
+};
+
+enum class ConnectionId : std::uint64_t {};  // In the order of acceptance.
+
+// One client's connection: negotiation, logon, flow control, and each request's path from its frame
+// to its response. A request outlives its connection, and is answered on the session's current one.
+class ClientConnection final
+    : public boost::intrusive_ref_counter<ClientConnection, boost::thread_unsafe_counter>,
+      private platform::Connection::Handler,
+      private sessions::ClientLink {
+ public:
+  ClientConnection(ServerContext& server, ConnectionId id, platform::UniqueDescriptor socket);
+
+  // Resets the connection, and may destroy this object. Its session can be resumed.
+  void Reset();
+
+ private:
+  void HandleFrame(std::string_view payload) override;
+  void HandleDrained() override { UpdateFlowControl(); }
+  void HandleClosed(const platform::CloseReason& reason) override;
+  void SendResponse(std::string_view head, std::string_view tail) override;
+  void HandleDetached() override;
+
+  // Both use `payload` only until their first suspension.
+  Task<> ServeSessionRequest(std::string_view payload);
+  Task<> ServeSetupRequest(std::string_view payload);
+
+  Task<Status> ExecuteSetupRequest(Exchange& exchange);
+  Status NegotiateVersion(Exchange& exchange);
+  Task<Status> StartSession(Exchange& exchange);
+  Task<Status> ResumeSession(Exchange& exchange);
+  Task<> LogOff(Exchange& exchange);
+
+  sessions::Attachment MakeAttachment();
+  void BindSession(sessions::SessionPointer session, Exchange& exchange);
+  void AwaitAuthentication();
+  void RepeatResponses();
+  void UpdateFlowControl();
+  void ResetAfterProtocolError(std::string_view cause);
+  // Closes the socket, and may destroy this object.
+  void Close();
+
+  ServerContext& server_;
+  ConnectionId id_;
+  std::unique_ptr<platform::Connection> transport_;  // Null after Close.
+  sessions::SessionPointer session_;
+  Timer authentication_timer_;
+  bool is_negotiated_ = false;
+  bool is_changing_session_ = false;    // No other request starts meanwhile.
+  bool is_resume_unconfirmed_ = false;  // The client has sent nothing since its resume.
+};
+
+using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;
+
+// What the connections of one server share.
+struct ServerContext {
+  platform::EventLoop& loop;
+  const platform::TlsContext& tls;
+  sessions::SessionManager& sessions;
+  ConnectionLimits limits;
+  boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
+  absl::btree_set<ConnectionId> unauthenticated_ids;
+  std::string encoding_buffer;
+  TaskScope requests;
+};
+
+}  // namespace godwit::frontend::native

@@ -1,0 +1,50 @@
+#include "frontend/native/request_traits.h"
+
+#include <algorithm>
+
+namespace godwit::frontend::native {
+namespace {
+
+constexpr std::size_t kPageSizeEstimate = std::size_t{256} << 10;
+
+bool IsReadOnly(const proto::AdminRequest& request) {
+  switch (request.body_case()) {
+    case proto::AdminRequest::kClusterStatus:
+    case proto::AdminRequest::kDatabaseGet:
+    case proto::AdminRequest::kDatabaseList:
+    case proto::AdminRequest::kDatabaseNames:
+    case proto::AdminRequest::kIdMapList:
+    case proto::AdminRequest::kShareList:
+    case proto::AdminRequest::kUserList:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+bool IsIdempotent(const proto::Request& request) {
+  switch (request.body_case()) {
+    case proto::Request::kCancel:
+    case proto::Request::kEcho:
+    case proto::Request::kList:
+    case proto::Request::kQueryInfo:
+    case proto::Request::kRead:
+    case proto::Request::kStat:
+      return true;
+    case proto::Request::kAdmin:
+      return IsReadOnly(request.admin());
+    default:
+      return false;
+  }
+}
+
+bool CanWaitForLock(const proto::Request& request) { return request.lock().timeout_ms() != 0; }
+
+std::size_t EstimateResponseSize(const proto::Request& request) {
+  if (request.has_read()) return std::min<std::size_t>(request.read().length(), kMaxIoSize);
+  return request.has_list() || IsReadOnly(request.admin()) ? kPageSizeEstimate : 0;
+}
+
+}  // namespace godwit::frontend::native

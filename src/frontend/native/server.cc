@@ -1,0 +1,30 @@
+#include "frontend/native/server.h"
+
+#include <utility>
+
+namespace godwit::frontend::native {
+
+Server::Server(platform::EventLoop& loop, const platform::TlsContext& tls,
+               sessions::SessionManager& sessions, const ConnectionLimits& limits)
+    : context_{.loop = loop, .tls = tls, .sessions = sessions, .limits = limits} {}
+
+Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
+  auto listener = platform::Listener::Listen(
+      context_.loop, endpoint,
+      [this](platform::UniqueDescriptor socket) { AcceptConnection(std::move(socket)); });
+  if (!listener) return Fail(std::move(listener.error()));
+  listeners_.push_back(std::move(*listener));
+  return {};
+}
+
+void Server::AcceptConnection(platform::UniqueDescriptor socket) {
+  if (context_.connections.size() >= context_.limits.max_connection_count) {
+    context_.sessions.GetEnvironment().counters.Increment("native.connection_overflows");
+    if (context_.unauthenticated_ids.empty()) return;
+    context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();
+  }
+  const ConnectionId id{++last_connection_id_};
+  context_.connections.emplace(id, new ClientConnection(context_, id, std::move(socket)));
+}
+
+}  // namespace godwit::frontend::native

@@ -1,0 +1,49 @@
+# Handles that own no descriptor
+
+## Problem
+
+A node carries a million handles on 20,000 descriptors, so it must reopen files by path, while other
+nodes rename and delete them. `open_by_handle_at` would avoid paths, but needs a capability that an
+unprivileged daemon lacks.
+
+## Decisions
+
+**One cached descriptor per handle.** Sharing one per file saves descriptors on hot files, but the
+kernel reports a writeback error once per descriptor, so the cache would have to track which handles
+wrote through it. At office peak a node has 5,000 handles, which fit without sharing.
+
+**The first storage job opens the file.** A lookup by `stat` would hold no descriptor during the
+record operation, but the permission check would then follow the grant, and a user without access
+could cause others' sharing violations. The descriptor also keeps the inode number from being reused.
+The price is a limit on opens in progress. Descriptors are closed in batches, so an open takes two
+jobs and a close none.
+
+**A marker bit protects the creator's open.** The record's key is the inode, which is unknown until
+the name exists, so another node could open the new file first. Taking the name lock in every open
+would double its record operations, and `O_TMPFILE` is missing on most cluster file systems. A new
+entry has the sticky bit until its open is granted, and only an open that sees the bit takes the name
+lock.
+
+**Every written handle syncs its parent directory once.** Syncing only in the creator was the first
+plan. It loses data: A creates a file and keeps it open, B writes and flushes, and the power fails
+before A has synced the name.
+
+**Symbolic links are resolved by the file service.** With the kernel following them, one file would
+have several paths, and a directory rename could not find the handles below it by prefix.
+
+## Directory rename
+
+The design called for one round, in which each member blocks new opens below the directory and
+reports its handles there. That misses a handle: node Y answers, then node X, not yet blocked, moves
+a file that Y has open into the directory, closes its own handle and answers too. So the first round
+only blocks and drains, and a second one checks. A barrier lasts until its owner lowers it or is
+declared dead, and a joiner opens nothing until every member has sent its barriers.
+
+The check visits all of a node's handles. An index by directory would cost memory per handle, and
+would have to follow renames made by other nodes; directory renames are rare.
+
+## Known imprecision
+
+An open that looked up a name just before a rename holds its share mode on the renamed file until
+its verification fails. Another request can be refused in that interval, by a handle that no client
+ever receives. Nothing is granted wrongly.

@@ -116,7 +116,7 @@ class FileSystem {
   // Returns false if another descriptor holds it.
   virtual SystemResult<bool> TryLockFile(Descriptor file) = 0;
 
-  // Returns every entry except "." and "..", in any order.
+  // Returns every entry except "." and "..", in any order. `directory` can have any mode.
   virtual SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) = 0;
   virtual SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                          std::uint32_t mode) = 0;

@@ -8,7 +8,7 @@ namespace {
 
 Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_directory) {
   if (is_directory) {
-    const auto entries = ReadDirectory(file_system, file);
+    const auto entries = file_system.ListDirectory(file);
     return entries && !entries->empty() ? Status::kDirectoryNotEmpty : ToStatus(entries);
   }
   const auto metadata = file_system.GetMetadata(file);

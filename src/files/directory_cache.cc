@@ -23,7 +23,7 @@ Duration GetSettlingTime(WallTime timestamp) {
 
 SystemResult<NameList> ScanDirectory(FileSystem& file_system, Descriptor directory,
                                      bool is_sorted) {
-  auto entries = ReadDirectory(file_system, directory);
+  auto entries = file_system.ListDirectory(directory);
   if (!entries) return Fail(entries.error());
   if (is_sorted) std::ranges::sort(*entries, {}, &DirectoryEntry::name);
   NameList names;

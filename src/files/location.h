@@ -63,12 +63,4 @@ inline SystemResult<> SyncDirectory(FileSystem& file_system, Descriptor director
   });
 }
 
-// The descriptor can have any mode.
-inline SystemResult<std::vector<DirectoryEntry>> ReadDirectory(FileSystem& file_system,
-                                                               Descriptor directory) {
-  return file_system.OpenFile(directory, ".", OpenMode::kRead).and_then([&](Descriptor readable) {
-    return file_system.ListDirectory(*ScopedDescriptor(file_system, readable));
-  });
-}
-
 }  // namespace godwit::files

@@ -22,7 +22,12 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                 CreateRecoveryHandlers(), options.recovery),
       files_(environment_, record_loop.storage, records_.GetLockService(),
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
-             options.files) {
+             options.files),
+      administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_),
+      access_control_(options.bootstrap, administration_),
+      sessions_({environment_, lease_, files_, access_control_, options.sessions},
+                {.generate_random_bytes = record_loop.generate_random_bytes,
+                 .is_frozen = [this] { return records_.IsFrozen(); }}) {
   control_loop_.environment.scheduler.Post([this] { membership_.Start(); });
 }
 
@@ -30,6 +35,7 @@ void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);
   files_.HandleView(view);
+  sessions_.HandleView(view);
   dispatcher_.DeliverHeldMessages();
 }
 

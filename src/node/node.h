@@ -1,13 +1,16 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "files/file_service.h"
 #include "membership/lease.h"
 #include "membership/membership.h"
+#include "node/access_control.h"
 #include "node/peer_dispatcher.h"
 #include "records/record_manager.h"
 #include "recovery/recovery.h"
+#include "sessions/session_manager.h"
 
 namespace godwit::node {
 
@@ -16,6 +19,8 @@ struct Options {
   records::Options records;
   recovery::Options recovery;
   files::FileServiceOptions files;
+  sessions::Limits sessions;
+  Bootstrap bootstrap;
 };
 
 // The effects of the loop that runs membership only, so that no other work delays a heartbeat.
@@ -33,6 +38,7 @@ struct RecordLoop {
   Environment environment;
   Storage& storage;
   ReliableTransport& transport;
+  std::function<std::string(std::size_t size)> generate_random_bytes;
 };
 
 // All state machines of one incarnation, as both the daemon and the simulator run them.
@@ -42,6 +48,8 @@ struct RecordLoop {
 class Node {
  public:
   Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options);
+
+  sessions::SessionManager& GetSessionManager() { return sessions_; }
 
   // Returns true if a request would be served without waiting for admission, a recovery or the
   // lease.
@@ -67,6 +75,9 @@ class Node {
   records::RecordManager records_;
   recovery::Recovery recovery_;
   files::FileService files_;
+  ClusterAdministration administration_;
+  AccessControl access_control_;
+  sessions::SessionManager sessions_;
 };
 
 }  // namespace godwit::node

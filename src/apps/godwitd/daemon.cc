@@ -42,6 +42,17 @@ void ConfigureProcess() {
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
 }
 
+node::Options GetNodeOptions(const Configuration& configuration,
+                             const NodeCredentials& credentials) {
+  node::Options options = configuration.node;
+  if (const auto& bootstrap = configuration.bootstrap) {
+    options.bootstrap = {.administrator = bootstrap->administrator,
+                         .password = credentials.bootstrap_password,
+                         .shares = {bootstrap->shares.begin(), bootstrap->shares.end()}};
+  }
+  return options;
+}
+
 // An event loop and what belongs to it.
 struct Loop {
   Loop(Member self, spdlog::logger& logger, platform::LeaseGuard* lease_guard)
@@ -77,8 +88,9 @@ class Daemon {
                .extend_storage_lease = [this](Time expiry) { lease_guard_.ExtendTo(expiry); }},
               {.environment = record_.environment,
                .storage = record_.storage,
-               .transport = reliable_transport_},
-              configuration.node) {}
+               .transport = reliable_transport_,
+               .generate_random_bytes = platform::GenerateRandomBytes},
+              GetNodeOptions(configuration, credentials)) {}
 
   [[noreturn]] void Run() {
     ExitOnError(datagram_transport_.Start());

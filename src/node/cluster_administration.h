@@ -1,0 +1,31 @@
+#pragma once
+
+#include "membership/membership.h"
+#include "sessions/access_policy.h"
+
+namespace godwit::node {
+
+// Answers, on the record loop, the administrative requests that membership decides on the control
+// loop. They need no transaction, so they work while fencing is stuck.
+class ClusterAdministration {
+ public:
+  ClusterAdministration(Scheduler& record_scheduler, Scheduler& control_scheduler,
+                        membership::Membership& membership)
+      : record_scheduler_(record_scheduler),
+        control_scheduler_(control_scheduler),
+        membership_(membership) {}
+
+  Task<sessions::AdminResult> GetClusterStatus();
+  Task<sessions::AdminResult> ConfirmDeath(std::uint32_t node_id);
+
+ private:
+  // Runs `start` on the control loop, and returns the value that it passes to its argument.
+  template <typename Value>
+  Task<Value> CallControlLoop(Function<void(Function<void(Value)>)> start);
+
+  Scheduler& record_scheduler_;
+  Scheduler& control_scheduler_;
+  membership::Membership& membership_;
+};
+
+}  // namespace godwit::node

@@ -151,6 +151,21 @@ TEST_F(DescriptorCacheTest, ReopenFollowsRenamesThatRaceWithIt) {
   EXPECT_EQ(volume.ReadFile("/share/file"), "");
 }
 
+TEST_F(DescriptorCacheTest, NewDirectoryDoesNotInheritThePathOfItsInodeNumber) {
+  OpenFile removed = first.Open("new", {.access = AccessMask::kDelete,
+                                        .disposition = Disposition::kCreate,
+                                        .kind = FileKind::kDirectory});
+  ASSERT_EQ(removed.Rename("moved"), kSuccess);
+  EvictDescriptors();
+  FileSystem& file_system = second.process.GetFileSystem();
+  ASSERT_TRUE(file_system.RemoveDirectory(*file_system.OpenRoot("/share"), "moved"));
+  const HandleInfo created =
+      second.Open("created", {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory})
+          .GetInfo();
+  ASSERT_EQ(created.key, removed.GetInfo().key);
+  EXPECT_EQ(created.path, "created");
+}
+
 TEST_F(DescriptorCacheTest, ReopenRejectsAnotherFileWithTheSameInodeNumber) {
   OpenFile file = first.Open("file", "rw");
   EvictDescriptors();

@@ -6,6 +6,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
+from os import eventfd, eventfd_read, eventfd_write  # type: ignore[attr-defined]
 
 import godwit.proto.client_pb2 as messages
 from godwit._call import Call
@@ -40,7 +41,7 @@ class Channel:
         self._process_id = os.getpid()
         self._mutex = threading.Lock()
         self._state_change = threading.Condition(self._mutex)
-        self._wakeup_descriptor = os.eventfd(0)
+        self._wakeup_descriptor = eventfd(0)
         self._has_reader = False
         self._is_wakeup_pending = False
         self._connection: Connection | None = attachment.connection
@@ -179,13 +180,13 @@ class Channel:
             self._state_change.notify_all()
         if self._is_wakeup_pending:
             self._is_wakeup_pending = False
-            os.eventfd_read(self._wakeup_descriptor)
+            eventfd_read(self._wakeup_descriptor)
         self._process_events()
 
     def _wake_waiters(self) -> None:
         self._state_change.notify_all()
         if self._has_reader:
-            os.eventfd_write(self._wakeup_descriptor, 1)
+            eventfd_write(self._wakeup_descriptor, 1)
             self._is_wakeup_pending = True
 
     def _run_monitor(self) -> None:
@@ -300,9 +301,8 @@ class Channel:
             )
             self._reconnection.start_resume(self._address, request)
         else:
-            failed = (self._address, self._config.node_addresses.get(self.session.node_id))
-            addresses = shuffle_addresses(self._config.get_all_addresses())
-            self._reconnection.start_new_session(sorted(addresses, key=failed.__contains__))
+            others = shuffle_addresses(self._config.get_all_addresses())
+            self._reconnection.start_new_session([self._address, *others])
 
     def _cancel_reconnection(self) -> None:
         if self._reconnection is not None:
@@ -319,6 +319,8 @@ class Channel:
         with self._mutex:
             if isinstance(outcome, Error):
                 if reconnection is self._reconnection:
+                    # Another node could still enforce the lost session's handles for a moment.
+                    self._address = reconnection.loss_reporter or self._address
                     self._lose_session(outcome)
             elif reconnection is self._reconnection:
                 self._adopt(outcome)

@@ -82,7 +82,7 @@ def _attach(
                 detail = f"{operation} user={config.user!r} {response.error_message}"
                 raise make_error(response.status, detail.rstrip())
         cleanup.pop_all()
-        return Attachment(connection, response.session)
+    return Attachment(connection, response.session)
 
 
 class Reconnection:
@@ -99,6 +99,7 @@ class Reconnection:
         report: Callable[["Reconnection", Attachment | Error], None],
     ) -> None:
         self.start_time = time.monotonic()
+        self.loss_reporter: Address | None = None  # The node that knew the session to be lost.
         self._config = config
         self._timeout = timeout
         self._report = report
@@ -136,6 +137,7 @@ class Reconnection:
             try:
                 return self._report(self, _attach(self._config, address, request, _ATTEMPT_TIMEOUT))
             except SessionLost as error:
+                self.loss_reporter = address
                 return self._report(self, error)
             except (OSError, Error) as error:
                 if time.monotonic() >= self.start_time + self._timeout:

@@ -1,0 +1,3 @@
+godwit_add_test(sessions
+  SOURCES ../files/file_cluster.cc replay_log_test.cc session_manager_test.cc session_test.cc
+  DEPENDS godwit::recovery godwit::sessions godwit::simulation)

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <random>
+
+#include "sessions/session_manager.h"
+#include "unit/files/file_cluster.h"
+
+namespace godwit::sessions {
+
+using files::GetStatus;
+using files::LockElement;
+using files::MakeOptions;
+
+inline constexpr TreeId kTree{1};
+inline constexpr LockElement kExclusiveLock{{0, 10}, LockElement::kExclusive};
+
+// Gives every user the same access to every share.
+class FakePolicy : public AccessPolicy {
+ public:
+  void SetAccess(Result<files::TreeOptions> access) {
+    access_ = std::move(access);
+    ++version_;
+  }
+
+  Task<Result<User>> Authenticate(std::string name, std::string /*password*/) override {
+    co_return User{.name = name};
+  }
+  Task<Result<files::TreeOptions>> AuthorizeShare(const User& /*user*/,
+                                                  std::string /*share*/) override {
+    ++authorization_count;
+    co_return access_;
+  }
+  Task<AdminResult> Administer(const User& /*user*/,
+                               const proto::AdminRequest& /*request*/) override {
+    co_return proto::AdminResponse();
+  }
+  std::uint64_t GetVersion() const override { return version_; }
+
+  int authorization_count = 0;
+
+ private:
+  Result<files::TreeOptions> access_ = files::TreeOptions{.root_path = "/share"};
+  std::uint64_t version_ = 0;
+};
+
+struct FakeLink : ClientLink {
+  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+  void HandleDetached() override { is_detached = true; }
+
+  bool is_detached = false;
+};
+
+// A session manager with small limits on node 0, and one session that has connected kTree.
+class SessionFixture : public files::FileClusterTest {
+ protected:
+  SessionFixture() {
+    lease.ExtendTo(environment.scheduler.GetTime() + kLeaseDuration);
+    manager.HandleView({.generation = Generation{5}, .members = {environment.self}});
+    session = StartSession();
+  }
+
+  SessionManager::Dependencies MakeDependencies() {
+    return {.generate_random_bytes =
+                [this](std::size_t size) {
+                  std::string bytes(size, '\0');
+                  for (char& byte : bytes) byte = static_cast<char>(random());
+                  return bytes;
+                },
+            .is_frozen = [this] { return is_frozen; }};
+  }
+
+  SessionPointer StartSession() {
+    SessionPointer started = manager.CreateSession({.name = "user"}, {.link = &link}).value();
+    EXPECT_EQ(simulation.RunTask(started->ConnectTree(kTree, "share")), Status::kSuccess);
+    return started;
+  }
+
+  Result<OpenedFile> TryOpen(std::string_view access = "rw", TreeId tree_id = kTree) {
+    return simulation.RunTask(session->Open(tree_id, "file", MakeOptions(access)));
+  }
+  HandleId OpenHandle(TreeId tree_id = kTree) { return TryOpen("rw", tree_id).value().handle_id; }
+
+  Status ChangeLocks(HandleId handle_id, const std::vector<LockElement>& elements) {
+    return GetStatus(simulation.RunTask(session->ChangeLocks(handle_id, elements)));
+  }
+
+  Task<Result<Version>> WaitForLock(HandleId handle_id, std::uint64_t request_id) {
+    return session->ChangeLocks(
+        handle_id, {&kExclusiveLock, 1},
+        WaitOptions{.request_id = RequestId{request_id}, .on_queued = [] {}});
+  }
+
+  // Asks another node.
+  bool IsFileOpen() {
+    return second.TryOpen("file", MakeOptions("r", "")) == Status::kSharingViolation;
+  }
+
+  void ExpireLease() { simulation.RunFor(kLeaseDuration); }
+  void RenewLease() { lease.ExtendTo(environment.scheduler.GetTime() + kLeaseDuration); }
+
+  static constexpr Duration kLeaseDuration = 100s;
+
+  Environment environment = first.process.GetEnvironment();
+  membership::Lease lease{environment.scheduler};
+  FakePolicy policy;
+  FakeLink link;
+  std::mt19937 random{1};
+  bool is_frozen = false;
+  Context context{
+      environment,
+      lease,
+      first.service,
+      policy,
+      {.max_tree_count = 2, .max_handle_count = 2000, .max_lock_count = 4, .max_waiter_count = 2}};
+  SessionManager manager{context, MakeDependencies()};
+  SessionPointer session;
+};
+
+}  // namespace godwit::sessions

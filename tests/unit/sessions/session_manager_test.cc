@@ -1,0 +1,112 @@
+#include "unit/sessions/session_fixture.h"
+
+namespace godwit::sessions {
+namespace {
+
+class SessionManagerTest : public SessionFixture {
+ protected:
+  SessionManagerTest() { OpenHandle(); }
+
+  Status FindSession(SessionManager& node, const std::string& token) {
+    return GetStatus(simulation.RunTask(node.FindResumableSession(token, 0)));
+  }
+
+  void ExpectReleaseAfter(Duration delay) {
+    simulation.RunFor(delay - 300ms);
+    EXPECT_TRUE(IsFileOpen());
+    simulation.RunFor(600ms);
+    EXPECT_FALSE(IsFileOpen());
+    EXPECT_EQ(FindSession(manager, session->GetResumeToken()), Status::kSessionLost);
+  }
+};
+
+TEST_F(SessionManagerTest, ExpiresDetachedSession) {
+  manager.DetachSession(*session);
+  ExpectReleaseAfter(10s);
+}
+
+TEST_F(SessionManagerTest, RestartsTimeoutAfterResume) {
+  manager.DetachSession(*session);
+  simulation.RunFor(8s);
+  manager.AttachSession(*session, {.link = &link});
+  manager.DetachSession(*session);
+  ExpectReleaseAfter(10s);
+}
+
+TEST_F(SessionManagerTest, StopsTimeoutWhileFrozen) {
+  manager.DetachSession(*session);
+  simulation.RunFor(4s);
+  is_frozen = true;
+  simulation.RunFor(30s);
+  is_frozen = false;
+  ExpectReleaseAfter(6s);
+}
+
+TEST_F(SessionManagerTest, StopsTimeoutAndRefusesLogonWhileSuspended) {
+  ExpireLease();
+  manager.DetachSession(*session);
+  simulation.RunFor(30s);
+  EXPECT_EQ(GetStatus(manager.CreateSession({}, {.link = &link})), Status::kRetry);
+  RenewLease();
+  ExpectReleaseAfter(10s);
+}
+
+TEST_F(SessionManagerTest, ResumeClosesPreviousConnection) {
+  FakeLink new_link;
+  manager.AttachSession(*session, {.link = &new_link});
+  simulation.RunFor(30s);
+  EXPECT_TRUE(link.is_detached);
+  EXPECT_FALSE(new_link.is_detached);
+  EXPECT_TRUE(IsFileOpen());
+}
+
+TEST_F(SessionManagerTest, RejectsEveryAlteredToken) {
+  EXPECT_EQ(FindSession(manager, session->GetResumeToken()), Status::kSuccess);
+  for (std::size_t index = 0; index < session->GetResumeToken().size(); ++index) {
+    std::string token = session->GetResumeToken();
+    token[index] ^= 1;
+    EXPECT_EQ(FindSession(manager, token), Status::kSessionLost) << "index=" << index;
+  }
+  EXPECT_TRUE(IsFileOpen());
+}
+
+TEST_F(SessionManagerTest, OtherNodeReportsLossOnlyAfterDeathOfHost) {
+  const Member host = environment.self;
+  const Member other = second.process.GetEnvironment().self;
+  SessionManager other_node({second.process.GetEnvironment(), lease, second.service, policy},
+                            MakeDependencies());
+  struct TestCase {
+    const char* name;
+    cluster_log::View view;
+    Status expected;
+  };
+  const TestCase test_cases[] = {
+      {"view predates the host", {.generation = Generation{4}, .members = {other}}, Status::kRetry},
+      {"member", {.generation = Generation{5}, .members = {host, other}}, Status::kRetry},
+      {"evicted",
+       {.generation = Generation{6}, .members = {other}, .evicted = {host}},
+       Status::kRetry},
+      {"dead", {.generation = Generation{7}, .members = {other}}, Status::kSessionLost},
+  };
+  for (const auto& [name, view, expected] : test_cases) {
+    other_node.HandleView(view);
+    EXPECT_EQ(FindSession(other_node, session->GetResumeToken()), expected) << name;
+  }
+}
+
+TEST_F(SessionManagerTest, EndsSessionThatCannotRepeatResponses) {
+  session->GetReplayLog().RetainResponse(std::string(context.limits.max_replay_bytes, 'x'));
+  EXPECT_EQ(FindSession(manager, session->GetResumeToken()), Status::kSessionLost);
+  EXPECT_FALSE(IsFileOpen());
+}
+
+TEST_F(SessionManagerTest, ForceCloseReleasesHandlesAndClosesConnection) {
+  EXPECT_THAT(manager.ListSessions(), testing::ElementsAre(session));
+  EXPECT_EQ(simulation.RunTask(manager.ForceCloseSession(session->GetId())), Status::kSuccess);
+  EXPECT_TRUE(link.is_detached);
+  EXPECT_FALSE(IsFileOpen());
+  EXPECT_THAT(manager.ListSessions(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace godwit::sessions

@@ -1,0 +1,130 @@
+#include "unit/sessions/session_fixture.h"
+
+namespace godwit::sessions {
+namespace {
+
+using files::FileService;
+using simulation::Future;
+using SessionTest = SessionFixture;
+
+constexpr LockElement kSharedLock{{0, 10}, LockElement::kShared | LockElement::kFailImmediately};
+constexpr LockElement kUnlock{{0, 10}, LockElement::kUnlock};
+
+TEST_F(SessionTest, RejectsUnknownTreesAndHandles) {
+  EXPECT_EQ(GetStatus(TryOpen("r", TreeId{9})), Status::kNetworkNameDeleted);
+  const HandleId handle_id = OpenHandle();
+  EXPECT_EQ(simulation.RunTask(StartSession()->Close(handle_id)), Status::kFileClosed);
+  EXPECT_EQ(simulation.RunTask(session->Close(handle_id)), Status::kSuccess);
+  EXPECT_NE(OpenHandle(), handle_id);
+  EXPECT_EQ(ChangeLocks(handle_id, {kSharedLock}), Status::kFileClosed);
+  EXPECT_EQ(simulation.RunTask(session->CallOnHandle(handle_id, &FileService::Flush)),
+            Status::kFileClosed);
+}
+
+TEST_F(SessionTest, AnswersNothingWithoutLease) {
+  const HandleId handle_id = OpenHandle();
+  ExpireLease();
+  Future open(session->Open(kTree, "file", MakeOptions("r")));
+  Future lock(session->ChangeLocks(handle_id, {&kSharedLock, 1}));
+  Future query(session->CallOnHandle(handle_id, &FileService::QueryInfo));
+  Future stat(session->CallOnTree(kTree, &FileService::StatPath, "file"));
+  Future echo(session->ConfirmLease());
+  const auto get_readiness = [&] {
+    RunUntilIdle();
+    return std::array{open.IsReady(), lock.IsReady(), query.IsReady(), stat.IsReady(),
+                      echo.IsReady()};
+  };
+  EXPECT_THAT(get_readiness(), testing::Each(false));
+  RenewLease();
+  EXPECT_THAT(get_readiness(), testing::Each(true));
+}
+
+TEST_F(SessionTest, AuthorizesTreeAgainOnlyAfterPolicyChange) {
+  const HandleId handle_id = OpenHandle();
+  EXPECT_EQ(policy.authorization_count, 1);
+
+  policy.SetAccess(files::TreeOptions{.root_path = "/share", .is_read_only = true});
+  EXPECT_EQ(GetStatus(TryOpen("w")), Status::kAccessDenied);
+  EXPECT_EQ(GetStatus(TryOpen("r")), Status::kSuccess);
+  EXPECT_EQ(policy.authorization_count, 2);
+
+  policy.SetAccess(Fail(Status::kAccessDenied));
+  EXPECT_EQ(GetStatus(TryOpen("r")), Status::kAccessDenied);
+  EXPECT_EQ(GetStatus(TryOpen("r")), Status::kAccessDenied);
+  EXPECT_EQ(simulation.RunTask(session->CallOnHandle(handle_id, &FileService::Write, 0, "new")),
+            Status::kSuccess);
+}
+
+TEST_F(SessionTest, LimitsTrees) {
+  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "share")), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "share")), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "other")),
+            Status::kInvalidParameter);
+  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{3}, "share")),
+            Status::kInsufficientResources);
+}
+
+TEST_F(SessionTest, LimitsHandlesAndReleasesAllOfThem) {
+  for (std::size_t index = 0; index < context.limits.max_handle_count; ++index) OpenHandle();
+  EXPECT_EQ(GetStatus(TryOpen()), Status::kInsufficientResources);
+  EXPECT_EQ(simulation.RunTask(manager.EndSession(session)), Status::kSuccess);
+  EXPECT_FALSE(IsFileOpen());
+}
+
+TEST_F(SessionTest, CountsOnlyHeldLocksAgainstLimit) {
+  const HandleId handle_id = OpenHandle();
+  EXPECT_EQ(ChangeLocks(handle_id, std::vector(4, kSharedLock)), Status::kSuccess);
+  EXPECT_EQ(ChangeLocks(handle_id, {kSharedLock}), Status::kInsufficientResources);
+  EXPECT_EQ(ChangeLocks(handle_id, {kUnlock, {{50, 1}, LockElement::kUnlock}, kUnlock}),
+            Status::kRangeNotLocked);
+  EXPECT_EQ(ChangeLocks(handle_id, {kExclusiveLock}), Status::kLockNotGranted);
+  EXPECT_EQ(session->GetLockCount(), 3);
+  EXPECT_EQ(simulation.RunTask(session->Close(handle_id)), Status::kSuccess);
+  EXPECT_EQ(session->GetLockCount(), 0);
+}
+
+TEST_F(SessionTest, LimitsAndCancelsWaiters) {
+  ASSERT_EQ(second.Open("file", "rw").ChangeLocks({kExclusiveLock}), Status::kSuccess);
+  const HandleId handle_id = OpenHandle();
+  Future cancelled(WaitForLock(handle_id, 1));
+  Future remaining(WaitForLock(handle_id, 2));
+  EXPECT_EQ(GetStatus(simulation.RunTask(WaitForLock(handle_id, 3))),
+            Status::kInsufficientResources);
+
+  session->CancelLock(RequestId{1});
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(cancelled.GetResult()), Status::kCancelled);
+  EXPECT_THAT(session->GetQueuedRequests(), testing::ElementsAre(RequestId{2}));
+
+  EXPECT_EQ(simulation.RunTask(session->Close(handle_id)), Status::kSuccess);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(remaining.GetResult()), Status::kRangeNotLocked);
+  EXPECT_EQ(session->GetLockCount(), 0);
+}
+
+TEST_F(SessionTest, DisconnectRemovesWaitersBeforeLocksAndKeepsOtherTrees) {
+  ASSERT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "share")), Status::kSuccess);
+  const HandleId other_tree_handle = OpenHandle(TreeId{2});
+  const std::array handle_ids = {OpenHandle(), OpenHandle(), OpenHandle()};
+  ASSERT_EQ(ChangeLocks(handle_ids[1], {kExclusiveLock}), Status::kSuccess);
+  Future first_waiter(WaitForLock(handle_ids[0], 1));
+  Future second_waiter(WaitForLock(handle_ids[2], 2));
+  RunUntilIdle();
+
+  EXPECT_EQ(simulation.RunTask(session->DisconnectTree(kTree)), Status::kSuccess);
+  EXPECT_EQ(GetStatus(first_waiter.GetResult()), Status::kRangeNotLocked);
+  EXPECT_EQ(GetStatus(second_waiter.GetResult()), Status::kRangeNotLocked);
+  EXPECT_EQ(ChangeLocks(other_tree_handle, {kExclusiveLock}), Status::kSuccess);
+}
+
+TEST_F(SessionTest, ClosesHandleWhoseOpenOutlivesSession) {
+  Future open(session->Open(kTree, "file", MakeOptions("r")));
+  manager.AbandonSession(*session);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(open.GetResult()), Status::kNetworkNameDeleted);
+  EXPECT_EQ(first.GetCount("sessions.opens_after_disconnect"), 1);
+  EXPECT_FALSE(IsFileOpen());
+}
+
+}  // namespace
+}  // namespace godwit::sessions

@@ -1,5 +1,8 @@
 #include "unit/sessions/session_fixture.h"
 
+// file_cluster.cc instantiates this suite of the file tests.
+GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(SemanticsTest);
+
 namespace godwit::sessions {
 namespace {
 

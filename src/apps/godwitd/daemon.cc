@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include "frontend/native/server.h"
 #include "node/node.h"
 #include "platform/async_log.h"
 #include "platform/random.h"
@@ -90,11 +91,14 @@ class Daemon {
                .storage = record_.storage,
                .transport = reliable_transport_,
                .generate_random_bytes = platform::GenerateRandomBytes},
-              GetNodeOptions(configuration, credentials)) {}
+              GetNodeOptions(configuration, credentials)),
+        native_server_(record_.events, credentials.server_tls, node_.GetSessionManager()),
+        client_endpoint_(configuration.client_endpoints.at(self_.id)) {}
 
   [[noreturn]] void Run() {
     ExitOnError(datagram_transport_.Start());
     ExitOnError(reliable_transport_.Start());
+    ExitOnError(native_server_.Listen(client_endpoint_));
     log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
                           self_.incarnation);
     std::jthread signal_thread([this] { WaitForStopSignal(); });
@@ -128,6 +132,8 @@ class Daemon {
   platform::TcpDatagramTransport datagram_transport_;
   platform::TcpReliableTransport reliable_transport_;
   node::Node node_;
+  frontend::native::Server native_server_;
+  const platform::Endpoint client_endpoint_;
 };
 
 }  // namespace

@@ -5,3 +5,5 @@ godwit_add_library(simulation
 target_include_directories(godwit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 godwit_add_test(simulation SOURCES simulation_test.cc DEPENDS godwit::simulation)
+
+add_subdirectory(cluster)

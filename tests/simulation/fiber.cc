@@ -2,6 +2,7 @@
 
 #if __has_feature(address_sanitizer)
 #include <sanitizer/asan_interface.h>
+#include <sanitizer/lsan_interface.h>
 
 // Boost's entry frame outlives the last announced switch, so it cannot be on a fake stack.
 extern "C" const char* __asan_default_options() { return "detect_stack_use_after_return=0"; }
@@ -39,6 +40,12 @@ Fiber::Fiber(Callback body)
                        AnnounceSwitch();
                        return std::move(other_context_);
                      }) {}
+
+Fiber::~Fiber() {
+#if __has_feature(address_sanitizer)
+  if (other_context_) __lsan_ignore_object(stack_memory_.release());
+#endif
+}
 
 void Fiber::SwitchContext() {
   AnnounceSwitch();

@@ -16,8 +16,11 @@ class Fiber {
   explicit Fiber(Callback body);
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
+  // Does not unwind an unfinished body, whose heap objects therefore leak: it may be suspended
+  // inside a destructor, which no exception can leave.
+  ~Fiber();
 
-  // Runs the body until it calls Suspend or returns. It must return before the fiber is destroyed.
+  // Runs the body until it calls Suspend or returns.
   void Resume() { SwitchContext(); }
   void Suspend() { SwitchContext(); }
 
@@ -34,7 +37,9 @@ class Fiber {
   Callback body_;
   std::unique_ptr<char[]> stack_memory_;
   Stack other_stack_;
-  boost::context::fiber other_context_;
+  union {
+    boost::context::fiber other_context_;  // Its destructor would unwind the body.
+  };
 };
 
 }  // namespace godwit::simulation

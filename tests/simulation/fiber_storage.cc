@@ -13,12 +13,12 @@ class FiberStorage::Worker {
       : storage_(storage),
         simulation_(storage.simulation_),
         file_system_(simulation_.GetVolume(), storage.descriptors_, storage.self_,
-                     [this](const FileCall& call) { return AdmitCall(call); }),
+                     [this](const FileCall& call) { AdmitCall(call); }),
         fiber_([this] { RunJobs(); }) {}
 
   ~Worker() {
     GODWIT_CHECK(!is_running_, "a job cannot crash its own process; use Process::Kill");
-    fiber_.Resume();
+    if (!is_in_job_) fiber_.Resume();
   }
 
   void StartJob(Job job, Callback completion) {
@@ -37,23 +37,20 @@ class FiberStorage::Worker {
   }
 
  private:
-  struct JobAborted {};
-
-  void RunJobs() try {
+  void RunJobs() {
     while (!storage_.is_aborted_) {
+      is_in_job_ = true;
       WaitUntilRunnable();
       file_system_.SetCredentials(std::nullopt);
       std::exchange(job_, nullptr)(file_system_);
       storage_.loop_.Post(std::move(completion_));
       storage_.idle_workers_.push_back(this);
+      is_in_job_ = false;
       fiber_.Suspend();
     }
-  } catch (const JobAborted&) {
-    return;
   }
 
-  bool AdmitCall(const FileCall& call) {
-    if (storage_.is_aborted_) return false;  // A destructor's call during unwinding.
+  void AdmitCall(const FileCall& call) {
     const bool is_write = call.IsModifying();
     while (!IsRunnable() || (is_write && storage_.loop_.GetTime() >= storage_.lease_expiry_)) {
       WaitForWakeup();
@@ -61,7 +58,7 @@ class FiberStorage::Worker {
     storage_.write_count_ += is_write;
     if (storage_.observer_) storage_.observer_(call);
     ScheduleResume();
-    SuspendJob();
+    fiber_.Suspend();
     WaitUntilRunnable();
 
     storage_.stalled_write_count_ += is_write;
@@ -70,7 +67,6 @@ class FiberStorage::Worker {
     storage_.write_count_ -= is_write;
     if (!is_write) WaitUntilRunnable();
     storage_.ReportIfDrained();
-    return true;
   }
 
   bool IsRunnable() const { return !storage_.is_paused_ && !storage_.is_stopped_; }
@@ -81,12 +77,7 @@ class FiberStorage::Worker {
 
   void WaitForWakeup() {
     storage_.blocked_workers_.push_back(this);
-    SuspendJob();
-  }
-
-  void SuspendJob() {
     fiber_.Suspend();
-    if (storage_.is_aborted_) throw JobAborted{};
   }
 
   FiberStorage& storage_;
@@ -95,6 +86,7 @@ class FiberStorage::Worker {
   Job job_;
   Callback completion_;
   bool is_running_ = false;
+  bool is_in_job_ = false;
   Fiber fiber_;
 };
 

@@ -13,8 +13,6 @@ class Simulation;
 
 // Runs each job on a fiber, which is suspended for a random latency before every FileSystem call
 // except CloseFile. Jobs therefore interleave with each other and with all event loops.
-//
-// An aborted job is unwound by an exception, so a destructor in a job calls only CloseFile.
 class FiberStorage final : public Storage {
  public:
   FiberStorage(Simulation& simulation, Member self, Scheduler& loop, DescriptorTable& descriptors);
@@ -44,7 +42,7 @@ class FiberStorage final : public Storage {
   // kernel, where a signal does not stop it. `on_drained` runs in a new event after the last one.
   void Drain(Callback on_drained);
 
-  // Unwinds all jobs. Requires: the caller is not one of them.
+  // Ends all jobs where they are, without destructors. Requires: the caller is not one of them.
   void AbortJobs();
 
  private:

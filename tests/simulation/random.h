@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <random>
+#include <string>
 
 #include "base/time.h"
 
@@ -30,6 +31,12 @@ class Random {
 
   bool DrawBool(double probability) {
     return static_cast<double>(engine_() >> 11) * 0x1p-53 < probability;
+  }
+
+  std::string DrawBytes(std::size_t size) {
+    std::string bytes(size, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(engine_());
+    return bytes;
   }
 
   // Requires: `values` is not empty.

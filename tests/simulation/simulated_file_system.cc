@@ -87,7 +87,7 @@ template <typename Apply>
 std::invoke_result_t<Apply> SimulatedFileSystem::RunCall(FileOperation operation,
                                                          const std::string& path, Apply apply) {
   const FileCall call{caller_, operation, path};
-  if (gate_ && !gate_(call)) return Fail(errc::io_error);
+  if (gate_) gate_(call);
   const auto fault = volume_.injector_ ? volume_.injector_(call) : std::nullopt;
   if (!fault) return apply();
   if constexpr (std::is_same_v<std::invoke_result_t<Apply>, SystemResult<>>) {
@@ -99,10 +99,10 @@ std::invoke_result_t<Apply> SimulatedFileSystem::RunCall(FileOperation operation
 template <typename Apply>
 std::invoke_result_t<Apply, SimulatedFileSystem::File&> SimulatedFileSystem::RunCall(
     FileOperation operation, Descriptor descriptor, std::string_view name, Apply apply) {
-  const InodePointer inode = descriptors_.GetFile(descriptor).inode;
+  const Inode* inode = descriptors_.GetFile(descriptor).inode.get();
   return RunCall(operation, JoinPath(descriptors_.GetFile(descriptor).path, name), [&] {
     File& file = descriptors_.GetFile(descriptor);
-    GODWIT_CHECK(file.inode == inode, "descriptor {} was reused during a call",
+    GODWIT_CHECK(file.inode.get() == inode, "descriptor {} was reused during a call",
                  ToInteger(descriptor));
     return apply(file);
   });

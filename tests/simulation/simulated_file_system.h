@@ -40,9 +40,8 @@ class DescriptorTable {
 // One thread's POSIX calls on a Volume. Without credentials it has the permissions of root.
 class SimulatedFileSystem final : public FileSystem {
  public:
-  // Runs before each call except CloseFile, and may suspend the thread. The call fails without
-  // effect if it returns false.
-  using CallGate = Function<bool(const FileCall&)>;
+  // Runs before each call except CloseFile, and may suspend the thread.
+  using CallGate = Function<void(const FileCall&)>;
 
   SimulatedFileSystem(Volume& volume, DescriptorTable& descriptors, Member caller,
                       CallGate gate = nullptr)

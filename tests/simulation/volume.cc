@@ -67,8 +67,8 @@ void Volume::LoseUnsyncedState() {
     GODWIT_CHECK(inode->open_count == 0, "inode {} is open in a running process", number);
     inode->metadata.link_count = 0;
   }
-  inodes_.clear();
   RestoreSyncedState(root_);
+  std::erase_if(inodes_, [](const auto& entry) { return entry.second->metadata.link_count == 0; });
 }
 
 void Volume::LoseCachedData(NodeId host) {
@@ -146,7 +146,7 @@ void Volume::AddDurableEntry(std::string_view path, const std::shared_ptr<Inode>
 void Volume::RestoreSyncedState(const std::shared_ptr<Inode>& inode) {
   if (++inode->metadata.link_count > 1) return;
   // An unsynced unlink can bring back a file whose number was reused meanwhile.
-  if (!inodes_.emplace(inode->metadata.inode, inode).second) AssignNumber(inode);
+  if (inodes_.emplace(inode->metadata.inode, inode).first->second != inode) AssignNumber(inode);
   RevertData(*inode);
   inode->entries = inode->synced_entries;
   for (const auto& [name, child] : inode->entries) RestoreSyncedState(child);

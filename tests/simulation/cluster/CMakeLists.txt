@@ -1,0 +1,26 @@
+godwit_add_library(cluster_simulation
+  SOURCES
+    client_connection.cc
+    client_session.cc
+    clients.cc
+    cluster.cc
+    counter_workload.cc
+    daemon.cc
+    document_workload.cc
+    fault_generator.cc
+    fault_history.cc
+    lock_history.cc
+    lock_workload.cc
+    name_workload.cc
+    run.cc
+    scenario.cc
+    transaction_workload.cc
+  DEPENDS godwit::native_frontend godwit::node godwit::simulation absl::strings)
+
+godwit_add_executable(godwit-sim
+  SOURCES main.cc report.cc
+  DEPENDS godwit::cluster_simulation CLI11::CLI11 Threads::Threads)
+
+godwit_add_test(cluster_simulation
+  SOURCES lock_history_test.cc run_test.cc
+  DEPENDS godwit::cluster_simulation)

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/client_connection.h"
+
+namespace godwit::simulation {
+
+struct OpenArguments {
+  std::string path;
+  std::uint64_t file_id = 0;  // If the path always names this file, a refusal is checked too.
+  std::uint32_t access = kReadAccess | kWriteAccess;
+  std::uint32_t share = kAllAccess;
+  proto::OpenRequest::Disposition disposition = proto::OpenRequest::OPEN;
+  bool delete_on_close = false;
+};
+
+struct LockArguments {
+  // What the client does a short time after it has sent the request.
+  enum class Interruption : std::uint8_t { kNone, kCancel, kClose };
+
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  bool is_exclusive = true;
+  Duration timeout{};  // Whole milliseconds, or kNever.
+  Interruption interruption = Interruption::kNone;
+};
+
+struct ClientHandle {
+  bool IsClosed() const { return open->release_request_time != kNever; }
+
+  Acquisition* open = nullptr;
+  std::vector<Acquisition*> locks;  // Granted or pending.
+};
+
+// One session of a simulated client. It records each request in the lock history, and reports a
+// status that the request can never have. Once the session is lost, requests fail with
+// kSessionLost.
+class ClientSession {
+ public:
+  ClientSession(Cluster& cluster, Daemon& daemon, Scheduler& scheduler,
+                std::deque<Acquisition>& history, int index);
+
+  ClientConnection& GetConnection() { return connection_; }
+  bool IsLost() const { return connection_.IsLost(); }
+
+  Task<> Start();
+  Task<> LogOff();
+  Task<> SleepForThinkTime();
+
+  Task<Result<ClientHandle>> Open(OpenArguments arguments);
+  Task<Status> Close(ClientHandle& handle);
+  Task<Status> Lock(ClientHandle& handle, LockArguments arguments);
+  // Requires: the handle has a lock on exactly this range.
+  Task<> Unlock(ClientHandle& handle, std::uint64_t offset, std::uint64_t length);
+  Task<Result<std::string>> Read(ClientHandle& handle, std::uint64_t offset, std::uint32_t length);
+  Task<Status> Write(ClientHandle& handle, std::uint64_t offset, std::string data);
+  Task<Status> Flush(ClientHandle& handle);
+  Task<Status> Rename(ClientHandle& handle, std::string new_path, bool can_replace);
+  Task<Status> RenamePath(std::string path, std::string new_path, bool can_replace);
+  Task<Status> RemovePath(std::string path);
+  Task<Result<proto::AdminResponse>> Administer(proto::AdminRequest admin_request);
+
+ private:
+  Acquisition& AddAcquisition(Acquisition::Type type, const ClientHandle& handle,
+                              std::uint64_t offset, std::uint64_t length);
+  Task<> InterruptLock(ClientHandle& handle, Acquisition& lock, std::uint64_t request_id,
+                       LockArguments::Interruption interruption);
+  Task<proto::Response> Call(proto::Request request, Acquisition* acquisition = nullptr);
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Scheduler& scheduler_;
+  std::deque<Acquisition>& history_;
+  ClientConnection connection_;
+  WaitQueue interruption_end_{scheduler_};
+};
+
+}  // namespace godwit::simulation

@@ -1,0 +1,154 @@
+#include "simulation/cluster/cluster.h"
+
+#include <algorithm>
+
+namespace godwit::simulation {
+
+Cluster::Cluster(Simulation& simulation, Scenario scenario)
+    : simulation_(simulation),
+      scenario_(std::move(scenario)),
+      logger_(simulation.CreateLogger("simulator")),
+      descriptors_(simulation.GetVolume()),
+      file_system_(simulation.GetVolume(), descriptors_, Member{}),
+      log_(file_system_, std::string(kClusterDirectory)) {
+  logger_.info("{}", FormatScenario(scenario_));
+  simulation_.GetNetwork().SetLatency(20us, scenario_.max_network_latency);
+  simulation_.SetStorageLatency(1us, scenario_.max_storage_latency);
+  Volume& volume = simulation_.GetVolume();
+  if (!scenario_.has_birth_times) volume.DisableBirthTimes();
+  volume.CreateDirectories(kClusterDirectory);
+  volume.CreateDirectories(kShareDirectory);
+  const auto result = log_.CreateCluster(simulation_.GetRandom().DrawBits());
+  GODWIT_CHECK(result, "cannot create the cluster in {}", kClusterDirectory);
+  volume.SetFaultInjector(std::bind_front(&Cluster::HandleFileCall, this));
+  for (const NodeId node : GetNodeIds()) SuperviseDaemon(node);
+}
+
+std::vector<Daemon*> Cluster::GetRunningDaemons() {
+  std::vector<Daemon*> daemons;
+  for (const auto& [node, host] : hosts_) {
+    if (host.daemon->GetProcess().IsRunning()) daemons.push_back(host.daemon);
+  }
+  return daemons;
+}
+
+bool Cluster::IsHealthy() {
+  return std::ranges::all_of(hosts_, [this](const auto& entry) {
+    Daemon& daemon = *entry.second.daemon;
+    return daemon.GetProcess().IsRunning() && daemon.GetNode().IsServing() &&
+           daemon.GetNode().GetThawedGeneration() == generation_;
+  });
+}
+
+void Cluster::PowerOffHost(NodeId node) {
+  RecordEvent("host.power_off", node);
+  hosts_[node].daemon->Halt();
+  ++hosts_[node].boot_count;
+  simulation_.GetVolume().LoseCachedData(node);
+}
+
+void Cluster::PowerOffAll() {
+  for (const NodeId node : GetNodeIds()) PowerOffHost(node);
+  simulation_.GetVolume().LoseUnsyncedState();
+  // The log may have lost an entry that was never synced.
+  log_cursor_ = log_.ReadStateChanges({}).value().cursor;
+}
+
+void Cluster::DelayRestart(NodeId node, Duration delay) {
+  hosts_[node].restart_time = simulation_.GetTime() + delay;
+}
+
+void Cluster::FailFenceAgentFor(Duration duration) {
+  fence_agent_repair_time_ = std::max(fence_agent_repair_time_, simulation_.GetTime() + duration);
+}
+
+void Cluster::RecordEvent(std::string_view name, NodeId node) {
+  logger_.info("{}: node={}", name, node);
+  counters_.Increment(name);
+}
+
+std::map<std::string_view, std::uint64_t> Cluster::SumCounters() {
+  auto counts = counters_.GetCounts();
+  for (Daemon& daemon : daemons_) {
+    for (const Loop loop : {Loop::kRecord, Loop::kControl}) {
+      for (const auto& [name, count] : daemon.GetProcess().GetCounters(loop).GetCounts()) {
+        counts[name] += count;
+      }
+    }
+  }
+  return counts;
+}
+
+void Cluster::ReportViolation(std::string description) {
+  logger_.error("violation: {}", description);
+  violations_.push_back(std::move(description));
+}
+
+void Cluster::SuperviseDaemon(NodeId node) {
+  const Host& host = hosts_[node];
+  const bool has_exited = host.daemon == nullptr || host.daemon->GetProcess().HasExited();
+  if (has_exited && simulation_.GetTime() >= host.restart_time) StartDaemon(node);
+  simulation_.Schedule(simulation_.GetRandom().DrawDuration(1ms, 300ms),
+                       [this, node] { SuperviseDaemon(node); });
+}
+
+void Cluster::StartDaemon(NodeId node) {
+  RecordEvent("host.daemon_start", node);
+  const bool is_single_host = GetFencingMethod() == membership::FencingMethod::kProcess;
+  const std::string host_id = fmt::format("host-{}", is_single_host ? NodeId{0} : node);
+  Daemon& daemon = daemons_.emplace_back(
+      *this, node,
+      membership::ProcessIdentity{
+          .host_id = host_id,
+          .boot_id = fmt::format("{}-boot-{}", host_id, hosts_[node].boot_count),
+          .process_id = static_cast<std::uint32_t>(daemons_.size() + 1)});
+  hosts_[node].daemon = &daemon;
+  for (const Loop loop : {Loop::kRecord, Loop::kControl}) {
+    daemon.GetProcess().GetCounters(loop).SetObserver([this, &daemon](std::string_view name) {
+      if (name != "node.message_sent") logger_.trace("counter {}: node={}", name, daemon.GetId());
+      if (hooks_.handle_counter) hooks_.handle_counter(daemon, name);
+    });
+    daemon.GetProcess().GetStorage(loop).SetCallObserver([this, &daemon](const FileCall& call) {
+      if (hooks_.handle_call_start) hooks_.handle_call_start(daemon, call);
+    });
+  }
+}
+
+std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
+  if (call.caller == Member{}) return std::nullopt;
+  if (call.operation == FileOperation::kLink) simulation_.Schedule({}, [this] { ReadViews(); });
+  if (call.IsModifying() && call.path.starts_with(kShareDirectory)) {
+    logger_.trace("storage call: node={} operation={} path={}", call.caller.id,
+                  ToInteger(call.operation), call.path);
+    if (hosts_[call.caller.id].daemon->GetHistory().death_generation) {
+      ReportViolation(
+          fmt::format("a write took effect after its node was declared dead: node={} path={}",
+                      call.caller.id, call.path));
+    }
+  }
+  return hooks_.inject_error ? hooks_.inject_error(call) : std::nullopt;
+}
+
+void Cluster::ReadViews() {
+  const auto changes = log_.ReadStateChanges(log_cursor_);
+  GODWIT_CHECK(changes, "cannot read the log after index {}", log_cursor_.tail_index);
+  log_cursor_ = changes->cursor;
+  const Duration now = simulation_.GetTime();
+  for (const cluster_log::ClusterState& state : changes->states) {
+    generation_ = state.view.generation;
+    for (Daemon& daemon : daemons_) {
+      DaemonHistory& history = daemon.GetHistory();
+      const Member member = daemon.GetProcess().GetMember();
+      if (state.view.HasMember(member)) {
+        history.admission_time = std::min(history.admission_time, now);
+      } else if (history.admission_time != kNever && !history.death_generation) {
+        history.eviction_time = std::min(history.eviction_time, now);
+        if (std::ranges::count(state.view.evicted, member) > 0) continue;
+        history.death_time = now;
+        history.death_generation = generation_;
+      }
+    }
+  }
+}
+
+}  // namespace godwit::simulation

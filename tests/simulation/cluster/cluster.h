@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "cluster_log/cluster_log.h"
+#include "simulation/cluster/daemon.h"
+#include "simulation/cluster/scenario.h"
+
+namespace godwit::simulation {
+
+// The hosts of one run, each with a supervisor that restarts its daemon.
+class Cluster {
+ public:
+  // Hooks for fault generators. Each runs inside the event that it reports.
+  struct FaultHooks {
+    Function<void(Daemon&, std::string_view counter)> handle_counter;
+    Function<void(Daemon&, const FileCall&)> handle_call_start;
+    Volume::FaultInjector inject_error;
+  };
+
+  // Creates the cluster directory and starts every node.
+  Cluster(Simulation& simulation, Scenario scenario);
+
+  Simulation& GetSimulation() { return simulation_; }
+  const Scenario& GetScenario() const { return scenario_; }
+  const std::vector<NodeId>& GetNodeIds() const {
+    return scenario_.node_options.membership.node_ids;
+  }
+  membership::FencingMethod GetFencingMethod() const {
+    return scenario_.node_options.membership.fencing_method;
+  }
+  spdlog::logger& GetLogger() { return logger_; }
+
+  // Every incarnation so far. None is destroyed before the cluster is.
+  std::deque<Daemon>& GetDaemons() { return daemons_; }
+  std::vector<Daemon*> GetRunningDaemons();
+
+  // Returns true if every node serves in the generation of the log's latest view.
+  bool IsHealthy();
+
+  // Halts the host, discards its cached writes and boots it again. Under `process` fencing all
+  // nodes share one host, so only PowerOffAll applies.
+  void PowerOffHost(NodeId node);
+  void PowerOffAll();  // The storage too.
+  void DelayRestart(NodeId node, Duration delay);
+  void FailFenceAgentFor(Duration duration);
+  bool IsFenceAgentFailing() const { return simulation_.GetTime() < fence_agent_repair_time_; }
+  void SetFaultHooks(FaultHooks hooks) { hooks_ = std::move(hooks); }
+
+  // Counts and logs an event of the simulator. `name` must have static storage duration.
+  void RecordEvent(std::string_view name, NodeId node);
+  void CountAnswer(Status status) { counters_.Increment(GetStatusName(status)); }
+  // Returns these counts together with those of all incarnations.
+  std::map<std::string_view, std::uint64_t> SumCounters();
+
+  void ReportViolation(std::string description);
+  const std::vector<std::string>& GetViolations() const { return violations_; }
+
+ private:
+  struct Host {
+    Daemon* daemon = nullptr;
+    int boot_count = 0;
+    Duration restart_time{};
+  };
+
+  void SuperviseDaemon(NodeId node);
+  void StartDaemon(NodeId node);
+  std::optional<FileFault> HandleFileCall(const FileCall& call);
+  void ReadViews();
+
+  Simulation& simulation_;
+  Scenario scenario_;
+  spdlog::logger logger_;
+  Counters counters_;
+  FaultHooks hooks_;
+  std::vector<std::string> violations_;
+  DescriptorTable descriptors_;
+  SimulatedFileSystem file_system_;
+  cluster_log::ClusterLog log_;
+  cluster_log::Cursor log_cursor_;
+  Generation generation_{};
+  Duration fence_agent_repair_time_{};
+  std::map<NodeId, Host> hosts_;
+  std::deque<Daemon> daemons_;
+};
+
+}  // namespace godwit::simulation

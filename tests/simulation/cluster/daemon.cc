@@ -1,0 +1,79 @@
+#include "simulation/cluster/daemon.h"
+
+#include "simulation/cluster/cluster.h"
+
+namespace godwit::simulation {
+
+Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity)
+    : cluster_(cluster),
+      identity_(std::move(identity)),
+      process_(cluster.GetSimulation(), id),
+      node_(
+          {.environment = process_.GetEnvironment(Loop::kControl),
+           .storage = process_.GetStorage(Loop::kControl),
+           .transport = process_.GetDatagramTransport(),
+           .host = *this,
+           .extend_storage_lease = [this](Time expiry) { record_storage_.SetLeaseExpiry(expiry); }},
+          {.environment = process_.GetEnvironment(),
+           .storage = record_storage_,
+           .transport = process_.GetReliableTransport(),
+           .generate_random_bytes =
+               std::bind_front(&Random::DrawBytes, &cluster.GetSimulation().GetRandom())},
+          cluster.GetScenario().node_options) {
+  record_storage_.SetLeaseExpiry(Time::min());
+}
+
+void Daemon::Kill() {
+  if (!process_.IsRunning()) return;
+  Simulation& simulation = cluster_.GetSimulation();
+  history_.stop_time = simulation.GetTime();
+  process_.Kill();
+  // This method assumes a file system that discards the writes of a client that it has lost.
+  if (cluster_.GetFencingMethod() == membership::FencingMethod::kStorage) process_.Crash();
+  simulation.Schedule(cluster_.GetScenario().max_network_latency, [this] {
+    for (Daemon* peer : cluster_.GetRunningDaemons()) {
+      peer->process_.GetEventLoop(Loop::kControl).Post([this, peer] {
+        peer->node_.HandleConnectionLoss(GetId());
+      });
+    }
+  });
+}
+
+void Daemon::Halt() {
+  history_.stop_time = std::min(history_.stop_time, cluster_.GetSimulation().GetTime());
+  process_.Crash();
+}
+
+void Daemon::ArmKillTimer(Time deadline) {
+  if (!cluster_.GetScenario().has_kill_timer) return;
+  EventQueue& events = cluster_.GetSimulation().GetEventQueue();
+  if (kill_timer_) events.Cancel(*kill_timer_);
+  const Duration delay = deadline - process_.GetEventLoop().GetTime();
+  kill_timer_ = events.Schedule(std::max(delay, Duration::zero()), [this] {
+    if (process_.IsRunning()) cluster_.RecordEvent("host.kill_timer_expiry", GetId());
+    Kill();
+  });
+}
+
+void Daemon::RunFenceAgent(Member target, FenceCompletion completion) {
+  Simulation& simulation = cluster_.GetSimulation();
+  const Duration run_time = simulation.GetRandom().DrawDuration(10ms, 1500ms);
+  simulation.Schedule(run_time, [this, target, report = std::move(completion)]() mutable {
+    if (!process_.IsRunning()) return;
+    Result<void, std::string> result;
+    if (cluster_.IsFenceAgentFailing()) {
+      result = Fail(std::string("the power switch is unreachable"));
+    } else if (!cluster_.GetScenario().is_fence_agent_inert) {
+      cluster_.PowerOffHost(target.id);
+    }
+    process_.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(report), result));
+  });
+}
+
+void Daemon::ExitProcess(const std::string& reason) {
+  cluster_.ReportViolation(
+      fmt::format("a node refused to serve: node={} reason={}", GetId(), reason));
+  Kill();
+}
+
+}  // namespace godwit::simulation

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "node/node.h"
+#include "simulation/cluster/lock_history.h"
+#include "simulation/process.h"
+
+namespace godwit::simulation {
+
+class Cluster;
+
+// What the simulator knows of an incarnation. The views are read from the cluster log, not
+// reported by any node.
+struct DaemonHistory {
+  Duration admission_time = kNever;
+  Duration eviction_time = kNever;
+  Duration death_time = kNever;  // The first view that does not even list it as evicted.
+  std::optional<Generation> death_generation;
+  Duration stop_time = kNever;  // When the process crashed or was killed.
+};
+
+// One simulated godwitd: a Node, and the operating system services that it uses.
+class Daemon final : membership::Host {
+ public:
+  Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity);
+  ~Daemon() override { process_.Crash(); }
+
+  NodeId GetId() const { return process_.GetMember().id; }
+  Process& GetProcess() { return process_; }
+  node::Node& GetNode() { return node_; }
+  DaemonHistory& GetHistory() { return history_; }
+
+  // SIGKILL. The peers see their connections close.
+  void Kill();
+  // The host stops: no write in its kernel takes effect, and the peers notice only silence.
+  void Halt();
+
+ private:
+  membership::ProcessIdentity GetIdentity() const override { return identity_; }
+  void ArmKillTimer(Time deadline) override;
+  bool HasWriteInFlight() const override { return record_storage_.GetWriteCount() > 0; }
+  void RunFenceAgent(Member target, FenceCompletion completion) override;
+  void RestartProcess() override { Kill(); }
+  void ExitProcess(const std::string& reason) override;
+
+  Cluster& cluster_;
+  membership::ProcessIdentity identity_;
+  DaemonHistory history_;
+  std::optional<EventQueue::EventId> kill_timer_;
+  Process process_;
+  FiberStorage& record_storage_ = process_.GetStorage();
+  node::Node node_;
+};
+
+}  // namespace godwit::simulation

@@ -1,0 +1,90 @@
+#include <algorithm>
+
+#include "simulation/cluster/workload.h"
+
+namespace godwit::simulation {
+namespace {
+
+constexpr const char* kPath = "documents/report";
+
+class DocumentWorkload final : public Workload {
+ public:
+  explicit DocumentWorkload(Cluster& cluster)
+      : cluster_(cluster), simulation_(cluster.GetSimulation()) {
+    simulation_.GetVolume().WriteFile(GetStoragePath(kPath), "initial");
+    confirmation_times_["initial"] = Duration::zero();
+  }
+
+  Task<> RunIteration(ClientSession& session) override {
+    return simulation_.GetRandom().DrawBool(0.5) ? SaveDocument(session) : ReadDocument(session);
+  }
+
+  Task<> CheckFinalState(ClientSession& session) override {
+    co_await ReadDocument(session);
+    const Duration start_time = simulation_.GetTime();
+    co_await SaveDocument(session);
+    if (latest_save_time_ < start_time) cluster_.ReportViolation("the final save failed");
+  }
+
+ private:
+  Task<> SaveDocument(ClientSession& session) {
+    const std::string content = fmt::format("<version {}>", ++save_count_);
+    const std::string temporary_path = fmt::format("documents/{}.tmp", save_count_);
+    auto handle = co_await session.Open(
+        {.path = temporary_path, .share = 0, .disposition = proto::OpenRequest::CREATE});
+    if (!handle) co_return;
+    const Status write_status = co_await session.Write(*handle, 0, content);
+    if (co_await session.Close(*handle) != Status::kSuccess || write_status != Status::kSuccess)
+      co_return;
+
+    const Duration request_time = simulation_.GetTime();
+    confirmation_times_[content] = kNever;
+    const Status status = co_await session.RenamePath(temporary_path, kPath, /*can_replace=*/true);
+    if (status == Status::kSuccess) {
+      confirmation_times_[content] = simulation_.GetTime();
+      latest_save_time_ = std::max(latest_save_time_, request_time);
+    } else if (co_await session.RemovePath(temporary_path) != Status::kSuccess) {
+      co_return;
+    }
+    // A deletion is not confirmed as saved, so a power loss, which ends the session, may undo it.
+    if (!session.IsLost() && simulation_.GetVolume().FindInode(GetStoragePath(temporary_path))) {
+      cluster_.ReportViolation("a renamed or deleted name exists: path=" + temporary_path);
+    }
+  }
+
+  Task<> ReadDocument(ClientSession& session) {
+    const Duration latest_save_time = latest_save_time_;
+    auto handle = co_await session.Open({.path = kPath, .access = kReadAccess});
+    if (!handle) {
+      if (handle.error() != Status::kSessionLost && handle.error() != Status::kRetry) {
+        cluster_.ReportViolation(
+            fmt::format("a document cannot be opened: status={}", GetStatusName(handle.error())));
+      }
+      co_return;
+    }
+    co_await session.SleepForThinkTime();
+    if (const auto content = co_await session.Read(*handle, 0, 100);
+        content || content.error() == Status::kEndOfFile) {
+      const auto version = confirmation_times_.find(content.value_or(""));
+      if (version == confirmation_times_.end() || version->second < latest_save_time) {
+        cluster_.ReportViolation(fmt::format("a document is incomplete or superseded: content={:?}",
+                                             content.value_or("")));
+      }
+    }
+    std::ignore = co_await session.Close(*handle);
+  }
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  int save_count_ = 0;
+  std::map<std::string, Duration> confirmation_times_;  // Of each content's rename.
+  Duration latest_save_time_{};  // The latest request time of a confirmed rename.
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> CreateDocumentWorkload(Cluster& cluster) {
+  return std::make_unique<DocumentWorkload>(cluster);
+}
+
+}  // namespace godwit::simulation

@@ -1,0 +1,284 @@
+#include "simulation/cluster/fault_generator.h"
+
+#include <algorithm>
+#include <array>
+
+namespace godwit::simulation {
+namespace {
+
+using enum Fault::Severity;
+using membership::FencingMethod;
+using Link = std::pair<NodeId, NodeId>;
+
+constexpr std::array kRecoveryTriggers = {
+    "membership.proposal", "membership.proposal_won", "membership.fence_agent_success",
+    "recovery.freeze",     "recovery.select",         "recovery.merge",
+    "recovery.queue",      "recovery.thaw",           "recovery.completed"};
+constexpr std::array kRequestTriggers = {"records.migrated",        "records.vacuumed",
+                                         "records.pinned",          "records.forwarded_operations",
+                                         "records.link_notices",    "files.creations",
+                                         "files.renames_announced", "files.renames",
+                                         "files.deletions"};
+
+// Returns the links of a symmetric, one-way or partial partition.
+std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, NodeId victim) {
+  std::vector<NodeId> side{victim};
+  if (random.DrawBool(0.5)) {
+    std::ranges::copy_if(nodes, std::back_inserter(side),
+                         [&](NodeId node) { return node != victim && random.DrawBool(0.4); });
+  }
+  const auto [outbound_probability, inbound_probability] =
+      random.DrawOneOf<std::pair<double, double>>({{1, 1}, {1, 1}, {1, 0}, {0, 1}, {0.5, 0.5}});
+  const double pair_probability = random.DrawOneOf({1.0, 1.0, 0.5});
+  std::vector<Link> links;
+  for (const NodeId inner : side) {
+    for (const NodeId outer : nodes) {
+      if (std::ranges::count(side, outer) > 0 || !random.DrawBool(pair_probability)) continue;
+      if (random.DrawBool(outbound_probability)) links.emplace_back(inner, outer);
+      if (random.DrawBool(inbound_probability)) links.emplace_back(outer, inner);
+    }
+  }
+  return links;
+}
+
+}  // namespace
+
+FaultGenerator::FaultGenerator(Cluster& cluster)
+    : cluster_(cluster), simulation_(cluster.GetSimulation()), random_(simulation_.GetRandom()) {
+  std::vector<Injector> injectors = {
+      &FaultGenerator::KillProcess,       &FaultGenerator::KillAllOthers,
+      &FaultGenerator::PowerOffHost,      &FaultGenerator::PowerOffAll,
+      &FaultGenerator::PauseBriefly,      &FaultGenerator::PauseBeyondLease,
+      &FaultGenerator::HangEventLoop,     &FaultGenerator::PartitionNetwork,
+      &FaultGenerator::PartitionNetwork,  &FaultGenerator::HoldMessages,
+      &FaultGenerator::FailLogCalls,      &FaultGenerator::StepWallClock,
+      &FaultGenerator::ArmCounterTrigger, &FaultGenerator::ArmCounterTrigger};
+  if (!cluster_.GetScenario().is_fence_agent_inert) {
+    injectors.insert(injectors.end(),
+                     {&FaultGenerator::StallNodeStorage, &FaultGenerator::StallAllStorage,
+                      &FaultGenerator::ArmWriteTrigger});
+  }
+  if (cluster_.GetFencingMethod() == FencingMethod::kCommand) {
+    injectors.push_back(&FaultGenerator::FailFenceAgent);
+  }
+  injectors_.resize(random_.DrawBetween(1, 6));
+  for (Injector& injector : injectors_) injector = random_.DrawElement(injectors);
+}
+
+void FaultGenerator::Start(Duration duration) {
+  end_time_ = simulation_.GetTime() + duration;
+  cluster_.SetFaultHooks(
+      {.handle_counter = std::bind_front(&FaultGenerator::HandleCounter, this),
+       .handle_call_start = std::bind_front(&FaultGenerator::HandleCallStart, this),
+       .inject_error = std::bind_front(&FaultGenerator::DrawFileFault, this)});
+  simulation_.Schedule(duration, [this] { cluster_.SetFaultHooks({}); });
+  ScheduleFault(4s);
+}
+
+bool FaultGenerator::IsFaultActive() const {
+  return std::ranges::any_of(
+      faults_, [this](const Fault& fault) { return fault.end_time >= simulation_.GetTime(); });
+}
+
+void FaultGenerator::ScheduleFault(Duration max_delay) {
+  simulation_.Schedule(random_.DrawDuration({}, max_delay), [this] {
+    if (simulation_.GetTime() >= end_time_) return;
+    if (const auto daemons = cluster_.GetRunningDaemons(); !daemons.empty()) {
+      const Injector injector = random_.DrawElement(injectors_);
+      (this->*injector)(*random_.DrawElement(daemons));
+    }
+    ScheduleFault(cluster_.GetScenario().max_fault_interval);
+  });
+}
+
+Fault& FaultGenerator::AddFault(std::string_view counter, Fault::Severity severity, Daemon& victim,
+                                Duration duration) {
+  cluster_.RecordEvent(counter, victim.GetId());
+  simulation_.Schedule(duration, [this, counter, node = victim.GetId()] {
+    cluster_.GetLogger().info("{} ends: node={}", counter, node);
+  });
+  const Duration now = simulation_.GetTime();
+  return faults_.emplace_back(Fault{.severity = severity,
+                                    .victims = {victim.GetId()},
+                                    .start_time = now,
+                                    .end_time = now + duration});
+}
+
+// Half of the outages end near the timeouts of failure detection, where they race with eviction.
+Duration FaultGenerator::DrawOutageDuration() {
+  return random_.DrawBool(0.5) ? random_.DrawDuration(2500ms, 4500ms)
+                               : random_.DrawDuration(2s, 20s);
+}
+
+void FaultGenerator::HandleCounter(Daemon& daemon, std::string_view counter) {
+  if (counter != trigger_counter_ || !random_.DrawBool(0.5)) return;
+  trigger_counter_ = {};
+  cluster_.RecordEvent("fault.counter_trigger", daemon.GetId());
+  const Injector injector =
+      random_.DrawOneOf({&FaultGenerator::KillProcess, &FaultGenerator::PowerOffHost,
+                         &FaultGenerator::PauseBriefly, &FaultGenerator::PauseBeyondLease});
+  (this->*injector)(daemon);
+}
+
+void FaultGenerator::HandleCallStart(Daemon& daemon, const FileCall& call) {
+  const bool is_lease_renewal =
+      call.operation == FileOperation::kWrite && call.path.starts_with(kClusterDirectory);
+  if (call.operation != trigger_operation_ || is_lease_renewal) return;
+  trigger_operation_.reset();
+  cluster_.RecordEvent("fault.pause_after_lease_check", daemon.GetId());
+  PauseBeyondLease(daemon);
+}
+
+std::optional<FileFault> FaultGenerator::DrawFileFault(const FileCall& call) {
+  if (simulation_.GetTime() >= log_error_end_times_[call.caller.id] ||
+      !call.path.starts_with(kClusterDirectory) ||
+      !random_.DrawBool(call.operation == FileOperation::kLink ? 0.5 : 0.02)) {
+    return std::nullopt;
+  }
+  cluster_.RecordEvent(
+      call.operation == FileOperation::kLink ? "fault.link_error" : "fault.io_error",
+      call.caller.id);
+  return FileFault{.is_applied = random_.DrawBool(0.5)};
+}
+
+void FaultGenerator::KillProcess(Daemon& victim) {
+  AddFault("fault.kill", kFailure, victim, {});
+  victim.Kill();
+  if (random_.DrawBool(0.5)) cluster_.DelayRestart(victim.GetId(), DrawOutageDuration());
+}
+
+void FaultGenerator::KillAllOthers(Daemon& survivor) {
+  cluster_.RecordEvent("fault.single_survivor", survivor.GetId());
+  const Injector injector =
+      random_.DrawOneOf({&FaultGenerator::KillProcess, &FaultGenerator::PowerOffHost});
+  for (Daemon* daemon : cluster_.GetRunningDaemons()) {
+    if (daemon != &survivor) (this->*injector)(*daemon);
+  }
+}
+
+void FaultGenerator::PowerOffHost(Daemon& victim) {
+  if (cluster_.GetFencingMethod() == FencingMethod::kProcess) return KillProcess(victim);
+  AddFault("fault.power_loss", kFailure, victim, {});
+  cluster_.PowerOffHost(victim.GetId());
+  if (random_.DrawBool(0.7)) cluster_.DelayRestart(victim.GetId(), DrawOutageDuration());
+}
+
+void FaultGenerator::PowerOffAll(Daemon& victim) {
+  AddFault("fault.total_power_loss", kFailure, victim, {}).victims = cluster_.GetNodeIds();
+  cluster_.PowerOffAll();
+}
+
+void FaultGenerator::PauseBriefly(Daemon& victim) {
+  PauseProcess(victim, kTolerated, random_.DrawDuration(10ms, 2s));
+}
+
+void FaultGenerator::PauseBeyondLease(Daemon& victim) {
+  PauseProcess(victim, kFailure, DrawOutageDuration());
+}
+
+void FaultGenerator::PauseProcess(Daemon& victim, Fault::Severity severity, Duration duration) {
+  Process& process = victim.GetProcess();
+  if (process.IsPaused()) return;
+  if (cluster_.GetScenario().is_fence_agent_inert && process.GetStorage().GetWriteCount() > 0)
+    return;
+  AddFault(severity == kTolerated ? "fault.short_pause" : "fault.long_pause", severity, victim,
+           duration);
+  process.Pause();
+  simulation_.Schedule(duration, [this, &victim, &process] {
+    if (process.IsRunning() && victim.GetHistory().death_generation) {
+      cluster_.RecordEvent("host.dead_node_resumed", victim.GetId());
+    }
+    process.Resume();
+  });
+}
+
+void FaultGenerator::HangEventLoop(Daemon& victim) {
+  const Duration duration = DrawOutageDuration();
+  const Loop loop = random_.DrawOneOf({Loop::kRecord, Loop::kControl});
+  AddFault(loop == Loop::kRecord ? "fault.hung_record_loop" : "fault.hung_control_loop", kFailure,
+           victim, duration);
+  EventLoop& event_loop = victim.GetProcess().GetEventLoop(loop);
+  event_loop.Pause();
+  simulation_.Schedule(duration, [&event_loop] { event_loop.Resume(); });
+}
+
+void FaultGenerator::PartitionNetwork(Daemon& victim) {
+  const Duration duration = DrawOutageDuration();
+  Fault& fault = AddFault("fault.partition", kDisruptive, victim, duration);
+  fault.can_block_recovery = true;
+  Network& network = simulation_.GetNetwork();
+  for (const Link& link : DrawPartition(random_, cluster_.GetNodeIds(), victim.GetId())) {
+    cluster_.GetLogger().info("link cut: {} -> {}", link.first, link.second);
+    fault.victims.insert(fault.victims.end(), {link.first, link.second});
+    network.CutLink(link.first, link.second);
+    simulation_.Schedule(duration,
+                         [&network, link] { network.RestoreLink(link.first, link.second); });
+  }
+}
+
+// A lost connection: the reliable transport reconnects while heartbeats continue.
+void FaultGenerator::HoldMessages(Daemon& victim) {
+  const Link link{victim.GetId(), random_.DrawElement(cluster_.GetNodeIds())};
+  const Duration duration = random_.DrawDuration(10ms, 2s);
+  Fault& fault = AddFault("fault.held_link", kTolerated, victim, duration);
+  fault.victims = cluster_.GetNodeIds();
+  fault.can_block_recovery = true;
+  Network& network = simulation_.GetNetwork();
+  network.HoldLink(link.first, link.second);
+  simulation_.Schedule(duration,
+                       [&network, link] { network.ReleaseLink(link.first, link.second); });
+}
+
+void FaultGenerator::StallNodeStorage(Daemon& victim) {
+  const Duration duration = DrawOutageDuration();
+  AddFault("fault.node_storage_stall", kDisruptive, victim, duration).can_block_recovery = true;
+  simulation_.Schedule(duration, [this, stall = simulation_.StallStorage(victim.GetId())] {
+    simulation_.EndStall(stall);
+  });
+}
+
+void FaultGenerator::StallAllStorage(Daemon& victim) {
+  const Duration duration = DrawOutageDuration();
+  const bool kills_writers = cluster_.GetFencingMethod() == FencingMethod::kStorage;
+  Fault& fault = AddFault("fault.total_storage_stall", kills_writers ? kDisruptive : kTolerated,
+                          victim, duration);
+  fault.victims = cluster_.GetNodeIds();
+  fault.can_block_recovery = true;
+  simulation_.Schedule(duration,
+                       [this, stall = simulation_.StallStorage()] { simulation_.EndStall(stall); });
+}
+
+void FaultGenerator::FailLogCalls(Daemon& victim) {
+  Fault& fault = AddFault("fault.log_errors", kDisruptive, victim, DrawOutageDuration());
+  fault.can_block_recovery = true;
+  log_error_end_times_[victim.GetId()] = fault.end_time;
+}
+
+// It is not added to the history, because it excuses nothing.
+void FaultGenerator::StepWallClock(Daemon& victim) {
+  cluster_.RecordEvent("fault.clock_step", victim.GetId());
+  simulation_.GetHostClock(victim.GetId()).wall_offset += random_.DrawDuration({}, 7200s) - 3600s;
+}
+
+void FaultGenerator::FailFenceAgent(Daemon& victim) {
+  const Duration duration = DrawOutageDuration();
+  AddFault("fault.fence_agent_failure", kTolerated, victim, duration).can_block_recovery = true;
+  cluster_.FailFenceAgentFor(duration);
+  PauseBeyondLease(victim);
+}
+
+void FaultGenerator::ArmCounterTrigger(Daemon& victim) {
+  if (random_.DrawBool(0.4)) {
+    trigger_counter_ = random_.DrawElement(kRequestTriggers);
+    return;
+  }
+  trigger_counter_ = random_.DrawElement(kRecoveryTriggers);
+  random_.DrawBool(0.5) ? KillProcess(victim) : PowerOffHost(victim);
+}
+
+void FaultGenerator::ArmWriteTrigger(Daemon& /*victim*/) {
+  using enum FileOperation;
+  trigger_operation_ = random_.DrawOneOf({kWrite, kWrite, kRename, kUnlink, kLink});
+}
+
+}  // namespace godwit::simulation

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "simulation/cluster/cluster.h"
+#include "simulation/cluster/fault_history.h"
+
+namespace godwit::simulation {
+
+// Injects faults at random intervals, independently of the workloads. Each run uses a random
+// subset of the fault types, so that a rare type is not always masked by frequent ones.
+class FaultGenerator {
+ public:
+  explicit FaultGenerator(Cluster& cluster);
+
+  // Injects faults from now until `duration` has passed. Each one ends by itself.
+  void Start(Duration duration);
+
+  std::span<const Fault> GetFaults() const { return faults_; }
+  bool IsFaultActive() const;
+
+ private:
+  using Injector = void (FaultGenerator::*)(Daemon& victim);
+
+  void ScheduleFault(Duration max_delay);
+  Fault& AddFault(std::string_view counter, Fault::Severity severity, Daemon& victim,
+                  Duration duration);
+  Duration DrawOutageDuration();
+  void HandleCounter(Daemon& daemon, std::string_view counter);
+  void HandleCallStart(Daemon& daemon, const FileCall& call);
+  std::optional<FileFault> DrawFileFault(const FileCall& call);
+
+  void KillProcess(Daemon& victim);
+  void KillAllOthers(Daemon& survivor);
+  void PowerOffHost(Daemon& victim);
+  void PowerOffAll(Daemon& victim);
+  void PauseBriefly(Daemon& victim);
+  void PauseBeyondLease(Daemon& victim);
+  void PauseProcess(Daemon& victim, Fault::Severity severity, Duration duration);
+  void HangEventLoop(Daemon& victim);
+  void PartitionNetwork(Daemon& victim);
+  void HoldMessages(Daemon& victim);
+  void StallNodeStorage(Daemon& victim);
+  void StallAllStorage(Daemon& victim);
+  void FailLogCalls(Daemon& victim);
+  void StepWallClock(Daemon& victim);
+  void FailFenceAgent(Daemon& victim);
+  void ArmCounterTrigger(Daemon& victim);
+  void ArmWriteTrigger(Daemon& victim);
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Random& random_;
+  std::vector<Injector> injectors_;
+  std::vector<Fault> faults_;
+  Duration end_time_{};
+  std::string_view trigger_counter_;                // The next node to increment it fails.
+  std::optional<FileOperation> trigger_operation_;  // The next node to start it is paused.
+  std::map<NodeId, Duration> log_error_end_times_;
+};
+
+}  // namespace godwit::simulation

@@ -1,0 +1,182 @@
+#include "simulation/cluster/lock_history.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <span>
+
+#include <fmt/format.h>
+
+namespace godwit::simulation {
+namespace {
+
+using Type = Acquisition::Type;
+using FileHistory = std::span<const Acquisition* const>;
+
+// Requests that reached no data master are ordered by clocks that agree to within this.
+constexpr Duration kArrivalOrderTolerance = 100ms;
+
+bool IsLock(const Acquisition& entry) {
+  return entry.type == Type::kSharedLock || entry.type == Type::kExclusiveLock;
+}
+
+bool IsTransfer(const Acquisition& entry) {
+  return entry.type == Type::kRead || entry.type == Type::kWrite;
+}
+
+bool IsRefused(const Acquisition& entry) {
+  return entry.status == Status::kSharingViolation || entry.status == Status::kLockNotGranted ||
+         entry.status == Status::kFileLockConflict;
+}
+
+bool HasSameHandle(const Acquisition& left, const Acquisition& right) {
+  return left.session == right.session && left.handle_id == right.handle_id;
+}
+
+bool HasOverlap(const Acquisition& left, const Acquisition& right) {
+  return left.offset < __uint128_t{right.offset} + right.length &&
+         right.offset < __uint128_t{left.offset} + left.length;
+}
+
+// Returns true if `request` cannot succeed while the open or lock `held` is in force.
+bool IsBlockedBy(const Acquisition& request, const Acquisition& held) {
+  if (&request == &held) return false;
+  if (request.type == Type::kOpen) {
+    return held.type == Type::kOpen && request.access != 0 && held.access != 0 &&
+           ((request.access & ~held.share) != 0 || (held.access & ~request.share) != 0);
+  }
+  if (!IsLock(held) || !HasOverlap(request, held)) return false;
+  if (request.type == Type::kExclusiveLock) return true;
+  if (held.type == Type::kSharedLock) return request.type == Type::kWrite;
+  return !HasSameHandle(request, held);
+}
+
+// A grant is certainly held from its answer until this time.
+Duration GetCertainEnd(const Acquisition& entry) {
+  return std::min(entry.release_request_time, entry.session->end_time);
+}
+
+// A waiter is certainly neither granted nor withdrawn until this time.
+Duration GetCertainWaitEnd(const Acquisition& waiter) {
+  const Duration end = std::min(waiter.answer_time, GetCertainEnd(waiter));
+  if (waiter.status == Status::kSuccess) return end;
+  const Duration expiry = waiter.timeout == kNever ? kNever : waiter.request_time + waiter.timeout;
+  return std::min({end, waiter.cancel_time, expiry});
+}
+
+// Returns true if `other` may have been granted or waiting at some time during `request`.
+bool IsPossiblyPresent(const Acquisition& other, const Acquisition& request) {
+  if (other.request_time > request.answer_time) return false;
+  if (IsRefused(other) && other.timeout == Duration::zero()) return false;
+  const SessionHistory& session = *other.session;
+  if (session.death_generation && request.request_generation >= session.death_generation)
+    return false;
+  const bool has_failed = other.status != Status::kSuccess && other.status != Status::kPending;
+  const Duration end = has_failed ? other.answer_time : other.release_answer_time;
+  // A close answers its handle's waiters before the data master has removed them.
+  const bool is_closed = other.status == Status::kRangeNotLocked;
+  return request.request_time <=
+         std::min(is_closed ? other.release_answer_time : end, session.release_time);
+}
+
+bool HasRefusalCause(const Acquisition& request, FileHistory history) {
+  return std::ranges::any_of(history, [&](const Acquisition* other) {
+    // A read or write in progress can make a waiter time out.
+    if (IsTransfer(*other)) {
+      return request.timeout != Duration::zero() && IsBlockedBy(*other, request) &&
+             IsPossiblyPresent(*other, request);
+    }
+    return IsBlockedBy(request, *other) && IsPossiblyPresent(*other, request);
+  });
+}
+
+bool IsEarlierWaiter(const Acquisition& waiter, const Acquisition& request) {
+  if (waiter.queued_time < request.request_time) return true;
+  // Both were stuck behind the same failure, and a recovery queued them.
+  const auto has_awaited_recovery = [](const Acquisition& entry) {
+    return entry.timeout != Duration::zero() && entry.status != Status::kRetry &&
+           entry.answer_generation > entry.request_generation;
+  };
+  return has_awaited_recovery(waiter) && has_awaited_recovery(request) &&
+         waiter.request_generation == request.request_generation &&
+         waiter.request_time + kArrivalOrderTolerance < request.request_time;
+}
+
+// A request ignores the waiters that its own handle's locks block.
+bool MayOvertake(const Acquisition& request, const Acquisition& waiter, FileHistory history) {
+  return std::ranges::any_of(history, [&](const Acquisition* own) {
+    return own != &request && HasSameHandle(*own, request) && IsBlockedBy(waiter, *own) &&
+           IsPossiblyPresent(*own, request);
+  });
+}
+
+// Returns the rule that the success of `request` breaks with respect to `other`, or nullptr.
+const char* FindBrokenRule(const Acquisition& request, const Acquisition& other,
+                           FileHistory history) {
+  if (!IsBlockedBy(request, other)) return nullptr;
+  if (other.status == Status::kSuccess && other.answer_time <= request.answer_time) {
+    // Two grants coexist if the other is held at this one's answer, or throughout its request.
+    const bool is_held_at_answer =
+        !IsTransfer(request) && request.answer_time < GetCertainEnd(request);
+    const bool is_earlier = other.answer_time < request.request_time;
+    if ((is_held_at_answer || is_earlier) && request.answer_time < GetCertainEnd(other)) {
+      return "conflicts with a grant";
+    }
+    if (is_earlier && request.fencing_token && request.fencing_token <= other.fencing_token) {
+      return "has no higher fencing token than an earlier conflicting grant";
+    }
+  }
+  if (IsLock(request) && IsEarlierWaiter(other, request) &&
+      request.answer_time < GetCertainWaitEnd(other) && !MayOvertake(request, other, history)) {
+    return "overtook a waiter";
+  }
+  return nullptr;
+}
+
+std::string FormatTime(Duration time) {
+  return time == kNever ? "never" : fmt::format("{:.6f}", ToMilliseconds(time) / 1000);
+}
+
+std::string FormatAcquisition(const Acquisition& entry) {
+  constexpr std::array kTypeNames = {"open", "shared lock", "exclusive lock", "read", "write"};
+  const std::string arguments =
+      entry.type == Type::kOpen ? fmt::format("access={} share={}", entry.access, entry.share)
+                                : fmt::format("offset={} length={}", entry.offset, entry.length);
+  return fmt::format(
+      "[{} {} file={} node={} handle={} requested={} queued={} answered={} {} released={}]",
+      kTypeNames[ToInteger(entry.type)], arguments, entry.file_id, entry.session->member.id,
+      entry.handle_id, FormatTime(entry.request_time), FormatTime(entry.queued_time),
+      FormatTime(entry.answer_time), GetStatusName(entry.status), FormatTime(GetCertainEnd(entry)));
+}
+
+void CheckFileHistory(FileHistory history, std::vector<std::string>& violations) {
+  for (const Acquisition* request : history) {
+    if (IsRefused(*request) && !HasRefusalCause(*request, history)) {
+      violations.push_back("refusal without a cause: " + FormatAcquisition(*request));
+    }
+    if (IsRefused(*request) && request->answer_time - request->request_time < request->timeout) {
+      violations.push_back("refusal before the timeout: " + FormatAcquisition(*request));
+    }
+    if (request->status != Status::kSuccess) continue;
+    for (const Acquisition* other : history) {
+      if (const char* rule = FindBrokenRule(*request, *other, history)) {
+        violations.push_back(fmt::format("request {}: {} {}", rule, FormatAcquisition(*request),
+                                         FormatAcquisition(*other)));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> CheckLockHistory(const std::deque<Acquisition>& history) {
+  std::map<std::uint64_t, std::vector<const Acquisition*>> files;
+  for (const Acquisition& entry : history) {
+    if (entry.file_id != 0 && entry.request_time != kNever) files[entry.file_id].push_back(&entry);
+  }
+  std::vector<std::string> violations;
+  for (const auto& [file_id, file_history] : files) CheckFileHistory(file_history, violations);
+  return violations;
+}
+
+}  // namespace godwit::simulation

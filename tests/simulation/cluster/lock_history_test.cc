@@ -1,0 +1,104 @@
+#include "simulation/cluster/lock_history.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace godwit::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using enum Acquisition::Type;
+
+// Each test builds a valid history, then changes one fact so that it breaks one rule.
+class LockHistoryTest : public testing::Test {
+ public:
+  // Adds a request of a new session, which is answered after one second.
+  Acquisition& AddRequest(Acquisition::Type type, Duration time, Status status = Status::kSuccess) {
+    return history.emplace_back(Acquisition{.type = type,
+                                            .session = &sessions.emplace_back(),
+                                            .file_id = 1,
+                                            .access = kWriteAccess,
+                                            .share = kAllAccess,
+                                            .length = 1,
+                                            .request_time = time,
+                                            .answer_time = time + 1s,
+                                            .status = status});
+  }
+
+  void ExpectValid() const { EXPECT_THAT(CheckLockHistory(history), IsEmpty()); }
+  void ExpectViolation(const std::string& text) const {
+    EXPECT_THAT(CheckLockHistory(history), ElementsAre(HasSubstr(text)));
+  }
+
+  std::deque<SessionHistory> sessions;
+  std::deque<Acquisition> history;
+};
+
+TEST_F(LockHistoryTest, DetectsConflictingShareModes) {
+  AddRequest(kOpen, 0s);
+  Acquisition& second = AddRequest(kOpen, 2s);
+  ExpectValid();
+  second.share = kReadAccess;
+  ExpectViolation("conflicts with a grant");
+}
+
+TEST_F(LockHistoryTest, DetectsGrantBeforeHolderIsDeclaredDead) {
+  AddRequest(kExclusiveLock, 0s);
+  AddRequest(kSharedLock, 5s);
+  sessions[0].end_time = 6s;
+  ExpectValid();
+  sessions[0].end_time = 7s;
+  ExpectViolation("conflicts with a grant");
+}
+
+TEST_F(LockHistoryTest, DetectsWriteUnderSharedLock) {
+  AddRequest(kSharedLock, 0s);
+  Acquisition& transfer = AddRequest(kRead, 2s);
+  ExpectValid();
+  transfer.type = kWrite;
+  ExpectViolation("conflicts with a grant");
+}
+
+TEST_F(LockHistoryTest, DetectsRefusalCausedByDeadNode) {
+  AddRequest(kExclusiveLock, 0s);
+  sessions[0].death_generation = Generation{3};
+  Acquisition& refusal = AddRequest(kExclusiveLock, 2s, Status::kLockNotGranted);
+  ExpectValid();
+  refusal.request_generation = Generation{3};
+  ExpectViolation("refusal without a cause");
+}
+
+TEST_F(LockHistoryTest, DetectsEarlyTimeout) {
+  AddRequest(kExclusiveLock, 0s);
+  Acquisition& refusal = AddRequest(kExclusiveLock, 2s, Status::kLockNotGranted);
+  refusal.timeout = 1s;
+  ExpectValid();
+  refusal.timeout = 2s;
+  ExpectViolation("before the timeout");
+}
+
+TEST_F(LockHistoryTest, DetectsOvertakenWaiter) {
+  Acquisition& waiter = AddRequest(kExclusiveLock, 0s);
+  waiter.timeout = kNever;
+  waiter.answer_time = 10s;
+  AddRequest(kExclusiveLock, 2s).release_request_time = 4s;
+  ExpectValid();
+  waiter.queued_time = 1s;
+  ExpectViolation("overtook a waiter");
+}
+
+TEST_F(LockHistoryTest, DetectsRepeatedFencingToken) {
+  Acquisition& first = AddRequest(kExclusiveLock, 0s);
+  first.release_request_time = 2s;
+  first.fencing_token = {Generation{1}, SequenceNumber{9}};
+  Acquisition& second = AddRequest(kExclusiveLock, 3s);
+  second.fencing_token = {Generation{2}, SequenceNumber{1}};
+  ExpectValid();
+  second.fencing_token = first.fencing_token;
+  ExpectViolation("fencing token");
+}
+
+}  // namespace
+}  // namespace godwit::simulation

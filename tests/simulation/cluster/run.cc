@@ -1,0 +1,123 @@
+#include "simulation/cluster/run.h"
+
+#include "simulation/cluster/clients.h"
+#include "simulation/cluster/fault_generator.h"
+#include "simulation/cluster/workload.h"
+
+namespace godwit::simulation {
+namespace {
+
+// It covers the longest fault, the longest readmission backoff and a full lock queue.
+constexpr Duration kLivenessTimeout = 300s;
+constexpr Duration kMonitorInterval = 250ms;
+// The final checks start once the cluster has been healthy for this long.
+constexpr Duration kQuiescenceTime = 5s;
+constexpr std::uint64_t kMaxEventCount = 20'000'000;
+
+class Run {
+ public:
+  explicit Run(Simulation& simulation)
+      : simulation_(simulation),
+        random_(simulation.GetRandom()),
+        cluster_(simulation, DrawScenario(random_)) {
+    for (const auto create_workload :
+         {CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload, CreateNameWorkload}) {
+      if (random_.DrawBool(0.4)) workloads_.push_back(create_workload(cluster_));
+    }
+    if (workloads_.empty()) workloads_.push_back(CreateLockWorkload(cluster_));
+  }
+
+  RunResult Execute() {
+    RunPhases();
+    CheckEvictionCauses(cluster_, faults_.GetFaults());
+    for (std::string& violation : clients_.CheckHistory())
+      cluster_.ReportViolation(std::move(violation));
+    const EventQueue& events = simulation_.GetEventQueue();
+    return {cluster_.GetViolations(), cluster_.SumCounters(), events.GetTraceHash(),
+            events.GetEventCount(), events.GetTime()};
+  }
+
+ private:
+  void RunPhases() {
+    if (!WaitUntil("the cluster starts", [this] { return cluster_.IsHealthy(); })) return;
+    const Scenario& scenario = cluster_.GetScenario();
+    const Duration end_time = simulation_.GetTime() + scenario.fault_phase_duration;
+    faults_.Start(scenario.fault_phase_duration);
+    for (std::size_t index = 0; index < scenario.client_count; ++index)
+      tasks_.Spawn(RunClient(end_time));
+
+    const auto is_idle = [this] { return tasks_.IsEmpty(); };
+    if (!WaitUntil("all requests are answered", is_idle)) return;
+    const auto is_quiescent = [this] {
+      return GetHealthyDuration() >= kQuiescenceTime && clients_.AreAllReleased();
+    };
+    if (!WaitUntil("all nodes serve again", is_quiescent)) return;
+    tasks_.Spawn(CheckFinalState());
+    WaitUntil("the final requests are answered", is_idle);
+  }
+
+  // Returns false after a violation, since later ones are usually its consequences.
+  bool WaitUntil(std::string_view description, absl::FunctionRef<bool()> condition) {
+    const Duration deadline = simulation_.GetTime() + kLivenessTimeout;
+    const auto is_livelocked = [this] {
+      return simulation_.GetEventQueue().GetEventCount() > kMaxEventCount;
+    };
+    while (cluster_.GetViolations().empty() && !condition()) {
+      if (simulation_.RunUntil(is_livelocked, kMonitorInterval) ||
+          simulation_.GetTime() > deadline) {
+        cluster_.ReportViolation(
+            fmt::format("no progress until {}: is_livelocked={}", description, is_livelocked()));
+      }
+      if (!cluster_.IsHealthy() || faults_.IsFaultActive())
+        last_unhealthy_time_ = simulation_.GetTime();
+      clients_.RecordHealthyPeriod(last_unhealthy_time_);
+      CheckReleaseDeadlines(cluster_, faults_.GetFaults());
+    }
+    return cluster_.GetViolations().empty();
+  }
+
+  Duration GetHealthyDuration() const { return simulation_.GetTime() - last_unhealthy_time_; }
+
+  Task<> RunClient(Duration end_time) {
+    while (simulation_.GetTime() < end_time) {
+      co_await SleepFor(clients_.GetScheduler(), random_.DrawDuration(1ms, 500ms));
+      const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+      if (daemons.empty()) continue;
+      ClientSession& session = clients_.CreateSession(*random_.DrawElement(daemons));
+      session.GetConnection().EnableFailures();
+      co_await session.Start();
+      while (!session.IsLost() && simulation_.GetTime() < end_time && random_.DrawBool(0.95)) {
+        co_await random_.DrawElement(workloads_)->RunIteration(session);
+        co_await session.SleepForThinkTime();
+      }
+      co_await session.LogOff();
+    }
+  }
+
+  Task<> CheckFinalState() {
+    const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+    ClientSession& session = clients_.CreateSession(*random_.DrawElement(daemons));
+    co_await session.Start();
+    for (const auto& workload : workloads_) co_await workload->CheckFinalState(session);
+    co_await session.LogOff();
+  }
+
+  Simulation& simulation_;
+  Random& random_;
+  Cluster cluster_;
+  FaultGenerator faults_{cluster_};
+  Clients clients_{cluster_};
+  std::vector<std::unique_ptr<Workload>> workloads_;
+  Duration last_unhealthy_time_{};
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+RunResult RunSeed(std::uint64_t seed, bool is_verbose) {
+  Simulation simulation(seed);
+  if (is_verbose) simulation.EnableLogging();
+  return Run(simulation).Execute();
+}
+
+}  // namespace godwit::simulation

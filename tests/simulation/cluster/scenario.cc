@@ -1,0 +1,67 @@
+#include "simulation/cluster/scenario.h"
+
+namespace godwit::simulation {
+namespace {
+
+using membership::FencingMethod;
+
+node::Options DrawNodeOptions(Random& random) {
+  node::Options options;
+  options.membership.cluster_directory = kClusterDirectory;
+  options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
+  const int node_count = random.DrawOneOf({1, 2, 2, 3, 3, 3, 3, 4, 4, 5, 5, 7});
+  for (std::uint16_t id = 0; id < node_count; ++id)
+    options.membership.node_ids.push_back(NodeId{id});
+  options.membership.fencing_method =
+      random.DrawOneOf({FencingMethod::kProcess, FencingMethod::kCommand, FencingMethod::kStorage});
+
+  using enum records::MigrationMode;
+  options.records.migration_mode = random.DrawOneOf({kAlways, kSticky, kAdaptive, kAdaptive});
+  options.records.pindown_time = random.DrawOneOf({1ms, 50ms});
+  using enum recovery::SelectionMode;
+  options.recovery.selection_mode = random.DrawOneOf({kCentralized, kDistributed});
+
+  const auto shrink_limit = [&random]<typename Limit>(Limit& limit) {
+    if (random.DrawBool(0.5)) limit = static_cast<Limit>(random.DrawBetween(1, 3));
+  };
+  shrink_limit(options.records.dominance_threshold);
+  shrink_limit(options.records.load_imbalance_threshold);
+  shrink_limit(options.records.empty_record_capacity);
+  shrink_limit(options.records.location_cache_capacity);
+  shrink_limit(options.recovery.chunk_size);
+  shrink_limit(options.files.max_idle_descriptor_count);
+  shrink_limit(options.files.max_directory_cache_bytes);
+  return options;
+}
+
+}  // namespace
+
+Scenario DrawScenario(Random& random) {
+  Scenario scenario{.node_options = DrawNodeOptions(random)};
+  if (scenario.node_options.membership.fencing_method == FencingMethod::kCommand) {
+    scenario.has_kill_timer = random.DrawBool(0.4);
+    scenario.is_fence_agent_inert = !scenario.has_kill_timer && random.DrawBool(0.5);
+  }
+  scenario.has_birth_times = random.DrawBool(0.7);
+  scenario.max_network_latency = random.DrawOneOf<Duration>({200us, 2ms, 20ms});
+  scenario.max_storage_latency = random.DrawOneOf<Duration>({20us, 500us, 3ms});
+  scenario.client_count = random.DrawBetween(3, 10);
+  scenario.max_think_time = random.DrawOneOf({100ms, 400ms, 1000ms});
+  scenario.max_fault_interval = random.DrawOneOf({2s, 8s, 25s});
+  scenario.fault_phase_duration = random.DrawDuration(10s, 40s);
+  return scenario;
+}
+
+std::string FormatScenario(const Scenario& scenario) {
+  const node::Options& options = scenario.node_options;
+  return fmt::format(
+      "node_count={} client_count={} fencing_method={} has_kill_timer={} is_fence_agent_inert={} "
+      "migration_mode={} selection_mode={} max_network_latency_ms={} max_storage_latency_ms={}",
+      options.membership.node_ids.size(), scenario.client_count,
+      ToInteger(options.membership.fencing_method), scenario.has_kill_timer,
+      scenario.is_fence_agent_inert, ToInteger(options.records.migration_mode),
+      ToInteger(options.recovery.selection_mode), ToMilliseconds(scenario.max_network_latency),
+      ToMilliseconds(scenario.max_storage_latency));
+}
+
+}  // namespace godwit::simulation

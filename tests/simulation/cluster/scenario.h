@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "node/node.h"
+#include "simulation/random.h"
+
+namespace godwit::simulation {
+
+inline constexpr std::string_view kClusterDirectory = "/storage/cluster";
+inline constexpr std::string_view kShareDirectory = "/storage/data";
+inline constexpr const char* kShareName = "data";
+inline constexpr const char* kUserName = "administrator";
+inline constexpr const char* kPassword = "simulated password";
+
+inline std::string GetStoragePath(std::string_view share_path) {
+  return fmt::format("{}/{}", kShareDirectory, share_path);
+}
+
+// The configuration of one run. Options are often rare but valid, so that short runs reach the
+// paths that a large cluster reaches under load.
+struct Scenario {
+  node::Options node_options;
+  bool has_kill_timer = true;
+  // The agent reports success and leaves the node running, which then must grant nothing and
+  // start no write. No fault then delays a write that has passed its lease check.
+  bool is_fence_agent_inert = false;
+  bool has_birth_times = true;
+  Duration max_network_latency{};
+  Duration max_storage_latency{};
+  std::size_t client_count = 0;
+  Duration max_think_time{};
+  Duration max_fault_interval{};
+  Duration fault_phase_duration{};
+};
+
+Scenario DrawScenario(Random& random);
+std::string FormatScenario(const Scenario& scenario);
+
+}  // namespace godwit::simulation

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "simulation/cluster/client_session.h"
+
+namespace godwit::simulation {
+
+// What clients do, and what they may observe, whatever faults occur. One instance serves all
+// clients, so it knows what any of them was told.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  // Runs a short sequence of requests, and closes the handles that it opened.
+  virtual Task<> RunIteration(ClientSession& session) = 0;
+
+  // Runs on the healthy cluster, after every other session has ended.
+  virtual Task<> CheckFinalState(ClientSession& session) = 0;
+};
+
+// Random share modes, locks, waits, reads and writes on a few files, for CheckLockHistory.
+std::unique_ptr<Workload> CreateLockWorkload(Cluster& cluster);
+
+// Counters in a file, incremented under a lock or a share mode. No saved increment is lost.
+std::unique_ptr<Workload> CreateCounterWorkload(Cluster& cluster);
+
+// Saves by renaming a temporary file. Readers get a complete version that no save has superseded.
+std::unique_ptr<Workload> CreateDocumentWorkload(Cluster& cluster);
+
+// Creates, renames and deletes open files. A handle keeps its file, and names stay unique.
+std::unique_ptr<Workload> CreateNameWorkload(Cluster& cluster);
+
+// A counter in two persistent keys. A commit is atomic, applied once, and visible on every node.
+std::unique_ptr<Workload> CreateTransactionWorkload(Cluster& cluster);
+
+}  // namespace godwit::simulation

@@ -84,8 +84,9 @@ class Call:
         return None
 
     def _describe_request(self) -> str:
-        operation = self.request.WhichOneof("body")
-        fields = getattr(self.request, operation).ListFields() if operation else []
-        names = ("share", "path", "new_path", "handle_id", "offset", "length")
+        request = self.request.admin if self.request.HasField("admin") else self.request
+        operation = request.WhichOneof("body")
+        fields = getattr(request, operation).ListFields() if operation else []
+        names = ("database", "name", "share", "path", "new_path", "handle_id", "offset", "length")
         values = [f"{field.name}={value!r}" for field, value in fields if field.name in names]
         return " ".join([operation or "request", *values])

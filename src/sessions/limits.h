@@ -13,7 +13,7 @@ struct Limits {
   std::size_t max_handle_count = std::size_t{1} << 20;
   std::size_t max_lock_count = std::size_t{1} << 20;  // Held and requested.
   std::size_t max_waiter_count = std::size_t{1} << 14;
-  std::size_t max_range_count = std::size_t{1} << 14;  // Of one lock request.
+  std::size_t max_range_count = std::size_t{1} << 14;  // Of one request.
 
   // At one of these, the front end stops reading requests. Waiting lock requests do not count.
   std::size_t max_request_count = 256;

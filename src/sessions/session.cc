@@ -172,6 +172,9 @@ Task<Result<Version>> Session::Lock(HandleId handle_id,
 // Releases one range at a time, because the lock count depends on how many precede a failure.
 Task<Result<Version>> Session::Unlock(HandleId handle_id,
                                       std::span<const files::LockElement> elements) {
+  if (elements.size() > context_.limits.max_range_count) {
+    co_return Fail(Status::kInsufficientResources);
+  }
   for (const files::LockElement& element : elements) {
     if (element.flags != files::LockElement::kUnlock) co_return Fail(Status::kInvalidParameter);
     const auto result =

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <google/protobuf/stubs/logging.h>
+
 #include "frontend/native/operations.h"
 #include "frontend/native/request_traits.h"
 #include "frontend/native/responses.h"
@@ -12,10 +14,12 @@ namespace {
 
 // A request for one range is larger only if it is padded.
 constexpr std::size_t kMaxLockRequestSize = 128;
+constexpr std::size_t kMaxLoggedNameSize = 64;
 
 // After a failure the request has no body, but still has its ID if that preceded the error. This
 // way a path that is not UTF-8 gets an answer.
 bool DecodeRequest(std::string_view payload, Exchange& exchange) {
+  const google::protobuf::LogSilencer silencer;  // Otherwise any client could fill the log.
   proto::Request& request = exchange.GetRequest();
   if (request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return true;
   request.clear_body();
@@ -144,10 +148,16 @@ Status ClientConnection::NegotiateVersion(Exchange& exchange) {
 
 Task<Status> ClientConnection::StartSession(Exchange& exchange) {
   const proto::SessionSetupRequest& request = exchange.GetRequest().session_setup();
+  sessions::Attachment attachment = MakeAttachment();
   auto user = co_await server_.sessions.Authenticate(request.user(), request.password());
+  if (!user && user.error() == Status::kLogonFailure) {
+    server_.sessions.GetEnvironment().logger.info("logon failed: user={:?} client={}",
+                                                  request.user().substr(0, kMaxLoggedNameSize),
+                                                  attachment.client_address);
+  }
   if (!user) co_return user.error();
   if (!transport_) co_return Status::kSessionLost;
-  auto session = server_.sessions.CreateSession(std::move(*user), MakeAttachment());
+  auto session = server_.sessions.CreateSession(std::move(*user), std::move(attachment));
   if (!session) co_return session.error();
   BindSession(std::move(*session), exchange);
   co_return Status::kSuccess;

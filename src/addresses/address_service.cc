@@ -3,7 +3,7 @@
 namespace godwit::addresses {
 
 AddressService::AddressService(Environment environment, Options options, Storage& storage,
-                               const membership::Lease& lease, Backend& backend,
+                               const membership::Lease& lease, Backend* backend,
                                PeerSender<proto::AddressesMessage> send)
     : options_(std::move(options)),
       send_(std::move(send)),

@@ -11,8 +11,9 @@ namespace godwit::addresses {
 // Keeps each public address on one healthy node. Runs on the record loop.
 class AddressService {
  public:
+  // `backend` may be null if `options` has no address.
   AddressService(Environment environment, Options options, Storage& storage,
-                 const membership::Lease& lease, Backend& backend,
+                 const membership::Lease& lease, Backend* backend,
                  PeerSender<proto::AddressesMessage> send);
 
   void HandleView(const cluster_log::View& view);

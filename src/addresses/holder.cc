@@ -15,7 +15,7 @@ constexpr Duration kFirstAnnouncementInterval = 250ms;
 }  // namespace
 
 Holder::Holder(Environment environment, const Options& options, const membership::Lease& lease,
-               Backend& backend, PeerSender<proto::AddressesMessage>& send)
+               Backend* backend, PeerSender<proto::AddressesMessage>& send)
     : environment_(environment),
       options_(options),
       lease_(lease),
@@ -62,7 +62,7 @@ Task<> Holder::MaintainAddresses() {
       if (ShouldHold(address)) {
         if (lease_.IsValid()) co_await HoldAddress(address);
       } else if (held_addresses_.erase(address) > 0) {
-        co_await backend_.ReleaseAddress(address);  // The master's configuration lacks it.
+        co_await backend_->ReleaseAddress(address);  // The master's configuration lacks it.
       }
     }
     SendReportIfChanged();
@@ -74,7 +74,7 @@ Task<> Holder::MaintainAddresses() {
 Task<> Holder::ReleaseRequestedAddresses() {
   while (!requested_addresses_.empty()) {
     const std::string address = requested_addresses_.extract(requested_addresses_.begin()).value();
-    if (held_addresses_.contains(address) && backend_.IsInUse(address)) {
+    if (held_addresses_.contains(address) && backend_->IsInUse(address)) {
       environment_.counters.Increment("addresses.release_refused");
       continue;
     }
@@ -82,12 +82,12 @@ Task<> Holder::ReleaseRequestedAddresses() {
     if (held_addresses_.erase(address) == 0) continue;
     environment_.logger.info("releasing public address {}", address);
     environment_.counters.Increment("addresses.release");
-    co_await backend_.ReleaseAddress(address);
+    co_await backend_->ReleaseAddress(address);
   }
 }
 
 Task<> Holder::HoldAddress(const std::string& address) {
-  const auto result = co_await backend_.HoldAddress(address, lease_.GetExpiry());
+  const auto result = co_await backend_->HoldAddress(address, lease_.GetExpiry());
   // Even after a failure, part of the address may be set up and must be released.
   HeldAddress& held = held_addresses_[address];
   if (!result) {
@@ -105,7 +105,7 @@ Task<> Holder::HoldAddress(const std::string& address) {
     co_return;
   }
   held.next_announcement_time = now + kFirstAnnouncementInterval * (1 << held.announcement_count);
-  co_await backend_.AnnounceAddress(address, held.old_connections);
+  co_await backend_->AnnounceAddress(address, held.old_connections);
   if (++held.announcement_count == kAnnouncementCount) held.old_connections.clear();
 }
 
@@ -131,7 +131,7 @@ void Holder::SendReportIfChanged() {
   report.set_has_handled_release_request(has_release_request_ && requested_addresses_.empty());
   for (const std::string& address : released_addresses_) report.add_released_addresses(address);
   for (const auto& [address, held] : held_addresses_) {
-    if (backend_.IsInUse(address)) report.add_used_addresses(address);
+    if (backend_->IsInUse(address)) report.add_used_addresses(address);
   }
   std::string encoded = report.SerializeAsString();
   if (encoded == sent_report_) return;
@@ -144,7 +144,7 @@ void Holder::SendConnectionLists() {
   if (now < next_list_time_) return;
   next_list_time_ = now + kConnectionListInterval;
   for (const auto& [address, held] : held_addresses_) {
-    auto update = lists_.BuildUpdate(address, backend_.ListConnections(address));
+    auto update = lists_.BuildUpdate(address, backend_->ListConnections(address));
     if (!update) continue;
     proto::AddressesMessage message;
     *message.mutable_connections() = std::move(*update);

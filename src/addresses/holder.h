@@ -22,7 +22,7 @@ namespace godwit::addresses {
 class Holder {
  public:
   Holder(Environment environment, const Options& options, const membership::Lease& lease,
-         Backend& backend, PeerSender<proto::AddressesMessage>& send);
+         Backend* backend, PeerSender<proto::AddressesMessage>& send);
 
   void HandleView(const cluster_log::View& view);
   void HandleLeaseRenewal() { poll_timer_.Expire(); }
@@ -51,7 +51,7 @@ class Holder {
   Environment environment_;
   const Options& options_;
   const membership::Lease& lease_;
-  Backend& backend_;
+  Backend* backend_;
   PeerSender<proto::AddressesMessage>& send_;
   cluster_log::View view_;
 

@@ -32,6 +32,9 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     entry.set_pid(node.process_id);
     entry.set_state(std::string(GetNodeStateName(node.state)));
     entry.set_fencing_error(node.fencing_error);
+    for (const std::string& address : addresses_.ListAddresses(node.id)) {
+      entry.add_public_addresses(address);
+    }
   }
   co_return response;
 }

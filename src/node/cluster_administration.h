@@ -1,5 +1,6 @@
 #pragma once
 
+#include "addresses/address_service.h"
 #include "membership/membership.h"
 #include "sessions/access_policy.h"
 
@@ -10,10 +11,12 @@ namespace godwit::node {
 class ClusterAdministration {
  public:
   ClusterAdministration(Scheduler& record_scheduler, Scheduler& control_scheduler,
-                        membership::Membership& membership)
+                        membership::Membership& membership,
+                        const addresses::AddressService& addresses)
       : record_scheduler_(record_scheduler),
         control_scheduler_(control_scheduler),
-        membership_(membership) {}
+        membership_(membership),
+        addresses_(addresses) {}
 
   Task<sessions::AdminResult> GetClusterStatus();
   Task<sessions::AdminResult> ConfirmDeath(std::uint32_t node_id);
@@ -26,6 +29,7 @@ class ClusterAdministration {
   Scheduler& record_scheduler_;
   Scheduler& control_scheduler_;
   membership::Membership& membership_;
+  const addresses::AddressService& addresses_;
 };
 
 }  // namespace godwit::node

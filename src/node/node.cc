@@ -20,10 +20,14 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                 dispatcher_.ConnectModule<recovery::wire::RecoveryMessage>(PeerEnvelope::RECOVERY,
                                                                            &recovery_),
                 CreateRecoveryHandlers(), options.recovery),
+      addresses_(
+          environment_, options.addresses, record_loop.storage, lease_, record_loop.address_backend,
+          dispatcher_.ConnectModule<proto::AddressesMessage>(PeerEnvelope::ADDRESSES, &addresses_)),
       files_(environment_, record_loop.storage, records_.GetLockService(),
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
              options.files),
-      administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_),
+      administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
+                      addresses_),
       access_control_(options.bootstrap, administration_),
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = record_loop.generate_random_bytes,
@@ -34,6 +38,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
 void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);
+  addresses_.HandleView(view);
   files_.HandleView(view);
   sessions_.HandleView(view);
   dispatcher_.DeliverHeldMessages();
@@ -46,7 +51,10 @@ membership::Listener Node::CreateMembershipListener() {
   };
   listener.handle_lease = [this](Time expiry) {
     control_loop_.extend_storage_lease(expiry);
-    environment_.scheduler.Post([this, expiry] { lease_.ExtendTo(expiry); });
+    environment_.scheduler.Post([this, expiry] {
+      lease_.ExtendTo(expiry);
+      addresses_.HandleLeaseRenewal();
+    });
   };
   return listener;
 }

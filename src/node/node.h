@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "addresses/address_service.h"
 #include "files/file_service.h"
 #include "membership/lease.h"
 #include "membership/membership.h"
@@ -18,6 +19,7 @@ struct Options {
   membership::Options membership;
   records::Options records;
   recovery::Options recovery;
+  addresses::Options addresses;
   files::FileServiceOptions files;
   sessions::Limits sessions;
   Bootstrap bootstrap;
@@ -39,6 +41,7 @@ struct RecordLoop {
   Storage& storage;
   ReliableTransport& transport;
   std::function<std::string(std::size_t size)> generate_random_bytes;
+  addresses::Backend* address_backend = nullptr;  // Required if there are public addresses.
 };
 
 // All state machines of one incarnation, as both the daemon and the simulator run them.
@@ -74,6 +77,7 @@ class Node {
   PeerDispatcher dispatcher_;
   records::RecordManager records_;
   recovery::Recovery recovery_;
+  addresses::AddressService addresses_;
   files::FileService files_;
   ClusterAdministration administration_;
   AccessControl access_control_;

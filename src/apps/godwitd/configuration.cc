@@ -1,6 +1,7 @@
 #include "apps/godwitd/configuration.h"
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 
 #include "apps/godwitd/setting.h"
@@ -14,6 +15,10 @@ spdlog::level::level_enum ReadLogLevel(const Setting& setting) {
   constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::debug, spdlog::level::info,
                                                    spdlog::level::warn, spdlog::level::err};
   return kLevels[setting.GetEnumerator<std::size_t>({"debug", "info", "warning", "error"})];
+}
+
+NodeId ReadNodeId(const Setting& setting) {
+  return static_cast<NodeId>(setting.GetInteger(0, kMaxNodeCount - 1));
 }
 
 void ReadFencing(const Setting& cluster, Configuration& configuration) {
@@ -57,7 +62,7 @@ void ReadNodes(const Setting& nodes, Configuration& configuration) {
   };
   std::vector<NodeId>& ids = configuration.node.membership.node_ids;
   for (const Setting& node : nodes.GetElements()) {
-    const auto id = static_cast<NodeId>(node["id"].GetInteger(0, kMaxNodeCount - 1));
+    const auto id = ReadNodeId(node["id"]);
     if (configuration.peer_endpoints.contains(id)) node["id"].ReportError("a unique ID");
     ids.push_back(id);
     configuration.peer_endpoints[id] = read_endpoint(node["peer_address"]);
@@ -69,6 +74,52 @@ void ReadNodes(const Setting& nodes, Configuration& configuration) {
   }
   std::ranges::sort(ids);
   if (ids.empty()) nodes.ReportError("one [[nodes]] table per node");
+}
+
+// Accepts "ADDRESS/PREFIX_LENGTH".
+std::optional<platform::InterfaceAddress> ParsePublicAddress(std::string_view text) {
+  const std::size_t slash = text.find('/');
+  const auto address = platform::Endpoint::Parse(text.substr(0, slash), /*port=*/0);
+  if (!address || slash == std::string_view::npos) return std::nullopt;
+  std::uint8_t length = 0;
+  const char* const end = text.data() + text.size();
+  if (std::from_chars(text.data() + slash + 1, end, length).ptr != end || length == 0 ||
+      length > 8 * address->GetAddressBytes().size()) {
+    return std::nullopt;
+  }
+  return platform::InterfaceAddress{.address = *address, .prefix_length = length};
+}
+
+void ReadPublicAddresses(const Setting& root, Configuration& configuration) {
+  // Moving an address would take a node's fixed endpoints with it.
+  std::set<std::string> used_addresses{"0.0.0.0", "::"};
+  for (const auto& endpoints : {configuration.peer_endpoints, configuration.control_endpoints,
+                                configuration.client_endpoints}) {
+    for (const auto& [id, endpoint] : endpoints) used_addresses.insert(endpoint.GetAddress());
+  }
+  addresses::Options& options = configuration.node.addresses;
+  options.cluster_directory = configuration.node.membership.cluster_directory;
+  const Setting interface = root["public_interface"];
+  for (const Setting& node : root["nodes"].GetElements()) {
+    for (const Setting& setting : node["public_addresses"].GetElements()) {
+      auto parsed = ParsePublicAddress(setting.GetString());
+      if (!parsed) {
+        setting.ReportError(R"(an address and a prefix length, such as "192.0.2.100/24")");
+        continue;
+      }
+      const std::string address = parsed->address.GetAddress();
+      if (!used_addresses.insert(address).second) {
+        setting.ReportError("an address that no other key has");
+      }
+      options.home_nodes[address] = ReadNodeId(node["id"]);
+      if (interface.IsPresent()) {
+        parsed->interface_name = interface.GetString();
+        configuration.interface_addresses[address] = *parsed;
+      } else if (!address.starts_with("127.")) {
+        interface.ReportError("an interface name, because a public address is not in 127.0.0.0/8");
+      }
+    }
+  }
 }
 
 BootstrapSettings ReadBootstrap(const Setting& bootstrap) {
@@ -112,7 +163,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   const Setting root = file->GetRoot();
 
   Configuration configuration;
-  configuration.node_id = static_cast<NodeId>(root["node_id"].GetInteger(0, kMaxNodeCount - 1));
+  configuration.node_id = ReadNodeId(root["node_id"]);
   configuration.state_directory = root["state_directory"].GetPath();
   if (const Setting level = root["log_level"]; level.IsPresent()) {
     configuration.log_level = ReadLogLevel(level);
@@ -122,6 +173,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   if (!configuration.peer_endpoints.contains(configuration.node_id)) {
     root["node_id"].ReportError("the id of a [[nodes]] table");
   }
+  ReadPublicAddresses(root, configuration);
   configuration.tls = {.ca_certificate = root["tls"]["ca_certificate"].GetPath(),
                        .certificate = root["tls"]["certificate"].GetPath(),
                        .private_key = root["tls"]["private_key"].GetPath()};

@@ -10,6 +10,7 @@
 #include "node/node.h"
 #include "platform/endpoint.h"
 #include "platform/linux_host.h"
+#include "platform/network_interface.h"
 #include "platform/tls_context.h"
 
 namespace godwit::daemon {
@@ -30,6 +31,8 @@ struct Configuration {
   std::map<NodeId, platform::Endpoint> peer_endpoints;
   std::map<NodeId, platform::Endpoint> control_endpoints;
   std::map<NodeId, platform::Endpoint> client_endpoints;
+  // Every public address, on this node's public_interface. Empty with the loopback backend.
+  std::map<std::string, platform::InterfaceAddress> interface_addresses;
   platform::TlsFiles tls;
   platform::HostOptions host;
   node::Options node;

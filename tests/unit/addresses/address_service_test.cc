@@ -22,7 +22,7 @@ struct TestNode final : Backend {
       : nodes(all_nodes),
         process(simulation, id),
         lease(process.GetEventLoop()),
-        service(process.GetEnvironment(), std::move(options), process.GetStorage(), lease, *this,
+        service(process.GetEnvironment(), std::move(options), process.GetStorage(), lease, this,
                 bus.CreateSender(process)) {
     bus.Attach(process, service);
     RenewLease();

@@ -109,6 +109,10 @@ TEST_F(ConfigurationTest, ErrorNamesTheFileTheKeyAndTheExpectedValue) {
       {"127.0.0.1:1", "127.0.0.2:1", "expected an address and port that no other key has"},
       {"127.0.0.1:1", "0.0.0.0:1", "expected an address at which other hosts reach the node"},
       {"\"7\"", R"("7\naction=on")", "expected a string without control characters"},
+      {"id = 0", "id = 0\npublic_addresses = ['127.0.1.1']", "an address and a prefix length"},
+      {"id = 0", "id = 0\npublic_addresses = ['127.0.1.1/33']", "an address and a prefix length"},
+      {"id = 0", "id = 0\npublic_addresses = ['127.0.0.2/8']", "an address that no other key has"},
+      {"id = 0", "id = 0\npublic_addresses = ['2001:db8::1/64']", "public_interface is missing"},
   };
   for (const auto& [original, replacement, expected] : kTestCases) {
     EXPECT_THAT(GetError(Read(replace_first_copy(kValidText, original, replacement))),

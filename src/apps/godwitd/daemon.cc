@@ -10,6 +10,7 @@
 #include "frontend/native/server.h"
 #include "node/node.h"
 #include "platform/async_log.h"
+#include "platform/public_addresses.h"
 #include "platform/random.h"
 #include "platform/tcp_datagram_transport.h"
 #include "platform/tcp_reliable_transport.h"
@@ -82,6 +83,7 @@ class Daemon {
         reliable_transport_(
             record_.environment, record_.events,
             {configuration.cluster_name, credentials.peer_tls, configuration.peer_endpoints}),
+        address_backend_(CreateAddressBackend(configuration)),
         node_({.environment = control_.environment,
                .storage = control_.storage,
                .transport = datagram_transport_,
@@ -90,15 +92,21 @@ class Daemon {
               {.environment = record_.environment,
                .storage = record_.storage,
                .transport = reliable_transport_,
-               .generate_random_bytes = platform::GenerateRandomBytes},
+               .generate_random_bytes = platform::GenerateRandomBytes,
+               .address_backend = address_backend_.get()},
               GetNodeOptions(configuration, credentials)),
-        native_server_(record_.events, credentials.server_tls, node_.GetSessionManager()),
+        native_server_(record_.events, credentials.server_tls, node_.GetSessionManager(),
+                       connection_registry_),
         client_endpoint_(configuration.client_endpoints.at(self_.id)) {}
 
   [[noreturn]] void Run() {
     ExitOnError(datagram_transport_.Start());
     ExitOnError(reliable_transport_.Start());
     ExitOnError(native_server_.Listen(client_endpoint_));
+    address_backend_->AddPort(client_endpoint_.GetPort(),
+                              [this](platform::UniqueDescriptor socket) {
+                                native_server_.AcceptConnection(std::move(socket));
+                              });
     log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
                           self_.incarnation);
     std::jthread signal_thread([this] { WaitForStopSignal(); });
@@ -110,6 +118,16 @@ class Daemon {
   }
 
  private:
+  std::unique_ptr<platform::ListeningBackend> CreateAddressBackend(
+      const Configuration& configuration) {
+    if (configuration.interface_addresses.empty()) {
+      return std::make_unique<platform::ListeningBackend>(record_.events, connection_registry_);
+    }
+    return std::make_unique<platform::InterfaceBackend>(record_.events, connection_registry_,
+                                                        address_workers_, log_.GetLogger(),
+                                                        configuration.interface_addresses);
+  }
+
   void ExitOnError(const Result<void, std::string>& result) {
     if (!result) host_.ExitProcess(result.error());
   }
@@ -131,6 +149,10 @@ class Daemon {
   platform::LinuxHost host_;
   platform::TcpDatagramTransport datagram_transport_;
   platform::TcpReliableTransport reliable_transport_;
+  platform::ConnectionRegistry connection_registry_;
+  // Separate, so that an address does not expire while its renewal queues behind file I/O.
+  platform::ThreadPoolStorage address_workers_{record_.events, nullptr};
+  std::unique_ptr<platform::ListeningBackend> address_backend_;
   node::Node node_;
   frontend::native::Server native_server_;
   const platform::Endpoint client_endpoint_;

@@ -86,6 +86,7 @@ struct ServerContext {
   platform::EventLoop& loop;
   const platform::TlsContext& tls;
   sessions::SessionManager& sessions;
+  platform::ConnectionRegistry& registry;
   ConnectionLimits limits;
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
   absl::btree_set<ConnectionId> unauthenticated_ids;

@@ -5,8 +5,10 @@
 namespace godwit::frontend::native {
 
 Server::Server(platform::EventLoop& loop, const platform::TlsContext& tls,
-               sessions::SessionManager& sessions, const ConnectionLimits& limits)
-    : context_{.loop = loop, .tls = tls, .sessions = sessions, .limits = limits} {}
+               sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
+               const ConnectionLimits& limits)
+    : context_{
+          .loop = loop, .tls = tls, .sessions = sessions, .registry = registry, .limits = limits} {}
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
   auto listener = platform::Listener::Listen(

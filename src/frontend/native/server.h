@@ -15,7 +15,8 @@ namespace godwit::frontend::native {
 class Server {
  public:
   Server(platform::EventLoop& loop, const platform::TlsContext& tls,
-         sessions::SessionManager& sessions, const ConnectionLimits& limits = {});
+         sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
+         const ConnectionLimits& limits = {});
 
   // The error names the endpoint and the cause.
   Result<void, std::string> Listen(const platform::Endpoint& endpoint);

@@ -15,6 +15,7 @@ namespace godwit::platform {
 namespace {
 
 using Kind = CloseReason::Kind;
+using QueueEnd = EventLoop::QueueEnd;
 
 constexpr std::size_t kFrameHeaderSize = 4;
 // The most that a connection receives, or encrypts, in one iteration of the loop. It keeps a bulk
@@ -158,6 +159,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   // Runs one step of the handshake.
   void HandleBackgroundWork() override {
     if (state_ != State::kHandshaking) return;
+    ++handshake_step_count_;
     if (tls_) {
       const ByteQueue ciphertext = std::exchange(input_, {});
       if (!DecryptInput(ciphertext.GetBytes())) return;
@@ -185,7 +187,9 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     const std::string_view bytes(buffer.data(), size);
     if (state_ == State::kHandshaking) {
       input_.AppendBytes(bytes);
-      return loop_.ScheduleBackgroundWork(*this);
+      // An unfinished handshake holds large buffers, so its second step precedes new handshakes.
+      return loop_.ScheduleBackgroundWork(
+          *this, handshake_step_count_ == 1 ? QueueEnd::kFront : QueueEnd::kBack);
     }
     if (!tls_) {
       input_.AppendBytes(bytes);
@@ -319,6 +323,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   bool is_drain_pending_ = false;
   bool is_send_blocked_ = false;
   std::uint32_t event_mask_ = 0;
+  std::uint32_t handshake_step_count_ = 0;
   int connect_error_ = 0;
   bool* is_destroyed_ = nullptr;  // Points into CallHandler's frame while it runs.
   std::size_t max_frame_size_;

@@ -102,8 +102,10 @@ void EventLoop::ScheduleFlush(Watcher& watcher) {
   if (!watcher.flush_hook_.is_linked()) flush_queue_.push_back(watcher);
 }
 
-void EventLoop::ScheduleBackgroundWork(Watcher& watcher) {
-  if (!watcher.background_hook_.is_linked()) background_queue_.push_back(watcher);
+void EventLoop::ScheduleBackgroundWork(Watcher& watcher, QueueEnd end) {
+  if (watcher.background_hook_.is_linked()) return;
+  background_queue_.insert(
+      end == QueueEnd::kFront ? background_queue_.begin() : background_queue_.end(), watcher);
 }
 
 Duration EventLoop::GetPollTimeout() const {

@@ -45,6 +45,8 @@ class EventLoop final : public Scheduler {
     Hook background_hook_;
   };
 
+  enum class QueueEnd : std::uint8_t { kFront, kBack };
+
   EventLoop();
 
   // Runs the loop on the calling thread until Stop is called. It can be run again afterwards.
@@ -64,10 +66,10 @@ class EventLoop final : public Scheduler {
   void UnwatchDescriptor(int descriptor);
   // Calls watcher.HandleFlush() once at the end of this iteration.
   void ScheduleFlush(Watcher& watcher);
-  // Calls watcher.HandleBackgroundWork() once, in FIFO order. For expensive steps, such as TLS
+  // Calls watcher.HandleBackgroundWork() once. For expensive steps, such as TLS
   // handshakes: an iteration runs one, and more only while they have taken less time than the rest
   // of the iteration.
-  void ScheduleBackgroundWork(Watcher& watcher);
+  void ScheduleBackgroundWork(Watcher& watcher, QueueEnd end = QueueEnd::kBack);
 
  private:
   template <Hook Watcher::* Member>

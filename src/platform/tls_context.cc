@@ -12,6 +12,8 @@ namespace {
 // AES-128-GCM is the fastest suite on processors with AES instructions.
 constexpr char kCipherSuites[] =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
+// In order of preference. With P-384, a handshake in OpenSSL 3.0 takes several times as long.
+constexpr char kKeyExchangeGroups[] = "X25519:P-256:P-384";
 
 auto FailToLoad(std::string_view description, const std::filesystem::path& path) {
   return Fail(
@@ -44,7 +46,8 @@ Result<void, std::string> LoadOwnCertificate(SSL_CTX* context, const TlsFiles& f
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* const context = context_.get();
   GODWIT_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-                   SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1,
+                   SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1 &&
+                   SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1,
                "cannot create a TLS 1.3 context: {}", TakeOpenSslError());
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
   // Record buffers take 33 KiB per connection unless released. The peer has the CA certificate.

@@ -4,6 +4,8 @@ godwit_add_library(network
           tls_context.cc tls_session.cc
   DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)
 
+godwit_add_library(settings SOURCES setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)
+
 godwit_add_library(platform
   SOURCES async_log.cc child_process.cc kill_timer.cc lease_guard.cc linux_file_system.cc
           linux_host.cc peer_mesh.cc tcp_datagram_transport.cc tcp_reliable_transport.cc

@@ -6,6 +6,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <netdb.h>
 
 namespace godwit::platform {
 namespace {
@@ -47,6 +48,21 @@ std::optional<Endpoint> Endpoint::Parse(std::string_view address, std::uint16_t 
     return std::nullopt;
   }
   return endpoint;
+}
+
+std::optional<Endpoint> Endpoint::Resolve(std::string_view text) {
+  const std::size_t colon_index = text.rfind(':');
+  if (const auto endpoint = Parse(text); endpoint || colon_index == std::string_view::npos) {
+    return endpoint;
+  }
+  addrinfo* result = nullptr;
+  const std::string name(text.substr(0, colon_index));
+  if (getaddrinfo(name.c_str(), nullptr, nullptr, &result) != 0) return std::nullopt;
+  Endpoint host;
+  std::memcpy(&host.address_, result->ai_addr, result->ai_addrlen);
+  freeaddrinfo(result);
+  const std::string address = host.IsIpv6() ? "[" + host.GetAddress() + "]" : host.GetAddress();
+  return Parse(address + std::string(text.substr(colon_index)));
 }
 
 Endpoint Endpoint::GetLocalEndpoint(int socket) { return QueryEndpoint(getsockname, socket); }

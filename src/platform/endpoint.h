@@ -21,6 +21,8 @@ class Endpoint {
   static std::optional<Endpoint> Parse(std::string_view text);
   // `address` is "192.0.2.1" or "2001:db8::1".
   static std::optional<Endpoint> Parse(std::string_view address, std::uint16_t port);
+  // Also accepts "name:4455", for which it blocks on the resolver and takes the first address.
+  static std::optional<Endpoint> Resolve(std::string_view text);
   // Both return the default if `socket` has no such endpoint.
   static Endpoint GetLocalEndpoint(int socket);
   static Endpoint GetRemoteEndpoint(int socket);

@@ -3,7 +3,6 @@
 #include <openssl/ssl.h>
 
 #include "base/check.h"
-#include "platform/certificates.h"
 #include "platform/openssl.h"
 
 namespace godwit::platform {
@@ -21,11 +20,12 @@ auto FailToLoad(std::string_view description, const std::filesystem::path& path)
 }
 
 Result<void, std::string> RequirePeerCertificate(SSL_CTX* context,
-                                                 const std::filesystem::path& ca_certificate) {
+                                                 const std::filesystem::path& ca_certificate,
+                                                 const std::string& server_name) {
   if (SSL_CTX_load_verify_file(context, ca_certificate.c_str()) != 1) {
     return FailToLoad("the CA certificate", ca_certificate);
   }
-  X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(context), kClusterDnsName, 0);
+  X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(context), server_name.c_str(), 0);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   return {};
 }
@@ -58,9 +58,9 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
 }
 
 Result<TlsContext, std::string> TlsContext::CreateForClient(
-    const std::filesystem::path& ca_certificate) {
+    const std::filesystem::path& ca_certificate, const std::string& server_name) {
   TlsContext context;
-  return RequirePeerCertificate(context.GetNativeHandle(), ca_certificate).map([&] {
+  return RequirePeerCertificate(context.GetNativeHandle(), ca_certificate, server_name).map([&] {
     return context;
   });
 }

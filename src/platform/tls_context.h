@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "platform/certificates.h"
 
 struct ssl_ctx_st;
 
@@ -21,10 +22,11 @@ struct TlsFiles {
 // file and the cause.
 class TlsContext {
  public:
-  // Trusts a server whose certificate has kClusterDnsName and is signed by `ca_certificate`,
+  // Trusts a server whose certificate has `server_name` and is signed by `ca_certificate`,
   // whatever its address, because addresses move between nodes.
   static Result<TlsContext, std::string> CreateForClient(
-      const std::filesystem::path& ca_certificate);
+      const std::filesystem::path& ca_certificate,
+      const std::string& server_name = kClusterDnsName);
   // Accepts clients, which present no certificate.
   static Result<TlsContext, std::string> CreateForServer(const TlsFiles& files);
   // Connects to and accepts other nodes; both sides present a certificate.

@@ -1,6 +1,6 @@
 godwit_add_library(daemon_configuration
-  SOURCES configuration.cc node_credentials.cc setting.cc
-  DEPENDS godwit::node godwit::platform tomlplusplus::tomlplusplus)
+  SOURCES configuration.cc node_credentials.cc
+  DEPENDS godwit::node godwit::platform godwit::settings)
 
 godwit_add_executable(godwitd
   SOURCES daemon.cc main.cc

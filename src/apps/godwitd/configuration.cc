@@ -4,12 +4,14 @@
 #include <charconv>
 #include <set>
 
-#include "apps/godwitd/setting.h"
+#include "platform/setting.h"
 
 namespace godwit::daemon {
 namespace {
 
 using membership::FencingMethod;
+using platform::Setting;
+using platform::SettingsFile;
 
 spdlog::level::level_enum ReadLogLevel(const Setting& setting) {
   constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::debug, spdlog::level::info,

@@ -14,7 +14,7 @@
 #include "base/time.h"
 #include "platform/endpoint.h"
 
-namespace godwit::daemon {
+namespace godwit::platform {
 
 class Setting;
 
@@ -64,7 +64,7 @@ class Setting {
   std::string GetString() const;
   // Absolute. A relative value is relative to the file's directory.
   std::filesystem::path GetPath() const;
-  platform::Endpoint GetEndpoint() const;
+  Endpoint GetEndpoint() const;
 
   // `names` are those of the enumerators 0, 1, and so on.
   template <typename Enum>
@@ -94,4 +94,4 @@ class Setting {
   std::string key_;  // Complete, as in "nodes[1].id".
 };
 
-}  // namespace godwit::daemon
+}  // namespace godwit::platform

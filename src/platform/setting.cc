@@ -1,4 +1,4 @@
-#include "apps/godwitd/setting.h"
+#include "platform/setting.h"
 
 #include <algorithm>
 #include <cctype>
@@ -10,7 +10,7 @@
 
 #include "platform/system_error.h"
 
-namespace godwit::daemon {
+namespace godwit::platform {
 namespace {
 
 constexpr std::int64_t kMaxMilliseconds = 3'600'000;
@@ -119,8 +119,8 @@ std::filesystem::path Setting::GetPath() const {
   return std::filesystem::absolute(file_->path_).parent_path() / GetString();
 }
 
-platform::Endpoint Setting::GetEndpoint() const {
-  const auto endpoint = platform::Endpoint::Parse(GetValue<std::string>().value_or(""));
+Endpoint Setting::GetEndpoint() const {
+  const auto endpoint = Endpoint::Parse(GetValue<std::string>().value_or(""));
   if (endpoint && endpoint->GetPort() != 0) return *endpoint;
   ReportError(R"(an IP address and a port, such as "192.0.2.1:4455" or "[2001:db8::1]:4455")");
   return {};
@@ -145,4 +145,4 @@ std::size_t Setting::GetNameIndex(std::initializer_list<std::string_view> names)
   return 0;
 }
 
-}  // namespace godwit::daemon
+}  // namespace godwit::platform

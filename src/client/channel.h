@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "godwit/proto/client.pb.h"
+#include "platform/connection.h"
+
+namespace godwit::client {
+
+// A connection to one node, which carries requests and responses. Internal to the library.
+// The destructor closes it in an orderly way, which ends the session that is on it.
+class Channel final : private platform::Connection::Handler {
+ public:
+  // Both methods may destroy the channel.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+
+    virtual void HandleResponse(proto::Response& response) = 0;
+    virtual void HandleClosed(const platform::CloseReason& reason) = 0;
+  };
+
+  Channel(platform::EventLoop& loop, const platform::TlsContext& tls,
+          const platform::Endpoint& address, Receiver& receiver);
+
+  const platform::Endpoint& GetAddress() const { return address_; }
+  void SetReceiver(Receiver& receiver) { receiver_ = &receiver; }
+
+  // `data` is sent as Request.data.
+  void SendRequest(const proto::Request& request, std::string_view data = {});
+  // Resets the connection, which leaves its session resumable.
+  void Abort() { connection_->Abort(); }
+
+ private:
+  void HandleFrame(std::string_view payload) override;
+  void HandleClosed(const platform::CloseReason& reason) override;
+
+  platform::Endpoint address_;
+  Receiver* receiver_;
+  std::unique_ptr<platform::Connection> connection_;
+};
+
+}  // namespace godwit::client

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "platform/endpoint.h"
+#include "platform/tls_context.h"
+
+namespace godwit::client {
+
+// How to reach a cluster. Any number of sessions, on any threads, can share one.
+struct Configuration {
+  std::string user;
+  std::string password;
+  platform::TlsContext tls;
+  // Together they have at least one address.
+  std::vector<platform::Endpoint> public_addresses;
+  std::map<NodeId, platform::Endpoint> node_addresses;
+};
+
+// Reads a client.toml and its CA certificate, and resolves its host names; see docs/protocol.md.
+// The error names the file, the key and the expected value.
+Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path& path);
+
+}  // namespace godwit::client

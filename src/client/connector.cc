@@ -1,0 +1,150 @@
+#include "client/connector.h"
+
+#include <fmt/format.h>
+
+#include "platform/random.h"
+
+namespace godwit::client {
+namespace {
+
+constexpr std::uint64_t kNegotiateRequestId = 1;
+constexpr std::uint64_t kSessionRequestId = 2;
+
+constexpr Duration kOtherAddressDelay = 250ms;
+constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Connector::Connector(platform::EventLoop& loop, const Configuration& configuration, Options options,
+                     Handler& handler)
+    : loop_(loop),
+      configuration_(configuration),
+      options_(std::move(options)),
+      handler_(handler),
+      next_address_index_(platform::GenerateRandomInteger() % GetAddressCount()),
+      timeout_timer_(loop),
+      preferred_attempts_(*this),
+      other_attempts_(*this) {
+  if (!options_.preferred_address) {
+    const std::size_t public_count = configuration_.public_addresses.size();
+    options_.preferred_address = GetAddress(platform::GenerateRandomInteger() %
+                                            (public_count > 0 ? public_count : GetAddressCount()));
+  }
+  if (GetAddressCount() == 1) options_.can_use_other_addresses = false;
+  preferred_attempts_.StartAttempt();
+  if (options_.can_use_other_addresses) other_attempts_.ScheduleAttempt(kOtherAddressDelay);
+  timeout_timer_.Start(options_.timeout, [this] {
+    handler_.HandleConnectFailure(
+        {Status::kSessionLost,
+         fmt::format("no node accepted the session within {:g} s ({})",
+                     ToMilliseconds(options_.timeout) / 1000, last_failure_)});
+  });
+}
+
+std::size_t Connector::GetAddressCount() const {
+  return configuration_.public_addresses.size() + configuration_.node_addresses.size();
+}
+
+platform::Endpoint Connector::GetAddress(std::size_t index) const {
+  const auto& public_addresses = configuration_.public_addresses;
+  if (index < public_addresses.size()) return public_addresses[index];
+  return std::next(configuration_.node_addresses.begin(), index - public_addresses.size())->second;
+}
+
+platform::Endpoint Connector::SelectOtherAddress() {
+  const auto select_next = [this] { return GetAddress(next_address_index_++ % GetAddressCount()); };
+  const platform::Endpoint address = select_next();
+  return address == *options_.preferred_address ? select_next() : address;
+}
+
+void Connector::SwitchToNewSession(AttemptSequence& refused_attempts) {
+  options_.resume_token.clear();
+  // The second sequence may still await the answer to a resume, which must not be mistaken for
+  // the answer to a set-up.
+  AttemptSequence& second = refused_attempts.IsPreferred() ? other_attempts_ : preferred_attempts_;
+  if (second.has_started_) second.ScheduleAttempt(kOtherAddressDelay);
+  refused_attempts.SendSessionRequest();
+  handler_.HandleResumeRefused();
+}
+
+Connector::AttemptSequence::AttemptSequence(Connector& connector)
+    : connector_(connector),
+      attempt_timeout_(kAttemptTimeout),
+      delay_timer_(connector.loop_),
+      attempt_timer_(connector.loop_) {}
+
+void Connector::AttemptSequence::ScheduleAttempt(Duration delay) {
+  channel_.reset();
+  attempt_timer_.Cancel();
+  delay_timer_.Start(delay, [this] { StartAttempt(); });
+}
+
+void Connector::AttemptSequence::StartAttempt() {
+  has_started_ = true;
+  channel_ = std::make_unique<Channel>(
+      connector_.loop_, connector_.configuration_.tls,
+      IsPreferred() ? *connector_.options_.preferred_address : connector_.SelectOtherAddress(),
+      static_cast<Receiver&>(*this));
+  proto::Request request;
+  request.set_id(kNegotiateRequestId);
+  request.mutable_negotiate()->add_versions(proto::PROTOCOL_VERSION_1);
+  channel_->SendRequest(request);
+  SendSessionRequest();
+  attempt_timer_.Start(attempt_timeout_, [this] {
+    // A node that many clients join at once is slow, and restarting their handshakes keeps it so.
+    if (IsPreferred() && connector_.options_.resume_token.empty()) attempt_timeout_ *= 2;
+    FailAttempt("timed out");
+  });
+}
+
+void Connector::AttemptSequence::SendSessionRequest() {
+  const Options& options = connector_.options_;
+  proto::Request request;
+  request.set_id(kSessionRequestId);
+  if (options.resume_token.empty()) {
+    request.mutable_session_setup()->set_user(connector_.configuration_.user);
+    request.mutable_session_setup()->set_password(connector_.configuration_.password);
+  } else {
+    request.mutable_session_resume()->set_resume_token(options.resume_token);
+    request.set_acknowledged_sequence_number(options.acknowledged_sequence_number);
+  }
+  channel_->SendRequest(request);
+}
+
+void Connector::AttemptSequence::FailAttempt(std::string_view cause) {
+  connector_.last_failure_ = fmt::format("{}: {}", channel_->GetAddress().ToString(), cause);
+  ScheduleAttempt(kRetryDelay);
+  if (connector_.options_.can_use_other_addresses && !connector_.other_attempts_.has_started_) {
+    connector_.other_attempts_.ScheduleAttempt(0s);
+  }
+}
+
+void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
+  const auto status = static_cast<Status>(response.status());
+  if (status == Status::kSuccess) {
+    if (response.id() != kSessionRequestId) return;
+    connector_.handler_.HandleConnected(std::move(channel_), response.session());
+  } else if (status == Status::kRetry || status == Status::kInsufficientResources) {
+    // Asking again on the same connection saves the surviving nodes a TLS handshake.
+    delay_timer_.Start(kRetryDelay, [this] { SendSessionRequest(); });
+  } else if (status == Status::kSessionLost && !connector_.options_.resume_token.empty()) {
+    connector_.SwitchToNewSession(*this);
+  } else {
+    connector_.handler_.HandleConnectFailure({status, response.error_message()});
+  }
+}
+
+void Connector::AttemptSequence::HandleClosed(const platform::CloseReason& reason) {
+  const bool is_protocol_error = reason.kind == platform::CloseReason::Kind::kProtocolError;
+  FailAttempt(reason.message);
+  // Waiting does not repair a wrong CA certificate. The preferred address alone proves nothing.
+  const bool has_no_alternative = !IsPreferred() || !connector_.options_.can_use_other_addresses;
+  if (!has_no_alternative || !connector_.options_.resume_token.empty()) return;
+  connector_.protocol_error_count_ = is_protocol_error ? connector_.protocol_error_count_ + 1 : 0;
+  if (connector_.protocol_error_count_ >= connector_.GetAddressCount()) {
+    connector_.handler_.HandleConnectFailure({Status::kSessionLost, connector_.last_failure_});
+  }
+}
+
+}  // namespace godwit::client

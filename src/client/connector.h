@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/channel.h"
+#include "client/configuration.h"
+#include "client/error.h"
+
+namespace godwit::client {
+
+// Finds a node that starts or resumes one session: rule 3 of "Reconnection" in docs/protocol.md.
+// Internal to the library.
+class Connector {
+ public:
+  // Lower request IDs are the connector's.
+  static constexpr std::uint64_t kFirstSessionRequestId = 3;
+
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // The session to resume has ended. The connector goes on to start a new one, on the node that
+    // said so, because that node already knows that the old handles are released.
+    virtual void HandleResumeRefused() = 0;
+    // These two must destroy the connector.
+    virtual void HandleConnected(std::unique_ptr<Channel> channel,
+                                 const proto::SessionResponse& session) = 0;
+    virtual void HandleConnectFailure(Error error) = 0;
+  };
+
+  struct Options {
+    std::optional<platform::Endpoint> preferred_address;  // By default a random one.
+    bool can_use_other_addresses = true;
+    std::string resume_token;  // Empty starts a new session.
+    std::uint64_t acknowledged_sequence_number = 0;
+    Duration timeout{};
+  };
+
+  Connector(platform::EventLoop& loop, const Configuration& configuration, Options options,
+            Handler& handler);
+
+ private:
+  // Makes one attempt after another, at the preferred address or at the others in turn.
+  class AttemptSequence final : private Channel::Receiver {
+   public:
+    explicit AttemptSequence(Connector& connector);
+
+    void ScheduleAttempt(Duration delay);
+
+   private:
+    bool IsPreferred() const { return this == &connector_.preferred_attempts_; }
+    void StartAttempt();
+    void SendSessionRequest();
+    void FailAttempt(std::string_view cause);
+    void HandleResponse(proto::Response& response) override;
+    void HandleClosed(const platform::CloseReason& reason) override;
+
+    Connector& connector_;
+    bool has_started_ = false;
+    Duration attempt_timeout_;
+    std::unique_ptr<Channel> channel_;
+    Timer delay_timer_;
+    Timer attempt_timer_;
+
+    friend Connector;
+  };
+
+  std::size_t GetAddressCount() const;
+  platform::Endpoint GetAddress(std::size_t index) const;
+  platform::Endpoint SelectOtherAddress();
+  void SwitchToNewSession(AttemptSequence& refused_attempts);
+
+  platform::EventLoop& loop_;
+  const Configuration& configuration_;
+  Options options_;
+  Handler& handler_;
+  std::size_t next_address_index_;
+  std::size_t protocol_error_count_ = 0;
+  std::string last_failure_ = "no answer";
+  Timer timeout_timer_;
+  AttemptSequence preferred_attempts_;
+  AttemptSequence other_attempts_;
+};
+
+}  // namespace godwit::client

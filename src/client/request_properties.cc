@@ -1,0 +1,51 @@
+#include "client/request_properties.h"
+
+namespace godwit::client {
+namespace {
+
+using proto::AdminRequest;
+using proto::OpenRequest;
+using proto::Request;
+
+bool IsSafeToRepeat(const AdminRequest& request) {
+  return request.has_cluster_status() || request.has_database_get() ||
+         request.has_database_list() || request.has_database_commit() ||
+         request.has_database_names() || request.has_user_list() || request.has_id_map_get() ||
+         request.has_id_map_list() || request.has_share_list();
+}
+
+bool IsSafeToRepeat(const OpenRequest& request) {
+  return !request.delete_on_close() && (request.disposition() == OpenRequest::OPEN ||
+                                        request.disposition() == OpenRequest::OPEN_IF);
+}
+
+}  // namespace
+
+std::uint32_t GetRequestTreeId(const Request& request) {
+  switch (request.body_case()) {
+    case Request::kOpen:
+      return request.open().tree_id();
+    case Request::kStat:
+      return request.stat().tree_id();
+    case Request::kList:
+      return request.list().tree_id();
+    case Request::kMakeDirectory:
+      return request.make_directory().tree_id();
+    case Request::kRename:
+      return request.rename().tree_id();
+    case Request::kHardLink:
+      return request.hard_link().tree_id();
+    case Request::kRemove:
+      return request.remove().tree_id();
+    default:
+      return 0;
+  }
+}
+
+bool IsSafeToRepeat(const Request& request) {
+  if (request.has_open()) return IsSafeToRepeat(request.open());
+  if (request.has_admin()) return IsSafeToRepeat(request.admin());
+  return request.has_stat() || request.has_list() || request.has_echo();
+}
+
+}  // namespace godwit::client

@@ -1,0 +1,321 @@
+#include "client/session.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "client/request_properties.h"
+#include "platform/random.h"
+
+namespace godwit::client {
+namespace {
+
+constexpr Duration kEchoInterval = 1s;
+constexpr Duration kInitialSilenceTimeout = 2s;
+constexpr Duration kMaxSilenceTimeout = 32s;
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 50ms;
+constexpr std::size_t kTransactionIdSize = 16;
+// The server resets the connection for a frame over 2 MiB, and each resume would send it again.
+// The margin is for the fields that the session sets.
+constexpr std::size_t kMaxRequestSize = (std::size_t{2} << 20) - 64;
+
+bool HasStatus(const proto::Response& response, Status status) {
+  return response.status() == ToInteger(status);
+}
+
+Error MakeLossError() { return {Status::kSessionLost, "the session and its handles were lost"}; }
+
+}  // namespace
+
+Session::Session(platform::EventLoop& loop, const Configuration& configuration,
+                 SessionOptions options)
+    : loop_(loop),
+      configuration_(configuration),
+      options_(std::move(options)),
+      silence_timeout_(kInitialSilenceTimeout),
+      silence_timer_(loop),
+      retry_timer_(loop) {}
+
+Task<Result<void, Error>> Session::Connect() {
+  proto::Request request;
+  request.mutable_echo();
+  co_return CheckResponse(co_await Call(*this, std::move(request)));
+}
+
+Task<Result<void, Error>> Session::LogOff() {
+  Result<void, Error> result;
+  if (!resume_token_.empty()) {
+    proto::Request request;
+    request.mutable_logoff();
+    result = CheckResponse(
+        co_await Call(*this, std::move(request), {.handle = Handle{.epoch = epoch_}}));
+  }
+  StartNextEpoch();
+  FailAllCalls({Status::kSessionLost, "the session was logged off"});
+  co_return result;
+}
+
+Task<Result<proto::AdminResponse, Error>> Session::SendAdminRequest(proto::AdminRequest request) {
+  if (request.has_database_commit() && request.database_commit().transaction_id().empty()) {
+    request.mutable_database_commit()->set_transaction_id(
+        platform::GenerateRandomBytes(kTransactionIdSize));
+  }
+  proto::Request envelope;
+  *envelope.mutable_admin() = std::move(request);
+  proto::Response response = co_await Call(*this, std::move(envelope));
+  co_return CheckResponse(response).map([&] { return std::move(*response.mutable_admin()); });
+}
+
+// Calls.
+
+void Session::StartCall(Call& call) {
+  const std::size_t size = call.request_.ByteSizeLong() + call.options_.data.size();
+  if (size <= kMaxRequestSize) return SubmitCall(call);
+  FailCall(call, {Status::kInvalidParameter,
+                  fmt::format("request_size={} is invalid; expected request_size <= {}", size,
+                              kMaxRequestSize)});
+}
+
+void Session::CancelCall(Call& call) {
+  if (call.state_ == Call::State::kUnsent) return FailCall(call, {Status::kCancelled});
+  if (channel_) SendCancel(call);
+}
+
+void Session::SubmitCall(Call& call) {
+  if (call.options_.handle && call.options_.handle->epoch != epoch_) {
+    return FailCall(call, MakeLossError());
+  }
+  if (!channel_) {
+    call.state_ = Call::State::kUnsent;
+    unsent_calls_.push_back(call);
+    return StartConnector();
+  }
+  ConnectTree(call.request_);
+  if (sent_calls_.empty()) silence_start_time_ = loop_.GetTime();
+  if (!silence_timer_.IsPending()) silence_timer_.Start(kEchoInterval, [this] { CheckSilence(); });
+  call.state_ = Call::State::kSent;
+  call.epoch_ = epoch_;
+  call.request_.set_id(next_request_id_++);
+  sent_calls_.push_back(call);
+  SendRequest(call.request_, call.options_.data);
+}
+
+void Session::SubmitCalls(Call::List& calls) {
+  Call::List batch;
+  batch.swap(calls);
+  while (!batch.empty()) batch.pop_front_and_dispose([this](Call* call) { SubmitCall(*call); });
+}
+
+void Session::FailCall(Call& call, const Error& error) {
+  proto::Response response;
+  response.set_status(ToInteger(error.status));
+  response.set_error_message(error.message);
+  // Not resumed here, because the task may destroy this session.
+  loop_.Post([task = call.Finish(response)] { task.resume(); });
+}
+
+void Session::ScheduleRetry(Call& call, Duration elapsed_time) {
+  if (call.request_.has_lock() && call.lock_timeout_ms_ != kInfiniteTimeoutMs) {
+    const std::int64_t remaining_ms = call.lock_timeout_ms_ - elapsed_time / 1ms;
+    call.request_.mutable_lock()->set_timeout_ms(
+        static_cast<std::uint32_t>(std::max<std::int64_t>(remaining_ms, 0)));
+  }
+  call.hook_.unlink();
+  call.state_ = Call::State::kUnsent;
+  retrying_calls_.push_back(call);
+  if (retry_timer_.IsPending()) return;
+  retry_timer_.Start(std::clamp(elapsed_time / 2, kMinRetryDelay, kMaxRetryDelay),
+                     [this] { SubmitCalls(retrying_calls_); });
+}
+
+void Session::HandleResponse(proto::Response& response) {
+  const Time now = loop_.GetTime();
+  silence_start_time_ = now;
+  connector_.reset();
+  acknowledged_sequence_number_ =
+      std::max(acknowledged_sequence_number_, response.sequence_number());
+  if (response.has_session_moved()) {
+    address_ = platform::Endpoint::Parse(response.session_moved().address());
+    return ResumeAfterDisconnect();
+  }
+  // Responses arrive almost in order, so the search is short.
+  const auto call = std::ranges::find(sent_calls_, response.id(),
+                                      [](const Call& sent) { return sent.request_.id(); });
+  if (call == sent_calls_.end()) return;
+  if (HasStatus(response, Status::kPending)) {
+    if (Callback handler = std::exchange(call->options_.queued_handler, nullptr)) handler();
+    return;
+  }
+  silence_timeout_ = kInitialSilenceTimeout;
+  if (HasStatus(response, Status::kNetworkNameDeleted))
+    ExplainTreeFailure(call->request_, response);
+  if (HasStatus(response, Status::kRetry)) {
+    const Duration elapsed_time = now - call->start_time_;
+    if (call->is_cancelled_) return FailCall(*call, {Status::kCancelled});
+    // The request that needs a tree repeats the tree_connect.
+    if (elapsed_time < options_.retry_timeout && !call->request_.has_tree_connect()) {
+      return ScheduleRetry(*call, elapsed_time);
+    }
+  }
+  if (HasStatus(response, Status::kSessionLost)) return HandleLoss();
+  call->Finish(response).resume();
+}
+
+// Trees.
+
+std::uint32_t Session::GetTreeId(std::string_view share) {
+  auto tree = std::ranges::find(trees_, share, &Tree::share);
+  if (tree == trees_.end()) tree = trees_.insert(tree, Tree{std::string(share)});
+  return static_cast<std::uint32_t>(tree - trees_.begin() + 1);
+}
+
+Session::Tree* Session::FindTree(const proto::Request& request) {
+  const std::uint32_t tree_id = GetRequestTreeId(request);
+  return tree_id > 0 && tree_id <= trees_.size() ? &trees_[tree_id - 1] : nullptr;
+}
+
+void Session::ConnectTree(const proto::Request& request) {
+  Tree* tree = FindTree(request);
+  if (tree == nullptr || !std::exchange(tree->needs_connect, false)) return;
+  proto::Request connect_request;
+  connect_request.mutable_tree_connect()->set_tree_id(GetRequestTreeId(request));
+  connect_request.mutable_tree_connect()->set_share(tree->share);
+  tree->connect_call = std::make_unique<Call>(*this, std::move(connect_request));
+}
+
+void Session::ExplainTreeFailure(const proto::Request& request, proto::Response& response) {
+  Tree* tree = FindTree(request);
+  if (tree == nullptr) return;
+  const Call& connect_call = *tree->connect_call;
+  if (!connect_call.IsFinished()) {
+    // An earlier tree_connect failed, and the request will follow the latest one.
+    return response.set_status(ToInteger(Status::kRetry));
+  }
+  tree->needs_connect = true;
+  if (!HasStatus(connect_call.response_, Status::kSuccess)) response = connect_call.response_;
+}
+
+// The connection.
+
+void Session::SendRequest(proto::Request& request, std::string_view data) {
+  request.set_acknowledged_sequence_number(acknowledged_sequence_number_);
+  channel_->SendRequest(request, data);
+}
+
+void Session::SendCancel(const Call& call) {
+  proto::Request request;
+  request.set_id(next_request_id_++);
+  request.mutable_cancel()->set_request_id(call.request_.id());
+  SendRequest(request);
+}
+
+void Session::SendEcho() {
+  proto::Request request;
+  request.set_id(next_request_id_++);
+  request.mutable_echo();
+  SendRequest(request);
+}
+
+void Session::CheckSilence() {
+  if (!channel_ || sent_calls_.empty()) return;
+  const Duration silence = loop_.GetTime() - silence_start_time_;
+  if (silence >= kEchoInterval) SendEcho();
+  if (silence >= silence_timeout_) StartConnector();
+  silence_timer_.Start(kEchoInterval - silence % kEchoInterval, [this] { CheckSilence(); });
+}
+
+void Session::StartConnector() {
+  if (connector_) return;
+  const bool is_node_required = options_.node && !node_id_;
+  if (is_node_required) {
+    const auto node = configuration_.node_addresses.find(*options_.node);
+    if (node == configuration_.node_addresses.end()) {
+      return FailAllCalls({Status::kInvalidParameter,
+                           fmt::format("node={} is invalid; expected the id of a [[nodes]] table",
+                                       *options_.node)});
+    }
+    address_ = node->second;
+  }
+  connector_ = std::make_unique<Connector>(
+      loop_, configuration_,
+      Connector::Options{.preferred_address = address_,
+                         .can_use_other_addresses = !is_node_required,
+                         .resume_token = resume_token_,
+                         .acknowledged_sequence_number = acknowledged_sequence_number_,
+                         .timeout = options_.connect_timeout},
+      static_cast<Connector::Handler&>(*this));
+}
+
+void Session::HandleClosed(const platform::CloseReason& /*reason*/) { ResumeAfterDisconnect(); }
+
+void Session::ResumeAfterDisconnect() {
+  channel_->Abort();
+  channel_.reset();
+  ReportEvent(SessionEvent::kDisconnected);
+  StartConnector();
+}
+
+void Session::HandleConnected(std::unique_ptr<Channel> channel,
+                              const proto::SessionResponse& session) {
+  const bool is_resumed = !resume_token_.empty();
+  connector_.reset();
+  if (channel_) {
+    channel_->Abort();
+    silence_timeout_ = std::min(2 * silence_timeout_, kMaxSilenceTimeout);
+  }
+  channel_ = std::move(channel);
+  channel_->SetReceiver(*this);
+  address_ = channel_->GetAddress();
+  resume_token_ = session.resume_token();
+  node_id_ = static_cast<NodeId>(session.node_id());
+  if (is_resumed) {
+    for (Call& call : sent_calls_) SendRequest(call.request_, call.options_.data);
+    for (const Call& call : sent_calls_) {
+      if (call.is_cancelled_) SendCancel(call);
+    }
+    SendEcho();
+    silence_start_time_ = loop_.GetTime();
+    CheckSilence();
+    ReportEvent(SessionEvent::kResumed);
+  }
+  SubmitCalls(unsent_calls_);
+}
+
+void Session::HandleConnectFailure(Error error) {
+  FailAllCalls(error);
+  if (!resume_token_.empty()) HandleLoss();
+}
+
+void Session::HandleLoss() {
+  ++loss_count_;
+  ReportEvent(SessionEvent::kLost);
+  StartNextEpoch();
+  sent_calls_.remove_and_dispose_if([](const Call& call) { return !IsSafeToRepeat(call.request_); },
+                                    [this](Call* call) { FailCall(*call, MakeLossError()); });
+  unsent_calls_.splice(unsent_calls_.begin(), retrying_calls_);
+  unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);
+  SubmitCalls(unsent_calls_);
+}
+
+void Session::StartNextEpoch() {
+  ++epoch_;
+  channel_.reset();
+  resume_token_.clear();
+  acknowledged_sequence_number_ = 0;
+  silence_timeout_ = kInitialSilenceTimeout;
+  for (Tree& tree : trees_) tree.needs_connect = true;
+}
+
+void Session::FailAllCalls(const Error& error) {
+  connector_.reset();
+  for (Call::List* calls : {&sent_calls_, &retrying_calls_, &unsent_calls_}) {
+    while (!calls->empty()) FailCall(calls->front(), error);
+  }
+}
+
+void Session::ReportEvent(SessionEvent event) {
+  if (options_.event_handler) options_.event_handler(event);
+}
+
+}  // namespace godwit::client

@@ -11,6 +11,7 @@
 #include "godwit/proto/membership.pb.h"
 #include "membership/host.h"
 #include "membership/options.h"
+#include "membership/timing.h"
 
 namespace godwit::membership {
 
@@ -25,17 +26,28 @@ class RunningClock {
     return elapsed_ + std::min(scheduler_.GetTime() - tick_time_, kMaxStep);
   }
 
+  // Heartbeats that were queued during a pause seem new, so for kSilenceTimeout after one, a dead
+  // peer can seem alive.
+  bool HasResumedRecently() const {
+    return GetElapsed() < stale_period_end_ || scheduler_.GetTime() - tick_time_ > kMinPause;
+  }
+
   void HandleTick() {
     elapsed_ = GetElapsed();
+    if (scheduler_.GetTime() - tick_time_ > kMinPause) {
+      stale_period_end_ = elapsed_ + kSilenceTimeout + kTickInterval;
+    }
     tick_time_ = scheduler_.GetTime();
   }
 
  private:
   static constexpr Duration kMaxStep = 200ms;
+  static constexpr Duration kMinPause = 500ms;
 
   Scheduler& scheduler_;
   Time tick_time_;
   Duration elapsed_{};
+  Duration stale_period_end_{};
 };
 
 // The effects and the facts that all parts of membership share. Only Membership modifies it.

@@ -80,6 +80,11 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
   }
   const Duration now = context_.running_clock.GetElapsed();
   if (!round_.eviction_wait_start) round_.eviction_wait_start = now;
+  const bool relies_on_reports = std::ranges::any_of(members, [&](const MemberHealth& member) {
+    return !member.is_dead && std::ranges::binary_search(plan.evicted_ids, member.id);
+  });
+  if (relies_on_reports && context_.running_clock.HasResumedRecently())
+    plan.delay = kSuspicionTimeout;
   if (now - *round_.eviction_wait_start < plan.delay) return std::nullopt;
   return plan.evicted_ids;
 }

@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kReachabilityProbeInterval = 400ms;
 constexpr Duration kReachabilityTimeout = 1s;
 
+// A master that loses power loses its unsynced challenge, also on coherent storage. A failed proof
+// therefore counts only if that master still answers this much later.
+constexpr Duration kRefusalDelay = 500ms;
+
 }  // namespace
 
 void Joiner::RequestAdmission() {
@@ -50,8 +54,10 @@ void Joiner::HandleChallenge(Member sender, const proto::JoinChallenge& challeng
     refuse_(fmt::format(R"(node {} runs on another host, which fencing="process" cannot fence; )"
                         R"(expected fencing="command" or fencing="storage")",
                         sender.id));
-  } else {
+  } else if (!proof_->incoherence) {
     tasks_.Spawn(VerifyProof());
+  } else if (context_.running_clock.GetElapsed() >= proof_->refusal_time) {
+    refuse_(*proof_->incoherence);
   }
 }
 
@@ -80,8 +86,12 @@ Task<> Joiner::VerifyProof() {
   });
   has_job_in_flight_ = false;
   if (!incoherence) co_return warning_.Log(context_, incoherence.error().message);
+  if (*incoherence) {
+    proof_->incoherence = *incoherence;
+    proof_->refusal_time = context_.running_clock.GetElapsed() + kRefusalDelay;
+    co_return;
+  }
   DiscardProof();
-  if (*incoherence) co_return refuse_(**incoherence);
   is_verified_ = true;
 }
 

@@ -26,6 +26,8 @@ class Joiner {
   struct Proof {
     Member master;
     Descriptor file;
+    std::optional<std::string> incoherence;
+    Duration refusal_time{};  // On the running clock.
   };
 
   std::optional<NodeId> FindUnreachableMember() const;

@@ -53,8 +53,12 @@ Task<> LeaseKeeper::RenewLease() {
   LogResult<> written;
   auto changes = co_await context_.RunIncarnationJob([&](const Directory& directory) {
     written = WriteCounter(directory, context_.self, context_.identity, counter_);
-    return cluster_log::ClusterLog(directory.GetFileSystem(), context_.options.cluster_directory)
-        .ReadStateChanges(cursor_);
+    cluster_log::ClusterLog log(directory.GetFileSystem(), context_.options.cluster_directory);
+    auto result = log.ReadStateChanges(cursor_);
+    if (!result || result->states.empty()) return result;
+    // An entry is visible before its writer has synced it. If a power loss removed a view that a
+    // node has acted on, its generation, and so the fencing tokens, would be issued again.
+    return log.SyncEntries().map([&] { return std::move(*result); });
   });
   if (changes) {
     cursor_ = changes->cursor;

@@ -60,8 +60,10 @@ void CheckReleaseDeadlines(Cluster& cluster, std::span<const Fault> faults) {
   for (Daemon& failed : cluster.GetDaemons()) {
     const DaemonHistory& history = failed.GetHistory();
     const bool is_silent =
-        HasFault(faults, failed.GetId(), now, start_time,
-                 [](const Fault& fault) { return fault.severity == Fault::Severity::kFailure; });
+        HasFault(faults, failed.GetId(), now, start_time, [&](const Fault& fault) {
+          return fault.severity == Fault::Severity::kFailure &&
+                 fault.start_time >= history.admission_time;
+        });
     if (history.admission_time > start_time || (history.stop_time > start_time && !is_silent))
       continue;
     for (Daemon* survivor : cluster.GetRunningDaemons()) {

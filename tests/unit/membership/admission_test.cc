@@ -110,6 +110,42 @@ TEST(AdmissionTest, RefusesMountThatCachesData) {
   EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr("caches file data"));
 }
 
+TEST(AdmissionTest, MasterPowerLossAfterChallengeIsNoIncoherence) {
+  TestCluster cluster(2, kStorage);
+  cluster.StartNode(0);
+  ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+  const auto stall = cluster.StallStorage([&](const FileCall& call) {
+    return call.operation == FileOperation::kRead &&
+           cluster.GetVolume().ReadFile(call.path) == "master";
+  });
+  cluster.StartNode(1);
+  const TestDaemon& joiner = cluster.GetDaemon(1);
+  cluster.RunFor(500ms);
+  cluster.PowerOffNode(0);
+  cluster.GetVolume().LoseCachedData(NodeId{0});
+  cluster.EndStall(stall);
+  EXPECT_TRUE(cluster.WaitForMembers({1}, 10s));
+  EXPECT_EQ(joiner.exit_reason, "");
+}
+
+TEST(AdmissionTest, ViewIsDurableBeforeAnyNodeActsOnIt) {
+  TestCluster cluster(1);
+  bool has_failed = false;
+  cluster.GetVolume().SetFaultInjector([&](const FileCall& call) {
+    const bool is_log_sync = call.operation == FileOperation::kSync && call.path.ends_with("/log");
+    return is_log_sync && !std::exchange(has_failed, true) ? std::optional(simulation::FileFault{})
+                                                           : std::nullopt;
+  });
+  cluster.StartAllNodes();
+  const Generation generation = cluster.GetDaemon(0).view.generation;
+  cluster.PowerOffNode(0);
+  cluster.GetVolume().LoseUnsyncedState();
+  cluster.StartNode(0);
+  cluster.RunFor(1s);
+  EXPECT_TRUE(has_failed);
+  EXPECT_GT(cluster.GetDaemon(0).view.generation, generation);
+}
+
 TEST(AdmissionTest, RefusesSecondHostUnderProcessFencing) {
   TestCluster cluster(2);
   cluster.nodes[1].identity = {"other host", "other boot"};

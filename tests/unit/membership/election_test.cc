@@ -107,6 +107,22 @@ TEST_P(ElectionTest, ShortPauseDuringAnotherEvictionIsTolerated) {
   ExpectSurvivors(ListAllExcept(23), 1300ms);
 }
 
+TEST(PauseTest, ResumedMasterDoesNotPreferDeadNodeToItsAccuser) {
+  TestCluster cluster(3, kStorage);
+  cluster.StartNode(0);
+  ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+  for (const int index : {1, 2}) cluster.StartNode(index);
+  cluster.RunFor(2s);
+  const Member accuser = cluster.GetDaemon(2).process.GetMember();
+  cluster.GetDaemon(0).process.Pause();
+  cluster.RunFor(300ms);
+  cluster.PowerOffNode(1);
+  cluster.RunFor(2s);
+  cluster.GetDaemon(0).process.Resume();
+  EXPECT_TRUE(cluster.WaitForMembers({0, 2}, 10s));
+  EXPECT_TRUE(cluster.latest_view.HasMember(accuser));
+}
+
 TEST_P(ElectionTest, MajorityWinsPartitionAndLosersRejoinAfterIt) {
   ASSERT_LT(GetMaster(), 11);
   cluster_.Partition(MakeRange(0, 11), MakeRange(11, 24));

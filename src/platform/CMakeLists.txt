@@ -15,3 +15,11 @@ godwit_add_library(platform
 godwit_add_library(public_addresses
   SOURCES address_announcement.cc network_interface.cc public_addresses.cc
   DEPENDS godwit::addresses godwit::network PkgConfig::mnl)
+
+godwit_add_library(sqlite_replica
+  SOURCES sqlite_replica.cc
+  DEPENDS godwit::persistent SQLite::SQLite3)
+
+godwit_add_library(openssl_cryptography
+  SOURCES openssl_cryptography.cc
+  DEPENDS godwit::network)

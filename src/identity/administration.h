@@ -1,0 +1,16 @@
+#pragma once
+
+#include "identity/registry.h"
+#include "persistent/administration.h"
+
+namespace godwit::identity {
+
+using persistent::AdminResult;
+
+// Returns true for the `user_*`, `id_map_*` and `share_*` requests of admin.proto.
+bool IsIdentityRequest(const proto::AdminRequest& request);
+
+// The caller has authorized the user.
+Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const proto::AdminRequest& request);
+
+}  // namespace godwit::identity

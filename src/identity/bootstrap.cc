@@ -1,0 +1,62 @@
+#include "identity/bootstrap.h"
+
+#include <array>
+#include <vector>
+
+#include "identity/id_map.h"
+#include "identity/users.h"
+
+namespace godwit::identity {
+namespace {
+
+// Windows reserves lower ones for well-known accounts.
+constexpr std::uint32_t kFirstRelativeId = 1000;
+
+proto::IdentitySettings CreateSettings(Cryptography& cryptography) {
+  std::array<std::uint32_t, 3> subauthorities{};
+  cryptography.GenerateRandomBytes(sizeof(subauthorities))
+      .copy(reinterpret_cast<char*>(subauthorities.data()), sizeof(subauthorities));
+  proto::IdentitySettings settings;
+  settings.set_domain_sid(fmt::format("S-1-5-21-{}", fmt::join(subauthorities, "-")));
+  settings.set_next_relative_id(kFirstRelativeId);
+  settings.set_next_uid(kFirstAllocatedUid);
+  return settings;
+}
+
+}  // namespace
+
+Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registry& registry,
+                                       const Bootstrap& bootstrap) {
+  if ((co_await registry.ReadRecords()).FindRecord(kSettings, "")) co_return {};
+  if (auto validated = ValidatePassword(bootstrap.password); !validated) co_return validated;
+
+  std::vector<std::pair<proto::ShareSetRequest, ShareDirectory>> shares;
+  for (const auto& [name, path] : bootstrap.shares) {
+    const auto directory = co_await registry.InspectDirectory(path);
+    if (!directory) co_return Fail(directory.error());
+    proto::ShareSetRequest share;
+    share.set_name(name);
+    share.add_write_list(bootstrap.administrator);
+    shares.emplace_back(std::move(share), *directory);
+  }
+  proto::UserSetRequest user;
+  user.set_name(bootstrap.administrator);
+  user.set_create(true);
+  user.set_password(bootstrap.password);
+  user.set_is_administrator(true);
+  user.set_uid(co_await dependencies.storage.Run(
+      [](FileSystem& file_system) { return file_system.GetUserId(); }));
+  const auto verifier = co_await registry.GetPasswordChecker().CreateVerifier(bootstrap.password);
+
+  co_return co_await registry.CommitChange([&](Records& records) -> RequestResult<> {
+    if (records.FindRecord(kSettings, "")) return {};  // Another node came first.
+    records.PutRecord(kSettings, "", CreateSettings(dependencies.cryptography));
+    RequestResult<> result = SetUser(records, user, verifier);
+    for (const auto& [share, directory] : shares) {
+      if (result) result = CreateShare(records, share, directory);
+    }
+    return result;
+  });
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,38 @@
+#include "identity/records.h"
+
+namespace godwit::identity {
+
+proto::DatabaseCommitRequest Records::BuildCommit(const std::string& transaction_id) && {
+  proto::DatabaseCommitRequest commit;
+  commit.set_transaction_id(transaction_id);
+  commit.set_database(std::string(persistent::kReservedDatabase));
+  proto::DatabaseCommitRequest::Comparison& comparison = *commit.add_comparisons();
+  comparison.set_key(kSettings.BuildKey(""));
+  if (const std::string* value = FindStoredValue(comparison.key())) comparison.set_value(*value);
+
+  proto::IdentitySettings settings = FindRecord(kSettings, "").value();
+  settings.set_revision(transaction_id);
+  PutRecord(kSettings, "", settings);
+  for (auto& [key, value] : changes_) {
+    if (value) {
+      proto::DatabaseEntry& put = *commit.add_puts();
+      put.set_key(key);
+      put.set_value(std::move(*value));
+    } else {
+      commit.add_deletes(key);
+    }
+  }
+  return commit;
+}
+
+const std::string* Records::FindStoredValue(const std::string& key) const {
+  return store_.FindValue(persistent::BuildStoredKey(persistent::kReservedDatabase, key));
+}
+
+const std::string* Records::FindValue(const std::string& key) const {
+  const auto change = changes_.find(key);
+  if (change == changes_.end()) return FindStoredValue(key);
+  return change->second ? &*change->second : nullptr;
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/check.h"
+#include "godwit/proto/admin.pb.h"
+#include "godwit/proto/identity.pb.h"
+#include "identity/names.h"
+#include "persistent/store.h"
+
+namespace godwit::identity {
+
+// The keys of the reserved database that begin with `prefix`. Each continues with a folded name,
+// and its value is a Record.
+template <typename Record>
+struct Table {
+  std::string BuildKey(std::string_view name) const { return std::string(prefix) + FoldName(name); }
+
+  std::string_view prefix;
+};
+
+inline constexpr Table<proto::IdentitySettings> kSettings{"settings"};  // One record, named "".
+inline constexpr Table<proto::UserRecord> kUsers{"user/"};
+inline constexpr Table<proto::UserRecord> kUserNamesBySid{"name/"};  // Only `name` is set.
+inline constexpr Table<proto::IdMapEntry> kMappingsBySid{"sid/"};
+inline constexpr Table<proto::IdMapEntry> kMappingsByUid{"uid/"};
+inline constexpr Table<proto::ShareEntry> kShares{"share/"};
+
+// Typed access to the reserved database, which collects changes for one transaction. It must not be
+// used across a suspension, during which the store can change.
+class Records {
+ public:
+  explicit Records(const persistent::Store& store) : store_(store) {}
+
+  // Sees the collected changes.
+  template <typename Record>
+  std::optional<Record> FindRecord(Table<Record> table, std::string_view name) const {
+    const std::string* value = FindValue(table.BuildKey(name));
+    return value == nullptr ? std::nullopt : std::optional(ParseRecord<Record>(*value));
+  }
+
+  // Visits the stored records after the name `start_after`, while `visitor` returns true.
+  template <typename Record, typename Visitor>
+  void ScanRecords(Table<Record> table, std::string_view start_after, Visitor visitor) const {
+    store_.ScanEntries(persistent::kReservedDatabase, table.prefix, table.BuildKey(start_after),
+                       [&](std::string_view /*key*/, const std::string& value) {
+                         return visitor(ParseRecord<Record>(value));
+                       });
+  }
+
+  template <typename Record>
+  void PutRecord(Table<Record> table, std::string_view name, const Record& record) {
+    changes_[table.BuildKey(name)] = record.SerializeAsString();
+  }
+
+  template <typename Record>
+  void DeleteRecord(Table<Record> table, std::string_view name) {
+    changes_[table.BuildKey(name)] = std::nullopt;
+  }
+
+  bool HasChanges() const { return !changes_.empty(); }
+
+  // The transaction succeeds only if no other has changed the reserved database since it was read.
+  // Every invariant that spans records, such as "one administrator remains", relies on this.
+  proto::DatabaseCommitRequest BuildCommit(const std::string& transaction_id) &&;
+
+ private:
+  template <typename Record>
+  static Record ParseRecord(const std::string& value) {
+    Record record;
+    GODWIT_CHECK(record.ParseFromString(value), "a stored {} is malformed", record.GetTypeName());
+    return record;
+  }
+
+  const std::string* FindStoredValue(const std::string& key) const;
+  const std::string* FindValue(const std::string& key) const;
+
+  const persistent::Store& store_;
+  std::map<std::string, std::optional<std::string>> changes_;  // nullopt deletes the key.
+};
+
+}  // namespace godwit::identity

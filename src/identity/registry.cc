@@ -1,0 +1,37 @@
+#include "identity/registry.h"
+
+namespace godwit::identity {
+
+Registry::Registry(const Dependencies& dependencies)
+    : dependencies_(dependencies),
+      passwords_(dependencies.environment, dependencies.storage, dependencies.cryptography),
+      commit_mutex_(dependencies.environment.scheduler, /*permit_count=*/1) {}
+
+Task<Records> Registry::ReadRecords() {
+  co_await dependencies_.databases.WaitUntilReadable(persistent::kReservedDatabase, "");
+  co_return Records(dependencies_.databases.GetStore());
+}
+
+Task<RequestResult<>> Registry::CommitChange(Change change) {
+  return commit_mutex_.RunWithPermit(CommitWithRetries(change));
+}
+
+Task<RequestResult<ShareDirectory>> Registry::InspectDirectory(const std::string& path) {
+  return dependencies_.storage.Run([this, path](FileSystem& file_system) {
+    return InspectShareDirectory(file_system, path, dependencies_.cluster_directory);
+  });
+}
+
+Task<RequestResult<>> Registry::CommitWithRetries(Change change) {
+  while (true) {
+    Records records = co_await ReadRecords();
+    RequestResult<> result = change(records);
+    if (!result || !records.HasChanges()) co_return result;
+    result = co_await dependencies_.databases.CommitTransaction(std::move(records).BuildCommit(
+        dependencies_.cryptography.GenerateRandomBytes(persistent::kTransactionIdSize)));
+    if (result || result.error().status != Status::kCompareFailed) co_return result;
+    dependencies_.environment.counters.Increment("identity.change_retried");
+  }
+}
+
+}  // namespace godwit::identity

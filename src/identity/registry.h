@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+
+#include <absl/functional/function_ref.h>
+
+#include "identity/password_checker.h"
+#include "identity/records.h"
+#include "identity/shares.h"
+#include "persistent/database_service.h"
+
+namespace godwit::identity {
+
+struct Dependencies {
+  Environment environment;
+  Storage& storage;
+  persistent::DatabaseService& databases;
+  Cryptography& cryptography;
+  std::string cluster_directory;  // Without symbolic links. No share may overlap it.
+};
+
+// The asynchronous steps around a change of Records: reading, slow preparation, and the commit.
+class Registry {
+ public:
+  using Change = absl::FunctionRef<RequestResult<>(Records&)>;
+
+  explicit Registry(const Dependencies& dependencies);
+
+  // The result has every change that was committed before the call.
+  Task<Records> ReadRecords();
+
+  // Commits what `change` does to the latest records. It runs again whenever another node's change
+  // came first. If it fails, nothing is committed.
+  Task<RequestResult<>> CommitChange(Change change);
+
+  Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
+  PasswordChecker& GetPasswordChecker() { return passwords_; }
+
+ private:
+  Task<RequestResult<>> CommitWithRetries(Change change);
+
+  Dependencies dependencies_;
+  PasswordChecker passwords_;
+  Semaphore commit_mutex_;  // This node's changes would only invalidate each other.
+};
+
+}  // namespace godwit::identity

@@ -1,0 +1,183 @@
+#include "identity/shares.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "identity/users.h"
+
+namespace godwit::identity {
+namespace {
+
+using proto::ShareAccessRequest;
+using UserList = google::protobuf::RepeatedPtrField<std::string>;
+
+// Of a share's lists together. It bounds the cost of a tree connect, and the size of a record.
+constexpr int kMaxListedUserCount = 4000;
+constexpr std::size_t kMaxPathSize = 4095;
+
+// The result ends in '/', so it is a prefix of exactly the results for its subdirectories.
+std::string NormalizeDirectory(const std::string& path) {
+  return (std::filesystem::path(path) / "").lexically_normal();
+}
+
+bool HasOverlap(const std::string& left_path, const std::string& right_path) {
+  const std::string left = NormalizeDirectory(left_path);
+  const std::string right = NormalizeDirectory(right_path);
+  return left.starts_with(right) || right.starts_with(left);
+}
+
+SystemResult<FileMetadata> GetMetadataWithoutLinks(FileSystem& file_system, const std::string& path) {
+  return file_system.OpenRoot("/")
+      .and_then([&](Descriptor descriptor) {
+        const ScopedDescriptor root(file_system, descriptor);
+        return file_system.OpenFile(*root, path.substr(1), OpenMode::kPath);
+      })
+      .and_then([&](Descriptor descriptor) {
+        return file_system.GetMetadata(*ScopedDescriptor(file_system, descriptor));
+      });
+}
+
+RequestResult<proto::ShareEntry> GetShare(const Records& records, std::string_view name) {
+  if (auto share = records.FindRecord(kShares, name)) return std::move(*share);
+  return FailRequest(Status::kObjectNameNotFound, "share={:?} does not exist",
+                     name.substr(0, kMaxNameSize));
+}
+
+// Returns false if the user was on neither list.
+bool RemoveFromLists(proto::ShareEntry& share, const std::string& user_name) {
+  for (UserList* list : {share.mutable_read_list(), share.mutable_write_list()}) {
+    const auto entry = std::find(list->begin(), list->end(), user_name);
+    if (entry == list->end()) continue;
+    list->erase(entry);
+    return true;
+  }
+  return false;
+}
+
+RequestResult<> MoveToList(const Records& records, proto::ShareEntry& share, std::string user_name,
+                           Access access) {
+  if (user_name != kEveryUser) {
+    const auto user = GetUser(records, user_name);
+    if (!user) return Fail(user.error());
+    user_name = user->name();
+  }
+  RemoveFromLists(share, user_name);
+  if (access == ShareAccessRequest::READ) share.add_read_list(user_name);
+  if (access == ShareAccessRequest::WRITE) share.add_write_list(user_name);
+  if (share.read_list_size() + share.write_list_size() <= kMaxListedUserCount) return {};
+  return FailRequest(Status::kInsufficientResources, "share={:?} cannot list more than {} users",
+                     share.name(), kMaxListedUserCount);
+}
+
+RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
+                               const proto::ShareSetRequest& request) {
+  if (request.has_allows_guests()) share.set_allows_guests(request.allows_guests());
+  if (request.has_gid()) share.set_gid(request.gid());
+  return ValidatePosixId("gid", share.gid()).map([&] {
+    records.PutRecord(kShares, share.name(), share);
+  });
+}
+
+// Records are keyed by file system ID, so two IDs for one file would make its locks independent.
+RequestResult<> CheckFileSystemId(const Records& records, const proto::ShareEntry& share) {
+  RequestResult<> result;
+  records.ScanRecords(kShares, "", [&](const proto::ShareEntry& other) {
+    if (other.file_system_id() != share.file_system_id() && HasOverlap(other.path(), share.path())) {
+      result = FailRequest(Status::kInvalidParameter,
+                           "path={:?} overlaps share={:?}; expected its file_system_id={}",
+                           share.path(), other.name(), other.file_system_id());
+    }
+    return result.has_value();
+  });
+  return result;
+}
+
+}  // namespace
+
+RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system, const std::string& path,
+                                                    const std::string& cluster_directory) {
+  if (!path.starts_with('/') || path.size() > kMaxPathSize || path.find('\0') != std::string::npos) {
+    return FailRequest(Status::kInvalidParameter, "path={:?} is invalid; expected an absolute path",
+                       path.substr(0, kMaxPathSize));
+  }
+  if (HasOverlap(path, cluster_directory)) {
+    return FailRequest(Status::kInvalidParameter, "path={:?} overlaps the cluster directory {:?}",
+                       path, cluster_directory);
+  }
+  std::string normalized = NormalizeDirectory(path);
+  normalized.pop_back();
+  auto metadata = GetMetadataWithoutLinks(file_system, normalized);
+  if (metadata && metadata->type != FileType::kDirectory) {
+    metadata = Fail(std::errc::not_a_directory);
+  }
+  if (metadata) return ShareDirectory{std::move(normalized), metadata->gid};
+  return FailRequest(Status::kInvalidParameter,
+                     "path={:?} is invalid: {}; expected an existing directory on the shared "
+                     "storage, and no symbolic link in its path",
+                     path, std::make_error_code(metadata.error()).message());
+}
+
+RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
+                            const ShareDirectory& directory) {
+  if (auto name = ValidateName("share", request.name()); !name) return name;
+  if (const auto existing = records.FindRecord(kShares, request.name())) {
+    return FailRequest(Status::kObjectNameCollision, "share={:?} already exists", existing->name());
+  }
+  proto::ShareEntry share;
+  share.set_name(request.name());
+  share.set_path(directory.path);
+  share.set_file_system_id(request.file_system_id());
+  share.set_gid(directory.gid);
+  RequestResult<> result = CheckFileSystemId(records, share);
+  for (const std::string& user : request.read_list()) {
+    if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);
+  }
+  for (const std::string& user : request.write_list()) {
+    if (result) result = MoveToList(records, share, user, ShareAccessRequest::WRITE);
+  }
+  return result.and_then([&] { return PutWithOptions(records, std::move(share), request); });
+}
+
+RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request) {
+  if (!request.path().empty() || request.file_system_id() != 0 || !request.read_list().empty() ||
+      !request.write_list().empty()) {
+    return FailRequest(Status::kInvalidParameter,
+                       "path, file_system_id, read_list and write_list require create=true");
+  }
+  return GetShare(records, request.name()).and_then([&](proto::ShareEntry share) {
+    return PutWithOptions(records, std::move(share), request);
+  });
+}
+
+RequestResult<> RemoveShare(Records& records, std::string_view name) {
+  return GetShare(records, name).map([&](const proto::ShareEntry& share) {
+    records.DeleteRecord(kShares, share.name());
+  });
+}
+
+RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request) {
+  auto share = GetShare(records, request.share());
+  if (!share) return Fail(share.error());
+  return MoveToList(records, *share, request.user(), request.access()).map([&] {
+    records.PutRecord(kShares, share->name(), *share);
+  });
+}
+
+void RevokeAllShareAccess(Records& records, const std::string& user_name) {
+  records.ScanRecords(kShares, "", [&](proto::ShareEntry share) {
+    if (RemoveFromLists(share, user_name)) records.PutRecord(kShares, share.name(), share);
+    return true;
+  });
+}
+
+Access GetShareAccess(const proto::ShareEntry& share, std::string_view user_name) {
+  const auto has_user = [&](const UserList& list) {
+    return std::any_of(list.begin(), list.end(), [&](const std::string& entry) {
+      return entry == user_name || entry == kEveryUser;
+    });
+  };
+  if (has_user(share.write_list())) return ShareAccessRequest::WRITE;
+  return has_user(share.read_list()) ? ShareAccessRequest::READ : ShareAccessRequest::NONE;
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,37 @@
+#pragma once
+
+// Shares and their access lists. A list has only "*" and existing users, spelled as their records.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "effects/file_system.h"
+#include "identity/records.h"
+
+namespace godwit::identity {
+
+using Access = proto::ShareAccessRequest::Access;
+
+struct ShareDirectory {
+  std::string path;  // Normalized.
+  std::uint32_t gid = 0;
+};
+
+// Verifies that `path` is a directory, is reached without a symbolic link, and neither contains
+// `cluster_directory` nor is inside it. Blocks.
+RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system, const std::string& path,
+                                                    const std::string& cluster_directory);
+
+RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
+                            const ShareDirectory& directory);
+RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request);
+RequestResult<> RemoveShare(Records& records, std::string_view name);
+
+RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request);
+void RevokeAllShareAccess(Records& records, const std::string& user_name);
+
+// Returns the higher of the user's own access and that of "*".
+Access GetShareAccess(const proto::ShareEntry& share, std::string_view user_name);
+
+}  // namespace godwit::identity

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/status.h"
+#include "godwit/proto/persistent.pb.h"
+
+namespace godwit::persistent {
+
+using Batch = proto::PersistentBatch;
+using BatchPointer = std::shared_ptr<const Batch>;
+using Transaction = proto::PersistentTransaction;
+using TransactionId = std::pair<std::uint64_t, std::uint64_t>;
+
+inline constexpr std::uint32_t kBatchFormatVersion = 1;
+inline constexpr std::size_t kTransactionIdSize = 16;
+
+// A repeated transaction ID is recognized until this many later transactions have been decided.
+inline constexpr std::size_t kRetainedOutcomeCount = 500'000;
+
+// Holds users, ID mappings and shares. No client can name it.
+inline constexpr std::string_view kReservedDatabase;
+// Greater than every stored key of the reserved database, and not greater than any other.
+inline constexpr std::string_view kFirstOrdinaryKey = "\x01";
+
+// All databases share one ordered space of stored keys.
+inline std::string BuildStoredKey(std::string_view database, std::string_view key) {
+  return std::string(database).append(1, '\0').append(key);
+}
+
+inline bool IsReservedKey(std::string_view stored_key) { return stored_key < kFirstOrdinaryKey; }
+
+// Requires: the ID has kTransactionIdSize bytes.
+TransactionId GetTransactionId(const Transaction& transaction);
+
+inline TransactionId GetTransactionId(const Batch::Outcome& outcome) {
+  return {outcome.id_high(), outcome.id_low()};
+}
+
+Batch::Outcome BuildOutcome(TransactionId id, Status status);
+
+// The error completes a sentence whose subject is the containing file.
+Result<Batch, std::string> DecodeBatch(const std::string& payload);
+
+}  // namespace godwit::persistent

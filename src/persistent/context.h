@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "cluster_log/view.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
+#include "effects/transport.h"
+#include "godwit/proto/persistent.pb.h"
+#include "membership/lease.h"
+#include "persistent/options.h"
+#include "persistent/replica.h"
+
+namespace godwit::persistent {
+
+using Message = proto::PersistentMessage;
+
+// The delay before a failed access to the cluster log is repeated.
+inline constexpr Duration kLogRetryInterval = 200ms;
+
+struct Dependencies {
+  Environment environment;
+  Storage& storage;
+  membership::Lease& lease;
+  Replica& replica;
+  std::string cluster_directory;
+  PeerSender<Message> send;
+  // Must end the process: the log is damaged, so this node cannot know the data.
+  Function<void(std::string reason)> refuse_to_serve;
+};
+
+// What the parts of a DatabaseService share.
+struct Context : Dependencies {
+  void SendMessage(NodeId recipient, Message message) {
+    message.set_generation(ToInteger(view.generation));
+    send(recipient, std::move(message));
+  }
+
+  Options options;
+  cluster_log::View view;  // The latest.
+};
+
+}  // namespace godwit::persistent

@@ -1,0 +1,199 @@
+#include "persistent/coordinator.h"
+
+#include "base/check.h"
+#include "cluster_log/cluster_log.h"
+#include "persistent/batch_builder.h"
+
+namespace godwit::persistent {
+namespace {
+
+using cluster_log::ClusterLog;
+using cluster_log::LogErrorCode;
+using cluster_log::LogResult;
+
+// A group ends with the transaction that reaches this size. That bounds the time for which deciding,
+// sending or applying it delays lock traffic.
+constexpr std::size_t kGroupSize = std::size_t{32} << 10;
+
+// A log entry is a file, which occupies at least a block.
+constexpr std::uint64_t kLogEntryOverhead = 4096;
+
+Message BuildApplyStep(cluster_log::LogIndex index, bool is_prepared_batch) {
+  Message step;
+  step.mutable_apply()->set_index(index);
+  step.mutable_apply()->set_is_prepared_batch(is_prepared_batch);
+  return step;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(Context& context, Participant& participant)
+    : context_(context),
+      participant_(participant),
+      step_completion_(context.environment.scheduler) {}
+
+void Coordinator::HandleView() {
+  queue_.clear();
+  step_completion_.NotifyAll();
+}
+
+void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
+  // An evicted node can serve reads until it is declared dead, and it gets no prepare.
+  GODWIT_CHECK(context_.view.IsSettled(), "node {} submitted in the unsettled generation {}",
+               origin, context_.view.generation);
+  for (const Transaction& transaction : submit.transactions()) {
+    queue_.push_back({origin, transaction});
+  }
+  if (commit_task_.IsEmpty()) commit_task_.Spawn(CommitQueuedTransactions());
+}
+
+void Coordinator::HandleStepDone() {
+  if (--awaited_member_count_ == 0) step_completion_.NotifyAll();
+}
+
+Task<> Coordinator::CommitQueuedTransactions() {
+  while (true) {
+    co_await participant_.WaitUntilViewApplied();
+    if (queue_.empty()) co_return;
+    co_await CommitGroup(BuildGroup());
+  }
+}
+
+Coordinator::Group Coordinator::BuildGroup() const {
+  const Store& store = participant_.GetStore();
+  BatchBuilder builder(store, context_.options.max_data_size);
+  Group group{.generation = context_.view.generation,
+              .replacement = queue_.front().transaction.replacement()};
+  std::size_t size = 0;
+  for (const auto& [origin, transaction] : queue_) {
+    const bool has_restore = !group.replacement.empty() || !transaction.replacement().empty();
+    if (size >= kGroupSize || (has_restore && group.submission_count > 0)) break;
+    *group.acknowledgements[origin].mutable_acknowledge()->add_outcomes() =
+        BuildOutcome(GetTransactionId(transaction), builder.AddTransaction(transaction));
+    size += transaction.ByteSizeLong();
+    ++group.submission_count;
+  }
+  group.batch = std::move(builder).BuildBatch();
+  Batch::Position& position = *group.batch.mutable_position();
+  position.set_index(participant_.GetAppliedIndex() + 1);
+  position.set_writer(ToInteger(context_.environment.self.incarnation));
+  position.set_log_size(store.GetPosition().log_size() + kLogEntryOverhead +
+                        group.batch.ByteSizeLong() + group.replacement.size());
+  return group;
+}
+
+Task<> Coordinator::CommitGroup(Group group) {
+  Counters& counters = context_.environment.counters;
+  const cluster_log::LogIndex index = group.batch.position().index();
+  if (group.batch.outcomes().empty()) {
+    // These were appended before, perhaps by a master that died before every member applied them.
+    counters.Increment("persistent.group_repeated");
+    if (co_await RunStep(group, BuildApplyStep(index - 1, false))) AcknowledgeGroup(group);
+    co_return;
+  }
+  const std::uint64_t interval = context_.options.compaction_interval;
+  const bool should_compact = participant_.GetStore().GetPosition().log_size() / interval !=
+                              group.batch.position().log_size() / interval;
+
+  // A restore is too large to send to every member from the event loop; they read it from the log.
+  const bool is_restore = !group.replacement.empty();
+  Message prepare;
+  prepare.mutable_prepare()->set_index(index);
+  if (!is_restore) *prepare.mutable_prepare()->mutable_batch() = group.batch;
+  if (!co_await RunStep(group, std::move(prepare))) co_return;
+  counters.Increment("persistent.group_prepared");
+
+  const LogResult<> appended = co_await AppendGroup(group);
+  if (appended) {
+    counters.Increment("persistent.group_appended");
+    if (!co_await RunStep(group, BuildApplyStep(index, !is_restore))) co_return;
+    counters.Increment("persistent.group_applied");
+    AcknowledgeGroup(group);
+    if (should_compact && compaction_task_.IsEmpty()) compaction_task_.Spawn(CompactLog());
+  } else if (appended.error().code == LogErrorCode::kConflict) {
+    // The submissions stay queued, and are decided again after the entry that has the index.
+    counters.Increment("persistent.append_conflict");
+    std::ignore = co_await RunStep(group, BuildApplyStep(index, false));
+  } else {
+    Message abort;
+    abort.mutable_abort();
+    if (co_await RunStep(group, std::move(abort))) FailGroup(group, appended.error());
+  }
+}
+
+Task<bool> Coordinator::RunStep(const Group& group, Message step) {
+  if (!IsCurrent(group)) co_return false;
+  awaited_member_count_ = context_.view.members.size();
+  for (const Member& member : context_.view.members) context_.SendMessage(member.id, step);
+  while (IsCurrent(group) && awaited_member_count_ > 0) co_await step_completion_.Wait();
+  co_return IsCurrent(group);
+}
+
+// While the group is current, kConflict means that its index exists, and any other error that its
+// batch is not in the log and never will be.
+Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
+  for (bool is_outcome_unknown = false;;) {
+    bool is_superseded = false;
+    auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
+      ClusterLog log(file_system, context_.cluster_directory);
+      const cluster_log::LogIndex index = group.batch.position().index();
+      // Concatenated Protocol Buffers parse as one merged message.
+      auto result = log.AppendBatch(index, group.generation,
+                                    group.replacement + group.batch.SerializeAsString());
+      if (!result && result.error().code == LogErrorCode::kConflict) {
+        // The index is free if a later view precedes it. This node is about to receive that view.
+        const auto entries = log.ReadEntries(index, 0);
+        is_superseded = !entries || entries->empty();
+      }
+      return result;
+    });
+    if (appended || !IsCurrent(group)) co_return appended;
+    const LogErrorCode code = appended.error().code;
+    if (code == LogErrorCode::kOutcomeUnknown && !std::exchange(is_outcome_unknown, true)) {
+      context_.environment.logger.warn("cannot confirm a commit: {}; retrying",
+                                       appended.error().message);
+      context_.environment.counters.Increment("persistent.append_outcome_unknown");
+    }
+    if (code == LogErrorCode::kConflict ? !is_superseded : !is_outcome_unknown) co_return appended;
+    co_await SleepFor(context_.environment.scheduler, kLogRetryInterval);
+  }
+}
+
+void Coordinator::FailGroup(Group& group, const cluster_log::LogError& error) {
+  context_.environment.logger.warn("cannot commit transaction_count={}: {}", group.submission_count,
+                                   error.message);
+  context_.environment.counters.Increment("persistent.group_failed");
+  const Status status =
+      error.code == LogErrorCode::kDiskFull ? Status::kDiskFull : Status::kUnexpectedIoError;
+  for (auto& [origin, message] : group.acknowledgements) {
+    for (Batch::Outcome& outcome : *message.mutable_acknowledge()->mutable_outcomes()) {
+      const TransactionId id = GetTransactionId(outcome);
+      outcome = BuildOutcome(id, participant_.GetStore().FindOutcome(id).value_or(status));
+    }
+  }
+  AcknowledgeGroup(group);
+}
+
+void Coordinator::AcknowledgeGroup(Group& group) {
+  queue_.erase(queue_.begin(), queue_.begin() + group.submission_count);
+  for (auto& [origin, message] : group.acknowledgements) {
+    context_.SendMessage(origin, std::move(message));
+  }
+  context_.environment.counters.Increment("persistent.transaction_acknowledged",
+                                          group.submission_count);
+}
+
+Task<> Coordinator::CompactLog() {
+  cluster_log::Snapshot snapshot = co_await participant_.SerializeStore(
+      [](const Store& store) { return store.ExportSnapshot().SerializeAsString(); });
+  const auto compacted = co_await context_.storage.Run([&](FileSystem& file_system) {
+    return ClusterLog(file_system, context_.cluster_directory).CompactEntries(std::move(snapshot));
+  });
+  if (compacted) {
+    context_.environment.counters.Increment("persistent.log_compacted");
+  } else {
+    context_.environment.logger.warn("cannot compact the log: {}", compacted.error().message);
+  }
+}
+
+}  // namespace godwit::persistent

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <map>
+#include <string>
+
+#include "cluster_log/log_error.h"
+#include "effects/wait_queue.h"
+#include "persistent/context.h"
+#include "persistent/participant.h"
+
+namespace godwit::persistent {
+
+// The recovery master's role: orders the submitted transactions and commits them in groups, one
+// group at a time. A new view abandons the group in progress, whose origins submit it again.
+class Coordinator {
+ public:
+  Coordinator(Context& context, Participant& participant);
+
+  void HandleView();
+  // These take messages of the current generation.
+  void HandleSubmit(NodeId origin, const Message::Submit& submit);
+  void HandleStepDone();
+
+ private:
+  struct Submission {
+    NodeId origin{};
+    Transaction transaction;
+  };
+
+  struct Group {
+    Generation generation{};
+    std::size_t submission_count = 0;  // At the front of the queue.
+    Batch batch;
+    std::string replacement;  // Of a restore, which is alone in its group.
+    std::map<NodeId, Message> acknowledgements;
+  };
+
+  bool IsCurrent(const Group& group) const { return group.generation == context_.view.generation; }
+  Task<> CommitQueuedTransactions();
+  Group BuildGroup() const;
+  Task<> CommitGroup(Group group);
+  // Returns true when every member has executed `step`, or false at a new view.
+  Task<bool> RunStep(const Group& group, Message step);
+  Task<cluster_log::LogResult<>> AppendGroup(const Group& group);
+  void FailGroup(Group& group, const cluster_log::LogError& error);
+  void AcknowledgeGroup(Group& group);
+  Task<> CompactLog();
+
+  Context& context_;
+  Participant& participant_;
+  std::deque<Submission> queue_;
+  std::size_t awaited_member_count_ = 0;
+  WaitQueue step_completion_;
+  TaskScope compaction_task_;
+  TaskScope commit_task_;
+};
+
+}  // namespace godwit::persistent

@@ -1,0 +1,91 @@
+#include "persistent/database_service.h"
+
+#include "persistent/validation.h"
+
+namespace godwit::persistent {
+
+DatabaseService::DatabaseService(Dependencies dependencies, const Options& options)
+    : context_{std::move(dependencies), options},
+      participant_(context_),
+      coordinator_(context_, participant_),
+      submitter_(context_) {}
+
+void DatabaseService::HandleView(const cluster_log::View& view) {
+  context_.view = view;
+  participant_.HandleView();
+  coordinator_.HandleView();
+  submitter_.HandleView();
+}
+
+void DatabaseService::HandleMessage(NodeId sender, const Message& message) {
+  if (Generation{message.generation()} != context_.view.generation) {
+    context_.environment.counters.Increment("persistent.stale_message_dropped");
+  } else if (message.has_submit()) {
+    coordinator_.HandleSubmit(sender, message.submit());
+  } else if (message.has_step_done()) {
+    coordinator_.HandleStepDone();
+  } else if (message.has_acknowledge()) {
+    submitter_.HandleAcknowledge(message.acknowledge());
+  } else {
+    participant_.HandleStep(message);
+  }
+}
+
+Task<RequestResult<>> DatabaseService::CommitTransaction(proto::DatabaseCommitRequest commit) {
+  if (auto validated = ValidateCommit(commit); !validated) co_return validated;
+  Transaction transaction;
+  *transaction.mutable_commit() = std::move(commit);
+  co_return co_await SubmitTransaction(std::move(transaction));
+}
+
+Task<std::optional<std::string>> DatabaseService::ReadValue(std::string_view database,
+                                                            std::string_view key) {
+  const std::string stored_key = BuildStoredKey(database, key);
+  co_await participant_.WaitUntilReadable(stored_key, Participant::Match::kExact);
+  const std::string* value = GetStore().FindValue(stored_key);
+  co_return value == nullptr ? std::nullopt : std::optional(*value);
+}
+
+Task<> DatabaseService::WaitUntilReadable(std::string_view database, std::string_view prefix) {
+  return participant_.WaitUntilReadable(BuildStoredKey(database, prefix),
+                                        Participant::Match::kPrefix);
+}
+
+Task<> DatabaseService::WaitUntilAllReadable() {
+  return participant_.WaitUntilReadable("", Participant::Match::kPrefix);
+}
+
+Task<std::string> DatabaseService::CreateBackup() {
+  co_await WaitUntilAllReadable();
+  co_return (co_await participant_.SerializeStore(EncodeBackup)).data;
+}
+
+Task<RequestResult<>> DatabaseService::RestoreBackup(std::string transaction_id, std::string backup,
+                                                     RestoreScope scope) {
+  if (auto validated = ValidateTransactionId(transaction_id); !validated) co_return validated;
+  auto replacement = co_await context_.storage.Run(
+      [&](FileSystem& /*file_system*/) { return BuildReplacement(backup, scope); });
+  if (!replacement) co_return Fail(replacement.error());
+  Transaction transaction;
+  transaction.mutable_commit()->set_transaction_id(std::move(transaction_id));
+  transaction.set_replacement(std::move(*replacement));
+  co_return co_await SubmitTransaction(std::move(transaction));
+}
+
+Task<RequestResult<>> DatabaseService::SubmitTransaction(Transaction transaction) {
+  switch (const Status status = co_await submitter_.SubmitTransaction(std::move(transaction))) {
+    case Status::kSuccess:
+      co_return {};
+    case Status::kCompareFailed:
+      co_return FailRequest(status, "a comparison failed; nothing was changed");
+    case Status::kInsufficientResources:
+      co_return FailRequest(status, "the databases would exceed {} bytes; nothing was changed",
+                            context_.options.max_data_size);
+    case Status::kDiskFull:
+      co_return FailRequest(status, "the storage of the cluster log is full; nothing was changed");
+    default:
+      co_return FailRequest(status, "the cluster log cannot be written; nothing was changed");
+  }
+}
+
+}  // namespace godwit::persistent

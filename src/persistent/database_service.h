@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "persistent/backup.h"
+#include "persistent/context.h"
+#include "persistent/coordinator.h"
+#include "persistent/error.h"
+#include "persistent/participant.h"
+#include "persistent/submitter.h"
+
+namespace godwit::persistent {
+
+// One node's access to the fully replicated databases. Commits and reads are linearizable. Reads
+// take no message. Both wait while the node is catching up or has no lease, and commits also while
+// an evicted node is not declared dead.
+class DatabaseService {
+ public:
+  DatabaseService(Dependencies dependencies, const Options& options);
+
+  void HandleView(const cluster_log::View& view);
+  void HandleMessage(NodeId sender, const Message& message);
+
+  // Succeeds once the transaction is durable and every member has applied it. After an error it has
+  // had no effect. A repeated `transaction_id` gets the first outcome.
+  Task<RequestResult<>> CommitTransaction(proto::DatabaseCommitRequest commit);
+
+  Task<std::optional<std::string>> ReadValue(std::string_view database, std::string_view key);
+
+  // Returns once GetStore() has every change to the keys with `prefix` that was committed before
+  // the call.
+  Task<> WaitUntilReadable(std::string_view database, std::string_view prefix);
+  Task<> WaitUntilAllReadable();
+
+  // Changes by whole batches, and only while the calling task is suspended.
+  const Store& GetStore() const { return participant_.GetStore(); }
+
+  // Changes before a change of the reserved database can be visible on any node.
+  std::uint64_t GetReservedVersion() const { return participant_.GetReservedVersion(); }
+
+  // Returns a consistent copy of all databases, as the contents of a file.
+  Task<std::string> CreateBackup();
+  // Replaces the databases in `scope` in one transaction.
+  Task<RequestResult<>> RestoreBackup(std::string transaction_id, std::string backup,
+                                      RestoreScope scope);
+  std::size_t GetMaxBackupSize() const { return 2 * context_.options.max_data_size; }
+
+ private:
+  Task<RequestResult<>> SubmitTransaction(Transaction transaction);
+
+  Context context_;
+  Participant participant_;
+  Coordinator coordinator_;
+  Submitter submitter_;
+};
+
+}  // namespace godwit::persistent

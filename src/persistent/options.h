@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace godwit::persistent {
+
+struct Options {
+  // Bounds the ordinary databases together, and the reserved database by itself; see GetEntrySize.
+  std::size_t max_data_size = std::size_t{64} << 20;
+  // The master writes a snapshot whenever the log has grown by this many bytes.
+  std::uint64_t compaction_interval = std::uint64_t{32} << 20;
+  // Batches are written to the replica together, this long after the first of them was applied.
+  Duration replica_write_delay = 100ms;
+};
+
+}  // namespace godwit::persistent

@@ -1,0 +1,196 @@
+#include "persistent/participant.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "persistent/log_reader.h"
+
+namespace godwit::persistent {
+namespace {
+
+using cluster_log::LogIndex;
+
+// Reserved keys sort first.
+bool HasReservedKey(const Batch& batch) {
+  return !batch.mutations().empty() && IsReservedKey(batch.mutations(0).key());
+}
+
+}  // namespace
+
+bool Participant::PreparedBatch::Affects(const std::string& stored_key, Match match) const {
+  if (!batch) return true;
+  const auto& mutations = batch->mutations();
+  const auto next = std::partition_point(
+      mutations.begin(), mutations.end(),
+      [&](const Batch::Mutation& mutation) { return mutation.key() < stored_key; });
+  if (next == mutations.end()) return false;
+  return match == Match::kExact ? next->key() == stored_key : next->key().starts_with(stored_key);
+}
+
+Participant::Participant(Context& context)
+    : context_(context),
+      replica_(context),
+      work_(context.environment.scheduler),
+      progress_(context.environment.scheduler) {}
+
+void Participant::HandleView() {
+  next_step_.reset();
+  work_.NotifyAll();
+  if (admitting_generation_ != Generation{}) return;
+  admitting_generation_ = context_.view.generation;
+  tasks_.Spawn(FollowMaster());
+}
+
+void Participant::HandleStep(const Message& step) {
+  next_step_ = step;
+  work_.NotifyAll();
+}
+
+// While the lease is valid, this node is not declared dead, so each batch committed since its
+// admission was prepared here first. Only a prepare that exists at that moment can have been
+// committed before the call, so later ones cannot starve a reader.
+Task<> Participant::WaitUntilReadable(std::string stored_key, Match match) {
+  while (admitting_generation_ == Generation{} ||
+         applied_index_ < ToInteger(admitting_generation_)) {
+    co_await progress_.Wait();
+  }
+  co_await context_.lease.WaitUntilValid();
+  if (!prepared_ || !prepared_->Affects(stored_key, match)) co_return;
+  context_.environment.counters.Increment("persistent.read_delayed");
+  const std::uint64_t resolved_count = resolved_prepare_count_;
+  while (resolved_prepare_count_ == resolved_count) co_await progress_.Wait();
+}
+
+Task<> Participant::WaitUntilViewApplied() {
+  while (!IsViewApplied()) co_await progress_.Wait();
+}
+
+Task<cluster_log::Snapshot> Participant::SerializeStore(std::string (*serialize)(const Store&)) {
+  ++serialization_count_;
+  auto snapshot = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+    return cluster_log::Snapshot{store_.GetPosition().index(), serialize(store_)};
+  });
+  --serialization_count_;
+  work_.NotifyAll();
+  co_return snapshot;
+}
+
+bool Participant::IsViewApplied() const {
+  return applied_index_ >= ToInteger(context_.view.generation);
+}
+
+Task<> Participant::FollowMaster() {
+  co_await ReplaceStore(co_await replica_.LoadStore());
+  SetAppliedIndex(store_.GetPosition().index());
+  while (true) {
+    if (!IsViewApplied()) {
+      co_await ApplyLogThrough(ToInteger(context_.view.generation));
+    } else if (prepared_ && prepared_->generation != context_.view.generation) {
+      // Its index follows the view's, and the log refuses a batch of an earlier generation there.
+      DiscardPreparedBatch();
+    } else if (next_step_) {
+      co_await ExecuteStep(*std::exchange(next_step_, std::nullopt));
+    } else {
+      co_await work_.Wait();
+    }
+  }
+}
+
+Task<> Participant::ExecuteStep(Message step) {
+  const Generation generation{step.generation()};
+  if (step.has_prepare()) {
+    co_await PrepareBatch(generation, *step.mutable_prepare());
+  } else if (step.has_apply()) {
+    if (step.apply().is_prepared_batch() && prepared_) co_await ApplyBatch(prepared_->batch);
+    co_await ApplyLogThrough(step.apply().index());
+  } else {
+    DiscardPreparedBatch();
+  }
+  if (generation != context_.view.generation) co_return;
+  Message reply;
+  reply.mutable_step_done();
+  context_.SendMessage(context_.view.recovery_master, std::move(reply));
+}
+
+Task<> Participant::PrepareBatch(Generation generation, Message::Prepare& prepare) {
+  co_await ApplyLogThrough(prepare.index() - 1);
+  if (applied_index_ >= prepare.index()) co_return;  // Another entry has the index.
+  prepared_ = {generation, prepare.index(), BatchPointer(prepare.release_batch())};
+  if (!prepared_->batch || HasReservedKey(*prepared_->batch)) ++reserved_version_;
+  context_.environment.counters.Increment("persistent.batch_prepared");
+}
+
+// This can read past `index`. That is safe, because every member prepared each batch in the log.
+Task<> Participant::ApplyLogThrough(LogIndex index) {
+  for (bool has_warned = false; applied_index_ < index;) {
+    auto segment = co_await context_.storage.Run([this](FileSystem& file_system) {
+      return ReadLogSegment(file_system, context_.cluster_directory, applied_index_ + 1);
+    });
+    if (segment) {
+      context_.environment.counters.Increment("persistent.batch_read", segment->batches.size());
+      if (segment->snapshot) co_await ApplySnapshot(std::move(segment->snapshot));
+      for (BatchPointer& batch : segment->batches) co_await ApplyBatch(std::move(batch));
+      SetAppliedIndex(segment->last_index);
+      continue;
+    }
+    const std::string reason = "cannot read the persistent databases: " + segment.error().message;
+    if (segment.error().code == cluster_log::LogErrorCode::kDamaged) {
+      context_.refuse_to_serve(reason);
+      co_await std::suspend_always();
+    }
+    if (!std::exchange(has_warned, true)) context_.environment.logger.warn("{}; retrying", reason);
+    co_await SleepFor(context_.environment.scheduler, kLogRetryInterval);
+  }
+}
+
+Task<> Participant::ApplyBatch(BatchPointer batch) {
+  if (batch->has_erase_from()) {
+    co_await ReplaceStore(co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+      Store store = store_.CopyBelow(batch->erase_from());
+      store.ApplyBatch(*batch);
+      return store;
+    }));
+  } else {
+    while (serialization_count_ > 0) co_await work_.Wait();
+    store_.ApplyBatch(*batch);
+    if (HasReservedKey(*batch)) ++reserved_version_;
+  }
+  SetAppliedIndex(batch->position().index());
+  replica_.AddBatch(std::move(batch), store_.GetChecksum());
+  context_.environment.counters.Increment("persistent.batch_applied");
+}
+
+Task<> Participant::ApplySnapshot(BatchPointer snapshot) {
+  co_await ReplaceStore(co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+    Store store;
+    store.ApplyBatch(*snapshot);
+    return store;
+  }));
+  replica_.AddSnapshot(std::move(snapshot), store_.GetChecksum());
+  context_.environment.counters.Increment("persistent.snapshot_loaded");
+}
+
+Task<> Participant::ReplaceStore(Store store) {
+  while (serialization_count_ > 0) co_await work_.Wait();
+  std::swap(store_, store);
+  ++reserved_version_;
+  // Frees the previous contents off the event loop.
+  co_await context_.storage.Run(
+      [&](FileSystem& /*file_system*/) { const Store previous = std::move(store); });
+}
+
+void Participant::SetAppliedIndex(LogIndex index) {
+  GODWIT_CHECK(index >= applied_index_, "index={} precedes applied_index={}", index,
+               applied_index_);
+  applied_index_ = index;
+  if (prepared_ && prepared_->index <= index) DiscardPreparedBatch();
+  progress_.NotifyAll();
+}
+
+void Participant::DiscardPreparedBatch() {
+  prepared_.reset();
+  ++resolved_prepare_count_;
+  progress_.NotifyAll();
+}
+
+}  // namespace godwit::persistent

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cluster_log/entry.h"
+#include "effects/wait_queue.h"
+#include "persistent/context.h"
+#include "persistent/replica_cache.h"
+#include "persistent/store.h"
+
+namespace godwit::persistent {
+
+// Every member's role in a commit. One task executes the master's steps, follows the log across
+// views, and is the only writer of the node's Store.
+class Participant {
+ public:
+  enum class Match : std::uint8_t { kExact, kPrefix };
+
+  explicit Participant(Context& context);
+
+  void HandleView();
+  // Takes a prepare, apply or abort of the current generation.
+  void HandleStep(const Message& step);
+
+  // Returns once the store has every change of the matching keys that was committed before the call.
+  Task<> WaitUntilReadable(std::string stored_key, Match match);
+  // Returns once the store has every batch that precedes the latest view.
+  Task<> WaitUntilViewApplied();
+
+  // Runs `serialize` off the event loop. The store does not change meanwhile, so commits wait.
+  Task<cluster_log::Snapshot> SerializeStore(std::string (*serialize)(const Store&));
+
+  const Store& GetStore() const { return store_; }
+  cluster_log::LogIndex GetAppliedIndex() const { return applied_index_; }
+  std::uint64_t GetReservedVersion() const { return reserved_version_; }
+
+ private:
+  struct PreparedBatch {
+    bool Affects(const std::string& stored_key, Match match) const;
+
+    Generation generation{};
+    cluster_log::LogIndex index = 0;
+    BatchPointer batch;  // Null for a restore.
+  };
+
+  bool IsViewApplied() const;
+  Task<> FollowMaster();
+  Task<> ExecuteStep(Message step);
+  Task<> PrepareBatch(Generation generation, Message::Prepare& prepare);
+  Task<> ApplyLogThrough(cluster_log::LogIndex index);
+  Task<> ApplyBatch(BatchPointer batch);
+  Task<> ApplySnapshot(BatchPointer snapshot);
+  Task<> ReplaceStore(Store store);
+  void SetAppliedIndex(cluster_log::LogIndex index);
+  void DiscardPreparedBatch();
+
+  Context& context_;
+  Store store_;
+  ReplicaCache replica_;
+  cluster_log::LogIndex applied_index_ = 0;
+  Generation admitting_generation_{};
+  std::optional<Message> next_step_;  // The master sends a step only after the previous one is done.
+  std::optional<PreparedBatch> prepared_;
+  std::uint64_t resolved_prepare_count_ = 0;
+  std::uint64_t reserved_version_ = 0;
+  int serialization_count_ = 0;  // Jobs that are reading `store_`.
+  WaitQueue work_;               // For FollowMaster.
+  WaitQueue progress_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::persistent

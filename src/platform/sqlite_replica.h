@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "persistent/replica.h"
+
+struct sqlite3;
+
+namespace godwit::platform {
+
+// The file replica.sqlite in `state_directory`. Both are created when first needed.
+class SqliteReplica final : public persistent::Replica {
+ public:
+  explicit SqliteReplica(const std::filesystem::path& state_directory);
+
+  Result<Image, std::string> LoadImage() override;
+  Result<void, std::string> DiscardImage() override;
+  Result<void, std::string> ApplyBatches(std::span<const persistent::BatchPointer> batches,
+                                         std::uint64_t checksum) override;
+
+ private:
+  Result<void, std::string> OpenDatabase();
+  std::string DescribeError(std::string_view cause) const;
+
+  const std::filesystem::path path_;
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
+};
+
+}  // namespace godwit::platform

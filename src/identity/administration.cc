@@ -89,8 +89,8 @@ Task<AdminResult> ListMappings(Registry& registry, const proto::IdMapListRequest
 
 Task<AdminResult> ExecuteShareSet(Registry& registry, const proto::ShareSetRequest& request) {
   if (!request.create()) {
-    co_return co_await CommitChange(registry,
-                                    [&](Records& records) { return UpdateShare(records, request); });
+    co_return co_await CommitChange(
+        registry, [&](Records& records) { return UpdateShare(records, request); });
   }
   const auto directory = co_await registry.InspectDirectory(request.path());
   if (!directory) co_return Fail(directory.error());
@@ -127,8 +127,9 @@ Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const AdminRequest&
     case AdminRequest::kIdMapGet:
       return ExecuteIdMapGet(registry, request.id_map_get());
     case AdminRequest::kIdMapSet:
-      return CommitChange(
-          registry, [&](Records& records) { return SetMappingEntry(records, request.id_map_set()); });
+      return CommitChange(registry, [&](Records& records) {
+        return SetMappingEntry(records, request.id_map_set());
+      });
     case AdminRequest::kIdMapList:
       return ListMappings(registry, request.id_map_list());
     case AdminRequest::kShareSet:

@@ -25,7 +25,8 @@ RequestResult<proto::IdMapEntry> SetMapping(Records& records, const std::string&
                        holder->sid());
   }
   if (const auto previous = records.FindRecord(kMappingsBySid, sid)) {
-    // Files can still belong to the previous UID, so a record without a SID prevents its allocation.
+    // Files can still belong to the previous UID, so a record without a SID prevents its
+    // allocation.
     records.PutRecord(kMappingsByUid, std::to_string(previous->uid()), proto::IdMapEntry());
   }
   proto::IdMapEntry mapping;

@@ -7,14 +7,9 @@
 #include "identity/administration.h"
 #include "identity/bootstrap.h"
 #include "identity/registry.h"
+#include "identity/user.h"
 
 namespace godwit::identity {
-
-// The SID distinguishes a user from a later one with the same name. A guest has neither.
-struct User {
-  std::string name;
-  std::string sid;
-};
 
 struct NtCredential {
   User user;
@@ -42,7 +37,8 @@ class IdentityService {
   // Fails with kLogonFailure, after a fixed delay, or with kRetry under overload.
   Task<Result<User>> Authenticate(std::string name, std::string password);
 
-  // For NTLMv2. Returns nullopt for an unknown user, or a password set under another cluster secret.
+  // For NTLMv2. Returns nullopt for an unknown user, or a password set under another cluster
+  // secret.
   Task<std::optional<NtCredential>> FindNtCredential(std::string name);
 
   // Fails with kBadNetworkName or kAccessDenied.

@@ -23,8 +23,8 @@ constexpr std::size_t kMaxSubauthorityCount = 15;
 // Returns nullopt if `text` is not UTF-8.
 std::optional<std::string> MapText(std::string_view text, int options) {
   utf8proc_uint8_t* bytes = nullptr;
-  const auto size = utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), text.size(),
-                                 &bytes, static_cast<utf8proc_option_t>(options));
+  const auto size = utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(text.data()),
+                                 text.size(), &bytes, static_cast<utf8proc_option_t>(options));
   if (size < 0) return std::nullopt;
   std::string result(reinterpret_cast<const char*>(bytes), size);
   std::free(bytes);

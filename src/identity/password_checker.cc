@@ -1,6 +1,6 @@
 #include "identity/password_checker.h"
 
-#include <openssl/crypto.h>
+#include "identity/constant_time.h"
 
 namespace godwit::identity {
 namespace {
@@ -8,10 +8,6 @@ namespace {
 constexpr std::size_t kSaltSize = 16;
 constexpr std::size_t kMaxConcurrentHashCount = 2;
 constexpr std::size_t kMaxQueuedHashCount = 64;
-
-bool AreEqualInConstantTime(std::string_view left, std::string_view right) {
-  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
-}
 
 }  // namespace
 

@@ -31,7 +31,8 @@ class PasswordChecker {
   // Returns nullopt if the keyed hash of the right password is not known.
   std::optional<Status> CheckKeyedHash(const proto::PasswordVerifier& verifier,
                                        const std::string& password);
-  Task<Status> CheckDerivedKey(const proto::PasswordVerifier& verifier, const std::string& password);
+  Task<Status> CheckDerivedKey(const proto::PasswordVerifier& verifier,
+                               const std::string& password);
   Task<std::string> DeriveKey(const std::string& password, const std::string& salt);
 
   Environment environment_;

@@ -1,7 +1,9 @@
 #include "identity/shares.h"
 
 #include <algorithm>
-#include <filesystem>
+#include <vector>
+
+#include <absl/strings/str_split.h>
 
 #include "identity/users.h"
 
@@ -17,7 +19,16 @@ constexpr std::size_t kMaxPathSize = 4095;
 
 // The result ends in '/', so it is a prefix of exactly the results for its subdirectories.
 std::string NormalizeDirectory(const std::string& path) {
-  return (std::filesystem::path(path) / "").lexically_normal();
+  std::string normalized = "/";
+  const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  for (const std::string& name : names) {
+    if (name == "..") {
+      normalized.resize(normalized.rfind('/', normalized.size() - 2) + 1);
+    } else if (name != ".") {
+      normalized += name + '/';
+    }
+  }
+  return normalized;
 }
 
 bool HasOverlap(const std::string& left_path, const std::string& right_path) {
@@ -26,7 +37,8 @@ bool HasOverlap(const std::string& left_path, const std::string& right_path) {
   return left.starts_with(right) || right.starts_with(left);
 }
 
-SystemResult<FileMetadata> GetMetadataWithoutLinks(FileSystem& file_system, const std::string& path) {
+SystemResult<FileMetadata> GetMetadataWithoutLinks(FileSystem& file_system,
+                                                   const std::string& path) {
   return file_system.OpenRoot("/")
       .and_then([&](Descriptor descriptor) {
         const ScopedDescriptor root(file_system, descriptor);
@@ -82,7 +94,8 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
 RequestResult<> CheckFileSystemId(const Records& records, const proto::ShareEntry& share) {
   RequestResult<> result;
   records.ScanRecords(kShares, "", [&](const proto::ShareEntry& other) {
-    if (other.file_system_id() != share.file_system_id() && HasOverlap(other.path(), share.path())) {
+    if (other.file_system_id() != share.file_system_id() &&
+        HasOverlap(other.path(), share.path())) {
       result = FailRequest(Status::kInvalidParameter,
                            "path={:?} overlaps share={:?}; expected its file_system_id={}",
                            share.path(), other.name(), other.file_system_id());
@@ -94,9 +107,11 @@ RequestResult<> CheckFileSystemId(const Records& records, const proto::ShareEntr
 
 }  // namespace
 
-RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system, const std::string& path,
+RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
+                                                    const std::string& path,
                                                     const std::string& cluster_directory) {
-  if (!path.starts_with('/') || path.size() > kMaxPathSize || path.find('\0') != std::string::npos) {
+  if (!path.starts_with('/') || path.size() > kMaxPathSize ||
+      path.find('\0') != std::string::npos) {
     return FailRequest(Status::kInvalidParameter, "path={:?} is invalid; expected an absolute path",
                        path.substr(0, kMaxPathSize));
   }

@@ -20,7 +20,8 @@ struct ShareDirectory {
 
 // Verifies that `path` is a directory, is reached without a symbolic link, and neither contains
 // `cluster_directory` nor is inside it. Blocks.
-RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system, const std::string& path,
+RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
+                                                    const std::string& path,
                                                     const std::string& cluster_directory);
 
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,

@@ -17,7 +17,8 @@ std::string GenerateSid(Records& records) {
   return sid;
 }
 
-RequestResult<proto::UserRecord> CreateUser(Records& records, const proto::UserSetRequest& request) {
+RequestResult<proto::UserRecord> CreateUser(Records& records,
+                                            const proto::UserSetRequest& request) {
   if (auto name = ValidateName("user", request.name()); !name) return Fail(name.error());
   if (const auto existing = records.FindRecord(kUsers, request.name())) {
     return FailRequest(Status::kObjectNameCollision, "user={:?} already exists", existing->name());
@@ -71,7 +72,8 @@ RequestResult<> SetUser(Records& records, const proto::UserSetRequest& request,
                                          : AllocateMapping(records, user->sid());
   if (!mapping) return Fail(mapping.error());
   if (request.has_is_administrator()) {
-    if (auto set = SetAdministratorFlag(records, *user, request.is_administrator()); !set) return set;
+    if (auto set = SetAdministratorFlag(records, *user, request.is_administrator()); !set)
+      return set;
   }
   if (verifier) *user->mutable_password() = *verifier;
   records.PutRecord(kUsers, user->name(), *user);

@@ -3,24 +3,30 @@
 namespace godwit::node {
 
 Task<Result<sessions::User>> AccessControl::Authenticate(std::string name, std::string password) {
-  if (password.empty() || name != bootstrap_.administrator || password != bootstrap_.password)
-    co_return Fail(Status::kLogonFailure);
-  co_return sessions::User{.name = std::move(name)};
+  return identities_.Authenticate(std::move(name), std::move(password));
 }
 
-Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::User& /*user*/,
+Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::User& user,
                                                                std::string share) {
-  const auto entry = bootstrap_.shares.find(share);
-  if (entry == bootstrap_.shares.end()) co_return Fail(Status::kBadNetworkName);
-  co_return files::TreeOptions{.root_path = entry->second};
+  auto grant = co_await identities_.AuthorizeShare(user, std::move(share));
+  if (!grant) co_return Fail(grant.error());
+  co_return files::TreeOptions{.root_path = std::move(grant->path),
+                               .file_system_id = grant->file_system_id,
+                               .is_read_only = grant->is_read_only,
+                               .credentials = grant->credentials};
 }
 
-Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& /*user*/,
+Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,
                                                       const proto::AdminRequest& request) {
+  if (!co_await identities_.IsAdministrator(user)) {
+    co_return persistent::FailRequest(Status::kAccessDenied, "user={:?} is not an administrator",
+                                      user.name);
+  }
   if (request.has_cluster_status()) co_return co_await cluster_.GetClusterStatus();
   if (request.has_confirm_dead())
     co_return co_await cluster_.ConfirmDeath(request.confirm_dead().node_id());
-  co_return Fail(sessions::AdminError{.status = Status::kNotSupported});
+  if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
+  co_return co_await databases_.ExecuteRequest(request);
 }
 
 }  // namespace godwit::node

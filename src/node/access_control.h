@@ -1,34 +1,32 @@
 #pragma once
 
-#include <map>
 #include <string>
 
+#include "identity/identity_service.h"
 #include "node/cluster_administration.h"
+#include "persistent/administration.h"
 #include "sessions/access_policy.h"
 
 namespace godwit::node {
 
-struct Bootstrap {
-  std::string administrator;
-  std::string password;
-  std::map<std::string, std::string> shares;  // Names and directories.
-};
-
-// Admits the bootstrap administrator to the bootstrap shares.
+// Checks sessions against the replicated users and shares, and routes an administrator's requests
+// to the modules that serve them.
 class AccessControl final : public sessions::AccessPolicy {
  public:
-  AccessControl(Bootstrap bootstrap, ClusterAdministration& cluster)
-      : bootstrap_(std::move(bootstrap)), cluster_(cluster) {}
+  AccessControl(identity::IdentityService& identities, persistent::Administration& databases,
+                ClusterAdministration& cluster)
+      : identities_(identities), databases_(databases), cluster_(cluster) {}
 
   Task<Result<sessions::User>> Authenticate(std::string name, std::string password) override;
   Task<Result<files::TreeOptions>> AuthorizeShare(const sessions::User& user,
                                                   std::string share) override;
   Task<sessions::AdminResult> Administer(const sessions::User& user,
                                          const proto::AdminRequest& request) override;
-  std::uint64_t GetVersion() const override { return 0; }
+  std::uint64_t GetVersion() const override { return identities_.GetVersion(); }
 
  private:
-  Bootstrap bootstrap_;
+  identity::IdentityService& identities_;
+  persistent::Administration& databases_;
   ClusterAdministration& cluster_;
 };
 

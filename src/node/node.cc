@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <functional>
+
 namespace godwit::node {
 
 using proto::PeerEnvelope;
@@ -23,22 +25,37 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       addresses_(
           environment_, options.addresses, record_loop.storage, lease_, record_loop.address_backend,
           dispatcher_.ConnectModule<proto::AddressesMessage>(PeerEnvelope::ADDRESSES, &addresses_)),
+      databases_({.environment = environment_,
+                  .storage = record_loop.storage,
+                  .lease = lease_,
+                  .replica = record_loop.replica,
+                  .cluster_directory = options.membership.cluster_directory,
+                  .send = dispatcher_.ConnectModule<persistent::Message>(PeerEnvelope::PERSISTENT,
+                                                                         &databases_),
+                  .refuse_to_serve = std::bind_front(&Node::RefuseToServe, this)},
+                 options.persistent),
+      database_administration_(environment_.scheduler, databases_),
+      identities_({environment_, record_loop.storage, databases_, record_loop.cryptography,
+                   options.membership.cluster_directory}),
       files_(environment_, record_loop.storage, records_.GetLockService(),
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
              options.files),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_),
-      access_control_(options.bootstrap, administration_),
+      access_control_(identities_, database_administration_, administration_),
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
-                {.generate_random_bytes = record_loop.generate_random_bytes,
+                {.generate_random_bytes = std::bind_front(
+                     &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
                  .is_frozen = [this] { return records_.IsFrozen(); }}) {
   control_loop_.environment.scheduler.Post([this] { membership_.Start(); });
+  if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
 }
 
 void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);
   addresses_.HandleView(view);
+  databases_.HandleView(view);
   files_.HandleView(view);
   sessions_.HandleView(view);
   dispatcher_.DeliverHeldMessages();
@@ -70,6 +87,16 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
     control_scheduler.Post([=, this] { membership_.HandleRecoveryCompletion(generation); });
   };
   return handlers;
+}
+
+Task<> Node::ApplyBootstrap(identity::Bootstrap bootstrap) {
+  const auto applied = co_await identities_.ApplyBootstrap(std::move(bootstrap));
+  if (!applied) RefuseToServe("cannot apply [bootstrap]: " + applied.error().message);
+}
+
+void Node::RefuseToServe(const std::string& reason) {
+  control_loop_.environment.scheduler.Post(
+      [this, reason] { control_loop_.host.ExitProcess(reason); });
 }
 
 }  // namespace godwit::node

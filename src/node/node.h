@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <optional>
 #include <string>
 
 #include "addresses/address_service.h"
@@ -20,9 +20,10 @@ struct Options {
   records::Options records;
   recovery::Options recovery;
   addresses::Options addresses;
+  persistent::Options persistent;
   files::FileServiceOptions files;
   sessions::Limits sessions;
-  Bootstrap bootstrap;
+  std::optional<identity::Bootstrap> bootstrap;
 };
 
 // The effects of the loop that runs membership only, so that no other work delays a heartbeat.
@@ -40,7 +41,8 @@ struct RecordLoop {
   Environment environment;
   Storage& storage;
   ReliableTransport& transport;
-  std::function<std::string(std::size_t size)> generate_random_bytes;
+  persistent::Replica& replica;
+  identity::Cryptography& cryptography;
   addresses::Backend* address_backend = nullptr;  // Required if there are public addresses.
 };
 
@@ -68,6 +70,8 @@ class Node {
   void HandleView(const cluster_log::View& view);
   membership::Listener CreateMembershipListener();
   recovery::Recovery::Handlers CreateRecoveryHandlers();
+  Task<> ApplyBootstrap(identity::Bootstrap bootstrap);
+  void RefuseToServe(const std::string& reason);
 
   ControlLoop control_loop_;
   Environment environment_;
@@ -78,10 +82,14 @@ class Node {
   records::RecordManager records_;
   recovery::Recovery recovery_;
   addresses::AddressService addresses_;
+  persistent::DatabaseService databases_;
+  persistent::Administration database_administration_;
+  identity::IdentityService identities_;
   files::FileService files_;
   ClusterAdministration administration_;
   AccessControl access_control_;
   sessions::SessionManager sessions_;
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::node

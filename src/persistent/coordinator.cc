@@ -11,12 +11,26 @@ using cluster_log::ClusterLog;
 using cluster_log::LogErrorCode;
 using cluster_log::LogResult;
 
-// A group ends with the transaction that reaches this size. That bounds the time for which deciding,
-// sending or applying it delays lock traffic.
+// A group ends with the transaction that reaches this size. That bounds the time for which
+// deciding, sending or applying it delays lock traffic.
 constexpr std::size_t kGroupSize = std::size_t{32} << 10;
 
 // A log entry is a file, which occupies at least a block.
 constexpr std::uint64_t kLogEntryOverhead = 4096;
+
+constexpr int kMaxAppendAttemptCount = 25;
+
+// Fails with kConflict only if the entry at `index` exists. The log also refuses a free index that
+// follows a later view, which this node is then about to receive.
+LogResult<> AppendBatch(ClusterLog log, cluster_log::LogIndex index, Generation generation,
+                        std::string payload) {
+  auto result = log.AppendBatch(index, generation, std::move(payload));
+  if (!result && result.error().code == LogErrorCode::kConflict) {
+    const auto entries = log.ReadEntries(index, 0);
+    if (!entries || entries->empty()) result.error().code = LogErrorCode::kOutcomeUnknown;
+  }
+  return result;
+}
 
 Message BuildApplyStep(cluster_log::LogIndex index, bool is_prepared_batch) {
   Message step;
@@ -130,31 +144,24 @@ Task<bool> Coordinator::RunStep(const Group& group, Message step) {
 }
 
 // While the group is current, kConflict means that its index exists, and any other error that its
-// batch is not in the log and never will be.
+// batch is not in the log and never will be. An attempt with an unknown outcome can still take
+// effect, so after one, only a success or a conflict ends the retries.
 Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
-  for (bool is_outcome_unknown = false;;) {
-    bool is_superseded = false;
+  bool is_outcome_unknown = false;
+  for (int attempt = 1;; ++attempt) {
     auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
-      ClusterLog log(file_system, context_.cluster_directory);
-      const cluster_log::LogIndex index = group.batch.position().index();
       // Concatenated Protocol Buffers parse as one merged message.
-      auto result = log.AppendBatch(index, group.generation,
-                                    group.replacement + group.batch.SerializeAsString());
-      if (!result && result.error().code == LogErrorCode::kConflict) {
-        // The index is free if a later view precedes it. This node is about to receive that view.
-        const auto entries = log.ReadEntries(index, 0);
-        is_superseded = !entries || entries->empty();
-      }
-      return result;
+      return AppendBatch({file_system, context_.cluster_directory}, group.batch.position().index(),
+                         group.generation, group.replacement + group.batch.SerializeAsString());
     });
     if (appended || !IsCurrent(group)) co_return appended;
-    const LogErrorCode code = appended.error().code;
-    if (code == LogErrorCode::kOutcomeUnknown && !std::exchange(is_outcome_unknown, true)) {
-      context_.environment.logger.warn("cannot confirm a commit: {}; retrying",
-                                       appended.error().message);
-      context_.environment.counters.Increment("persistent.append_outcome_unknown");
-    }
-    if (code == LogErrorCode::kConflict ? !is_superseded : !is_outcome_unknown) co_return appended;
+    const auto& [code, message] = appended.error();
+    if (code == LogErrorCode::kOutcomeUnknown) is_outcome_unknown = true;
+    const bool is_transient = code == LogErrorCode::kIoError && attempt < kMaxAppendAttemptCount;
+    if (code == LogErrorCode::kConflict || !(is_outcome_unknown || is_transient))
+      co_return appended;
+    if (attempt == 1) context_.environment.logger.warn("cannot commit: {}; retrying", message);
+    context_.environment.counters.Increment("persistent.append_retried");
     co_await SleepFor(context_.environment.scheduler, kLogRetryInterval);
   }
 }

@@ -24,7 +24,8 @@ class Participant {
   // Takes a prepare, apply or abort of the current generation.
   void HandleStep(const Message& step);
 
-  // Returns once the store has every change of the matching keys that was committed before the call.
+  // Returns once the store has every change of the matching keys that was committed before the
+  // call.
   Task<> WaitUntilReadable(std::string stored_key, Match match);
   // Returns once the store has every batch that precedes the latest view.
   Task<> WaitUntilViewApplied();
@@ -61,7 +62,8 @@ class Participant {
   ReplicaCache replica_;
   cluster_log::LogIndex applied_index_ = 0;
   Generation admitting_generation_{};
-  std::optional<Message> next_step_;  // The master sends a step only after the previous one is done.
+  std::optional<Message>
+      next_step_;  // The master sends a step only after the previous one is done.
   std::optional<PreparedBatch> prepared_;
   std::uint64_t resolved_prepare_count_ = 0;
   std::uint64_t reserved_version_ = 0;

@@ -10,8 +10,8 @@ namespace {
 
 RequestResult<> CheckLimit(std::string_view parameter, std::size_t value, std::size_t limit) {
   if (value <= limit) return {};
-  return FailRequest(Status::kInvalidParameter, "{0}={1} is invalid; expected {0} <= {2}", parameter,
-                     value, limit);
+  return FailRequest(Status::kInvalidParameter, "{0}={1} is invalid; expected {0} <= {2}",
+                     parameter, value, limit);
 }
 
 RequestResult<> CheckSizes(const proto::DatabaseCommitRequest& commit) {

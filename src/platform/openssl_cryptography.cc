@@ -58,7 +58,8 @@ std::optional<std::string> RunKeyWrap(std::string_view key, std::string_view inp
   const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
   std::string output(input.size() + kKeyWrapOverhead, '\0');
   int size = 0;
-  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), GetBytes(key), nullptr, is_encryption) != 1 ||
+  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), GetBytes(key), nullptr, is_encryption) !=
+          1 ||
       EVP_CipherUpdate(context.get(), GetMutableBytes(output), &size, GetBytes(input),
                        static_cast<int>(input.size())) != 1) {
     ERR_clear_error();

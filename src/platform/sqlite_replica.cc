@@ -81,8 +81,9 @@ bool WriteEntries(sqlite3* database, std::span<const persistent::BatchPointer> b
   for (const persistent::BatchPointer& batch : batches) {
     if (batch->has_erase_from() && !erase_range.ExecuteWith(batch->erase_from())) return false;
     for (const Batch::Mutation& mutation : batch->mutations()) {
-      const bool is_written = mutation.has_value() ? put.ExecuteWith(mutation.key(), mutation.value())
-                                                   : erase.ExecuteWith(mutation.key());
+      const bool is_written = mutation.has_value()
+                                  ? put.ExecuteWith(mutation.key(), mutation.value())
+                                  : erase.ExecuteWith(mutation.key());
       if (!is_written) return false;
     }
   }
@@ -128,7 +129,8 @@ Result<persistent::Replica::Image, std::string> SqliteReplica::LoadImage() {
   };
   sqlite3* const database = database_.get();
   if (Statement(database, "SELECT * FROM entries").VisitRows(add_entry) &&
-      Statement(database, "SELECT * FROM outcomes ORDER BY sequence_number").VisitRows(add_outcome) &&
+      Statement(database, "SELECT * FROM outcomes ORDER BY sequence_number")
+          .VisitRows(add_outcome) &&
       Statement(database, "SELECT * FROM position").VisitRows(set_position)) {
     return image;
   }
@@ -171,7 +173,8 @@ Result<void, std::string> SqliteReplica::OpenDatabase() {
   sqlite3* database = nullptr;
   const int status = sqlite3_open_v2(path_.c_str(), &database, SQLITE_OPEN_READWRITE, nullptr);
   database_.reset(database);
-  if (status == SQLITE_OK && sqlite3_exec(database, kSchema, nullptr, nullptr, nullptr) == SQLITE_OK) {
+  if (status == SQLITE_OK &&
+      sqlite3_exec(database, kSchema, nullptr, nullptr, nullptr) == SQLITE_OK) {
     return {};
   }
   return Fail(DescribeError(sqlite3_errmsg(database)));

@@ -7,20 +7,13 @@
 #include "base/task.h"
 #include "files/tree.h"
 #include "godwit/proto/admin.pb.h"
+#include "identity/user.h"
+#include "persistent/error.h"
 
 namespace godwit::sessions {
 
-// An authenticated user. The SID distinguishes it from a later user with the same name.
-struct User {
-  std::string name;
-  std::string sid;
-};
-
-struct AdminError {
-  Status status = Status::kInvalidParameter;
-  std::string message;
-};
-
+using identity::User;
+using AdminError = persistent::Error;
 using AdminResult = Result<proto::AdminResponse, AdminError>;
 
 // Decides who may log on, use a share and administer the cluster.

@@ -2,19 +2,14 @@
 
 #include <algorithm>
 
-#include <openssl/crypto.h>
-
 #include "godwit/proto/session.pb.h"
+#include "identity/constant_time.h"
 
 namespace godwit::sessions {
 namespace {
 
 constexpr Duration kServingClockInterval = 100ms;
 constexpr std::size_t kSecretSize = 16;
-
-bool AreEqualInConstantTime(std::string_view left, std::string_view right) {
-  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
-}
 
 }  // namespace
 
@@ -62,7 +57,7 @@ Task<Result<SessionPointer>> SessionManager::FindResumableSession(
   }
 
   SessionPointer session = entry->second;
-  if (!AreEqualInConstantTime(resume_token, session->GetResumeToken())) {
+  if (!identity::AreEqualInConstantTime(resume_token, session->GetResumeToken())) {
     co_return Fail(Status::kSessionLost);
   }
   co_await context_.lease.WaitUntilValid();

@@ -47,6 +47,7 @@ void ReadCluster(const Setting& cluster, Configuration& configuration) {
     configuration.cluster_name = name.GetString();
   }
   configuration.node.membership.cluster_directory = cluster["directory"].GetPath();
+  configuration.secret_file = cluster["secret_file"].GetPath();
   ReadFencing(cluster, configuration);
 }
 

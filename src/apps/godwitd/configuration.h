@@ -27,6 +27,7 @@ struct Configuration {
   std::filesystem::path state_directory;
   spdlog::level::level_enum log_level = spdlog::level::info;
   std::string cluster_name = "godwit";
+  std::filesystem::path secret_file;
   // Each has every node.
   std::map<NodeId, platform::Endpoint> peer_endpoints;
   std::map<NodeId, platform::Endpoint> control_endpoints;

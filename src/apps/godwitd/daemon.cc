@@ -10,8 +10,10 @@
 #include "frontend/native/server.h"
 #include "node/node.h"
 #include "platform/async_log.h"
+#include "platform/openssl_cryptography.h"
 #include "platform/public_addresses.h"
 #include "platform/random.h"
+#include "platform/sqlite_replica.h"
 #include "platform/tcp_datagram_transport.h"
 #include "platform/tcp_reliable_transport.h"
 #include "platform/thread_pool_storage.h"
@@ -44,14 +46,25 @@ void ConfigureProcess() {
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
 }
 
+// Shares and the cluster directory are compared by path. If `path` cannot be resolved, its first
+// use reports the cause.
+std::string ResolveSymbolicLinks(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::canonical(path, error);
+  return error ? path : resolved;
+}
+
 node::Options GetNodeOptions(const Configuration& configuration,
                              const NodeCredentials& credentials) {
   node::Options options = configuration.node;
   if (const auto& bootstrap = configuration.bootstrap) {
     options.bootstrap = {.administrator = bootstrap->administrator,
-                         .password = credentials.bootstrap_password,
-                         .shares = {bootstrap->shares.begin(), bootstrap->shares.end()}};
+                         .password = credentials.bootstrap_password};
+    for (const auto& [name, directory] : bootstrap->shares) {
+      options.bootstrap->shares[name] = ResolveSymbolicLinks(directory);
+    }
   }
+  options.membership.cluster_directory = ResolveSymbolicLinks(options.membership.cluster_directory);
   return options;
 }
 
@@ -84,6 +97,8 @@ class Daemon {
             record_.environment, record_.events,
             {configuration.cluster_name, credentials.peer_tls, configuration.peer_endpoints}),
         address_backend_(CreateAddressBackend(configuration)),
+        replica_(configuration.state_directory),
+        cryptography_(credentials.cluster_secret),
         node_({.environment = control_.environment,
                .storage = control_.storage,
                .transport = datagram_transport_,
@@ -92,7 +107,8 @@ class Daemon {
               {.environment = record_.environment,
                .storage = record_.storage,
                .transport = reliable_transport_,
-               .generate_random_bytes = platform::GenerateRandomBytes,
+               .replica = replica_,
+               .cryptography = cryptography_,
                .address_backend = address_backend_.get()},
               GetNodeOptions(configuration, credentials)),
         native_server_(record_.events, credentials.server_tls, node_.GetSessionManager(),
@@ -153,6 +169,8 @@ class Daemon {
   // Separate, so that an address does not expire while its renewal queues behind file I/O.
   platform::ThreadPoolStorage address_workers_{record_.events, nullptr};
   std::unique_ptr<platform::ListeningBackend> address_backend_;
+  platform::SqliteReplica replica_;
+  platform::OpenSslCryptography cryptography_;
   node::Node node_;
   frontend::native::Server native_server_;
   const platform::Endpoint client_endpoint_;

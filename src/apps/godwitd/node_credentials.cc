@@ -9,24 +9,26 @@ namespace godwit::daemon {
 namespace {
 
 constexpr std::string_view kUtf8ByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::size_t kMinClusterSecretSize = 32;
 
-Result<std::string, std::string> ReadPassword(const std::filesystem::path& path) {
+// Returns the first line of the file that the configuration key `key` names.
+Result<std::string, std::string> ReadSecret(std::string_view key, const std::filesystem::path& path,
+                                            std::size_t min_size) {
   std::ifstream file(path);
   if (!file) {
-    return Fail(fmt::format("cannot read bootstrap.password_file {:?}: {}", path.native(),
-                            platform::DescribeErrno()));
-  }
-  std::string password;
-  std::getline(file, password);
-  if (password.starts_with(kUtf8ByteOrderMark)) password.erase(0, kUtf8ByteOrderMark.size());
-  if (password.ends_with('\r')) password.pop_back();
-  if (password.empty() || password.find('\0') != std::string::npos) {
     return Fail(
-        fmt::format("bootstrap.password_file is {:?}; expected a file whose first line is a "
-                    "password in UTF-8",
-                    path.native()));
+        fmt::format("cannot read {} {:?}: {}", key, path.native(), platform::DescribeErrno()));
   }
-  return password;
+  std::string secret;
+  std::getline(file, secret);
+  if (secret.starts_with(kUtf8ByteOrderMark)) secret.erase(0, kUtf8ByteOrderMark.size());
+  if (secret.ends_with('\r')) secret.pop_back();
+  if (secret.size() < min_size || secret.find('\0') != std::string::npos) {
+    return Fail(fmt::format(
+        "{} is {:?}; expected a file whose first line has {} or more characters in UTF-8", key,
+        path.native(), min_size));
+  }
+  return secret;
 }
 
 Result<void, std::string> CheckCertificate(const Configuration& configuration) {
@@ -53,10 +55,14 @@ Result<NodeCredentials, std::string> LoadNodeCredentials(const Configuration& co
   const auto server_tls = platform::TlsContext::CreateForServer(configuration.tls);
   if (!server_tls) return Fail(server_tls.error());
   if (const auto checked = CheckCertificate(configuration); !checked) return Fail(checked.error());
-  if (!configuration.bootstrap) return NodeCredentials{*peer_tls, *server_tls};
-  const auto password = ReadPassword(configuration.bootstrap->password_file);
+  const auto secret =
+      ReadSecret("cluster.secret_file", configuration.secret_file, kMinClusterSecretSize);
+  if (!secret) return Fail(secret.error());
+  if (!configuration.bootstrap) return NodeCredentials{*peer_tls, *server_tls, *secret};
+  const auto password =
+      ReadSecret("bootstrap.password_file", configuration.bootstrap->password_file, /*min_size=*/1);
   if (!password) return Fail(password.error());
-  return NodeCredentials{*peer_tls, *server_tls, *password};
+  return NodeCredentials{*peer_tls, *server_tls, *secret, *password};
 }
 
 }  // namespace godwit::daemon

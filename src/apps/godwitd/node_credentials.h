@@ -11,6 +11,7 @@ namespace godwit::daemon {
 struct NodeCredentials {
   platform::TlsContext peer_tls;
   platform::TlsContext server_tls;
+  std::string cluster_secret;
   std::string bootstrap_password;  // Empty without a [bootstrap] table.
 };
 

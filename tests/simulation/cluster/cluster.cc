@@ -44,6 +44,8 @@ void Cluster::PowerOffHost(NodeId node) {
   RecordEvent("host.power_off", node);
   hosts_[node].daemon->Halt();
   ++hosts_[node].boot_count;
+  // The replica is never synced, so a power loss can damage it.
+  if (simulation_.GetRandom().DrawBool(0.3)) ++hosts_[node].replica.stored_checksum;
   simulation_.GetVolume().LoseCachedData(node);
 }
 

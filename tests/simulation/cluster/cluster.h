@@ -7,6 +7,7 @@
 #include "cluster_log/cluster_log.h"
 #include "simulation/cluster/daemon.h"
 #include "simulation/cluster/scenario.h"
+#include "simulation/memory_replica.h"
 
 namespace godwit::simulation {
 
@@ -32,6 +33,7 @@ class Cluster {
     return scenario_.node_options.membership.fencing_method;
   }
   spdlog::logger& GetLogger() { return logger_; }
+  MemoryReplica& GetReplica(NodeId node) { return hosts_[node].replica; }
 
   // Every incarnation so far. None is destroyed before the cluster is.
   std::deque<Daemon>& GetDaemons() { return daemons_; }
@@ -63,6 +65,7 @@ class Cluster {
     Daemon* daemon = nullptr;
     int boot_count = 0;
     Duration restart_time{};
+    MemoryReplica replica;
   };
 
   void SuperviseDaemon(NodeId node);

@@ -8,6 +8,7 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
     : cluster_(cluster),
       identity_(std::move(identity)),
       process_(cluster.GetSimulation(), id),
+      cryptography_(cluster.GetSimulation().GetRandom()),
       node_(
           {.environment = process_.GetEnvironment(Loop::kControl),
            .storage = process_.GetStorage(Loop::kControl),
@@ -17,8 +18,8 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
           {.environment = process_.GetEnvironment(),
            .storage = record_storage_,
            .transport = process_.GetReliableTransport(),
-           .generate_random_bytes =
-               std::bind_front(&Random::DrawBytes, &cluster.GetSimulation().GetRandom())},
+           .replica = cluster.GetReplica(id),
+           .cryptography = cryptography_},
           cluster.GetScenario().node_options) {
   record_storage_.SetLeaseExpiry(Time::min());
 }

@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "simulation/cluster/lock_history.h"
+#include "simulation/fake_cryptography.h"
 #include "simulation/process.h"
 
 namespace godwit::simulation {
@@ -50,6 +51,7 @@ class Daemon final : membership::Host {
   std::optional<EventQueue::EventId> kill_timer_;
   Process process_;
   FiberStorage& record_storage_ = process_.GetStorage();
+  FakeCryptography cryptography_;
   node::Node node_;
 };
 

@@ -21,7 +21,8 @@ class Run {
         random_(simulation.GetRandom()),
         cluster_(simulation, DrawScenario(random_)) {
     for (const auto create_workload :
-         {CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload, CreateNameWorkload}) {
+         {CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload, CreateNameWorkload,
+          CreateTransactionWorkload}) {
       if (random_.DrawBool(0.4)) workloads_.push_back(create_workload(cluster_));
     }
     if (workloads_.empty()) workloads_.push_back(CreateLockWorkload(cluster_));

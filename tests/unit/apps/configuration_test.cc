@@ -20,6 +20,7 @@ const std::string kValidText = R"(node_id = 1
 state_directory = "state"
 [cluster]
 directory = "/storage/cluster"
+secret_file = "cluster.secret"
 fencing = "command"
 fence_agent = ["agent", "--verbose"]
 [tls]
@@ -97,13 +98,13 @@ TEST_F(ConfigurationTest, ErrorNamesTheFileTheKeyAndTheExpectedValue) {
        "node.toml: state_directory is missing; expected a non-empty string\n"
        "node.toml:2: unknown key \"State_Directory\""},
       {"fence_parameters", "fence_options",
-       R"(node.toml:16: unknown key "nodes[0].fence_options")"},
-      {"[records]", "[[records]]", "node.toml:22: records is an array of size 1; expected a table"},
+       R"(node.toml:17: unknown key "nodes[0].fence_options")"},
+      {"[records]", "[[records]]", "node.toml:23: records is an array of size 1; expected a table"},
       {"\"command\"", "\"none\"",
        R"(fencing is "none"; expected one of ["process", "command", "storage"])"},
       {"fence_agent", "#", "node.toml: cluster.fence_agent is missing; expected an array"},
       {"fencing", "#", R"(node.toml: cluster.fencing is missing; expected "command")"},
-      {"id = 0", "id = 1", "node.toml:18: nodes[1].id is 1; expected a unique ID"},
+      {"id = 0", "id = 1", "node.toml:19: nodes[1].id is 1; expected a unique ID"},
       {"127.0.0.1:1", "node0:1",
        R"(nodes[1].peer_address is "node0:1"; expected an IP address and a port)"},
       {"127.0.0.1:1", "127.0.0.2:1", "expected an address and port that no other key has"},
@@ -136,13 +137,22 @@ TEST_F(ConfigurationTest, RejectsTheCertificateOfAnotherNode) {
 TEST_F(ConfigurationTest, PasswordIsTheFirstLineOfItsFile) {
   const platform::TestAuthority authority;
   const auto load = [&](std::string_view text) {
-    return LoadNodeCredentials({.tls = authority.GetNodeFiles(NodeId{0}),
+    return LoadNodeCredentials({.secret_file = WriteFile("secret", std::string(32, 's')),
+                                .tls = authority.GetNodeFiles(NodeId{0}),
                                 .bootstrap = {{.password_file = WriteFile("password", text)}}});
   };
   for (const char* text : {"pass word", "pass word\n", "\xEF\xBB\xBFpass word\r\n\r\n"}) {
     EXPECT_EQ(load(text).value().bootstrap_password, "pass word");
   }
-  EXPECT_THAT(GetError(load("\n")), HasSubstr("expected a file whose first line is a password"));
+  EXPECT_THAT(GetError(load("\n")), HasSubstr("expected a file whose first line has 1 or more"));
+}
+
+TEST_F(ConfigurationTest, RejectsAShortClusterSecret) {
+  const platform::TestAuthority authority;
+  EXPECT_THAT(
+      GetError(LoadNodeCredentials(
+          {.secret_file = WriteFile("secret", "short"), .tls = authority.GetNodeFiles(NodeId{0})})),
+      HasSubstr("cluster.secret_file is \"secret\"; expected a file whose first line has 32"));
 }
 
 }  // namespace

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "persistent/replica.h"
+#include "persistent/store.h"
+
+namespace godwit::simulation {
+
+// A host's local disk. Tests copy it to keep an old replica, and modify it to damage one.
+struct MemoryReplica final : persistent::Replica {
+  Result<Image, std::string> LoadImage() override {
+    return Image{store.ExportSnapshot(), stored_checksum};
+  }
+
+  Result<void, std::string> DiscardImage() override {
+    store = {};
+    return {};
+  }
+
+  Result<void, std::string> ApplyBatches(std::span<const persistent::BatchPointer> batches,
+                                         std::uint64_t checksum) override {
+    if (is_full) return Fail(std::string("the local disk is full"));
+    for (const persistent::BatchPointer& batch : batches) {
+      if (batch->has_erase_from()) store = store.CopyBelow(batch->erase_from());
+      store.ApplyBatch(*batch);
+    }
+    stored_checksum = checksum;
+    return {};
+  }
+
+  persistent::Store store;
+  std::uint64_t stored_checksum = 0;
+  bool is_full = false;
+};
+
+}  // namespace godwit::simulation

@@ -1,0 +1,136 @@
+#include "apps/godwit/cluster/generator.h"
+
+#include <boost/algorithm/hex.hpp>
+
+#include "apps/godwit/cluster/setting_overrides.h"
+#include "apps/godwit/local_file.h"
+#include "platform/certificates.h"
+#include "platform/random.h"
+
+namespace godwit::cli {
+namespace {
+
+constexpr char kAdministrator[] = "admin";
+
+// Relative to the layout's root.
+constexpr char kAuthorityCertificate[] = "tls/ca.pem";
+constexpr char kAuthorityKey[] = "tls/ca.key";
+
+// Relative to a node's directory.
+constexpr char kCaFile[] = "ca.pem";
+constexpr char kCertificateFile[] = "node.pem";
+constexpr char kKeyFile[] = "node.key";
+constexpr char kPasswordFile[] = "admin.password";
+constexpr char kSecretFile[] = "cluster.secret";
+
+struct Credentials {
+  platform::CertificateFiles authority;
+  std::string password = boost::algorithm::hex_lower(platform::GenerateRandomBytes(16));
+  std::string cluster_secret = boost::algorithm::hex_lower(platform::GenerateRandomBytes(32));
+};
+
+toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId id) {
+  toml::array nodes;
+  for (const NodeDefinition& node : definition.nodes) {
+    nodes.push_back(toml::table{
+        {"id", std::ssize(nodes)},
+        {"peer_address", node.peer_address.ToString()},
+        {"control_address", node.control_address.ToString()},
+        {"client_address", node.client_address.ToString()},
+        {"public_addresses",
+         node.public_address.empty() ? toml::array() : toml::array(node.public_address)}});
+  }
+  const std::filesystem::path& storage = definition.storage_directory;
+  return toml::table{
+      {"node_id", ToInteger(id)},
+      {"state_directory", definition.state_directory.string()},
+      {"cluster",
+       toml::table{
+           {"directory", (storage / "cluster").string()},
+       }},
+      {"tls", toml::table{{"ca_certificate", kCaFile},
+                          {"certificate", kCertificateFile},
+                          {"private_key", kKeyFile}}},
+      {"bootstrap", toml::table{{"administrator", kAdministrator},
+                                {"password_file", kPasswordFile},
+                                {"shares", toml::table{{"data", (storage / "data").string()}}}}},
+      {"nodes", nodes}};
+}
+
+toml::table BuildClientConfiguration(const ClusterDefinition& definition,
+                                     const Credentials& credentials) {
+  toml::array nodes;
+  toml::array public_addresses;
+  for (const NodeDefinition& node : definition.nodes) {
+    nodes.push_back(
+        toml::table{{"id", std::ssize(nodes)}, {"address", node.client_address.ToString()}});
+    if (const auto endpoint = node.GetPublicEndpoint())
+      public_addresses.push_back(endpoint->ToString());
+  }
+  return toml::table{{"user", kAdministrator},
+                     {"password", credentials.password},
+                     {"ca_file", kAuthorityCertificate},
+                     {"public_addresses", public_addresses},
+                     {"nodes", nodes}};
+}
+
+CommandResult WriteNodeFiles(const ClusterLayout& layout, NodeId id, const Credentials& credentials,
+                             const toml::table& configuration) {
+  const std::filesystem::path directory = layout.GetNodeDirectory(id);
+  create_directories(directory);
+  copy_file(credentials.authority.certificate, directory / kCaFile);
+  const auto created = platform::CreateNodeCertificate(
+      credentials.authority, id, {directory / kCertificateFile, directory / kKeyFile});
+  if (!created) return FailLocally(created.error());
+  const std::pair<std::filesystem::path, std::string> files[] = {
+      {directory / kPasswordFile, credentials.password + "\n"},
+      {directory / kSecretFile, credentials.cluster_secret + "\n"},
+      {layout.GetNodeConfiguration(id), FormatToml(configuration)}};
+  for (const auto& [path, contents] : files) {
+    if (auto written = WritePrivateFile(path, contents); !written) return written;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<NodeDefinition> NodeDefinition::Create(std::string_view address,
+                                                     std::uint16_t first_port) {
+  const auto get_endpoint = [&](int port_offset) {
+    return platform::Endpoint::Parse(address, static_cast<std::uint16_t>(first_port + port_offset));
+  };
+  if (!get_endpoint(0)) return std::nullopt;
+  return NodeDefinition{*get_endpoint(0), *get_endpoint(1), *get_endpoint(5)};
+}
+
+std::optional<platform::Endpoint> NodeDefinition::GetPublicEndpoint() const {
+  const std::size_t slash_index = public_address.find('/');
+  if (slash_index == std::string::npos) return std::nullopt;
+  return platform::Endpoint::Parse(public_address.substr(0, slash_index), client_address.GetPort());
+}
+
+CommandResult GenerateClusterFiles(const ClusterLayout& layout,
+                                   const ClusterDefinition& definition) {
+  std::map<NodeId, toml::table> configurations;
+  for (std::size_t index = 0; index < definition.nodes.size(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    configurations[id] = BuildNodeConfiguration(definition, id);
+    auto applied = ApplySettingOverrides(definition.setting_overrides, id, configurations[id]);
+    if (!applied) return applied;
+  }
+
+  const Credentials credentials{{layout.root / kAuthorityCertificate, layout.root / kAuthorityKey}};
+  create_directories(credentials.authority.certificate.parent_path());
+  if (const auto created = platform::CreateCertificateAuthority(credentials.authority); !created) {
+    return FailLocally(created.error());
+  }
+  for (const auto& [id, configuration] : configurations) {
+    if (auto written = WriteNodeFiles(layout, id, credentials, configuration); !written) {
+      return written;
+    }
+  }
+  return WritePrivateFile(layout.GetClientConfiguration(),
+                          FormatToml(BuildClientConfiguration(definition, credentials)));
+}
+
+}  // namespace godwit::cli

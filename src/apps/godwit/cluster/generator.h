@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "apps/godwit/cluster/layout.h"
+#include "apps/godwit/errors.h"
+#include "platform/endpoint.h"
+
+namespace godwit::cli {
+
+struct NodeDefinition {
+  // Returns nothing unless `address` is an IP address. The ports are `first_port` + 0, 1 and 5.
+  static std::optional<NodeDefinition> Create(std::string_view address, std::uint16_t first_port);
+
+  // Returns nothing if `public_address` is empty or invalid.
+  std::optional<platform::Endpoint> GetPublicEndpoint() const;
+
+  platform::Endpoint peer_address;
+  platform::Endpoint control_address;
+  platform::Endpoint client_address;
+  std::string public_address;  // ADDRESS/PREFIX_LENGTH, or empty.
+};
+
+struct ClusterDefinition {
+  std::vector<NodeDefinition> nodes;  // Indexed by ID.
+  // Has the subdirectories `cluster` and `data`. Absolute, or relative to a node's directory.
+  std::filesystem::path storage_directory;
+  std::filesystem::path state_directory;
+  std::vector<std::string> setting_overrides;
+};
+
+// Writes a new certificate authority, administrator and client.toml, and for each node a directory
+// with everything that its daemon reads. client.toml is last, so it marks a complete directory.
+CommandResult GenerateClusterFiles(const ClusterLayout& layout,
+                                   const ClusterDefinition& definition);
+
+}  // namespace godwit::cli

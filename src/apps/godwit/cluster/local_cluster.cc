@@ -1,0 +1,248 @@
+#include "apps/godwit/cluster/local_cluster.h"
+
+#include <algorithm>
+#include <thread>
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "apps/godwit/cluster/generator.h"
+#include "apps/godwit/cluster/setting_overrides.h"
+#include "apps/godwit/cluster/supervisor.h"
+#include "apps/godwit/cluster_status.h"
+#include "apps/godwit/local_file.h"
+#include "client/run_task.h"
+#include "platform/child_process.h"
+#include "platform/clock.h"
+#include "platform/random.h"
+
+namespace godwit::cli {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr Duration kStartTimeout = 60s;  // Without any further node becoming ready.
+constexpr Duration kQueryTimeout = 2s;
+constexpr Duration kPollInterval = 20ms;
+
+Path GetDaemonPath() {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename("godwitd");
+}
+
+Path GetLockPath(const ClusterLayout& layout, NodeId id) {
+  return layout.GetNodeDirectory(id) / "supervisor.lock";
+}
+
+// While this file exists, `start-node` behaves as the latest `start --no-restart` did.
+Path GetNoRestartPath(const ClusterLayout& layout) { return layout.root / "no-restart"; }
+
+CommandResult RunDaemonCommand(const Path& configuration, const std::string& option) {
+  platform::EventLoop loop;
+  const platform::ChildCommand command{
+      .arguments = {GetDaemonPath(), "--config", configuration, option}, .timeout = kStartTimeout};
+  const auto result = client::RunTask(loop, platform::RunChildProcess(loop, command));
+  if (!result) return FailUsage(result.error());
+  return {};
+}
+
+// Two clusters get the same random network and ports with a probability of about 1e-8.
+std::vector<NodeDefinition> SelectLoopbackAddresses(std::uint32_t node_count) {
+  using platform::GenerateRandomInteger;
+  constexpr std::uint32_t kNodesPerSubnet = 100;
+  const std::uint64_t network = 1 + GenerateRandomInteger() % 254;
+  const std::uint64_t first_subnet =
+      GenerateRandomInteger() % (256 - kMaxNodeCount / kNodesPerSubnet);
+  // Below the kernel's ephemeral ports.
+  const auto first_port = static_cast<std::uint16_t>(10'000 + GenerateRandomInteger() % 2000 * 10);
+  std::vector<NodeDefinition> nodes(node_count);
+  for (std::uint32_t id = 0; id < node_count; ++id) {
+    const auto get_address = [&](std::uint32_t first_host) {
+      return fmt::format("127.{}.{}.{}", network, first_subnet + id / kNodesPerSubnet,
+                         first_host + id % kNodesPerSubnet);
+    };
+    nodes[id] = *NodeDefinition::Create(get_address(1), first_port);
+    nodes[id].public_address = get_address(1 + kNodesPerSubnet) + "/8";
+  }
+  return nodes;
+}
+
+CommandResult CreateClusterIfAbsent(const ClusterLayout& layout, std::uint32_t node_count) {
+  const Path storage = layout.root / "storage";
+  if (!exists(layout.GetClientConfiguration())) {
+    create_directories(storage / "cluster");
+    create_directories(storage / "data");
+    // Users access a share with the group of its directory.
+    permissions(storage / "data", std::filesystem::perms::group_all,
+                std::filesystem::perm_options::add);
+    auto generated = GenerateClusterFiles(layout, {.nodes = SelectLoopbackAddresses(node_count),
+                                                   .storage_directory = "../../storage",
+                                                   .state_directory = "state"});
+    if (!generated) return generated;
+  }
+  if (!is_empty(storage / "cluster")) return {};
+  return RunDaemonCommand(layout.GetNodeConfiguration(NodeId{0}), "--create-cluster");
+}
+
+Result<FileReplacement, Error> PrepareConfiguration(const Path& path, NodeId id,
+                                                    const std::vector<std::string>& overrides) {
+  toml::table configuration;
+  try {
+    configuration = toml::parse_file(path.string());
+  } catch (const toml::parse_error& error) {
+    return FailUsage(fmt::format("{:?}: {}", path.string(), error.description()));
+  }
+  auto file = FileReplacement::Create(path, S_IRUSR | S_IWUSR);
+  if (!file) return file;
+  return ApplySettingOverrides(overrides, id, configuration)
+      .and_then([&] { return file->AppendBytes(FormatToml(configuration)); })
+      .and_then([&] { return RunDaemonCommand(file->GetTemporaryPath(), "--check"); })
+      .map([&] { return std::move(*file); });
+}
+
+// Changes no file unless the daemon accepts all of them.
+CommandResult UpdateConfigurations(const ClusterLayout& layout,
+                                   const std::vector<std::string>& overrides) {
+  if (overrides.empty()) return {};
+  std::vector<FileReplacement> files;
+  for (const NodeId id : layout.ListNodes()) {
+    auto file = PrepareConfiguration(layout.GetNodeConfiguration(id), id, overrides);
+    if (!file) return Fail(file.error());
+    files.push_back(std::move(*file));
+  }
+  for (FileReplacement& file : files) {
+    if (auto committed = file.Commit(); !committed) return committed;
+  }
+  return {};
+}
+
+CommandResult StopNodes(const ClusterLayout& layout, const std::vector<NodeId>& ids) {
+  std::vector<Path> lock_paths(ids.size());
+  std::ranges::transform(ids, lock_paths.begin(),
+                         [&](NodeId id) { return GetLockPath(layout, id); });
+  return StopSupervisors(lock_paths);
+}
+
+// Returns the last complete lines, each preceded by a newline.
+std::string ReadLogTail(const Path& path) {
+  constexpr off_t kTailSize = 1000;
+  const platform::UniqueDescriptor log(open(path.c_str(), O_RDONLY));
+  const bool is_truncated = lseek(*log, -kTailSize, SEEK_END) > 0;
+  std::string tail;
+  if (!ReadBytes(*log, kTailSize, tail, path)) return {};
+  if (tail.ends_with('\n')) tail.pop_back();
+  return "\n" + tail.substr(is_truncated ? tail.find('\n') + 1 : 0);
+}
+
+// Starts a set of nodes, and waits until each reports all of them active.
+class NodeStarter {
+ public:
+  NodeStarter(const ClusterLayout& layout, std::vector<NodeId> ids)
+      : layout_(layout), ids_(std::move(ids)) {}
+
+  CommandResult StartNodes() {
+    const auto configuration = client::ReadConfiguration(layout_.GetClientConfiguration());
+    if (!configuration) return FailUsage(configuration.error());
+    CommandResult result;
+    for (const NodeId id : ids_) {
+      if (result) result = WaitUntilReady(*configuration, id);
+    }
+    if (!result) std::ignore = StopNodes(layout_, started_ids_);
+    return result;
+  }
+
+ private:
+  CommandResult WaitUntilReady(const client::Configuration& configuration, NodeId id) {
+    const Time deadline = platform::ReadBootClock() + kStartTimeout;
+    while (true) {
+      // Repeated, because the supervisor of a node that was just killed may still be exiting.
+      if (auto started = StartMissingSupervisors(); !started) return started;
+      const auto status = QueryClusterStatus(configuration, id, kQueryTimeout);
+      if (status && AreAllActive(*status)) return {};
+      if (platform::ReadBootClock() > deadline) {
+        return FailWithLog(
+            id, fmt::format("is not ready after {} s ({})", kStartTimeout / 1s,
+                            status ? "a node is not active" : DescribeError(status.error())));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+  CommandResult StartMissingSupervisors() {
+    for (const NodeId id : ids_) {
+      const auto supervisor = FindSupervisor(GetLockPath(layout_, id));
+      if (!supervisor) return Fail(supervisor.error());
+      if (supervisor->IsOpen()) continue;
+      if (std::ranges::count(started_ids_, id) > 0) return FailWithLog(id, "exited");
+      auto started = StartSupervisor(
+          {.command = {GetDaemonPath(), "--config", layout_.GetNodeConfiguration(id)},
+           .lock_path = GetLockPath(layout_, id),
+           .log_path = layout_.GetNodeLog(id),
+           .should_restart = !exists(GetNoRestartPath(layout_))});
+      if (!started) return started;
+      started_ids_.push_back(id);
+    }
+    return {};
+  }
+
+  bool AreAllActive(const proto::ClusterStatusResponse& status) const {
+    return std::ssize(ids_) == std::ranges::count_if(status.nodes(), [&](const auto& node) {
+             return node.state() == "active" &&
+                    std::ranges::binary_search(ids_, static_cast<NodeId>(node.id()));
+           });
+  }
+
+  CommandResult FailWithLog(NodeId id, std::string_view problem) const {
+    const Path log = layout_.GetNodeLog(id);
+    return FailLocally(
+        fmt::format("node {} {}; {:?} ends with:{}", id, problem, log.string(), ReadLogTail(log)));
+  }
+
+  const ClusterLayout& layout_;
+  std::vector<NodeId> ids_;  // Sorted.
+  std::vector<NodeId> started_ids_;
+};
+
+CommandResult FailMissingCluster(const ClusterLayout& layout) {
+  return Fail(Error{Status::kObjectNameNotFound,
+                    fmt::format("--dir {:?} contains no cluster", layout.root.string())});
+}
+
+}  // namespace
+
+CommandResult StartLocalCluster(const ClusterLayout& layout, const LocalClusterOptions& options) {
+  if (options.node_count < 1 || options.node_count > kMaxNodeCount) {
+    return FailUsage(
+        fmt::format("--nodes {} is invalid; expected 1 to {}", options.node_count, kMaxNodeCount));
+  }
+  if (auto created = CreateClusterIfAbsent(layout, options.node_count); !created) return created;
+  const std::vector<NodeId> ids = layout.ListNodes();
+  if (ids.size() != options.node_count) {
+    return FailUsage(fmt::format("--nodes {} is invalid; the cluster in {:?} has {} nodes",
+                                 options.node_count, layout.root.string(), ids.size()));
+  }
+  if (auto updated = UpdateConfigurations(layout, options.setting_overrides); !updated) {
+    return updated;
+  }
+  if (!options.is_restart_disabled) {
+    remove(GetNoRestartPath(layout));
+  } else if (auto written = WritePrivateFile(GetNoRestartPath(layout), ""); !written) {
+    return written;
+  }
+  return NodeStarter(layout, ids).StartNodes();
+}
+
+CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id) {
+  const std::size_t node_count = layout.ListNodes().size();
+  if (node_count == 0) return FailMissingCluster(layout);
+  if (node_id >= node_count) {
+    return FailUsage(fmt::format("ID {} is invalid; expected 0 to {}", node_id, node_count - 1));
+  }
+  return NodeStarter(layout, {static_cast<NodeId>(node_id)}).StartNodes();
+}
+
+CommandResult StopLocalCluster(const ClusterLayout& layout) {
+  if (!exists(layout.root)) return FailMissingCluster(layout);
+  return StopNodes(layout, layout.ListNodes());
+}
+
+}  // namespace godwit::cli

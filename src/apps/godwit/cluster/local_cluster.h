@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "apps/godwit/cluster/layout.h"
+#include "apps/godwit/errors.h"
+
+// A cluster whose nodes are processes of this host, on loopback addresses.
+namespace godwit::cli {
+
+struct LocalClusterOptions {
+  std::uint32_t node_count = 0;
+  bool is_restart_disabled = false;
+  std::vector<std::string> setting_overrides;  // They remain for later starts.
+};
+
+// Creates the cluster's files if they are absent, starts the nodes that are not running, and
+// returns when all serve. A failure stops the nodes that this call started.
+CommandResult StartLocalCluster(const ClusterLayout& layout, const LocalClusterOptions& options);
+
+// Starts the node unless it is running, and returns when it serves.
+CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id);
+
+// Returns when no node is running.
+CommandResult StopLocalCluster(const ClusterLayout& layout);
+
+}  // namespace godwit::cli

@@ -1,0 +1,71 @@
+#include "apps/godwit/cluster/setting_overrides.h"
+
+#include <charconv>
+#include <sstream>
+
+#include <fmt/format.h>
+
+namespace godwit::cli {
+namespace {
+
+std::optional<std::size_t> ParseIndex(std::string_view text) {
+  std::size_t index = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
+  return error == std::errc() && end == text.end() ? std::optional(index) : std::nullopt;
+}
+
+std::optional<toml::table> ParseToml(std::string_view text) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<toml::table> ParseAssignment(std::string_view assignment) {
+  const std::size_t equals_index = assignment.find('=');
+  if (equals_index == std::string_view::npos) return std::nullopt;
+  if (auto table = ParseToml(assignment)) return table;
+  std::ostringstream quoted;
+  quoted << assignment.substr(0, equals_index + 1)
+         << toml::value(std::string(assignment.substr(equals_index + 1)));
+  return ParseToml(quoted.str());
+}
+
+// Returns false if `changes` cannot be merged into `target`, and has to replace it.
+bool MergeNode(const toml::node& changes, toml::node* target) {
+  if (target == nullptr || !changes.is_table() || target->is_value()) return false;
+  for (const auto& [key, value] : *changes.as_table()) {
+    if (toml::table* table = target->as_table()) {
+      if (!MergeNode(value, table->get(key))) table->insert_or_assign(key, value);
+    } else if (!MergeNode(value, target->as_array()->get(ParseIndex(key).value_or(SIZE_MAX)))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+CommandResult ApplySettingOverrides(std::span<const std::string> overrides, NodeId id,
+                                    toml::table& configuration) {
+  for (const std::string_view text : overrides) {
+    const std::size_t colon_index = text.find(':');
+    const auto selected_id = ParseIndex(text.substr(0, colon_index));
+    const auto changes = ParseAssignment(selected_id ? text.substr(colon_index + 1) : text);
+    if (!changes || (selected_id && !configuration["nodes"][*selected_id])) {
+      return FailUsage(fmt::format(
+          "--set {:?} is invalid; expected KEY=VALUE, or ID:KEY=VALUE with a node's ID", text));
+    }
+    if (!selected_id || *selected_id == ToInteger(id)) MergeNode(*changes, &configuration);
+  }
+  return {};
+}
+
+std::string FormatToml(const toml::table& table) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+}  // namespace godwit::cli

@@ -1,0 +1,134 @@
+#include <fmt/format.h>
+
+#include "apps/godwit/cluster/generator.h"
+#include "apps/godwit/cluster/local_cluster.h"
+#include "apps/godwit/commands.h"
+#include "apps/godwit/output.h"
+
+namespace godwit::cli {
+namespace {
+
+constexpr std::uint16_t kDefaultFirstPort = 4450;
+constexpr char kSetDescription[] =
+    "Set a key of docs/configuration.md on all nodes, or on node ID; repeatable";
+
+struct Arguments {
+  ClusterLayout GetLayout() const { return {std::filesystem::absolute(directory)}; }
+
+  std::string directory;
+  LocalClusterOptions options;
+  std::uint32_t node_id = 0;
+  std::vector<std::string> hosts;
+  std::vector<std::string> public_addresses;
+  std::string storage_directory;
+};
+
+CommandResult StartCluster(const Arguments& arguments) {
+  const ClusterLayout layout = arguments.GetLayout();
+  return StartLocalCluster(layout, arguments.options).map([&] {
+    fmt::print("The cluster is serving. Its client configuration is {}\n",
+               EscapeText(layout.GetClientConfiguration().string()));
+  });
+}
+
+CommandResult StopCluster(const Arguments& arguments) {
+  return StopLocalCluster(arguments.GetLayout());
+}
+
+CommandResult StartNode(const Arguments& arguments) {
+  return StartLocalNode(arguments.GetLayout(), arguments.node_id);
+}
+
+Result<std::vector<NodeDefinition>, Error> DefineNodes(const Arguments& arguments) {
+  std::vector<NodeDefinition> nodes;
+  for (const std::string& host : arguments.hosts) {
+    const auto node = NodeDefinition::Create(host, kDefaultFirstPort);
+    if (!node || std::ranges::count(arguments.hosts, host) > 1) {
+      return FailUsage(fmt::format("--host {:?} is invalid; expected a unique IP address", host));
+    }
+    nodes.push_back(*node);
+  }
+  if (arguments.public_addresses.size() > nodes.size()) {
+    return FailUsage("too many --public-address options; expected at most one per --host");
+  }
+  for (std::size_t index = 0; index < arguments.public_addresses.size(); ++index) {
+    nodes[index].public_address = arguments.public_addresses[index];
+    if (!nodes[index].GetPublicEndpoint()) {
+      return FailUsage(
+          fmt::format("--public-address {:?} is invalid; expected ADDRESS/PREFIX_LENGTH",
+                      nodes[index].public_address));
+    }
+  }
+  return nodes;
+}
+
+CommandResult CreateCluster(const Arguments& arguments) {
+  const ClusterLayout layout = arguments.GetLayout();
+  if (exists(layout.GetClientConfiguration())) {
+    return Fail(Error{Status::kObjectNameCollision,
+                      fmt::format("--dir {:?} already contains a cluster", arguments.directory)});
+  }
+  const auto nodes = DefineNodes(arguments);
+  if (!nodes) return Fail(nodes.error());
+  const ClusterDefinition definition{
+      .nodes = *nodes,
+      .storage_directory = std::filesystem::absolute(arguments.storage_directory),
+      .state_directory = "/var/lib/godwit",
+      .setting_overrides = arguments.options.setting_overrides};
+  return GenerateClusterFiles(layout, definition).map([&] {
+    fmt::print(
+        "1. Create {1}/cluster and {1}/data on the shared storage.\n"
+        "2. Copy the files of {0}/nodes/ID to /etc/godwit on each host.\n"
+        "3. On one host, run: godwitd --config /etc/godwit/godwitd.toml --create-cluster\n"
+        "4. On each host, run under a supervisor: godwitd --config /etc/godwit/godwitd.toml\n"
+        "5. Check with: godwit --config {0}/client.toml status\n",
+        EscapeText(arguments.directory), EscapeText(arguments.storage_directory));
+  });
+}
+
+Arguments& SetClusterAction(Command command, CommandResult (*run)(const Arguments&)) {
+  Arguments& arguments = command.SetLocalAction(run);
+  command.AddRequired("--dir DIRECTORY", arguments.directory, "The cluster's directory");
+  return arguments;
+}
+
+void AddStartCommand(Command cluster) {
+  Command command =
+      cluster.AddCommand("start", "Start a cluster on this host, creating it if necessary",
+                         "godwit cluster start --nodes 3 --dir /tmp/demo\n"
+                         "godwit cluster start --nodes 3 --dir /tmp/demo --set 0:log_level=debug");
+  LocalClusterOptions& options = SetClusterAction(command, StartCluster).options;
+  command.AddRequired("--nodes COUNT", options.node_count, "The number of nodes");
+  command.AddFlag("--no-restart", options.is_restart_disabled, "Leave a node down when it exits");
+  command.AddOption("--set [ID:]KEY=VALUE", options.setting_overrides, kSetDescription);
+}
+
+void AddCreateCommand(Command cluster) {
+  Command command = cluster.AddCommand(
+      "create", "Generate the certificates and configuration of a cluster on several hosts",
+      "godwit cluster create --dir office --storage /mnt/storage \\\n"
+      "    --host 10.0.0.10 --host 10.0.0.11 --set cluster.fencing=storage");
+  Arguments& arguments = SetClusterAction(command, CreateCluster);
+  command.AddRequired("--host ADDRESS", arguments.hosts, "A node's IP address; one per node");
+  command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.public_addresses,
+                    "The address that fails over from each node, in the order of --host");
+  command.AddRequired("--storage DIRECTORY", arguments.storage_directory,
+                      "Where every host mounts the shared storage");
+  command.AddOption("--set [ID:]KEY=VALUE", arguments.options.setting_overrides, kSetDescription);
+}
+
+}  // namespace
+
+void AddClusterCommands(Command root) {
+  Command cluster = root.AddCommand("cluster", "Create a cluster, or run one on this host");
+  AddStartCommand(cluster);
+  SetClusterAction(cluster.AddCommand("stop", "Stop a cluster on this host, and keep its data",
+                                      "godwit cluster stop --dir /tmp/demo"),
+                   StopCluster);
+  Command start_node = cluster.AddCommand("start-node", "Start one node of a cluster on this host",
+                                          "godwit cluster start-node 2 --dir /tmp/demo");
+  start_node.AddRequired("ID", SetClusterAction(start_node, StartNode).node_id, "The node");
+  AddCreateCommand(cluster);
+}
+
+}  // namespace godwit::cli

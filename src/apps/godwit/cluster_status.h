@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+
+#include "apps/godwit/errors.h"
+#include "client/configuration.h"
+#include "godwit/proto/admin.pb.h"
+
+namespace godwit::cli {
+
+// Blocks until `node` answers. By default it returns the first answer of any node, and asks one
+// more at short intervals, so that paused nodes add little delay.
+Result<proto::ClusterStatusResponse, Error> QueryClusterStatus(
+    const client::Configuration& configuration, std::optional<NodeId> node, Duration timeout);
+
+}  // namespace godwit::cli

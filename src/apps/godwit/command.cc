@@ -1,0 +1,117 @@
+#include "apps/godwit/command.h"
+
+#include <CLI/CLI.hpp>
+#include <fmt/format.h>
+
+#include "client/run_task.h"
+
+namespace godwit::cli {
+
+// The global options, and the action that parsing selects.
+struct Command::Program {
+  CommandResult RunWithSession(const std::function<CommandTask(Context&)>& run) {
+    if (configuration_path.empty()) {
+      return FailUsage("the cluster is not named; expected --config FILE or $GODWIT_CONFIG");
+    }
+    const auto timeout = ConvertSeconds("--timeout", timeout_seconds);
+    if (!timeout) return Fail(timeout.error());
+    const auto configuration = client::ReadConfiguration(configuration_path);
+    if (!configuration) return FailUsage(configuration.error());
+    platform::EventLoop loop;
+    client::Session session(loop, *configuration,
+                            {.node = node, .connect_timeout = *timeout, .retry_timeout = *timeout});
+    Context context{*configuration, session, node, *timeout, is_json};
+    return client::RunTask(loop, run(context)).map([&] { exit_code = context.exit_code; });
+  }
+
+  std::string configuration_path;
+  std::optional<NodeId> node;
+  double timeout_seconds = 20;  // Longer than any failover.
+  bool is_json = false;
+  std::function<CommandResult()> action;
+  int exit_code = 0;
+};
+
+int Command::RunProgram(int argument_count, char** arguments, void (*define_commands)(Command)) {
+  Program program;
+  CLI::App parser("Uses and administers a Godwit cluster.", "godwit");
+  parser.fallthrough();
+  parser.set_version_flag("--version", GODWIT_VERSION);
+  parser.add_option("--config", program.configuration_path, "The cluster's client.toml")
+      ->type_name("FILE")
+      ->envname("GODWIT_CONFIG");
+  Command root(program, parser);
+  root.AddOption("--node ID", program.node, "Connect through this node");
+  root.AddOption("--timeout SECONDS", program.timeout_seconds,
+                 "How long to wait for an unavailable cluster (default: 20)");
+  root.AddFlag("--json", program.is_json, "Print JSON instead of tables");
+  define_commands(root);
+  parser.footer(std::string(kExitCodeHelp));
+
+  CommandResult result;
+  try {
+    parser.parse(argument_count, arguments);
+    result = program.action();
+    if (result && std::fflush(stdout) != 0) result = FailSystemCall("write", "standard output");
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : GetExitCode(Status::kInvalidParameter);
+  } catch (const std::system_error& error) {  // From std::filesystem and fmt::print.
+    result = FailLocally(error.what());
+  }
+  if (result) return program.exit_code;
+  fmt::print(stderr, "godwit: {}\n", DescribeError(result.error()));
+  return GetExitCode(result.error().status);
+}
+
+Command Command::AddCommand(const std::string& name, const std::string& description,
+                            const std::string& examples) {
+  parser_->require_subcommand(1);
+  CLI::App& parser = *parser_->add_subcommand(name, description);
+  std::string footer;
+  std::istringstream lines(examples);
+  for (std::string line; std::getline(lines, line);) footer += "\n  " + line;
+  parser.footer(footer.empty() ? "" : "Examples:" + footer);
+  return {*program_, parser};
+}
+
+void Command::SetAction(std::function<CommandTask(Context&)> run) {
+  SetLocalAction(
+      [program = program_, run = std::move(run)] { return program->RunWithSession(run); });
+}
+
+void Command::SetLocalAction(std::function<CommandResult()> run) {
+  parser_->callback([program = program_, run = std::move(run)] { program->action = run; });
+}
+
+template <typename Value>
+void Command::AddOption(const std::string& name, Value& value, const std::string& description,
+                        bool is_required) {
+  const std::size_t space_index = name.find(' ');
+  const bool is_positional = space_index == std::string::npos;
+  CLI::Option& option = *parser_->add_option(name.substr(0, space_index), value, description);
+  option.required(is_required)->type_name(is_positional ? "" : name.substr(space_index + 1));
+  if (!is_positional) option.allow_extra_args(false);
+}
+
+void Command::AddFlag(const std::string& name, bool& value, const std::string& description) {
+  parser_->add_flag(name, value, description);
+}
+
+Result<Duration, Error> ConvertSeconds(std::string_view name, double seconds) {
+  constexpr double kMaxSeconds = 1'000'000;
+  if (seconds >= 0 && seconds <= kMaxSeconds) {
+    return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  }
+  return FailUsage(
+      fmt::format("{} {} is invalid; expected 0 to {} seconds", name, seconds, kMaxSeconds));
+}
+
+using Text = const std::string&;
+template void Command::AddOption(Text, std::string&, Text, bool);
+template void Command::AddOption(Text, std::optional<std::string>&, Text, bool);
+template void Command::AddOption(Text, std::vector<std::string>&, Text, bool);
+template void Command::AddOption(Text, std::uint32_t&, Text, bool);
+template void Command::AddOption(Text, std::uint64_t&, Text, bool);
+template void Command::AddOption(Text, std::optional<double>&, Text, bool);
+
+}  // namespace godwit::cli

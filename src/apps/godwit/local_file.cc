@@ -1,0 +1,60 @@
+#include "apps/godwit/local_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace godwit::cli {
+
+CommandResult ReadBytes(int descriptor, std::size_t size, std::string& buffer,
+                        const std::string& name) {
+  buffer.resize(size);
+  for (std::size_t offset = 0; offset < buffer.size();) {
+    const ssize_t count = read(descriptor, &buffer[offset], size - offset);
+    if (count < 0) return FailSystemCall("read", name);
+    if (count == 0) buffer.resize(offset);
+    offset += count;
+  }
+  return {};
+}
+
+CommandResult WriteBytes(int descriptor, std::string_view data, const std::string& name) {
+  while (!data.empty()) {
+    const ssize_t count = write(descriptor, data.data(), data.size());
+    if (count < 0) return FailSystemCall("write", name);
+    data.remove_prefix(count);
+  }
+  return {};
+}
+
+Result<FileReplacement, Error> FileReplacement::Create(const std::filesystem::path& path,
+                                                       mode_t mode) {
+  FileReplacement replacement;
+  replacement.path_ = path;
+  replacement.temporary_path_ = path.parent_path() / ".godwit-XXXXXX";
+  replacement.file_ =
+      platform::UniqueDescriptor(mkostemp(replacement.temporary_path_.data(), O_CLOEXEC));
+  if (!replacement.file_.IsOpen() || fchmod(*replacement.file_, mode) != 0) {
+    return FailSystemCall("create", path);
+  }
+  return replacement;
+}
+
+FileReplacement::~FileReplacement() {
+  if (file_.IsOpen()) unlink(temporary_path_.c_str());
+}
+
+CommandResult FileReplacement::Commit() {
+  if (fsync(*file_) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    return FailSystemCall("write", path_);
+  }
+  file_ = {};
+  return {};
+}
+
+CommandResult WritePrivateFile(const std::filesystem::path& path, std::string_view contents) {
+  auto file = FileReplacement::Create(path, S_IRUSR | S_IWUSR);
+  if (!file) return Fail(file.error());
+  return file->AppendBytes(contents).and_then([&] { return file->Commit(); });
+}
+
+}  // namespace godwit::cli

@@ -1,0 +1,16 @@
+#include "apps/godwit/commands.h"
+
+namespace godwit::cli {
+namespace {
+
+void AddCommands(Command root) {
+  AddNodeCommands(root);
+  AddClusterCommands(root);
+}
+
+}  // namespace
+}  // namespace godwit::cli
+
+int main(int argc, char** argv) {
+  return godwit::cli::Command::RunProgram(argc, argv, godwit::cli::AddCommands);
+}

@@ -1,0 +1,74 @@
+#include <fmt/format.h>
+
+#include "apps/godwit/cluster_status.h"
+#include "apps/godwit/commands.h"
+#include "apps/godwit/output.h"
+
+namespace godwit::cli {
+namespace {
+
+void PrintStatusJson(const proto::ClusterStatusResponse& status) {
+  boost::json::array nodes;
+  for (const auto& node : status.nodes()) {
+    const auto& addresses = node.public_addresses();
+    boost::json::object entry{
+        {"id", node.id()},
+        {"pid", node.pid() != 0 ? boost::json::value(node.pid()) : nullptr},
+        {"state", node.state()},
+        {"public_addresses", boost::json::array(addresses.begin(), addresses.end())},
+        {"smb_address", node.smb_address()}};
+    if (!node.fencing_error().empty()) entry["fencing_error"] = node.fencing_error();
+    nodes.push_back(std::move(entry));
+  }
+  PrintJson({{"generation", status.generation()},
+             {"recovery_master", status.recovery_master()},
+             {"nodes", std::move(nodes)}});
+}
+
+void PrintStatusTable(const proto::ClusterStatusResponse& status) {
+  fmt::print("Generation {}, recovery master {}\n\n", status.generation(),
+             status.recovery_master());
+  Table table = {{"NODE", "STATE", "PID", "PUBLIC ADDRESSES", "SMB ADDRESS"}};
+  for (const auto& node : status.nodes()) {
+    table.push_back({fmt::to_string(node.id()), node.state(),
+                     node.pid() != 0 ? fmt::to_string(node.pid()) : "",
+                     fmt::to_string(fmt::join(node.public_addresses(), ",")), node.smb_address()});
+  }
+  PrintTable(std::move(table));
+  for (const auto& node : status.nodes()) {
+    if (node.fencing_error().empty()) continue;
+    fmt::print(
+        "\nNode {0} keeps its locks because fencing failed: {1}\n"
+        "Once it can no longer write to the storage, run: godwit node confirm-dead {0}\n",
+        node.id(), EscapeText(node.fencing_error()));
+  }
+}
+
+CommandTask ShowStatus(Context& context) {
+  co_return QueryClusterStatus(context.configuration, context.node, context.timeout)
+      .map(context.is_json ? PrintStatusJson : PrintStatusTable);
+}
+
+CommandTask ConfirmDeath(Context& context, const std::uint32_t& node_id) {
+  proto::AdminRequest request;
+  request.mutable_confirm_dead()->set_node_id(node_id);
+  const auto response = co_await context.session.SendAdminRequest(std::move(request));
+  if (!response) co_return Fail(response.error());
+  co_return {};
+}
+
+}  // namespace
+
+void AddNodeCommands(Command root) {
+  root.AddCommand("status", "Show the nodes and their states", "godwit status --json")
+      .SetAction(ShowStatus);
+
+  Command node = root.AddCommand("node", "Administer a node");
+  Command confirm = node.AddCommand("confirm-dead",
+                                    "Release the locks of a node that could not be fenced; it must "
+                                    "be off or cut off from storage",
+                                    "godwit node confirm-dead 3");
+  confirm.AddRequired("ID", confirm.SetAction(ConfirmDeath), "A node in the state \"fencing\"");
+}
+
+}  // namespace godwit::cli

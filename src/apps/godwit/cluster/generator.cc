@@ -47,6 +47,7 @@ toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId i
       {"cluster",
        toml::table{
            {"directory", (storage / "cluster").string()},
+           {"secret_file", kSecretFile},
        }},
       {"tls", toml::table{{"ca_certificate", kCaFile},
                           {"certificate", kCertificateFile},

@@ -1,0 +1,37 @@
+# The checker's library must not depend on any of the server's lock code.
+godwit_add_library(bench_checker
+  SOURCES
+    checker/checker.cc
+    checker/data_checker.cc
+    checker/hold_index.cc
+    checker/lock_checker.cc
+    checker/name_checker.cc
+    checker/register.cc
+    history/operation.cc
+  DEPENDS godwit::base absl::btree absl::function_ref)
+target_include_directories(godwit_bench_checker PUBLIC ${PROJECT_SOURCE_DIR})
+
+godwit_add_library(bench
+  SOURCES
+    driver/workers.cc
+    history/report.cc
+    workloads/roofline.cc
+    workloads/trace.cc
+    workloads/trace_line.cc
+  DEPENDS godwit::bench_checker absl::strings Boost::json OpenSSL::SSL PkgConfig::utf8proc)
+
+godwit_add_executable(godwit-bench
+  SOURCES
+    command_line.cc
+    driver/client.cc
+    driver/connect.cc
+    driver/data_set_builder.cc
+    driver/run_workload.cc
+    main.cc
+    workloads/data_transfer.cc
+    workloads/hold.cc
+    workloads/locking.cc
+    workloads/office_peak.cc
+    workloads/persistent.cc
+    workloads/replay.cc
+  DEPENDS godwit::bench godwit::client)

@@ -1,0 +1,161 @@
+#include "bench/command_line.h"
+
+#include <CLI/CLI.hpp>
+
+#include "bench/driver/workers.h"
+#include "bench/workloads/workloads.h"
+
+namespace godwit::bench {
+namespace {
+
+struct Parameter {
+  const char* name;
+  std::uint32_t WorkloadOptions::* field;
+  std::uint32_t min;
+  std::uint32_t max;
+  const char* description;
+};
+
+using Options = WorkloadOptions;
+constexpr std::uint32_t kMaxCount = 100'000'000;
+constexpr std::uint32_t kMebibyte = 1 << 20;
+
+constexpr Parameter kClients{"--clients", &Options::client_count, 1, 1'000'000, "Connections"};
+constexpr Parameter kFiles{"--files", &Options::file_count, 1, kMaxCount, "Files, in total"};
+constexpr Parameter kFileSize{"--file-size", &Options::file_size, 1, UINT32_MAX, "Bytes per file"};
+constexpr Parameter kRequestSize{"--request-size", &Options::request_size, 1, kMebibyte,
+                                 "Bytes per request"};
+constexpr Parameter kHandles{"--handles", &Options::handle_count, 0, kMaxCount,
+                             "Handles that stay open, in total"};
+constexpr Parameter kRootHandles{"--root-handles", &Options::root_handle_count, 0, kMaxCount,
+                                 "Handles of the share's root, in total"};
+constexpr Parameter kHotClients{"--hot-clients", &Options::hot_client_count, 0, kMaxCount,
+                                "Clients that use the same file"};
+constexpr Parameter kHeldRanges{"--held-ranges", &Options::held_range_count, 0, kMaxCount,
+                                "Locks that stay held, in total"};
+constexpr Parameter kRate{"--rate", &Options::requests_per_second, 1, kMaxCount,
+                          "Requests per second, in total"};
+constexpr Parameter kServers{"--servers", &Options::server_count, 1, 512, "Server processes"};
+constexpr Parameter kQueueDepth{"--queue-depth", &Options::queue_depth, 1, 64,
+                                "Outstanding requests per client"};
+
+struct WorkloadDefinition {
+  const char* name;
+  const char* description;
+  Command command;
+  std::vector<std::pair<Parameter, std::uint32_t>> defaults;
+  Duration duration = 10s;
+};
+
+std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
+  const decltype(WorkloadDefinition::defaults) echo = {
+      {kClients, 800}, {kServers, 24}, {kRequestSize, 64}};
+  const decltype(WorkloadDefinition::defaults) stream = {
+      {kClients, 1}, {kServers, 24}, {kRequestSize, kMebibyte}};
+  // clang-format off
+  return {
+      {"office-peak", "An office's mix of requests, at a fixed rate", MakeOfficePeak,
+       {{kClients, 30'000}, {kHandles, 120'000}, {kRate, 150'000}, {kFiles, 1'000'000},
+        {kFileSize, 4096}, {kHotClients, 800}}},
+      {"hot-file", "Clients lock and unlock their own ranges of one file", MakeHotFile,
+       {{kClients, 800}, {kHeldRanges, 0}}},
+      {"hot-open", "Clients open and close one file", MakeHotOpen,
+       {{kClients, 800}, {kHandles, 3000}, {kRootHandles, 30'000}}},
+      {"hot-queue", "Clients wait for the same range", MakeHotQueue, {{kClients, 800}}},
+      {"private-files", "Clients open, lock, unlock and close their own files", MakePrivateFiles,
+       {{kClients, 800}, {kFiles, 100'000}}},
+      {"assembly-storm", "Clients arrive during --duration and load the same files",
+       MakeAssemblyStorm, {{kClients, 800}, {kFiles, 300}, {kFileSize, 16 * 1024}}, 5},
+      {"bulk-io", "Sequential writes, then reads", MakeBulkIo,
+       {{kClients, 1}, {kFileSize, 256 * kMebibyte}, {kRequestSize, kMebibyte}, {kQueueDepth, 4}}},
+      {"persistent", "Clients commit small transactions", MakePersistent, {{kClients, 256}}},
+      {"echo", "Roofline: bare TCP echo", RooflineProtocol{.has_replies = true}, echo},
+      {"tls-echo", "Roofline: bare TLS echo",
+       RooflineProtocol{.has_tls = true, .has_replies = true}, echo},
+      {"stream", "Roofline: bare TCP stream", RooflineProtocol{}, stream},
+      {"tls-stream", "Roofline: bare TLS stream", RooflineProtocol{.has_tls = true}, stream},
+  };
+  // clang-format on
+}
+
+void AddSecondsOption(CLI::App& command, const std::string& name, Duration& duration,
+                      Duration default_duration, double min_seconds,
+                      const std::string& description) {
+  constexpr double kMaxSeconds = 86'400;
+  const auto set_duration = [&duration](double seconds) {
+    duration = std::chrono::round<Duration>(seconds * 1s);
+  };
+  command.add_option_function<double>(name, set_duration, description)
+      ->check(CLI::Range(min_seconds, kMaxSeconds).description(""))
+      ->default_str(std::to_string(default_duration / 1s));
+}
+
+void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, CommandLine& result) {
+  CLI::App& command = *run.add_subcommand(workload.name, workload.description);
+  command.footer("`godwit-bench --help` lists the common options, such as --json.");
+  command.preparse_callback([&result, workload](std::size_t /*argument_count*/) {
+    result.command = workload.command;
+    result.options.duration = workload.duration;
+    for (const auto& [parameter, value] : workload.defaults)
+      result.options.*parameter.field = value;
+  });
+  for (const auto& [parameter, default_value] : workload.defaults) {
+    command.add_option(parameter.name, result.options.*parameter.field, parameter.description)
+        ->check(CLI::Range(parameter.min, parameter.max).description(""))
+        ->default_str(std::to_string(default_value));
+  }
+  AddSecondsOption(command, "--duration", result.options.duration, workload.duration, 0.01,
+                   "Seconds to measure");
+  AddSecondsOption(command, "--warmup", result.options.warmup_duration,
+                   result.options.warmup_duration, 0, "Seconds of load before the measurement");
+  command.add_option("--seed", result.options.seed, "Seed of the workload's random choices")
+      ->capture_default_str();
+}
+
+}  // namespace
+
+CommandLine ParseCommandLine(int argc, char** argv) {
+  CommandLine result;
+  CLI::App app("Puts load on a Godwit cluster, and checks the answers.", "godwit-bench");
+  app.fallthrough();
+  app.add_option("--config", result.config_path, "The cluster's client.toml")
+      ->envname("GODWIT_CONFIG");
+  app.add_flag("--json", result.has_json_output, "Print the results as one JSON object");
+  app.add_option("--timeline-ms", result.timeline_period_ms,
+                 "Also report the latency in each period of this length");
+  app.add_option("--workers", result.worker_count, "Client processes [a quarter of the cores]")
+      ->check(CLI::Range(1, 4096).description(""));
+  app.add_option_function<std::string>(
+      "--share-directory", [&](const std::string& path) { result.share_directory = path; },
+      "Directory of the share `data`, in which the set-up creates files directly; \"\" creates "
+      "them "
+      "through the cluster [storage/data beside --config, if it exists]");
+
+  CLI::App& run = *app.add_subcommand("run", "Run a workload");
+  for (const auto& workload : GetWorkloadDefinitions()) AddWorkloadCommand(run, workload, result);
+  run.require_subcommand(1);
+
+  app.add_subcommand("replay", "Replay a trace")
+      ->add_option_function<std::string>(
+          "TRACE", [&](const std::string& path) { result.command = ReplayCommand{path}; },
+          "A JSON Lines file")
+      ->required()
+      ->check(CLI::ExistingFile);
+
+  app.add_subcommand("hold", "Keep files open until SIGTERM")
+      ->add_option_function<std::uint32_t>(
+          "--records", [&](std::uint32_t count) { result.command = HoldCommand{count}; },
+          "Files, in total")
+      ->required()
+      ->check(CLI::Range(0U, kMaxCount));
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    std::exit(app.exit(error) == 0 ? 0 : kErrorExitCode);
+  }
+  return result;
+}
+
+}  // namespace godwit::bench

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "bench/workloads/options.h"
+#include "bench/workloads/roofline.h"
+
+namespace godwit::bench {
+
+class Workload;
+using WorkloadFactory = std::unique_ptr<Workload> (*)(const WorkloadOptions&);
+
+struct ReplayCommand {
+  std::string trace_path;
+};
+
+struct HoldCommand {
+  std::uint32_t record_count = 0;
+};
+
+using Command = std::variant<WorkloadFactory, RooflineProtocol, ReplayCommand, HoldCommand>;
+
+struct CommandLine {
+  Command command;
+  WorkloadOptions options;
+  std::string config_path;
+  std::optional<std::string> share_directory;
+  std::uint32_t worker_count = 0;  // Zero selects it from the core count.
+  std::uint32_t timeline_period_ms = 0;
+  bool has_json_output = false;
+};
+
+// Exits after printing the help or an error.
+CommandLine ParseCommandLine(int argc, char** argv);
+
+}  // namespace godwit::bench

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include <absl/functional/function_ref.h>
+
+#include "base/task.h"
+#include "bench/driver/connect.h"
+#include "bench/history/data_set.h"
+#include "bench/history/history.h"
+
+namespace godwit::bench {
+
+// A path of the data set.
+struct Path {
+  Path(PathId path_id, std::string_view text = {}) : id(path_id), spelling(text) {}
+
+  PathId id;
+  std::string_view spelling;  // If empty, the data set's.
+};
+
+// The default value is a refused open.
+struct Handle {
+  client::Handle remote;
+  OperationIndex open = 0;
+  PathId path = 0;
+};
+
+// A listing must have `count` names that end with `suffix`.
+struct ExpectedNames {
+  std::string_view suffix;
+  std::uint32_t count = 0;
+};
+
+// What the clients of one worker have in common.
+struct ClientContext {
+  platform::EventLoop& loop;
+  const DataSet& data_set;
+  History& history;
+  std::uint32_t client_count = 0;  // Of all workers.
+};
+
+// A session that records each request in the history. Calls with a refused or lost handle do
+// nothing, so a workload needs no error handling.
+class Client {
+ public:
+  Client(const ClientContext& context, std::uint32_t index,
+         std::unique_ptr<client::Session> session)
+      : context_(context), index_(index), session_(std::move(session)) {}
+
+  std::uint32_t GetIndex() const { return index_; }
+  std::uint32_t GetLostSessionCount() const { return session_->GetLossCount(); }
+
+  bool IsOpen(Handle handle) const {
+    return handle.remote.id != 0 && handle.remote.epoch == session_->GetEpoch();
+  }
+  Status GetLastStatus() const { return last_status_; }
+
+  Task<> SleepUntil(Timestamp time);
+
+  // Sleeps until `time`, from which the latency of the next request then runs even if it is past.
+  // Time spent queued for a lock is the workload's own delay, and does not count.
+  Task<> ScheduleRequest(Timestamp time);
+  void ClearSchedule() { scheduled_time_.reset(); }
+
+  Task<Handle> Open(Path path, OpenMode mode);
+  Task<> Close(Handle handle);
+  // Returns true if the lock was granted.
+  Task<bool> Lock(Handle handle, Range range, bool is_exclusive, std::uint32_t timeout_ms = 0);
+  Task<> Unlock(Handle handle, Range range);
+  Task<> Read(Handle handle, Range range);
+  Task<> Write(Handle handle, Range range);
+  Task<> Stat(Path path, std::optional<std::uint64_t> expected_size = {});
+  Task<> List(Path path, std::optional<ExpectedNames> expected_names = {});
+  Task<> Delete(Path path);
+  Task<> Rename(Path path, Path new_path, bool is_replacing);
+
+  // Without `expected_value`, the commit has no comparison. Returns true on success.
+  Task<bool> Commit(std::string key, std::optional<std::string> expected_value, std::string value);
+  Task<> Get(std::string key, absl::FunctionRef<bool(const std::string&)> is_expected_value);
+
+  // Fails only if the session is lost, which releases its handles too.
+  Task<> LogOff() { std::ignore = co_await session_->LogOff(); }
+
+ private:
+  std::uint32_t GetSession() const { return index_ + session_->GetEpoch() * context_.client_count; }
+  Operation StartOperation(OperationKind kind, PathId path);
+  Operation StartOperation(OperationKind kind, Handle handle, Range range = {});
+  void EndOperation(Operation& operation, const proto::Response& response);
+  void RecordRead(Operation operation, std::string_view data);
+  std::string GetSpelling(Path path) const;
+
+  const ClientContext& context_;
+  std::uint32_t index_;
+  std::unique_ptr<client::Session> session_;
+  std::optional<Timestamp> scheduled_time_;
+  Timestamp wait_end_time_;
+  Status last_status_ = Status::kSuccess;
+  std::uint64_t write_count_ = 0;
+};
+
+}  // namespace godwit::bench

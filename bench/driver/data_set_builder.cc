@@ -1,0 +1,194 @@
+#include "bench/driver/data_set_builder.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "bench/driver/tasks.h"
+#include "bench/driver/workers.h"
+#include "platform/unique_descriptor.h"
+
+namespace godwit::bench {
+namespace {
+
+constexpr std::size_t kMinFilesPerWorker = 256;
+constexpr std::size_t kConcurrentFilesPerWorker = 32;
+
+[[noreturn]] void ExitWithCreationError(std::string_view path, std::string_view cause) {
+  ExitWithError(fmt::format("cannot create {:?}: {}", path, cause));
+}
+
+// Returns the bytes at `offset` that one write transfers; none for a sparse file.
+std::string MakeChunk(const PathState& state, std::uint64_t offset) {
+  if (state.fill_byte == 0) return {};
+  return std::string(std::min(state.size - offset, client::kMaxTransferSize),
+                     static_cast<char>(state.fill_byte));
+}
+
+// Sets errno on failure.
+bool WriteFile(const std::filesystem::path& path, const PathState& state) {
+  const platform::UniqueDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0666));
+  if (!file.IsOpen()) return false;
+  std::uint64_t offset = 0;
+  for (std::string chunk; !(chunk = MakeChunk(state, offset)).empty();) {
+    const ssize_t count = write(*file, chunk.data(), chunk.size());
+    if (count < 0) return false;
+    offset += count;
+  }
+  return offset == state.size || ftruncate(*file, state.size) == 0;
+}
+
+// Creates files through one session, and exits the program on failure.
+class RemoteWriter {
+ public:
+  RemoteWriter(const client::Configuration& configuration, std::uint32_t client_id) {
+    Run(1, [&](std::size_t) -> Task<> {
+      session_ = co_await ConnectSession(loop_, configuration, client_id);
+    });
+  }
+
+  void Run(std::size_t task_count, absl::FunctionRef<Task<>(std::size_t)> make_task) {
+    RunTasks(loop_, task_count, make_task, kConcurrentFilesPerWorker);
+  }
+
+  Task<> CreateFile(std::string path, PathState state) {
+    co_await CreateAncestors(path);
+    proto::Request request;
+    request.mutable_open()->set_tree_id(session_->GetTreeId(kShareName));
+    request.mutable_open()->set_path(path);
+    request.mutable_open()->set_access(proto::ACCESS_RIGHT_WRITE_DATA);
+    request.mutable_open()->set_disposition(proto::OpenRequest::OVERWRITE_IF);
+    const proto::Response response = co_await SendRequest(request, path);
+    const client::Handle handle{response.open().handle_id(), session_->GetEpoch()};
+
+    request.mutable_write()->set_handle_id(handle.id);
+    std::uint64_t offset = 0;
+    for (; !(*request.mutable_data() = MakeChunk(state, offset)).empty();
+         offset += request.data().size()) {
+      request.mutable_write()->set_offset(offset);
+      co_await SendRequest(request, path, handle);
+    }
+    if (offset < state.size) {
+      request.mutable_set_info()->set_handle_id(handle.id);
+      request.mutable_set_info()->set_size(state.size);
+      co_await SendRequest(request, path, handle);
+    }
+    request.mutable_close()->set_handle_id(handle.id);
+    co_await SendRequest(request, path, handle);
+  }
+
+  Task<bool> DeleteFile(std::string path) {
+    proto::Request request;
+    request.mutable_remove()->set_tree_id(session_->GetTreeId(kShareName));
+    request.mutable_remove()->set_path(std::move(path));
+    co_return (co_await client::Call(*session_, std::move(request))).status() == 0;
+  }
+
+ private:
+  Task<> CreateAncestors(const std::string& path) {
+    for (std::size_t end = path.find('/'); end != std::string::npos;
+         end = path.find('/', end + 1)) {
+      const std::string directory = path.substr(0, end);
+      if (directories_.contains(directory)) continue;
+      proto::Request request;
+      request.mutable_make_directory()->set_tree_id(session_->GetTreeId(kShareName));
+      request.mutable_make_directory()->set_path(directory);
+      co_await SendRequest(request, directory);
+      directories_.insert(directory);
+    }
+  }
+
+  Task<proto::Response> SendRequest(const proto::Request& request, std::string_view path,
+                                    std::optional<client::Handle> handle = {}) {
+    proto::Response response = co_await client::Call(*session_, request, {handle});
+    const auto status = static_cast<Status>(response.status());
+    if (status != Status::kSuccess && status != Status::kObjectNameCollision) {
+      ExitWithCreationError(path, GetStatusName(status));
+    }
+    co_return response;
+  }
+
+  platform::EventLoop loop_;
+  std::unique_ptr<client::Session> session_;
+  boost::unordered_flat_set<std::string> directories_;  // Known to exist.
+};
+
+}  // namespace
+
+void DataSetBuilder::Build() const {
+  if (data_set_.GetMarkerPath().empty() || !DeleteMarker()) {
+    std::vector<PathId> ids;
+    for (PathId id = 0; id < data_set_.GetPathCount(); ++id) {
+      if (data_set_.GetInitialState(id).type == PathType::kFile) ids.push_back(id);
+    }
+    if (ids.size() > kMinFilesPerWorker)
+      PrintDiagnostic(fmt::format("creating {} files", ids.size()));
+    CreateFiles(ids);
+  }
+  if (data_set_.IsReadOnly()) CreateMarker();
+}
+
+void DataSetBuilder::Restore(std::span<const Operation> history) const {
+  if (data_set_.GetMarkerPath().empty() || data_set_.IsReadOnly()) return;
+  boost::unordered_flat_set<PathId> ids;
+  for (const Operation& operation : history) {
+    if (operation.kind == OperationKind::kWrite) ids.insert(operation.path);
+  }
+  CreateFiles(std::vector(ids.begin(), ids.end()));
+  CreateMarker();
+}
+
+void DataSetBuilder::CreateFiles(std::span<const PathId> ids) const {
+  if (ids.empty()) return;
+  // Consecutive IDs tend to have the same directory, for which workers should not contend.
+  const std::size_t worker_count = std::min(ids.size() / kMinFilesPerWorker + 1, GetCoreCount());
+  RunWorkers(worker_count, [&](std::size_t index) {
+    const std::span part(ids.begin() + ids.size() * index / worker_count,
+                         ids.begin() + ids.size() * (index + 1) / worker_count);
+    if (share_directory_.empty()) {
+      CreateFilesThroughCluster(part, static_cast<std::uint32_t>(index));
+    } else {
+      CreateFilesDirectly(part);
+    }
+  });
+}
+
+void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {
+  for (const PathId id : ids) {
+    const std::filesystem::path path = share_directory_ / data_set_.GetPath(id);
+    const PathState state = data_set_.GetInitialState(id);
+    if (WriteFile(path, state)) continue;
+    std::error_code error;
+    std::filesystem::create_directories(path.parent_path(), error);
+    if (error) ExitWithCreationError(path.native(), error.message());
+    if (!WriteFile(path, state)) ExitWithCreationError(path.native(), std::strerror(errno));
+  }
+}
+
+void DataSetBuilder::CreateFilesThroughCluster(std::span<const PathId> ids,
+                                               std::uint32_t client_id) const {
+  RemoteWriter writer(configuration_, client_id);
+  writer.Run(ids.size(), [&](std::size_t index) {
+    return writer.CreateFile(data_set_.GetPath(ids[index]), data_set_.GetInitialState(ids[index]));
+  });
+}
+
+bool DataSetBuilder::DeleteMarker() const {
+  bool is_deleted = false;
+  RemoteWriter writer(configuration_, 0);
+  writer.Run(1, [&](std::size_t) -> Task<> {
+    is_deleted = co_await writer.DeleteFile(data_set_.GetMarkerPath());
+  });
+  return is_deleted;
+}
+
+void DataSetBuilder::CreateMarker() const {
+  RemoteWriter writer(configuration_, 0);
+  writer.Run(1, [&](std::size_t) { return writer.CreateFile(data_set_.GetMarkerPath(), {}); });
+}
+
+}  // namespace godwit::bench

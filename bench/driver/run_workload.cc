@@ -1,0 +1,94 @@
+#include "bench/driver/run_workload.h"
+
+#include <ctime>
+#include <vector>
+
+#include "bench/driver/tasks.h"
+#include "bench/driver/workers.h"
+
+namespace godwit::bench {
+namespace {
+
+// Per worker. Keeps the set-up from overloading the cluster until its clients time out.
+constexpr std::size_t kMaxConcurrentLogons = 32;
+constexpr std::size_t kMaxConcurrentSetUpTasks = 1024;
+
+Timestamp WaitForRelease(platform::EventLoop& loop, const Barrier& barrier) {
+  RunTasks(loop, 1, [&](std::size_t) -> Task<> {
+    while (!barrier.GetReleaseTime()) co_await SleepFor(loop, Barrier::kPollInterval);
+  });
+  return *barrier.GetReleaseTime();
+}
+
+std::vector<std::optional<Client>> ConnectClients(const Workload& workload,
+                                                  const client::Configuration& configuration,
+                                                  const ClientContext& context,
+                                                  std::size_t worker_index,
+                                                  std::size_t worker_count) {
+  // Each round of worker_count clients starts at the next worker, so that a worker's clients are
+  // spread over the nodes even if the two counts have a common factor.
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < context.client_count; ++index) {
+    if ((index + index / worker_count) % worker_count == worker_index) indexes.push_back(index);
+  }
+  std::vector<std::optional<Client>> clients(indexes.size());
+  const auto connect = [&](std::size_t position) -> Task<> {
+    const std::uint32_t index = indexes[position];
+    clients[position].emplace(
+        context, index,
+        co_await ConnectSession(context.loop, configuration, workload.GetClientId(index)));
+  };
+  RunTasks(context.loop, clients.size(), connect, kMaxConcurrentLogons);
+  return clients;
+}
+
+}  // namespace
+
+RunResult RunWorkload(Workload& workload, const client::Configuration& configuration,
+                      std::size_t worker_count, History& history) {
+  Barrier start_barrier(worker_count);
+  Barrier end_barrier(worker_count);
+  const SharedArray<RunResult> worker_results(worker_count);
+  RunWorkers(worker_count, [&](std::size_t worker_index) {
+    platform::EventLoop loop;
+    const ClientContext context{loop, workload, history, workload.GetClientCount()};
+    auto clients = ConnectClients(workload, configuration, context, worker_index, worker_count);
+    const std::size_t task_count = clients.size() * workload.GetQueueDepth();
+    const auto get_client = [&](std::size_t index) -> Client& {
+      return *clients[index % clients.size()];
+    };
+
+    const auto prepare = [&](std::size_t index) { return workload.Prepare(get_client(index)); };
+    RunTasks(loop, task_count, prepare, kMaxConcurrentSetUpTasks);
+    if (start_barrier.Arrive()) workload.HandlePrepared();
+    const Timestamp start_time = WaitForRelease(loop, start_barrier);
+
+    const std::clock_t start_cpu_time = std::clock();
+    RunTasks(loop, task_count, [&](std::size_t index) -> Task<> {
+      co_await get_client(index).SleepUntil(start_time);
+      co_await workload.Run(get_client(index), start_time);
+    });
+    const double cpu_seconds = static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
+    RunResult& result = worker_results[worker_index];
+    result.max_worker_cpu_percent = 100 * cpu_seconds * 1s / (Clock::now() - start_time);
+    for (const auto& client : clients) result.lost_session_count += client->GetLostSessionCount();
+    end_barrier.Arrive();
+    WaitForRelease(loop, end_barrier);
+
+    const auto clean_up = [&](std::size_t index) -> Task<> {
+      co_await workload.CleanUp(get_client(index));
+      co_await get_client(index).LogOff();
+    };
+    RunTasks(loop, clients.size(), clean_up, kMaxConcurrentSetUpTasks);
+  });
+
+  RunResult total{workload.GetMeasuredInterval(*start_barrier.GetReleaseTime())};
+  for (const RunResult& result : worker_results.GetElements()) {
+    total.lost_session_count += result.lost_session_count;
+    total.max_worker_cpu_percent =
+        std::max(total.max_worker_cpu_percent, result.max_worker_cpu_percent);
+  }
+  return total;
+}
+
+}  // namespace godwit::bench

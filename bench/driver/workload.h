@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/task.h"
+#include "bench/driver/client.h"
+#include "bench/driver/workers.h"
+#include "bench/history/data_set.h"
+#include "bench/history/report.h"
+
+namespace godwit::bench {
+
+// What the clients of a run do. Each worker process has its own copy, and runs some of the clients
+// as tasks on one event loop.
+class Workload : public DataSet {
+ public:
+  virtual std::uint32_t GetClientCount() const = 0;
+
+  // The client connects to this node, modulo the node count.
+  virtual std::uint32_t GetClientId(std::uint32_t client_index) const { return client_index; }
+
+  // The number of concurrent calls of Prepare, and then of Run, for each client.
+  virtual std::uint32_t GetQueueDepth() const { return 1; }
+
+  virtual Interval GetMeasuredInterval(Timestamp start_time) const {
+    return {start_time, Timestamp::max()};
+  }
+
+  // Builds the client's initial state. Its requests are checked, but not measured.
+  virtual Task<> Prepare(Client& /*client*/) { co_return; }
+
+  // Called in one worker, when the clients of all workers are prepared.
+  virtual void HandlePrepared() { PrintDiagnostic("running"); }
+
+  // Called at `start_time`, which is the same for all clients.
+  virtual Task<> Run(Client& client, Timestamp start_time) = 0;
+
+  // Called when Run has ended for all clients.
+  virtual Task<> CleanUp(Client& /*client*/) { co_return; }
+
+  // Called in the parent process.
+  virtual void AddResults(const Measurement& /*measurement*/,
+                          boost::json::object& /*report*/) const {}
+};
+
+}  // namespace godwit::bench

@@ -1,0 +1,40 @@
+#include "bench/history/operation.h"
+
+#include <array>
+
+#include "base/ids.h"
+
+namespace godwit::bench {
+
+bool Operation::IsError() const {
+  switch (status) {
+    case Status::kSuccess:
+    case Status::kEndOfFile:
+    case Status::kObjectNameNotFound:
+    case Status::kObjectPathNotFound:
+    case Status::kObjectNameCollision:
+    case Status::kSharingViolation:
+    case Status::kFileLockConflict:
+    case Status::kLockNotGranted:
+    case Status::kDeletePending:
+    case Status::kRangeNotLocked:
+    case Status::kDirectoryNotEmpty:
+    case Status::kCompareFailed:
+      return false;
+    case Status::kAccessDenied:  // Otherwise the benchmark's user lacks a permission.
+      return kind != OperationKind::kRead && kind != OperationKind::kWrite &&
+             kind != OperationKind::kLock && kind != OperationKind::kRename;
+    default:
+      return true;
+  }
+}
+
+std::string_view GetKindName(OperationKind kind) {
+  static constexpr std::array kNames = {"none",   "open",   "close", "lock", "unlock",
+                                        "read",   "write",  "stat",  "list", "delete",
+                                        "rename", "commit", "get",   "echo", "read_extent"};
+  static_assert(kNames.size() == ToInteger(OperationKind::kReadExtent) + 1);
+  return kNames[ToInteger(kind)];
+}
+
+}  // namespace godwit::bench

@@ -1,0 +1,153 @@
+#include "bench/history/report.h"
+
+#include <algorithm>
+#include <map>
+
+#include <boost/json/array.hpp>
+#include <boost/json/serialize.hpp>
+#include <fmt/format.h>
+
+namespace godwit::bench {
+namespace {
+
+double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+Duration GetLatency(const Operation& request) {
+  return request.answer_time - request.scheduled_time;
+}
+
+bool HasNestedStructure(const boost::json::object& object) {
+  return std::ranges::any_of(object, [](auto& field) { return field.value().is_structured(); });
+}
+
+std::string FormatInline(const boost::json::value& value) {
+  if (value.is_string()) return std::string(value.get_string());
+  if (!value.is_object()) return FormatAsJson(value);
+  std::vector<std::string> fields;
+  for (const auto& [key, field] : value.get_object()) {
+    fields.push_back(fmt::format("{}{}{}", std::string_view(key), field.is_object() ? ": " : "=",
+                                 FormatInline(field)));
+  }
+  return fmt::to_string(fmt::join(fields, "  "));
+}
+
+}  // namespace
+
+boost::json::object SummarizeDurations(std::vector<Duration> durations) {
+  boost::json::object summary;
+  if (durations.empty()) return summary;
+  auto previous = durations.begin();
+  for (const auto& [name, per_mille] :
+       {std::pair{"p50", 500}, {"p99", 990}, {"p999", 999}, {"max", 1000}}) {
+    const auto element = durations.begin() + (std::ssize(durations) * per_mille + 999) / 1000 - 1;
+    std::nth_element(previous, element, durations.end());
+    summary[name] = ToMilliseconds(*element);
+    previous = element;
+  }
+  return summary;
+}
+
+boost::json::object SummarizeRequests(const Measurement& measurement) {
+  std::map<OperationKind, std::vector<Duration>> latencies_by_kind;
+  std::map<Status, std::size_t> counts_by_status;
+  std::vector<Duration> send_delays;
+  std::size_t error_count = 0;
+  Timestamp end_time = measurement.interval.start + Duration(1);
+  for (const Operation& request : measurement.GetRequests()) {
+    latencies_by_kind[request.kind].push_back(GetLatency(request));
+    send_delays.push_back(request.send_time - request.scheduled_time);
+    ++counts_by_status[request.status];
+    error_count += request.IsError();
+    end_time = std::max(end_time, request.end_time);
+  }
+  if (measurement.interval.end != Timestamp::max()) {
+    end_time = std::max(end_time, measurement.interval.end);
+  }
+
+  const std::size_t request_count = send_delays.size();
+  boost::json::object latencies;
+  boost::json::object mix;
+  for (auto& [kind, durations] : latencies_by_kind) {
+    mix[GetKindName(kind)] =
+        100 * static_cast<double>(durations.size()) / static_cast<double>(request_count);
+    latencies[GetKindName(kind)] = SummarizeDurations(std::move(durations));
+  }
+  boost::json::object status_counts;
+  for (const auto& [status, count] : counts_by_status) status_counts[GetStatusName(status)] = count;
+  const double seconds = ToSeconds(end_time - measurement.interval.start);
+  return {{"request_count", request_count},
+          {"requests_per_second", static_cast<double>(request_count) / seconds},
+          {"duration_s", seconds},
+          {"error_count", error_count},
+          {"latency_ms", latencies},
+          {"send_delay_ms", SummarizeDurations(std::move(send_delays))},
+          {"mix_percent", mix},
+          {"status_counts", status_counts}};
+}
+
+boost::json::array MakeTimeline(const Measurement& measurement, Duration period) {
+  struct Period {
+    std::vector<Duration> latencies;
+    std::size_t error_count = 0;
+  };
+  std::map<std::int64_t, Period> periods;
+  for (const Operation& request : measurement.GetRequests()) {
+    Period& entry = periods[(request.scheduled_time - measurement.interval.start) / period];
+    entry.latencies.push_back(GetLatency(request));
+    entry.error_count += request.IsError();
+  }
+  boost::json::array timeline;
+  for (auto& [index, entry] : periods) {
+    timeline.push_back({{"start_ms", ToMilliseconds(index * period)},
+                        {"request_count", entry.latencies.size()},
+                        {"error_count", entry.error_count},
+                        {"latency_ms", SummarizeDurations(entry.latencies)}});
+  }
+  return timeline;
+}
+
+double GetMebibytesPerSecond(const Measurement& measurement, OperationKind kind) {
+  double byte_count = 0;
+  Interval span{Timestamp::max(), Timestamp::min()};
+  for (const Operation& request : measurement.GetRequests()) {
+    if (request.kind != kind) continue;
+    byte_count += request.byte_count;
+    span = {std::min(span.start, request.scheduled_time), std::max(span.end, request.end_time)};
+  }
+  return byte_count == 0 ? 0 : byte_count / (1 << 20) / ToSeconds(span.end - span.start);
+}
+
+// boost::json::serialize would print every floating-point number with an exponent.
+std::string FormatAsJson(const boost::json::value& report) {
+  if (report.is_double()) return fmt::format("{:.3f}", report.get_double());
+  std::vector<std::string> elements;
+  if (report.is_array()) {
+    for (const auto& element : report.get_array()) elements.push_back(FormatAsJson(element));
+    return fmt::format("[{}]", fmt::join(elements, ", "));
+  }
+  if (!report.is_object()) return boost::json::serialize(report);
+  for (const auto& [key, value] : report.get_object()) {
+    elements.push_back(boost::json::serialize(key) + ": " + FormatAsJson(value));
+  }
+  return fmt::format("{{{}}}", fmt::join(elements, ", "));
+}
+
+std::string FormatAsText(const boost::json::object& report) {
+  std::string text;
+  for (const auto& [key, value] : report) {
+    text += fmt::format("{}:", std::string_view(key));
+    if (value.is_array()) {
+      for (const auto& element : value.get_array()) text += "\n  " + FormatInline(element);
+    } else if (value.is_object() && HasNestedStructure(value.get_object())) {
+      for (const auto& [name, field] : value.get_object()) {
+        text += fmt::format("\n  {:8}{}", std::string_view(name), FormatInline(field));
+      }
+    } else {
+      text += ' ' + FormatInline(value);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace godwit::bench

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <ranges>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <boost/json/object.hpp>
+
+#include "bench/history/operation.h"
+
+namespace godwit::bench {
+
+// A finished run.
+struct Measurement {
+  std::span<const Operation> history;  // Includes the set-up and the warm-up.
+  Interval interval;
+
+  // Returns the requests that were scheduled during `interval`, however late they ended.
+  auto GetRequests() const {
+    return history | std::views::filter([this](const Operation& operation) {
+             return operation.IsRequest() && operation.scheduled_time >= interval.start &&
+                    operation.scheduled_time < interval.end;
+           });
+  }
+};
+
+// Returns the nearest-rank percentiles p50, p99 and p999, and max, in milliseconds.
+boost::json::object SummarizeDurations(std::vector<Duration> durations);
+
+// Returns request_count, requests_per_second, error_count, latency_ms and related fields.
+boost::json::object SummarizeRequests(const Measurement& measurement);
+
+// Summarizes the requests that were scheduled in each `period` of the measurement.
+boost::json::array MakeTimeline(const Measurement& measurement, Duration period);
+
+// Returns the rate at which requests of `kind` transferred data, from the first to the last.
+double GetMebibytesPerSecond(const Measurement& measurement, OperationKind kind);
+
+std::string FormatAsJson(const boost::json::value& report);
+std::string FormatAsText(const boost::json::object& report);
+
+}  // namespace godwit::bench

@@ -1,0 +1,144 @@
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+
+#include <fmt/format.h>
+
+#include "bench/checker/checker.h"
+#include "bench/command_line.h"
+#include "bench/driver/data_set_builder.h"
+#include "bench/driver/run_workload.h"
+#include "bench/driver/workers.h"
+#include "bench/workloads/workloads.h"
+
+namespace godwit::bench {
+namespace {
+
+constexpr std::size_t kMaxClientsPerWorker = 4000;
+constexpr std::size_t kMaxPrintedCount = 10;
+
+std::size_t ChooseWorkerCount(const CommandLine& command_line, std::size_t client_count) {
+  const std::size_t default_count =
+      std::max({GetCoreCount() / 4, client_count / kMaxClientsPerWorker + 1, std::size_t{2}});
+  return std::min(command_line.worker_count > 0 ? command_line.worker_count : default_count,
+                  client_count);
+}
+
+std::filesystem::path ChooseShareDirectory(const CommandLine& command_line) {
+  std::error_code ignored;
+  if (const auto& directory = command_line.share_directory) {
+    if (directory->empty() || std::filesystem::is_directory(*directory, ignored)) return *directory;
+    ExitWithError(fmt::format("--share-directory={:?} is not a directory", *directory));
+  }
+  const auto directory =
+      std::filesystem::path(command_line.config_path).parent_path() / "storage/data";
+  return std::filesystem::is_directory(directory, ignored) ? directory : "";
+}
+
+client::Configuration LoadConfiguration(const CommandLine& command_line) {
+  if (command_line.config_path.empty()) ExitWithError("--config is required");
+  auto configuration = client::ReadConfiguration(command_line.config_path);
+  if (!configuration) ExitWithError(configuration.error());
+  return std::move(*configuration);
+}
+
+void PrintFindings(std::span<const Operation> history, const DataSet& data_set,
+                   const CheckResult& result) {
+  for (const Operation& operation :
+       history | std::views::filter(&Operation::IsError) | std::views::take(kMaxPrintedCount)) {
+    PrintDiagnostic("error: " + DescribeOperation(operation, data_set));
+  }
+  for (const Violation& violation : result.violations | std::views::take(kMaxPrintedCount)) {
+    PrintDiagnostic("violation: " + DescribeViolation(violation, history, data_set));
+  }
+}
+
+void PrintReport(const CommandLine& command_line, const Measurement& measurement,
+                 boost::json::object report) {
+  if (command_line.timeline_period_ms > 0) {
+    report["timeline"] = MakeTimeline(measurement, command_line.timeline_period_ms * 1ms);
+  }
+  fmt::print("{}",
+             command_line.has_json_output ? FormatAsJson(report) + '\n' : FormatAsText(report));
+  std::fflush(stdout);
+}
+
+int MeasureWorkload(const CommandLine& command_line, Workload& workload) {
+  const client::Configuration configuration = LoadConfiguration(command_line);
+  const DataSetBuilder builder(workload, configuration, ChooseShareDirectory(command_line));
+  builder.Build();
+
+  const std::uint32_t client_count = workload.GetClientCount();
+  PrintDiagnostic(fmt::format("preparing {} clients", client_count));
+  History history;
+  const RunResult run =
+      RunWorkload(workload, configuration, ChooseWorkerCount(command_line, client_count), history);
+  const Measurement measurement{history.GetOperations(), run.measured_interval};
+
+  PrintDiagnostic("checking the answers");
+  const CheckResult result = CheckHistory(measurement.history, workload);
+  PrintFindings(measurement.history, workload, result);
+
+  boost::json::object report = SummarizeRequests(measurement);
+  report["violation_count"] = result.violations.size();
+  report["unchecked_count"] = result.unchecked_count;
+  report["client_count"] = client_count;
+  report["lost_session_count"] = run.lost_session_count;
+  report["max_worker_cpu_percent"] = run.max_worker_cpu_percent;
+  workload.AddResults(measurement, report);
+  PrintReport(command_line, measurement, std::move(report));
+
+  if (!result.violations.empty()) return kViolationExitCode;
+  builder.Restore(measurement.history);
+  return 0;
+}
+
+int RunCommand(const CommandLine& command_line, WorkloadFactory make_workload) {
+  return MeasureWorkload(command_line, *make_workload(command_line.options));
+}
+
+int RunCommand(const CommandLine& command_line, const ReplayCommand& replay) {
+  std::ifstream input(replay.trace_path);
+  if (!input) ExitWithError(fmt::format("{}: {}", replay.trace_path, std::strerror(errno)));
+  Result<Trace, std::string> trace = ParseTrace(input);
+  if (!trace) ExitWithError(fmt::format("{}: {}", replay.trace_path, trace.error()));
+  return MeasureWorkload(command_line, *MakeReplay(std::move(*trace)));
+}
+
+int RunCommand(const CommandLine& command_line, HoldCommand hold) {
+  const client::Configuration configuration = LoadConfiguration(command_line);
+  const auto node_count = static_cast<std::uint32_t>(configuration.node_addresses.size());
+  const auto workload = MakeHold(hold.record_count, std::max(node_count, 1U));
+  DataSetBuilder(*workload, configuration, ChooseShareDirectory(command_line)).Build();
+  History history;
+  RunWorkload(*workload, configuration, ChooseWorkerCount(command_line, workload->GetClientCount()),
+              history);
+  return 0;
+}
+
+int RunCommand(const CommandLine& command_line, RooflineProtocol protocol) {
+  const WorkloadOptions& options = command_line.options;
+  History history;
+  const Interval interval = RunRoofline(
+      protocol, options, ChooseWorkerCount(command_line, options.client_count), history);
+  const Measurement measurement{history.GetOperations(), interval};
+  boost::json::object report = SummarizeRequests(measurement);
+  const auto violation_count = std::ranges::count_if(
+      measurement.history, [](const Operation& echo) { return echo.has_wrong_content; });
+  report["violation_count"] = violation_count;
+  report["client_count"] = options.client_count;
+  report["mib_per_second"] = GetMebibytesPerSecond(
+      measurement, protocol.has_replies ? OperationKind::kEcho : OperationKind::kWrite);
+  PrintReport(command_line, measurement, std::move(report));
+  return violation_count > 0 ? kViolationExitCode : 0;
+}
+
+}  // namespace
+}  // namespace godwit::bench
+
+int main(int argc, char** argv) {
+  const auto command_line = godwit::bench::ParseCommandLine(argc, argv);
+  return std::visit(
+      [&](const auto& command) { return godwit::bench::RunCommand(command_line, command); },
+      command_line.command);
+}

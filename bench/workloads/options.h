@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace godwit::bench {
+
+// The command line's parameters of a workload. Each workload has its own defaults.
+struct WorkloadOptions {
+  std::uint32_t client_count = 800;
+  std::uint32_t file_count = 0;
+  std::uint32_t file_size = 0;
+  std::uint32_t request_size = 0;
+  std::uint32_t handle_count = 0;
+  std::uint32_t root_handle_count = 0;
+  std::uint32_t hot_client_count = 0;
+  std::uint32_t held_range_count = 0;
+  std::uint32_t requests_per_second = 0;
+  std::uint32_t server_count = 0;
+  std::uint32_t queue_depth = 0;
+  std::uint32_t seed = 1;
+  Duration warmup_duration = 1s;
+  Duration duration{};
+};
+
+}  // namespace godwit::bench

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "bench/driver/workload.h"
+#include "bench/workloads/options.h"
+#include "bench/workloads/trace.h"
+
+namespace godwit::bench {
+
+// docs/benchmarks.md defines each of these.
+std::unique_ptr<Workload> MakeOfficePeak(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeHotFile(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeHotOpen(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeHotQueue(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakePrivateFiles(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeAssemblyStorm(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeBulkIo(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakePersistent(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeReplay(Trace trace);
+
+// Runs until SIGTERM or SIGINT, for which it installs a handler.
+std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t node_count);
+
+// A workload that runs for the warm-up and the duration of its options.
+class TimedWorkload : public Workload {
+ public:
+  explicit TimedWorkload(const WorkloadOptions& options) : options_(options) {}
+
+  std::uint32_t GetClientCount() const override { return options_.client_count; }
+
+  Interval GetMeasuredInterval(Timestamp start_time) const override {
+    return {start_time + options_.warmup_duration, GetEndTime(start_time)};
+  }
+
+ protected:
+  Timestamp GetEndTime(Timestamp start_time) const {
+    return start_time + options_.warmup_duration + options_.duration;
+  }
+
+  // Returns the client's part when `total_count` items are divided evenly among the clients.
+  std::uint32_t GetClientQuota(const Client& client, std::uint32_t total_count) const {
+    return total_count / options_.client_count +
+           (client.GetIndex() < total_count % options_.client_count ? 1 : 0);
+  }
+
+  const WorkloadOptions options_;
+};
+
+}  // namespace godwit::bench

@@ -1,0 +1,231 @@
+"""Runs godwit-bench, at small sizes, against real clusters."""
+
+import json
+import random
+import subprocess
+import time
+
+import pytest
+
+import godwit
+from local_cluster import get_program_path, run_program, wait_until
+
+SMALL_OFFICE = "office-peak --clients 30 --handles 120 --hot-clients 9 --files 1010 --rate 1000"
+
+
+def run_bench(cluster, *arguments, **options):
+    return run_program("godwit-bench", "--config", cluster.config_path, *arguments, **options)
+
+
+def get_report(cluster, *arguments):
+    result = run_bench(cluster, *arguments, "--json")
+    report = json.loads(result.stdout)
+    assert (report["violation_count"], report["error_count"]) == (0, 0), result.stderr
+    return report
+
+
+@pytest.fixture
+def start_bench(exit_stack):
+    def start_process(cluster, *arguments):
+        command = [get_program_path("godwit-bench"), "--config", cluster.config_path, *arguments]
+        process = exit_stack.enter_context(
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        )
+        exit_stack.callback(process.kill)
+        return process
+
+    return start_process
+
+
+@pytest.fixture
+def write_trace(tmp_path):
+    def write_lines(lines):
+        path = tmp_path / "trace.jsonl"
+        path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+        return path
+
+    return write_lines
+
+
+WORKLOADS = {
+    "hot-file": ("--clients 6 --held-ranges 20", "lock unlock", "requests_per_client"),
+    "hot-open": ("--clients 6 --handles 10 --root-handles 20", "open close", "requests_per_client"),
+    "hot-queue": ("--clients 6", "lock unlock", "handoff_ms"),
+    "private-files": ("--clients 6 --files 30", "open close lock unlock", "requests_per_client"),
+    "assembly-storm": ("--clients 6 --files 20", "open read", "load_time_ms"),
+    "bulk-io": ("--file-size 8388608", "read write", "mib_per_second"),
+    "persistent": ("--clients 6", "commit get", "commits_per_second"),
+    "echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),
+    "tls-echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),
+    "stream": ("", "write", "mib_per_second"),
+    "tls-stream": ("", "write", "mib_per_second"),
+}
+
+
+@pytest.mark.parametrize("workload", WORKLOADS)
+def test_workload_runs_without_violation(cluster, workload):
+    sizes, operations, result_field = WORKLOADS[workload]
+    report = get_report(cluster, "run", workload, *sizes.split(), "--warmup", 0, "--duration", 1)
+    assert report["request_count"] > 0
+    assert report["client_count"] == (6 if "--clients" in sizes else 1)
+    assert set(report["latency_ms"]) <= set(operations.split())
+    assert not report.get("unchecked_count")
+    assert report[result_field]
+
+
+def test_office_peak_follows_its_mix_and_reuses_its_data_set(cluster):
+    arguments = ["run", *SMALL_OFFICE.split(), "--warmup", 0.5, "--duration", 2]
+    get_report(cluster, *arguments, "--share-directory", "")
+    report = get_report(cluster, *arguments, "--seed", 2)
+    mix = report["mix_percent"]
+    mix["lock"] += mix.pop("unlock")
+    expected_mix = {"open": 25.7, "close": 18, "stat": 18, "list": 2, "read": 16, "write": 4,
+                    "lock": 15, "rename": 0.7, "delete": 0.7}
+    assert mix == pytest.approx(expected_mix, abs=1.5)
+    assert report["open_not_found_percent"] == pytest.approx(25, abs=2)
+    assert report["handle_count"]["end"] == pytest.approx(120, abs=20)
+
+
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+@pytest.mark.parametrize(
+    "workload", [SMALL_OFFICE, "hot-queue --clients 9"], ids=["office-peak", "hot-queue"]
+)
+def test_node_failure_under_load_causes_no_violation(fresh_cluster, start_bench, workload, fault):
+    master_id = fresh_cluster.get_status()["recovery_master"]
+    arguments = f"run {workload} --warmup 0 --duration 7 --timeline-ms 500 --json".split()
+    process = start_bench(fresh_cluster, *arguments)
+    assert any("running" in line for line in process.stderr)
+    time.sleep(1)
+
+    getattr(fresh_cluster, fault)(master_id)
+
+    output, diagnostics = process.communicate()
+    assert process.returncode == 0, diagnostics
+    report = json.loads(output)
+    assert report["violation_count"] == 0
+    assert report["lost_session_count"] == report["client_count"] / 3
+    assert report["error_count"] == report["status_counts"].get("USER_SESSION_DELETED", 0)
+    assert sum(period["request_count"] for period in report["timeline"]) == report["request_count"]
+
+
+def test_replay_skips_lines_of_refused_handles_and_locks(cluster, test_directory, write_trace):
+    path = f"{test_directory}/a/b.dat"
+    open_line = {"op": "open", "path": path, "access": "rw", "share": "r", "disposition": "open"}
+    lock_line = {"op": "lock", "handle": 1, "offset": 2**63, "exclusive": True, "timeout_ms": 0}
+    client_lines = [
+        {**open_line, "handle": 1, "at_ms": 100},
+        {**open_line, "handle": 2},
+        {"op": "read", "handle": 2, "offset": 0, "length": 1},
+        {"op": "close", "handle": 2},
+        {**lock_line, "length": 2},
+        {**lock_line, "length": 1},
+        {"op": "unlock", "handle": 1, "offset": 2**63, "length": 1},
+        {"op": "write", "handle": 1, "offset": 4000, "length": 2**20 + 1, "delay_ms": 100},
+        {"op": "read", "handle": 1, "offset": 0, "length": 8192},
+        {"op": "close", "handle": 1},
+        {"op": "stat", "path": f"{test_directory}/absent"},
+    ]
+    trace = write_trace(
+        [{"op": "file", "path": path, "size": 4096}]
+        + [{"client": 4, **line} for line in client_lines]
+    )
+    report = get_report(cluster, "replay", trace)
+    assert report["status_counts"] == {
+        "SUCCESS": 6, "SHARING_VIOLATION": 1, "LOCK_NOT_GRANTED": 1, "OBJECT_NAME_NOT_FOUND": 1
+    }
+    assert report["duration_s"] >= 0.2
+    assert (cluster.share_directory / path).stat().st_size == 4001 + 2**20
+
+
+def generate_client_lines(generator, paths, temporary_path):
+    """Yields lines that contend with other clients for `paths`."""
+    for _ in range(60):
+        path = generator.choice(paths)
+        yield {
+            "op": "open", "handle": 0, "path": generator.choice([path, path.upper()]),
+            "access": generator.choice(["r", "rw", "rw", ""]),
+            "share": generator.choice(["r", "rw", "rwd", "rwd", "rwd"]),
+            "disposition": generator.choice(["open", "open", "open_if", "create", "overwrite_if"]),
+        }
+        for _ in range(3):
+            byte_range = {"offset": generator.randrange(40), "length": generator.randrange(20)}
+            yield {"op": "lock", "handle": 0, **byte_range, "exclusive": generator.random() < 0.5,
+                   "timeout_ms": generator.choice([0, 5, 20])}
+            yield {"op": generator.choice(["read", "write"]), "handle": 0,
+                   "offset": generator.randrange(60), "length": generator.randrange(20)}
+            if generator.random() < 0.8:
+                yield {"op": "unlock", "handle": 0, **byte_range}
+        yield {"op": "close", "handle": 0}
+        operation = generator.choice(["stat", "stat", "delete", "rename"])
+        if operation == "rename":
+            yield {"op": "open", "handle": 0, "path": temporary_path, "access": "w", "share": "",
+                   "disposition": "overwrite_if"}
+            yield {"op": "write", "handle": 0, "offset": 0, "length": 50}
+            yield {"op": "close", "handle": 0}
+            yield {"op": "rename", "path": temporary_path, "new_path": path,
+                   "replace": generator.random() < 0.5}
+        else:
+            yield {"op": operation, "path": path}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_contention_causes_no_violation(cluster, test_directory, write_trace, seed):
+    generator = random.Random(seed)
+    paths = [f"{test_directory}/file{index}" for index in range(4)]
+    lines = [{"op": "file", "path": path, "size": 30} for path in paths]
+    for client in range(9):
+        client_lines = generate_client_lines(generator, paths, f"{test_directory}/{client}.tmp")
+        lines += [{"client": client, **line} for line in client_lines]
+    report = get_report(cluster, "replay", write_trace(lines))
+    assert {"SHARING_VIOLATION", "LOCK_NOT_GRANTED"} <= set(report["status_counts"])
+    assert report["unchecked_count"] < report["request_count"] / 2
+
+
+def test_data_changed_behind_the_cluster_is_a_violation(
+    cluster, test_directory, write_trace, start_bench
+):
+    path = f"{test_directory}/file"
+    trace = write_trace([
+        {"op": "file", "path": path, "size": 0},
+        {"client": 0, "op": "open", "handle": 0, "path": path, "access": "rw", "share": ""},
+        {"client": 0, "op": "write", "handle": 0, "offset": 0, "length": 2},
+        {"client": 0, "op": "read", "handle": 0, "offset": 0, "length": 2, "delay_ms": 2000},
+    ])
+    process = start_bench(cluster, "replay", trace, "--json")
+    stored_path = cluster.share_directory / path
+    wait_until(lambda: stored_path.exists() and stored_path.read_bytes(), description="the write")
+    stored_path.write_bytes(b"\0\0")
+    output, diagnostics = process.communicate()
+    assert (process.returncode, json.loads(output)["violation_count"]) == (1, 1)
+    assert f'wrong content: read client=0 path="{path}"' in diagnostics
+
+
+def test_invalid_trace_changes_nothing(cluster, test_directory, write_trace):
+    trace = write_trace([{"op": "file", "path": f"{test_directory}/a", "size": 1}, {"op": "stat"}])
+    result = run_bench(cluster, "replay", trace, check=False)
+    assert result.returncode == 2
+    assert 'line 2: field "client" is missing' in result.stderr
+    assert not (cluster.share_directory / test_directory / "a").exists()
+
+
+def test_hold_keeps_each_record_on_its_node_until_sigterm(fresh_cluster, connect, start_bench):
+    def is_held(index):
+        try:
+            session.open("data", f"hold/{index // 1000}/{index}", "r", "rwd").close()
+        except godwit.SharingViolation:
+            return True
+        return False
+
+    session = connect(fresh_cluster, 0)
+    process = start_bench(fresh_cluster, "hold", "--records", "1010")
+    assert process.stdout.readline() == "ready\n"
+    indexes = range(990, 1010)
+    assert all(is_held(index) for index in indexes)
+
+    fresh_cluster.kill_node(1)
+    wait_until(lambda: not is_held(1), description="the release of node 1's records")
+    assert [is_held(index) for index in indexes] == [index % 3 != 1 for index in indexes]
+
+    process.terminate()
+    assert process.wait() == 0
+    assert not any(is_held(index) for index in indexes)

@@ -1,0 +1,37 @@
+#include "bench/history/report.h"
+
+#include <gtest/gtest.h>
+
+namespace godwit::bench {
+namespace {
+
+TEST(ReportTest, ComputesNearestRankPercentiles) {
+  std::vector<Duration> durations(2000);
+  for (int index = 0; index < 2000; ++index) durations[index] = (index * 7 % 2000 + 1) * 1ms;
+  EXPECT_EQ(FormatAsJson(SummarizeDurations(durations)),
+            R"({"p50": 1000.000, "p99": 1980.000, "p999": 1998.000, "max": 2000.000})");
+}
+
+TEST(ReportTest, MeasuresFromScheduledTimeToFirstAnswerAndExcludesTheWarmUp) {
+  const auto make_lock = [](Duration scheduled_time) {
+    const Timestamp time(scheduled_time);
+    return Operation{.scheduled_time = time,
+                     .send_time = time + 3ms,
+                     .answer_time = time + 4ms,
+                     .end_time = time + 900ms,
+                     .status = Status::kLockNotGranted,
+                     .kind = OperationKind::kLock};
+  };
+  const std::vector history = {make_lock(999ms), make_lock(1s), Operation{}, make_lock(3s)};
+
+  const boost::json::value report = SummarizeRequests({history, {Timestamp(1s), Timestamp(3s)}});
+
+  EXPECT_EQ(report.at("request_count"), 1);
+  EXPECT_EQ(report.at("error_count"), 0);
+  EXPECT_EQ(report.at("requests_per_second"), 0.5);
+  EXPECT_EQ(report.at_pointer("/latency_ms/lock/max"), 4.0);
+  EXPECT_EQ(report.at_pointer("/send_delay_ms/max"), 3.0);
+}
+
+}  // namespace
+}  // namespace godwit::bench

@@ -65,7 +65,7 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
       {"private-files", "Clients open, lock, unlock and close their own files", MakePrivateFiles,
        {{kClients, 800}, {kFiles, 100'000}}},
       {"assembly-storm", "Clients arrive during --duration and load the same files",
-       MakeAssemblyStorm, {{kClients, 800}, {kFiles, 300}, {kFileSize, 16 * 1024}}, 5},
+       MakeAssemblyStorm, {{kClients, 800}, {kFiles, 300}, {kFileSize, 16 * 1024}}, 5s},
       {"bulk-io", "Sequential writes, then reads", MakeBulkIo,
        {{kClients, 1}, {kFileSize, 256 * kMebibyte}, {kRequestSize, kMebibyte}, {kQueueDepth, 4}}},
       {"persistent", "Clients commit small transactions", MakePersistent, {{kClients, 256}}},

@@ -113,5 +113,7 @@ template void Command::AddOption(Text, std::vector<std::string>&, Text, bool);
 template void Command::AddOption(Text, std::uint32_t&, Text, bool);
 template void Command::AddOption(Text, std::uint64_t&, Text, bool);
 template void Command::AddOption(Text, std::optional<double>&, Text, bool);
+template void Command::AddOption(Text, std::optional<std::uint32_t>&, Text, bool);
+template void Command::AddOption(Text, std::optional<bool>&, Text, bool);
 
 }  // namespace godwit::cli

@@ -7,5 +7,10 @@ namespace godwit::cli {
 
 void AddNodeCommands(Command root);
 void AddClusterCommands(Command root);
+void AddUserCommands(Command root);
+void AddIdMapCommands(Command root);
+void AddShareCommands(Command root);
+void AddDatabaseCommands(Command root);
+void AddBackupCommands(Command database);
 
 }  // namespace godwit::cli

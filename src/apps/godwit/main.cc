@@ -6,6 +6,10 @@ namespace {
 void AddCommands(Command root) {
   AddNodeCommands(root);
   AddClusterCommands(root);
+  AddUserCommands(root);
+  AddIdMapCommands(root);
+  AddShareCommands(root);
+  AddDatabaseCommands(root);
 }
 
 }  // namespace

@@ -1,0 +1,3 @@
+godwit_add_test(identity
+  SOURCES ../persistent/database_cluster.cc identity_service_test.cc
+  DEPENDS godwit::node godwit::simulation)

@@ -4,3 +4,11 @@ godwit_add_test(network
 godwit_add_test(platform
   SOURCES file_system_test.cc linux_host_test.cc thread_pool_storage_test.cc transport_test.cc
   DEPENDS godwit::platform godwit::simulation)
+
+godwit_add_test(sqlite_replica
+  SOURCES sqlite_replica_test.cc
+  DEPENDS godwit::platform godwit::sqlite_replica)
+
+godwit_add_test(openssl_cryptography
+  SOURCES openssl_cryptography_test.cc
+  DEPENDS godwit::openssl_cryptography)

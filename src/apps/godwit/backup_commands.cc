@@ -1,0 +1,78 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "apps/godwit/admin_requests.h"
+#include "apps/godwit/commands.h"
+#include "apps/godwit/local_file.h"
+#include "platform/random.h"
+
+namespace godwit::cli {
+namespace {
+
+constexpr std::size_t kTransferIdSize = 16;
+constexpr std::size_t kChunkSize = std::size_t{256} << 10;
+
+struct RestoreArguments {
+  std::string path;
+  bool includes_identities = false;
+};
+
+CommandTask CreateBackup(Context& context, const std::string& path) {
+  // The file has password verifiers.
+  auto file = FileReplacement::Create(path, 0600);
+  if (!file) co_return Fail(file.error());
+  proto::AdminRequest request;
+  proto::DatabaseBackupRequest& backup = *request.mutable_database_backup();
+  backup.set_transfer_id(platform::GenerateRandomBytes(kTransferIdSize));
+  while (true) {
+    const auto response = co_await context.session.SendAdminRequest(request);
+    if (!response) co_return Fail(response.error());
+    const proto::BackupChunk& chunk = response->database_backup();
+    if (auto written = file->AppendBytes(chunk.data()); !written) co_return written;
+    if (chunk.is_last()) co_return file->Commit();
+    backup.set_offset(backup.offset() + chunk.data().size());
+  }
+}
+
+CommandTask RestoreBackup(Context& context, const RestoreArguments& arguments) {
+  const int descriptor = open(arguments.path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) co_return FailSystemCall("open", arguments.path);
+  const platform::UniqueDescriptor file(descriptor);
+  proto::AdminRequest request;
+  request.mutable_database_restore()->set_includes_identities(arguments.includes_identities);
+  proto::BackupChunk& chunk = *request.mutable_database_restore()->mutable_chunk();
+  chunk.set_transfer_id(platform::GenerateRandomBytes(kTransferIdSize));
+  while (!chunk.is_last()) {
+    chunk.set_offset(chunk.offset() + chunk.data().size());
+    if (auto read = ReadBytes(*file, kChunkSize, *chunk.mutable_data(), arguments.path); !read) {
+      co_return read;
+    }
+    chunk.set_is_last(chunk.data().size() < kChunkSize);
+    if (auto sent = co_await SendChange(context, request); !sent) co_return sent;
+  }
+  if (!arguments.includes_identities) {
+    fmt::print(stderr,
+               "Restored the databases. Users, ID mappings and shares are unchanged; "
+               "--with-identities restores them too.\n");
+  }
+  co_return {};
+}
+
+}  // namespace
+
+void AddBackupCommands(Command database) {
+  Command backup = database.AddCommand(
+      "backup", "Save a consistent copy of all databases, users, ID mappings and shares",
+      "godwit db backup godwit.backup");
+  backup.AddRequired("FILE", backup.SetAction(CreateBackup), "Replaced once the copy is complete");
+
+  Command restore =
+      database.AddCommand("restore", "Replace all databases with those of a backup, atomically",
+                          "godwit db restore godwit.backup --with-identities");
+  RestoreArguments& arguments = restore.SetAction(RestoreBackup);
+  restore.AddRequired("FILE", arguments.path, "Written by `godwit db backup`");
+  restore.AddFlag("--with-identities", arguments.includes_identities,
+                  "Also replace the users with their passwords, the ID mappings and the shares");
+}
+
+}  // namespace godwit::cli

@@ -1,0 +1,140 @@
+#include <boost/algorithm/string/case_conv.hpp>
+#include <fmt/format.h>
+
+#include "apps/godwit/admin_requests.h"
+#include "apps/godwit/commands.h"
+#include "apps/godwit/output.h"
+
+namespace godwit::cli {
+namespace {
+
+using proto::AdminRequest;
+using proto::ShareAccessRequest;
+
+struct SetArguments {
+  bool should_create = false;
+  std::string name;
+  std::string path;
+  std::uint32_t file_system_id = 0;
+  std::vector<std::string> read_list;
+  std::vector<std::string> write_list;
+  std::optional<std::uint32_t> gid;
+  std::optional<bool> allows_guests;
+};
+
+struct AccessArguments {
+  std::string share;
+  std::string user;
+  std::string access;
+};
+
+CommandTask SetShare(Context& context, const SetArguments& arguments) {
+  AdminRequest request;
+  proto::ShareSetRequest& share = *request.mutable_share_set();
+  share.set_create(arguments.should_create);
+  share.set_name(arguments.name);
+  share.set_path(arguments.path);
+  share.set_file_system_id(arguments.file_system_id);
+  share.mutable_read_list()->Assign(arguments.read_list.begin(), arguments.read_list.end());
+  share.mutable_write_list()->Assign(arguments.write_list.begin(), arguments.write_list.end());
+  if (arguments.gid) share.set_gid(*arguments.gid);
+  if (arguments.allows_guests) share.set_allows_guests(*arguments.allows_guests);
+  return SendChange(context, std::move(request));
+}
+
+CommandTask SetAccess(Context& context, const AccessArguments& arguments) {
+  ShareAccessRequest::Access access{};
+  if (!ShareAccessRequest::Access_Parse(boost::to_upper_copy(arguments.access), &access)) {
+    co_return FailUsage(
+        fmt::format("ACCESS {:?} is invalid; expected write, read or none", arguments.access));
+  }
+  AdminRequest request;
+  request.mutable_share_access()->set_share(arguments.share);
+  request.mutable_share_access()->set_user(arguments.user);
+  request.mutable_share_access()->set_access(access);
+  co_return co_await SendChange(context, std::move(request));
+}
+
+CommandTask RemoveShare(Context& context, const std::string& name) {
+  AdminRequest request;
+  request.mutable_share_remove()->set_name(name);
+  return SendChange(context, std::move(request));
+}
+
+CommandTask ListShares(Context& context) {
+  AdminRequest first_request;
+  first_request.mutable_share_list();
+  const auto listing = co_await FetchAllPages(
+      context, first_request, [](AdminRequest& request, const proto::AdminResponse& response) {
+        const auto& page = response.share_list();
+        if (!page.has_more()) return false;
+        request.mutable_share_list()->set_start_after(page.shares().rbegin()->name());
+        return true;
+      });
+  if (!listing) co_return Fail(listing.error());
+  boost::json::array shares;
+  Table table = {{"NAME", "PATH", "FILE SYSTEM", "GID", "GUESTS", "WRITE", "READ"}};
+  for (const proto::ShareEntry& share : listing->share_list().shares()) {
+    const auto& writers = share.write_list();
+    const auto& readers = share.read_list();
+    shares.push_back({{"name", share.name()},
+                      {"path", share.path()},
+                      {"file_system_id", share.file_system_id()},
+                      {"gid", share.gid()},
+                      {"allows_guests", share.allows_guests()},
+                      {"write_list", boost::json::array(writers.begin(), writers.end())},
+                      {"read_list", boost::json::array(readers.begin(), readers.end())}});
+    table.push_back({share.name(), share.path(), fmt::to_string(share.file_system_id()),
+                     fmt::to_string(share.gid()), share.allows_guests() ? "yes" : "no",
+                     fmt::to_string(fmt::join(writers, ",")),
+                     fmt::to_string(fmt::join(readers, ","))});
+  }
+  context.is_json ? PrintJson(shares) : PrintTable(std::move(table));
+  co_return {};
+}
+
+SetArguments& SetShareAction(Command command) {
+  SetArguments& arguments = command.SetAction(SetShare);
+  command.AddRequired("NAME", arguments.name, "The share");
+  command.AddOption("--gid GID", arguments.gid,
+                    "The group with which all users access its files (initially the directory's)");
+  command.AddOption("--guests yes|no", arguments.allows_guests,
+                    "Whether guests can read, and can write if '*' can (initially no)");
+  return arguments;
+}
+
+}  // namespace
+
+void AddShareCommands(Command root) {
+  Command share = root.AddCommand("share", "Administer shares");
+
+  Command add = share.AddCommand(
+      "add", "Export a directory to the listed users",
+      "godwit share add cad /mnt/storage/cad --write alice --write bob --read '*'");
+  SetArguments& arguments = SetShareAction(add);
+  arguments.should_create = true;
+  add.AddRequired("PATH", arguments.path, "An absolute path that is the same on every node");
+  add.AddOption("--write USER", arguments.write_list, "Can read and write; '*' is every user");
+  add.AddOption("--read USER", arguments.read_list, "Can read; '*' is every user");
+  add.AddOption("--file-system-id ID", arguments.file_system_id,
+                "Equal for shares on one file system, and different otherwise (default: 0)");
+
+  SetShareAction(
+      share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000"));
+
+  Command access =
+      share.AddCommand("access", "Change one user's access to a share",
+                       "godwit share access data alice write\ngodwit share access data '*' none");
+  AccessArguments& access_arguments = access.SetAction(SetAccess);
+  access.AddRequired("NAME", access_arguments.share, "The share");
+  access.AddRequired("USER", access_arguments.user, "A user, or '*' for every user");
+  access.AddRequired("ACCESS", access_arguments.access, "write, read or none");
+
+  share.AddCommand("list", "List the shares", "godwit share list --json").SetAction(ListShares);
+
+  Command remove = share.AddCommand("remove", "Stop exporting a directory; its files remain",
+                                    "godwit share remove cad");
+  remove.AddRequired("NAME", remove.SetAction(RemoveShare), "The share");
+}
+
+}  // namespace godwit::cli

@@ -3,11 +3,7 @@
 #include <memory>
 #include <string>
 
-#include <spdlog/logger.h>
-
-namespace spdlog::details {
-class thread_pool;
-}
+#include <spdlog/async_logger.h>
 
 namespace godwit::platform {
 

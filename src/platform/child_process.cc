@@ -4,8 +4,8 @@
 #include <csignal>
 
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -16,6 +16,7 @@ namespace godwit::platform {
 namespace {
 
 constexpr off_t kMaxReportedOutputSize = 512;
+constexpr int kExecFailureStatus = 127;
 
 // Awaits the exit of one child.
 class ExitWatcher final : private EventLoop::Watcher {
@@ -36,31 +37,30 @@ class ExitWatcher final : private EventLoop::Watcher {
   WaitQueue exit_;
 };
 
-// Starts a process group with default signal handling. The error is an errno code.
+// Runs in the child, on the parent's memory, so it makes only system calls.
+[[noreturn]] void ExecuteProgram(char* const* arguments, int input, int output) {
+  dup2(input, STDIN_FILENO);
+  dup2(output, STDOUT_FILENO);
+  dup2(output, STDERR_FILENO);
+  closefrom(STDERR_FILENO + 1);
+  setpgid(0, 0);
+  umask(S_IWGRP | S_IWOTH);
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) signal(signal_number, SIG_DFL);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  execv(arguments[0], arguments);
+  _exit(kExecFailureStatus);
+}
+
+// posix_spawn cannot replace the daemon's umask of 0, and fork would copy its page tables.
+// The error is an errno code.
 Result<pid_t, int> SpawnProcess(std::vector<std::string>& arguments, int input, int output) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-
-  pid_t process_id = 0;
-  const int error = posix_spawn(&process_id, arguments.front().c_str(), &actions, &attributes,
-                                MakeArgumentVector(arguments).data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) return Fail(error);
+  if (access(arguments.front().c_str(), X_OK) != 0) return Fail(errno);
+  const std::vector<char*> pointers = MakeArgumentVector(arguments);
+  const pid_t process_id = vfork();  // NOLINT(bugprone-unsafe-functions): see above.
+  if (process_id == 0) ExecuteProgram(pointers.data(), input, output);
+  if (process_id < 0) return Fail(errno);
   return process_id;
 }
 

@@ -1,5 +1,8 @@
 #include "platform/peer_mesh.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "effects/transport.h"
 
 namespace godwit::platform {
@@ -9,6 +12,7 @@ constexpr std::uint32_t kMinProtocolVersion = 1;
 constexpr std::uint32_t kMaxProtocolVersion = 1;
 constexpr std::size_t kMaxHelloSize = 4096;
 constexpr std::size_t kMaxTransportHeaderSize = 64;
+constexpr std::size_t kSpareConnectionCount = 16;
 constexpr Duration kHelloTimeout = 20s;
 constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kRejectionLogInterval = 10s;
@@ -52,6 +56,7 @@ class PeerMesh::Link final : private Connection::Handler {
 
   Connection* GetConnection() const { return connection_.get(); }
   std::optional<Member> GetPeer() const { return peer_; }
+  bool IsUnidentified() const { return !peer_ && !destination_; }
 
  private:
   explicit Link(PeerMesh& mesh) : mesh_(mesh), hello_timer_(mesh.loop_) {
@@ -157,9 +162,9 @@ PeerMesh::PeerMesh(Environment environment, EventLoop& loop, PeerMeshOptions opt
 PeerMesh::~PeerMesh() = default;
 
 Result<void, std::string> PeerMesh::Start() {
-  auto listener = Listener::Listen(
-      loop_, options_.endpoints.at(environment_.self.id),
-      [this](UniqueDescriptor socket) { links_.emplace_back(*this, std::move(socket)); });
+  auto listener =
+      Listener::Listen(loop_, options_.endpoints.at(environment_.self.id),
+                       [this](UniqueDescriptor socket) { AcceptConnection(std::move(socket)); });
   if (!listener) return Fail(listener.error());
   listener_ = std::move(*listener);
   for (const auto& [id, endpoint] : options_.endpoints) {
@@ -177,6 +182,15 @@ Connection* PeerMesh::FindConnection(Member peer) const {
   const auto entry = established_links_.find(peer.id);
   if (entry == established_links_.end() || entry->second->GetPeer() != peer) return nullptr;
   return entry->second->GetConnection();
+}
+
+void PeerMesh::AcceptConnection(UniqueDescriptor socket) {
+  // Anyone can connect, so the oldest unidentified connection is closed at the limit.
+  if (std::cmp_greater_equal(std::ranges::count_if(links_, &Link::IsUnidentified),
+                             options_.endpoints.size() + kSpareConnectionCount)) {
+    links_.erase(std::ranges::find_if(links_, &Link::IsUnidentified));
+  }
+  links_.emplace_back(*this, std::move(socket));
 }
 
 void PeerMesh::ConnectToPeer(NodeId peer) { links_.emplace_back(*this, peer); }

@@ -48,6 +48,7 @@ class PeerMesh {
  private:
   class Link;
 
+  void AcceptConnection(UniqueDescriptor socket);
   void ConnectToPeer(NodeId peer);
   void LogRejection(const Endpoint& remote, const std::string& cause);
 

@@ -32,7 +32,7 @@ class SettingsFile {
  private:
   friend Setting;
 
-  SettingsFile(std::filesystem::path path, toml::table root)
+  SettingsFile(std::filesystem::path path, toml::table&& root)
       : path_(std::move(path)), root_(std::move(root)) {}
 
   void AddError(const toml::node* node, const std::string& message);

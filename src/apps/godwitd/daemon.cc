@@ -1,12 +1,8 @@
 #include "apps/godwitd/daemon.h"
 
-#include <csignal>
 #include <thread>
 
-#include <malloc.h>
-#include <sys/resource.h>
-#include <sys/stat.h>
-
+#include "apps/godwitd/process_setup.h"
 #include "frontend/native/server.h"
 #include "node/node.h"
 #include "platform/async_log.h"
@@ -21,31 +17,6 @@
 namespace godwit::daemon {
 namespace {
 
-sigset_t GetStopSignals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  return signals;
-}
-
-void ConfigureProcess() {
-  const sigset_t stop_signals = GetStopSignals();
-  sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
-  // The failed write reports these conditions.
-  signal(SIGPIPE, SIG_IGN);
-  signal(SIGXFSZ, SIG_IGN);
-  umask(0);
-  // By default glibc returns large buffers to the kernel, and each frame faults them in again.
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 16 << 20);
-
-  rlimit descriptor_limit{};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
-}
-
 // Shares and the cluster directory are compared by path. If `path` cannot be resolved, its first
 // use reports the cause.
 std::string ResolveSymbolicLinks(const std::filesystem::path& path) {
@@ -54,9 +25,10 @@ std::string ResolveSymbolicLinks(const std::filesystem::path& path) {
   return error ? path : resolved;
 }
 
-node::Options GetNodeOptions(const Configuration& configuration,
-                             const NodeCredentials& credentials) {
+node::Options GetNodeOptions(const Configuration& configuration, const NodeCredentials& credentials,
+                             DescriptorBudget budget) {
   node::Options options = configuration.node;
+  options.files.max_idle_descriptor_count = budget.idle_file_count;
   if (const auto& bootstrap = configuration.bootstrap) {
     options.bootstrap = {.administrator = bootstrap->administrator,
                          .password = credentials.bootstrap_password};
@@ -83,7 +55,8 @@ struct Loop {
 // kill at any instant, so an orderly exit has nothing more to save.
 class Daemon {
  public:
-  Daemon(const Configuration& configuration, const NodeCredentials& credentials)
+  Daemon(const Configuration& configuration, const NodeCredentials& credentials,
+         DescriptorBudget budget)
       : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
         log_(fmt::format("node={}", self_.id), configuration.log_level),
         control_(self_, log_.GetLogger(), nullptr),
@@ -110,9 +83,9 @@ class Daemon {
                .replica = replica_,
                .cryptography = cryptography_,
                .address_backend = address_backend_.get()},
-              GetNodeOptions(configuration, credentials)),
+              GetNodeOptions(configuration, credentials, budget)),
         native_server_(record_.events, credentials.server_tls, node_.GetSessionManager(),
-                       connection_registry_),
+                       connection_registry_, {.max_connection_count = budget.connection_count}),
         client_endpoint_(configuration.client_endpoints.at(self_.id)) {}
 
   [[noreturn]] void Run() {
@@ -125,7 +98,7 @@ class Daemon {
                               });
     log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
                           self_.incarnation);
-    std::jthread signal_thread([this] { WaitForStopSignal(); });
+    std::jthread signal_thread([this] { ExitOnStopSignal(); });
     std::jthread record_thread([this] { record_.events.Run(); });
     pthread_setname_np(signal_thread.native_handle(), "signal");
     pthread_setname_np(record_thread.native_handle(), "record");
@@ -148,11 +121,8 @@ class Daemon {
     if (!result) host_.ExitProcess(result.error());
   }
 
-  void WaitForStopSignal() {
-    const sigset_t signals = GetStopSignals();
-    int signal_number = 0;
-    sigwait(&signals, &signal_number);
-    log_.GetLogger().info("stopping: signal=SIG{}", sigabbrev_np(signal_number));
+  void ExitOnStopSignal() {
+    log_.GetLogger().info("stopping: signal={}", WaitForStopSignal());
     log_.DrainQueue();
     _exit(EXIT_SUCCESS);
   }
@@ -178,9 +148,10 @@ class Daemon {
 
 }  // namespace
 
-void RunDaemon(const Configuration& configuration, const NodeCredentials& credentials) {
+void RunDaemon(const Configuration& configuration, const NodeCredentials& credentials,
+               DescriptorBudget budget) {
   ConfigureProcess();
-  Daemon(configuration, credentials).Run();
+  Daemon(configuration, credentials, budget).Run();
 }
 
 }  // namespace godwit::daemon

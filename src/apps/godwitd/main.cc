@@ -50,10 +50,13 @@ int RunCommand(const Arguments& arguments) {
   if (arguments.should_create_cluster) {
     return CreateCluster(configuration->node.membership.cluster_directory);
   }
+  const auto budget =
+      ComputeDescriptorBudget(RaiseDescriptorLimit(), configuration->peer_endpoints.size());
+  if (!budget) return ReportError(budget.error(), kUsageExitStatus);
   // Resolved now, so that a restart after an upgrade runs the new program.
   configuration->host.restart_arguments = {std::filesystem::read_symlink("/proc/self/exe"),
                                            "--config", arguments.configuration_path};
-  RunDaemon(*configuration, *credentials);
+  RunDaemon(*configuration, *credentials, *budget);
 }
 
 }  // namespace

@@ -19,8 +19,7 @@ struct ServerContext;
 
 // docs/security.md lists these for users.
 struct ConnectionLimits {
-  // Leaves descriptors for the storage in a process that has 20,000. At this count, a new
-  // connection replaces the oldest one without a session, or is refused.
+  // At this count, a new connection replaces the oldest one without a session, or is refused.
   std::size_t max_connection_count = 12'000;
   Duration authentication_timeout = 20s;
   std::size_t max_unauthenticated_frame_size = std::size_t{4} << 10;

@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "apps/godwitd/node_credentials.h"
+#include "apps/godwitd/process_setup.h"
 #include "unit/platform/fixtures.h"
 
 namespace godwit::daemon {
@@ -153,6 +154,15 @@ TEST_F(ConfigurationTest, RejectsAShortClusterSecret) {
       GetError(LoadNodeCredentials(
           {.secret_file = WriteFile("secret", "short"), .tls = authority.GetNodeFiles(NodeId{0})})),
       HasSubstr("cluster.secret_file is \"secret\"; expected a file whose first line has 32"));
+}
+
+TEST(DescriptorBudgetTest, LeavesDescriptorsForTheCluster) {
+  for (const std::size_t limit : {1024, 20'000, 1 << 30}) {
+    const DescriptorBudget budget = ComputeDescriptorBudget(limit, 24).value();
+    EXPECT_LT(budget.connection_count + budget.idle_file_count, limit - 256);
+  }
+  EXPECT_GT(ComputeDescriptorBudget(20'000, 3).value().connection_count, 30'000 / 3);
+  EXPECT_FALSE(ComputeDescriptorBudget(256, 3));
 }
 
 }  // namespace

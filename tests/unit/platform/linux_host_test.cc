@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "unit/platform/fixtures.h"
 
@@ -39,6 +40,11 @@ TEST(FenceAgentTest, SucceedsOnExitStatusZero) { EXPECT_EQ(RunAgent({"/bin/true"
 TEST(FenceAgentTest, ReceivesItsParametersOnStandardInput) {
   EXPECT_EQ(RunAgent({"/bin/sh", "-c", "cat; exit 7"}),
             R"("/bin/sh" exited with status=7; output="action=off\nnodename=3\nplug=a b; $c\n")");
+}
+
+TEST(FenceAgentTest, DoesNotInheritTheUmask) {
+  umask(0);
+  EXPECT_THAT(RunAgent({"/bin/sh", "-c", "umask; exit 1"}), HasSubstr("0022"));
 }
 
 TEST(FenceAgentTest, IsKilledAtItsTimeout) {

@@ -150,6 +150,22 @@ TEST_F(TransportTest, RejectsACertificateOfAnUnconfiguredNode) {
   EXPECT_THAT(GetRejectionLog(GetOptions(NodeId{5})), HasSubstr("another configured node"));
 }
 
+TEST_F(TransportTest, SilentConnectionsAreLimitedAndDoNotExcludeAPeer) {
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst));
+  const Endpoint& endpoint = endpoints.at(kFirst);
+  std::vector<UniqueDescriptor> sockets(50);
+  for (UniqueDescriptor& descriptor : sockets) {
+    descriptor = UniqueDescriptor(socket(AF_INET, SOCK_STREAM, 0));
+    ASSERT_EQ(connect(*descriptor, endpoint.GetSocketAddress(), endpoint.GetSocketAddressSize()),
+              0);
+  }
+  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
+  second.transport.Send(first.self, "message");
+  ASSERT_TRUE(WaitForMessages(first, 1));
+  char byte = 0;
+  EXPECT_EQ(recv(*sockets.front(), &byte, 1, MSG_DONTWAIT), 0);
+}
+
 TEST_F(TransportTest, KeepsTheLatestDatagramsUntilConnectedAndReportsTheLoss) {
   std::vector<NodeId> lost_peers;
   DatagramPeer first(loop, kFirst, GetOptions(kFirst),

@@ -1,0 +1,72 @@
+#include "apps/godwitd/process_setup.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include <fmt/format.h>
+#include <malloc.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+namespace godwit::daemon {
+namespace {
+
+// Bounds the memory of connections and cached files where the hard limit is far above real use.
+constexpr std::size_t kMaxUsedDescriptorCount = 100'000;
+constexpr std::size_t kMinClientDescriptorCount = 256;
+// For the event loops, the cluster log, the replica and unauthenticated peer connections.
+constexpr std::size_t kFixedDescriptorCount = 128;
+// Two connections, their replacements, and the node's files in the cluster directory.
+constexpr std::size_t kDescriptorCountPerNode = 6;
+
+sigset_t GetStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+}  // namespace
+
+Result<DescriptorBudget, std::string> ComputeDescriptorBudget(std::size_t descriptor_limit,
+                                                              std::size_t node_count) {
+  const std::size_t reserved_count = kFixedDescriptorCount + kDescriptorCountPerNode * node_count;
+  if (descriptor_limit < reserved_count + kMinClientDescriptorCount) {
+    return Fail(fmt::format("the hard limit on open files (ulimit -Hn) is {}; expected at least {}",
+                            descriptor_limit, reserved_count + kMinClientDescriptorCount));
+  }
+  const std::size_t client_count =
+      std::min(descriptor_limit, kMaxUsedDescriptorCount) - reserved_count;
+  // The remaining tenth is for file operations in progress.
+  return DescriptorBudget{.connection_count = client_count * 6 / 10,
+                          .idle_file_count = client_count * 3 / 10};
+}
+
+std::size_t RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised_limit{.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
+  return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
+}
+
+void ConfigureProcess() {
+  const sigset_t stop_signals = GetStopSignals();
+  sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+  // The failed write reports these conditions.
+  signal(SIGPIPE, SIG_IGN);
+  signal(SIGXFSZ, SIG_IGN);
+  umask(0);
+  // By default glibc returns large buffers to the kernel, and each frame faults them in again.
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+}
+
+std::string WaitForStopSignal() {
+  const sigset_t signals = GetStopSignals();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  return signal_number == SIGINT ? "SIGINT" : "SIGTERM";
+}
+
+}  // namespace godwit::daemon

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "base/status.h"
+
+namespace godwit::daemon {
+
+// The descriptors that clients can make the daemon hold. The rest is reserved, because a node that
+// cannot open its cluster log loses its lease.
+struct DescriptorBudget {
+  std::size_t connection_count = 0;
+  std::size_t idle_file_count = 0;
+};
+
+// Divides `descriptor_limit`, or fails if it is too low for a cluster of `node_count` nodes.
+Result<DescriptorBudget, std::string> ComputeDescriptorBudget(std::size_t descriptor_limit,
+                                                              std::size_t node_count);
+
+// Raises RLIMIT_NOFILE to its hard limit, and returns it.
+std::size_t RaiseDescriptorLimit();
+
+// Sets the signal handling, umask and allocator options. Requires: the process has one thread.
+void ConfigureProcess();
+
+// Blocks until SIGINT or SIGTERM arrives, and returns its name. Requires: ConfigureProcess ran.
+std::string WaitForStopSignal();
+
+}  // namespace godwit::daemon

@@ -30,6 +30,14 @@ because only additions are applied and each candidate is verified on the storage
 must join without a gap, which detects programs that bypass the cluster, except within an interval
 or its tick; a scan after 10 s bounds that case.
 
+## A scan is not a snapshot
+
+The simulator lists a directory atomically, and `readdir` does not. On ext4, with 3,000 files and
+one name renamed between `case` and `CASE`, 2 of 2,707 lookups of `Case` found nothing: the entry had
+moved into the part of the directory that was already read. tmpfs missed none of 3,243. The listing
+now grows its buffer until one `getdents64` call, which holds the directory's lock, returns
+everything. Creations were never affected, because they hold the name lock.
+
 ## What it does not solve
 
 The first guess was that a per-node cache would serve `office-peak`. By arithmetic it cannot, if

@@ -85,6 +85,30 @@ SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, 
                       .change_time = ToWallTime(status.stx_ctime)};
 }
 
+// The kernel locks the directory for one call only. Between two calls, a rename can move an entry
+// into the part already read, so that neither of its names is returned. The listing therefore
+// starts again until the buffer has room for all of it.
+SystemResult<std::vector<DirectoryEntry>> ReadDirectoryEntries(int directory,
+                                                               std::size_t buffer_size = 96 *
+                                                                                         1024) {
+  const auto buffer = std::make_unique_for_overwrite<char[]>(buffer_size);
+  std::vector<DirectoryEntry> entries;
+  while (const ssize_t size = getdents64(directory, buffer.get(), buffer_size)) {
+    if (size < 0) return FailWithErrno();
+    if (size + sizeof(dirent64) > buffer_size) {
+      if (lseek(directory, 0, SEEK_SET) < 0) return FailWithErrno();
+      return ReadDirectoryEntries(directory, buffer_size * 8);
+    }
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.get() + offset);
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") entries.push_back({std::string(name), entry->d_ino});
+      offset += entry->d_reclen;
+    }
+  }
+  return entries;
+}
+
 // fchmod and futimens reject an O_PATH descriptor; its name under /proc works with every kind.
 std::string GetProcPath(Descriptor file) {
   return fmt::format("/proc/self/fd/{}", ToInteger(file));
@@ -223,19 +247,7 @@ class LinuxFileSystem final : public FileSystem {
     // Concurrent jobs share `directory`, so the listing needs a read position of its own.
     const int listing = openat(ToInteger(directory), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (listing < 0) return FailWithErrno();
-    const std::unique_ptr<DIR, int (*)(DIR*)> stream(fdopendir(listing), closedir);
-    if (stream == nullptr) {
-      const auto failure = FailWithErrno();
-      close(listing);
-      return failure;
-    }
-    std::vector<DirectoryEntry> entries;
-    for (errno = 0; const dirent* const entry = readdir(stream.get()); errno = 0) {
-      const std::string_view name = entry->d_name;
-      if (name != "." && name != "..") entries.push_back({std::string(name), entry->d_ino});
-    }
-    if (errno != 0) return FailWithErrno();
-    return entries;
+    return ReadDirectoryEntries(ToInteger(*ScopedDescriptor(*this, Descriptor{listing})));
   }
 
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,

@@ -42,7 +42,7 @@ def add_share_alias(session, name, **access_lists):
     """Exports the directory of the share "data" a second time, as `name`."""
     data = next(share for share in session.administer("share_list").shares if share.name == "data")
     share = {"name": name, "path": data.path, "file_system_id": data.file_system_id, **access_lists}
-    session.administer("share_set", share=share, create=True)
+    session.administer("share_set", create=True, **share)
 
 
 class Actor:

@@ -9,7 +9,8 @@ Call::Call(Session& session, proto::Request request, CallOptions options)
       request_(std::move(request)),
       options_(std::move(options)),
       start_time_(session.GetLoop().GetTime()),
-      lock_timeout_ms_(request_.lock().timeout_ms()) {
+      lock_timeout_ms_(request_.lock().timeout_ms()),
+      resume_timer_(session.GetLoop()) {
   session_.StartCall(*this);
 }
 
@@ -23,6 +24,13 @@ std::coroutine_handle<> Call::Finish(proto::Response& response) {
   state_ = State::kFinished;
   response_ = std::move(response);
   return awaiting_task_;
+}
+
+void Call::FinishWithError(const Error& error) {
+  proto::Response response;
+  response.set_status(ToInteger(error.status));
+  response.set_error_message(error.message);
+  resume_timer_.Start(0s, [task = Finish(response)] { task.resume(); });
 }
 
 Result<void, Error> CheckResponse(const proto::Response& response) {

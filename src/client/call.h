@@ -10,6 +10,7 @@
 #include "base/function.h"
 #include "base/time.h"
 #include "client/error.h"
+#include "effects/scheduler.h"
 #include "godwit/proto/client.pb.h"
 
 namespace godwit::client {
@@ -76,6 +77,8 @@ class [[nodiscard]] Call {
 
   // Returns the task to resume.
   std::coroutine_handle<> Finish(proto::Response& response);
+  // Resumes the task later, because it may destroy the session.
+  void FinishWithError(const Error& error);
 
   Session& session_;
   proto::Request request_;
@@ -87,6 +90,7 @@ class [[nodiscard]] Call {
   State state_ = State::kUnsent;
   bool is_cancelled_ = false;
   std::coroutine_handle<> awaiting_task_ = std::noop_coroutine();
+  Timer resume_timer_;
   Hook hook_;
 
   using List = boost::intrusive::list<Call, boost::intrusive::member_hook<Call, Hook, &Call::hook_>,

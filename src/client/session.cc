@@ -32,7 +32,7 @@ Session::Session(platform::EventLoop& loop, const Configuration& configuration,
                  SessionOptions options)
     : loop_(loop),
       configuration_(configuration),
-      options_(std::move(options)),
+      options_(options),
       silence_timeout_(kInitialSilenceTimeout),
       silence_timer_(loop),
       retry_timer_(loop) {}
@@ -72,19 +72,19 @@ Task<Result<proto::AdminResponse, Error>> Session::SendAdminRequest(proto::Admin
 void Session::StartCall(Call& call) {
   const std::size_t size = call.request_.ByteSizeLong() + call.options_.data.size();
   if (size <= kMaxRequestSize) return SubmitCall(call);
-  FailCall(call, {Status::kInvalidParameter,
-                  fmt::format("request_size={} is invalid; expected request_size <= {}", size,
-                              kMaxRequestSize)});
+  call.FinishWithError({Status::kInvalidParameter,
+                        fmt::format("request_size={} is invalid; expected request_size <= {}", size,
+                                    kMaxRequestSize)});
 }
 
 void Session::CancelCall(Call& call) {
-  if (call.state_ == Call::State::kUnsent) return FailCall(call, {Status::kCancelled});
+  if (call.state_ == Call::State::kUnsent) return call.FinishWithError({Status::kCancelled});
   if (channel_) SendCancel(call);
 }
 
 void Session::SubmitCall(Call& call) {
   if (call.options_.handle && call.options_.handle->epoch != epoch_) {
-    return FailCall(call, MakeLossError());
+    return call.FinishWithError(MakeLossError());
   }
   if (!channel_) {
     call.state_ = Call::State::kUnsent;
@@ -105,14 +105,6 @@ void Session::SubmitCalls(Call::List& calls) {
   Call::List batch;
   batch.swap(calls);
   while (!batch.empty()) batch.pop_front_and_dispose([this](Call* call) { SubmitCall(*call); });
-}
-
-void Session::FailCall(Call& call, const Error& error) {
-  proto::Response response;
-  response.set_status(ToInteger(error.status));
-  response.set_error_message(error.message);
-  // Not resumed here, because the task may destroy this session.
-  loop_.Post([task = call.Finish(response)] { task.resume(); });
 }
 
 void Session::ScheduleRetry(Call& call, Duration elapsed_time) {
@@ -152,7 +144,7 @@ void Session::HandleResponse(proto::Response& response) {
     ExplainTreeFailure(call->request_, response);
   if (HasStatus(response, Status::kRetry)) {
     const Duration elapsed_time = now - call->start_time_;
-    if (call->is_cancelled_) return FailCall(*call, {Status::kCancelled});
+    if (call->is_cancelled_) return call->FinishWithError({Status::kCancelled});
     // The request that needs a tree repeats the tree_connect.
     if (elapsed_time < options_.retry_timeout && !call->request_.has_tree_connect()) {
       return ScheduleRetry(*call, elapsed_time);
@@ -292,7 +284,7 @@ void Session::HandleLoss() {
   ReportEvent(SessionEvent::kLost);
   StartNextEpoch();
   sent_calls_.remove_and_dispose_if([](const Call& call) { return !IsSafeToRepeat(call.request_); },
-                                    [this](Call* call) { FailCall(*call, MakeLossError()); });
+                                    [](Call* call) { call->FinishWithError(MakeLossError()); });
   unsent_calls_.splice(unsent_calls_.begin(), retrying_calls_);
   unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);
   SubmitCalls(unsent_calls_);
@@ -310,12 +302,12 @@ void Session::StartNextEpoch() {
 void Session::FailAllCalls(const Error& error) {
   connector_.reset();
   for (Call::List* calls : {&sent_calls_, &retrying_calls_, &unsent_calls_}) {
-    while (!calls->empty()) FailCall(calls->front(), error);
+    while (!calls->empty()) calls->front().FinishWithError(error);
   }
 }
 
 void Session::ReportEvent(SessionEvent event) {
-  if (options_.event_handler) options_.event_handler(event);
+  if (event_handler_) event_handler_(event);
 }
 
 }  // namespace godwit::client

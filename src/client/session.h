@@ -26,8 +26,6 @@ struct SessionOptions {
   Duration connect_timeout = 60s;
   // How long a call repeats a request that gets kRetry. Zero gives kRetry to the caller.
   Duration retry_timeout = 60s;
-  // It must not destroy the session or start a call.
-  Function<void(SessionEvent)> event_handler;
 };
 
 // A user's session with a cluster. It connects for the first call and resumes on a new connection
@@ -41,6 +39,11 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   // `configuration` outlives the session.
   Session(platform::EventLoop& loop, const Configuration& configuration,
           SessionOptions options = {});
+
+  // `handler` must not destroy the session or start a call.
+  void SetEventHandler(Function<void(SessionEvent)> handler) {
+    event_handler_ = std::move(handler);
+  }
 
   // Optional: reports a wrong password or an unreachable cluster before the first real call.
   Task<Result<void, Error>> Connect();
@@ -73,7 +76,6 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void CancelCall(Call& call);
   void SubmitCall(Call& call);
   void SubmitCalls(Call::List& calls);
-  void FailCall(Call& call, const Error& error);
   void ScheduleRetry(Call& call, Duration elapsed_time);
 
   Tree* FindTree(const proto::Request& request);
@@ -103,6 +105,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   platform::EventLoop& loop_;
   const Configuration& configuration_;
   SessionOptions options_;
+  Function<void(SessionEvent)> event_handler_;
 
   std::uint32_t epoch_ = 0;
   std::uint32_t loss_count_ = 0;

@@ -21,9 +21,16 @@ struct Command::Program {
     client::Session session(loop, *configuration,
                             {.node = node, .connect_timeout = *timeout, .retry_timeout = *timeout});
     Context context{*configuration, session, node, *timeout, is_json};
-    return client::RunTask(loop, run(context)).map([&] { exit_code = context.exit_code; });
+    CommandResult result = client::RunTask(loop, run(context));
+    // Waits for the release, so that the user's next command cannot conflict with this one.
+    if (result || result.error().status != Status::kSessionLost) {
+      std::ignore = client::RunTask(loop, session.LogOff());
+    }
+    exit_code = context.exit_code;
+    return result;
   }
 
+  std::vector<std::string> unparsed_words;  // In reverse order, as CLI11 consumes them.
   std::string configuration_path;
   std::optional<NodeId> node;
   double timeout_seconds = 20;  // Longer than any failover.
@@ -33,6 +40,8 @@ struct Command::Program {
 };
 
 int Command::RunProgram(int argument_count, char** arguments, void (*define_commands)(Command)) {
+  // The server reports a name that is not UTF-8; Protocol Buffers need not print it as well.
+  const google::protobuf::LogSilencer log_silencer;
   Program program;
   CLI::App parser("Uses and administers a Godwit cluster.", "godwit");
   parser.fallthrough();
@@ -50,7 +59,9 @@ int Command::RunProgram(int argument_count, char** arguments, void (*define_comm
 
   CommandResult result;
   try {
-    parser.parse(argument_count, arguments);
+    program.unparsed_words.assign(std::reverse_iterator(arguments + argument_count),
+                                  std::reverse_iterator(arguments + 1));
+    parser.parse(program.unparsed_words);
     result = program.action();
     if (result && std::fflush(stdout) != 0) result = FailSystemCall("write", "standard output");
   } catch (const CLI::ParseError& error) {
@@ -91,10 +102,26 @@ void Command::AddOption(const std::string& name, Value& value, const std::string
   CLI::Option& option = *parser_->add_option(name.substr(0, space_index), value, description);
   option.required(is_required)->type_name(is_positional ? "" : name.substr(space_index + 1));
   if (!is_positional) option.allow_extra_args(false);
+  if constexpr (std::is_constructible_v<std::optional<double>, Value>) {
+    // CLI11 would convert "-1" to the largest unsigned value.
+    option.check([](const std::string& text) {
+      return text.starts_with('-') ? text + " is invalid; expected a non-negative number" : "";
+    });
+  }
 }
 
 void Command::AddFlag(const std::string& name, bool& value, const std::string& description) {
   parser_->add_flag(name, value, description);
+}
+
+void Command::AddTrailingArguments(std::vector<std::string>& values) {
+  // As a positional argument, "[a,b]" would become two values.
+  parser_->preparse_callback([&words = program_->unparsed_words, &values](std::size_t) {
+    const auto separator = std::find(words.rbegin(), words.rend(), "--");
+    if (separator == words.rend()) return;
+    values.assign(separator + 1, words.rend());
+    words.erase(words.begin(), separator.base());
+  });
 }
 
 Result<Duration, Error> ConvertSeconds(std::string_view name, double seconds) {
@@ -112,6 +139,7 @@ template void Command::AddOption(Text, std::optional<std::string>&, Text, bool);
 template void Command::AddOption(Text, std::vector<std::string>&, Text, bool);
 template void Command::AddOption(Text, std::uint32_t&, Text, bool);
 template void Command::AddOption(Text, std::uint64_t&, Text, bool);
+template void Command::AddOption(Text, std::optional<std::uint64_t>&, Text, bool);
 template void Command::AddOption(Text, std::optional<double>&, Text, bool);
 template void Command::AddOption(Text, std::optional<std::uint32_t>&, Text, bool);
 template void Command::AddOption(Text, std::optional<bool>&, Text, bool);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "apps/godwit/errors.h"
 #include "client/session.h"
@@ -64,6 +65,8 @@ class Command {
   void AddOption(const std::string& name, Value& value, const std::string& description,
                  bool is_required = false);
   void AddFlag(const std::string& name, bool& value, const std::string& description);
+  // `values` receives the words after "--" exactly as they are.
+  void AddTrailingArguments(std::vector<std::string>& values);
 
  private:
   struct Program;

@@ -5,6 +5,9 @@
 // One function per command group. AddFileCommands is in file_commands.cc, and so on.
 namespace godwit::cli {
 
+void AddFileCommands(Command root);
+void AddTransferCommands(Command root);
+void AddLockCommands(Command root);
 void AddNodeCommands(Command root);
 void AddClusterCommands(Command root);
 void AddUserCommands(Command root);

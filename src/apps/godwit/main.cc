@@ -4,6 +4,9 @@ namespace godwit::cli {
 namespace {
 
 void AddCommands(Command root) {
+  AddFileCommands(root);
+  AddTransferCommands(root);
+  AddLockCommands(root);
   AddNodeCommands(root);
   AddClusterCommands(root);
   AddUserCommands(root);

@@ -16,6 +16,11 @@ sigset_t MakeSignalSet(std::initializer_list<int> signals) {
   return set;
 }
 
+void UnblockAllSignals() {
+  const sigset_t no_signals = MakeSignalSet({});
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+}
+
 Result<pid_t, Error> StartProcess(std::vector<std::string> command, Callback prepare_child) {
   const pid_t parent = getpid();
   const pid_t child = fork();
@@ -27,8 +32,7 @@ Result<pid_t, Error> StartProcess(std::vector<std::string> command, Callback pre
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(EXIT_FAILURE);
   if (prepare_child) prepare_child();
-  const sigset_t no_signals = MakeSignalSet({});
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  UnblockAllSignals();
   execvp(command.front().c_str(), platform::MakeArgumentVector(command).data());
   const int error = errno;
   fmt::print(stderr, "godwit: cannot run {:?}: {}\n", command.front(),

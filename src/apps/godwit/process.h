@@ -12,6 +12,8 @@ namespace godwit::cli {
 
 sigset_t MakeSignalSet(std::initializer_list<int> signals);
 
+void UnblockAllSignals();
+
 // Starts `command`, found through PATH, in its own process group and with no signal blocked. The
 // kernel kills it if this process dies. `prepare_child` runs in the child before exec. If exec
 // fails, the child prints why and exits with 127 or 126, as a shell's does.

@@ -1,0 +1,150 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "apps/godwit/commands.h"
+#include "apps/godwit/local_file.h"
+#include "apps/godwit/progress_line.h"
+#include "apps/godwit/remote_path.h"
+#include "platform/random.h"
+
+namespace godwit::cli {
+namespace {
+
+using platform::UniqueDescriptor;
+
+constexpr std::string_view kStandardStream = "-";
+
+struct TransferArguments {
+  std::string source;
+  std::string destination = ".";
+};
+
+CommandTask DownloadContents(const client::File& file,
+                             Function<CommandResult(std::string_view)> write_chunk) {
+  const std::uint64_t size = file.GetOpenResponse().info().size();
+  ProgressLine progress(size);
+  // Read to the end of the file, because another node's cached size can be outdated.
+  co_return co_await file.ReadChunks(0, INT64_MAX, [&](const std::string& chunk) {
+    progress.AddBytes(chunk.size());
+    return write_chunk(chunk);
+  });
+}
+
+// For standard output, pipes and devices, which cannot be replaced.
+CommandTask DownloadToStream(const client::File& file, const std::string& path) {
+  const UniqueDescriptor stream(path == kStandardStream ? dup(STDOUT_FILENO)
+                                                        : open(path.c_str(), O_WRONLY));
+  if (!stream.IsOpen()) co_return FailSystemCall("open", path);
+  co_return co_await DownloadContents(
+      file, [&](std::string_view chunk) { return WriteBytes(*stream, chunk, path); });
+}
+
+// Returns the mode of an existing file, or else the one that a new file would get.
+mode_t GetReplacementMode(const std::filesystem::path& path) {
+  if (struct stat attributes{}; stat(path.c_str(), &attributes) == 0) {
+    return attributes.st_mode & ACCESSPERMS;
+  }
+  const mode_t mask = umask(0);
+  umask(mask);
+  return DEFFILEMODE & ~mask;
+}
+
+CommandTask DownloadToPath(const client::File& file, std::filesystem::path path) {
+  if (path == kStandardStream || is_other(status(path))) {
+    co_return co_await DownloadToStream(file, path);
+  }
+  auto output = FileReplacement::Create(weakly_canonical(path), GetReplacementMode(path));
+  if (!output) co_return Fail(output.error());
+  const auto result = co_await DownloadContents(
+      file, [&](std::string_view chunk) { return output->AppendBytes(chunk); });
+  co_return result.and_then([&] { return output->Commit(); });
+}
+
+CommandTask GetFile(Context& context, const TransferArguments& arguments) {
+  const RemotePath source = RemotePath::Parse(arguments.source);
+  // Denying writers makes the copy one version of the file.
+  const auto file =
+      co_await source.GetShare(context.session)
+          .Open(source.path, {.share_access = proto::SHARE_ACCESS_READ | proto::SHARE_ACCESS_DELETE,
+                              .kind = proto::OpenRequest::REGULAR_FILE});
+  if (!file) co_return FailOperation("get", arguments.source, file.error());
+  std::filesystem::path destination = arguments.destination;
+  if (is_directory(destination)) destination /= source.GetFileName();
+  const auto result = co_await DownloadToPath(*file, destination);
+  if (!result) co_return FailOperation("get", arguments.source, result.error());
+  co_return {};
+}
+
+CommandTask SetDeletePending(const client::File& file, bool is_pending) {
+  proto::SetInfoRequest changes;
+  changes.set_is_delete_pending(is_pending);
+  return file.SetInfo(std::move(changes));
+}
+
+CommandTask UploadContents(int input, const std::string& input_name, const client::File& file) {
+  struct stat attributes{};
+  fstat(input, &attributes);
+  ProgressLine progress(attributes.st_size);
+  co_return co_await file.WriteChunks(0, [&](std::string& buffer) {
+    return ReadBytes(input, client::kMaxTransferSize, buffer, input_name).map([&] {
+      progress.AddBytes(buffer.size());
+      return std::string_view(buffer);
+    });
+  });
+}
+
+// The destination changes only by the rename of a complete, saved file. Until then that file is
+// delete-pending, so the server removes it even if this process is killed.
+CommandTask UploadToPath(client::Session& session, int input, const std::string& input_name,
+                         const RemotePath& destination) {
+  const std::string name = fmt::format(".godwit-{:016x}", platform::GenerateRandomInteger());
+  const auto file = co_await destination.GetShare(session).Open(
+      destination.GetSibling(name).path,
+      {.access = proto::ACCESS_RIGHT_WRITE_DATA | proto::ACCESS_RIGHT_DELETE,
+       .share_access = proto::SHARE_ACCESS_NONE,
+       .disposition = proto::OpenRequest::CREATE});
+  if (!file) co_return Fail(file.error());
+  CommandResult result = co_await SetDeletePending(*file, true);
+  if (result) result = co_await UploadContents(input, input_name, *file);
+  if (result) result = co_await file->Flush();
+  if (result) result = co_await SetDeletePending(*file, false);
+  if (result) result = co_await file->Rename(destination.path, true);
+  if (result) co_return co_await file->Close();
+  // By name, because a rename that reports a storage error may have taken effect.
+  std::ignore = co_await file->Close();
+  std::ignore = co_await destination.GetShare(session).Remove(destination.GetSibling(name).path);
+  co_return result;
+}
+
+CommandTask PutFile(Context& context, const TransferArguments& arguments) {
+  const std::string& source = arguments.source;
+  const UniqueDescriptor input(source == kStandardStream ? dup(STDIN_FILENO)
+                                                         : open(source.c_str(), O_RDONLY));
+  if (!input.IsOpen()) co_return FailSystemCall("open", source);
+  const auto destination = co_await ResolveDestination(context.session, arguments.destination,
+                                                       std::filesystem::path(source).filename());
+  if (!destination) co_return FailOperation("put", arguments.destination, destination.error());
+  const auto result = co_await UploadToPath(context.session, *input, source, *destination);
+  if (!result) co_return FailOperation("put", destination->ToString(), result.error());
+  co_return {};
+}
+
+}  // namespace
+
+void AddTransferCommands(Command root) {
+  Command get = root.AddCommand("get", "Copy a file from a share",
+                                "godwit get data/cad/frame.asm\ngodwit get data/notes.txt - | wc");
+  auto& get_arguments = get.SetAction(GetFile);
+  get.AddRequired("SOURCE", get_arguments.source, "SHARE/PATH");
+  get.AddOption("DESTINATION", get_arguments.destination,
+                "A local file or directory (default: .), or - for standard output");
+
+  Command put = root.AddCommand("put", "Copy a file to a share",
+                                "godwit put frame.asm data/cad\ndate | godwit put - data/now.txt");
+  auto& put_arguments = put.SetAction(PutFile);
+  put.AddRequired("SOURCE", put_arguments.source, "A local file, or - for standard input");
+  put.AddRequired("DESTINATION", put_arguments.destination, "SHARE/PATH of a file or directory");
+}
+
+}  // namespace godwit::cli

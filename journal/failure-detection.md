@@ -30,3 +30,5 @@ partial partition must evict the fewest nodes. The scripted cases are in `tests/
   so nobody had read its counter, and the lease wait began only at the eviction. Suspended peers are
   now polled too.
 - A request for a new view was never cleared, and produced views without end.
+- A restarted daemon crashed when a heartbeat arrived before it had set its receiver. The simulated
+  network dropped such datagrams and hid the bug; it no longer does.

@@ -38,7 +38,10 @@ Membership::Membership(Environment environment, Options options, Storage& storag
           [this](Time expiry) { HandleLease(expiry); }),
       election_(context_, detector_, monitor_, fencer_, admission_,
                 [this] { lease_keeper_.RequestRenewal(); }),
-      tick_timer_(environment.scheduler) {}
+      tick_timer_(environment.scheduler) {
+  transport.SetReceiver(
+      [this](Member sender, std::string_view payload) { HandleMessage(sender, payload); });
+}
 
 void Membership::Start() { tasks_.Spawn(RegisterAndJoin()); }
 
@@ -97,16 +100,14 @@ Task<> Membership::RegisterAndJoin() {
   }
   registration_ = std::move(*registration);
   HandleState(std::move(state));
-  context_.transport.SetReceiver(
-      [this](Member sender, std::string_view payload) { HandleMessage(sender, payload); });
-  monitor_.Start(registration_);
+  monitor_.Start(*registration_);
   lease_keeper_.Start();
   HandleTick();
 }
 
 Task<> Membership::RemovePredecessorFiles() {
   const auto removed = co_await context_.RunIncarnationJob([this](const Directory& directory) {
-    return RemovePredecessors(directory, context_.identity, registration_);
+    return RemovePredecessors(directory, context_.identity, *registration_);
   });
   if (!removed) warning_.Log(context_, removed.error().message);
 }
@@ -187,7 +188,7 @@ void Membership::HandleLease(Time expiry) {
 }
 
 void Membership::HandleMessage(Member sender, std::string_view payload) {
-  if (context_.is_stopped) return;
+  if (!registration_ || context_.is_stopped) return;
   proto::MembershipMessage message;
   if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return warning_.Log(context_, fmt::format("node {} sent a malformed message", sender.id));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -35,12 +36,13 @@ struct Listener {
 // the control loop, to which `environment`, `storage` and `transport` belong.
 class Membership {
  public:
-  // Only posts to `record_scheduler`, to detect that the record loop is stuck.
+  // Sets the transport's receiver. Only posts to `record_scheduler`, to detect that the record loop
+  // is stuck.
   Membership(Environment environment, Options options, Storage& storage,
              DatagramTransport& transport, Host& host, Scheduler& record_scheduler,
              Listener listener);
 
-  // Sets the transport's receiver and starts to join.
+  // Starts to join the cluster.
   void Start();
 
   // A hint that a connection to `peer` closed: looks for proof of its death at short intervals.
@@ -90,7 +92,7 @@ class Membership {
   LeaseKeeper lease_keeper_;
   Election election_;
 
-  Registration registration_;
+  std::optional<Registration> registration_;  // Until it is set, messages are dropped.
   Timer tick_timer_;
   Time next_heartbeat_time_;
   Duration record_probe_time_{};  // On the running clock.

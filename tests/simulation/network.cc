@@ -50,7 +50,7 @@ void Network::SendDatagram(Member sender, NodeId recipient, std::string_view pay
   events_.Schedule(DrawLatency(),
                    [this, sender, recipient, bytes = std::string(payload)]() mutable {
                      Endpoint* endpoint = FindEndpoint(recipient);
-                     if (endpoint == nullptr || !endpoint->datagram_.receiver) return;
+                     if (endpoint == nullptr) return;
                      endpoint->control_loop_.Post([endpoint, sender, datagram = std::move(bytes)] {
                        endpoint->datagram_.receiver(sender, datagram);
                      });

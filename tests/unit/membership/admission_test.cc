@@ -164,6 +164,17 @@ TEST(AdmissionTest, RefusesUnmountedStorage) {
   EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr("/unmounted"));
 }
 
+TEST(AdmissionTest, IgnoresHeartbeatsThatArriveBeforeRegistration) {
+  TestCluster cluster(3, kStorage);
+  cluster.StartAllNodes();
+  cluster.CrashNode(2);
+  const auto stall = cluster.StallStorage(NodeId{2});
+  cluster.StartNode(2);
+  cluster.RunFor(1s);
+  cluster.EndStall(stall);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 1s));
+}
+
 TEST(AdmissionTest, AdmitsNoJoinerDuringRecovery) {
   TestCluster cluster(2);
   cluster.completes_recoveries = false;

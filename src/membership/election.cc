@@ -74,19 +74,35 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
     health.has_failed |= round_.failed_ids.contains(member.id);
   }
   EvictionPlan plan = PlanEvictions(members, context_.self.id, context_.GetView().recovery_master);
+  const bool is_confirmed = ConfirmReports(members, plan.evicted_ids);
   if (plan.evicted_ids.empty()) {
     round_.eviction_wait_start.reset();
     return plan.evicted_ids;
   }
   const Duration now = context_.running_clock.GetElapsed();
   if (!round_.eviction_wait_start) round_.eviction_wait_start = now;
-  const bool relies_on_reports = std::ranges::any_of(members, [&](const MemberHealth& member) {
-    return !member.is_dead && std::ranges::binary_search(plan.evicted_ids, member.id);
-  });
-  if (relies_on_reports && context_.running_clock.HasResumedRecently())
-    plan.delay = kSuspicionTimeout;
-  if (now - *round_.eviction_wait_start < plan.delay) return std::nullopt;
+  if (!is_confirmed || now - *round_.eviction_wait_start < plan.delay) return std::nullopt;
   return plan.evicted_ids;
+}
+
+// A member that this node hears is evicted only for a link that stays failed through new reports.
+// Older ones may be about a node that has resumed since, and would cost its accuser the membership.
+bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
+                              const std::vector<NodeId>& evicted_ids) {
+  const bool relies_on_reports = std::ranges::any_of(members, [&](const MemberHealth& member) {
+    return member.has_report && !member.is_dead && !member.has_failed &&
+           std::ranges::binary_search(evicted_ids, member.id);
+  });
+  if (!relies_on_reports) {
+    round_.report_wait_start.reset();
+    return true;
+  }
+  const Duration now = context_.running_clock.GetElapsed();
+  if (!round_.report_wait_start) round_.report_wait_start = now;
+  const Duration delay = context_.running_clock.HasResumedRecently()
+                             ? kSuspicionTimeout
+                             : 2 * GetHeartbeatInterval(members.size());
+  return now - *round_.report_wait_start >= delay;
 }
 
 View Election::BuildView(const std::vector<NodeId>& evicted_ids,

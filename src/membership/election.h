@@ -34,13 +34,17 @@ class Election {
     bool is_recovered = false;
     bool is_new_view_requested = false;
     std::set<NodeId> failed_ids;
-    std::optional<Duration> eviction_wait_start;  // On the running clock.
+    // Both on the running clock.
+    std::optional<Duration> eviction_wait_start;
+    std::optional<Duration> report_wait_start;
   };
 
   std::optional<cluster_log::View> PlanTakeover();
   std::optional<cluster_log::View> PlanSuccessor();
   // Returns nullopt while the delay of a planned eviction runs.
   std::optional<std::vector<NodeId>> SelectEvictions();
+  bool ConfirmReports(const std::vector<MemberHealth>& members,
+                      const std::vector<NodeId>& evicted_ids);
   cluster_log::View BuildView(const std::vector<NodeId>& evicted_ids,
                               std::vector<Member> joiners) const;
   Task<> AppendView(cluster_log::View view);

@@ -25,6 +25,10 @@ class LeaseKeeper {
   // Keeps a node alive through a storage outage, where that is safe.
   void PostponeKillTimer();
 
+  // A joiner can stop after the view that admits it and before its first renewal. Its death can
+  // then be proven only if its timer is already armed.
+  void ArmJoinerKillTimer() { ArmKillTimer(context_.GetTime() + kLeaseDuration + kKillDelay); }
+
  private:
   Task<> RenewPeriodically();
   Task<> RenewLease();

@@ -131,6 +131,7 @@ void Membership::HandleTick() {
     lease_keeper_.PostponeKillTimer();
     fencer_.HandleTick();
   } else {
+    lease_keeper_.ArmJoinerKillTimer();
     joiner_.RequestAdmission();
   }
   election_.ProposeIfDue();

@@ -77,8 +77,8 @@ void SessionManager::AttachSession(Session& session, Attachment attachment) {
 
 void SessionManager::DetachSession(Session& session) {
   session.attachment_.link = nullptr;
-  // The clock's current interval began before now, so it does not count.
-  session.expiry_time_ = serving_time_ + kServingClockInterval + context_.limits.resume_timeout;
+  // The clock's current interval began before now, and one in which a pause begins counts in full.
+  session.expiry_time_ = serving_time_ + 2 * kServingClockInterval + context_.limits.resume_timeout;
   expiry_queue_.emplace_back(session.expiry_time_, session.GetId());
   if (!serving_clock_timer_.IsPending()) AdvanceServingClock();
 }

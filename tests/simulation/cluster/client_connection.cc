@@ -145,7 +145,8 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
   response.set_status(ToInteger(status));
   simulation_.GetEventQueue().AddToTrace(response.status());
   cluster_.CountAnswer(status);
-  if (status != Status::kRetry && daemon_.GetHistory().death_generation) {
+  // The answer to a cancel request is constant, so it states nothing about the cluster.
+  if (status != Status::kRetry && !request.has_cancel() && daemon_.GetHistory().death_generation) {
     cluster_.ReportViolation(fmt::format(
         "a node answered after it was declared dead: session={} request={}", index_, request.id()));
   }

@@ -56,7 +56,7 @@ class DocumentWorkload final : public Workload {
     const Duration latest_save_time = latest_save_time_;
     auto handle = co_await session.Open({.path = kPath, .access = kReadAccess});
     if (!handle) {
-      if (handle.error() != Status::kSessionLost && handle.error() != Status::kRetry) {
+      if (!session.IsLost() && handle.error() != Status::kRetry) {
         cluster_.ReportViolation(
             fmt::format("a document cannot be opened: status={}", GetStatusName(handle.error())));
       }

@@ -67,7 +67,12 @@ Duration GetCertainWaitEnd(const Acquisition& waiter) {
 // Returns true if `other` may have been granted or waiting at some time during `request`.
 bool IsPossiblyPresent(const Acquisition& other, const Acquisition& request) {
   if (other.request_time > request.answer_time) return false;
-  if (IsRefused(other) && other.timeout == Duration::zero()) return false;
+  // A lock request without a timeout waits only behind I/O, and is then granted, unless a recovery
+  // restarts it.
+  if (IsRefused(other) && other.timeout == Duration::zero() &&
+      !(IsLock(other) && other.answer_generation > other.request_generation)) {
+    return false;
+  }
   const SessionHistory& session = *other.session;
   if (session.death_generation && request.request_generation >= session.death_generation)
     return false;

@@ -123,6 +123,17 @@ TEST(PauseTest, ResumedMasterDoesNotPreferDeadNodeToItsAccuser) {
   EXPECT_TRUE(cluster.latest_view.HasMember(accuser));
 }
 
+TEST_P(ElectionTest, OutdatedReportEvictsNobody) {
+  cluster_.GetNetwork().SetLatency(1ms, 100ms);
+  for (Duration outage = 2700ms; outage <= 3s; outage += 10ms) {
+    cluster_.CutLinks({22}, {23});
+    cluster_.RunFor(outage);
+    cluster_.RestoreLinks();
+    cluster_.RunFor(1s);
+  }
+  ExpectSurvivors(all_, 0s);
+}
+
 TEST_P(ElectionTest, MajorityWinsPartitionAndLosersRejoinAfterIt) {
   ASSERT_LT(GetMaster(), 11);
   cluster_.Partition(MakeRange(0, 11), MakeRange(11, 24));

@@ -130,6 +130,20 @@ TEST(FencingTest, SuspendedNodeThatHearsNoMajorityIsKilled) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 4500ms));
 }
 
+TEST(FencingTest, NodePausedBeforeItsFirstLeaseIsKilled) {
+  TestCluster cluster(2);
+  cluster.StartNode(0);
+  ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+  cluster.StartNode(1);
+  cluster.nodes[1].is_supervised = false;
+  cluster.GetVolume().SetFaultInjector([&](const simulation::FileCall& call) {
+    if (call.operation == simulation::FileOperation::kLink) cluster.GetDaemon(1).process.Pause();
+    return std::nullopt;
+  });
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.members.size() == 2; }));
+  EXPECT_TRUE(cluster.WaitForMembers({0}, 5s));
+}
+
 TEST(FencingTest, NewMasterDoesNotRestartLeaseWait) {
   TestCluster cluster(5, kStorage);
   cluster.StartAllNodes();

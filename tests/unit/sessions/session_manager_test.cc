@@ -33,6 +33,16 @@ TEST_F(SessionManagerTest, RestartsTimeoutAfterResume) {
   ExpectReleaseAfter(10s);
 }
 
+TEST_F(SessionManagerTest, PauseDoesNotShortenTimeout) {
+  manager.DetachSession(*session);
+  simulation.RunFor(9901ms);
+  first.process.Pause();
+  simulation.RunFor(2s);
+  first.process.Resume();
+  simulation.RunFor(98ms);
+  EXPECT_TRUE(IsFileOpen());
+}
+
 TEST_F(SessionManagerTest, StopsTimeoutWhileFrozen) {
   manager.DetachSession(*session);
   simulation.RunFor(4s);

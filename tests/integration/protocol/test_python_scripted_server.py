@@ -1,0 +1,92 @@
+"""The Python client against a scripted server, for answers that a cluster gives only rarely."""
+
+import concurrent.futures
+import socket
+import ssl
+import struct
+
+import pytest
+
+import godwit
+from godwit import Status
+from godwit.proto.client_pb2 import Request, Response
+from protocol.raw_client import encode_frame
+
+
+class ScriptedServer:
+    """Serves one connection at a time, with a real node's certificate."""
+
+    def __init__(self, cluster, exit_stack):
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        node_directory = cluster.directory / "nodes" / "0"
+        self._context.load_cert_chain(node_directory / "node.pem", node_directory / "node.key")
+        self._exit_stack = exit_stack
+        self._listener = exit_stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self._listener.settimeout(30)
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+
+    def accept_session(self, node_id):
+        """Returns the session_setup or session_resume request."""
+        connection = self._context.wrap_socket(self._listener.accept()[0], server_side=True)
+        self._socket = self._exit_stack.enter_context(connection)
+        self._input = self._exit_stack.enter_context(connection.makefile("rb"))
+        self.answer_request()
+        return self.answer_request(session={"resume_token": b"token", "node_id": node_id})
+
+    def answer_request(self, **fields):
+        request = Request.FromString(self._input.read(*struct.unpack(">I", self._input.read(4))))
+        self.send_response(id=request.id, **fields)
+        return request
+
+    def send_response(self, **fields):
+        self._socket.sendall(encode_frame(Response(**fields).SerializeToString()))
+
+
+@pytest.fixture
+def executor():
+    with concurrent.futures.ThreadPoolExecutor() as thread_pool:
+        yield thread_pool
+
+
+@pytest.fixture
+def server(cluster, exit_stack):
+    return ScriptedServer(cluster, exit_stack)
+
+
+@pytest.fixture
+def connect_to_server(cluster, executor, server, tmp_path):
+    config_path = tmp_path / "client.toml"
+    config_path.write_text(
+        f"ca_file = '{cluster.directory}/tls/ca.pem'\npublic_addresses = ['{server.address}']\n"
+    )
+
+    def connect_client(**options):
+        future = executor.submit(godwit.connect, config_path, user="a", password="b", **options)
+        server.accept_session(node_id=0)
+        return future.result()
+
+    return connect_client
+
+
+def test_retry_repeats_request_with_new_id(executor, server, connect_to_server):
+    future = executor.submit(connect_to_server().commit, "settings", put={b"key": b"value"})
+    refused = server.answer_request(status=Status.FILE_NOT_AVAILABLE)
+    accepted = server.answer_request()
+    future.result()
+    assert accepted.id > refused.id
+    assert accepted.admin == refused.admin
+
+
+def test_retry_is_raised_if_disabled(executor, server, connect_to_server):
+    future = executor.submit(connect_to_server(retry=False).echo)
+    server.answer_request(status=Status.FILE_NOT_AVAILABLE)
+    assert isinstance(future.exception(), godwit.Retry)
+
+
+def test_idle_session_follows_move(cluster, exit_stack, server, connect_to_server):
+    client = connect_to_server()
+    new_server = ScriptedServer(cluster, exit_stack)
+    server.send_response(session_moved={"address": new_server.address})
+    assert new_server.accept_session(node_id=7).session_resume.resume_token == b"token"
+    assert new_server.answer_request().HasField("echo")
+    assert client.node_id == 7

@@ -94,6 +94,16 @@ CommandTask UploadContents(int input, const std::string& input_name, const clien
   });
 }
 
+// The final rename would also refuse an open file, but late and only with "access denied".
+CommandTask CheckNotInUse(client::Session& session, const RemotePath& remote) {
+  const auto file = co_await remote.GetShare(session).Open(
+      remote.path,
+      {.access = proto::ACCESS_RIGHT_DELETE, .share_access = proto::SHARE_ACCESS_NONE});
+  if (file) co_return co_await file->Close();
+  if (file.error().status == Status::kObjectNameNotFound) co_return {};
+  co_return Fail(file.error());
+}
+
 // The destination changes only by the rename of a complete, saved file. Until then that file is
 // delete-pending, so the server removes it even if this process is killed.
 CommandTask UploadToPath(client::Session& session, int input, const std::string& input_name,
@@ -125,7 +135,8 @@ CommandTask PutFile(Context& context, const TransferArguments& arguments) {
   const auto destination = co_await ResolveDestination(context.session, arguments.destination,
                                                        std::filesystem::path(source).filename());
   if (!destination) co_return FailOperation("put", arguments.destination, destination.error());
-  const auto result = co_await UploadToPath(context.session, *input, source, *destination);
+  CommandResult result = co_await CheckNotInUse(context.session, *destination);
+  if (result) result = co_await UploadToPath(context.session, *input, source, *destination);
   if (!result) co_return FailOperation("put", destination->ToString(), result.error());
   co_return {};
 }

@@ -1,0 +1,1 @@
+godwit_add_test(client SOURCES session_test.cc DEPENDS godwit::client)

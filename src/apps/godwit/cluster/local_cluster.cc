@@ -157,7 +157,7 @@ class NodeStarter {
       // Repeated, because the supervisor of a node that was just killed may still be exiting.
       if (auto started = StartMissingSupervisors(); !started) return started;
       const auto status = QueryClusterStatus(configuration, id, kQueryTimeout);
-      if (status && AreAllActive(*status)) return {};
+      if (status && AreAllActive(*status) && DoOtherNodesAgree(configuration, *status)) return {};
       if (platform::ReadBootClock() > deadline) {
         return FailWithLog(
             id, fmt::format("is not ready after {} s ({})", kStartTimeout / 1s,
@@ -189,6 +189,17 @@ class NodeStarter {
              return node.state() == "active" &&
                     std::ranges::binary_search(ids_, static_cast<NodeId>(node.id()));
            });
+  }
+
+  // They learn of a new member from its next heartbeat. One that does not answer is ignored.
+  bool DoOtherNodesAgree(const client::Configuration& configuration,
+                         const proto::ClusterStatusResponse& status) const {
+    return std::ranges::all_of(status.nodes(), [&](const auto& node) {
+      const auto id = static_cast<NodeId>(node.id());
+      if (node.state() != "active" || std::ranges::binary_search(ids_, id)) return true;
+      const auto other_status = QueryClusterStatus(configuration, id, kQueryTimeout);
+      return !other_status || AreAllActive(*other_status);
+    });
   }
 
   CommandResult FailWithLog(NodeId id, std::string_view problem) const {

@@ -1,0 +1,178 @@
+#include "client/session.h"
+
+#include <gmock/gmock.h>
+
+#include "base/check.h"
+#include "client/file.h"
+#include "platform/certificates.h"
+#include "unit/client/scripted_node.h"
+
+namespace godwit::client {
+namespace {
+
+using platform::TlsContext;
+using testing::ElementsAre;
+
+// Returns the contexts of a client and of a server.
+std::pair<TlsContext, TlsContext> CreateTlsContexts() {
+  std::string name = testing::TempDir() + "client-test-XXXXXX";
+  const std::filesystem::path directory = mkdtemp(name.data());
+  const platform::CertificateFiles authority{directory / "ca.pem", directory / "ca.key"};
+  const platform::CertificateFiles node{directory / "node.pem", directory / "node.key"};
+  EXPECT_TRUE(platform::CreateCertificateAuthority(authority));
+  EXPECT_TRUE(platform::CreateNodeCertificate(authority, NodeId{0}, node));
+  std::pair contexts{
+      TlsContext::CreateForClient(authority.certificate).value(),
+      TlsContext::CreateForServer({authority.certificate, node.certificate, node.private_key})
+          .value()};
+  remove_all(directory);
+  return contexts;
+}
+
+Status GetStatus(Call& call) {
+  return static_cast<Status>(call.operator co_await().await_resume().status());
+}
+
+class SessionTest : public testing::Test {
+ protected:
+  void RunUntil(const std::function<bool()>& condition) {
+    const Time deadline = loop.GetTime() + 30s;
+    while (!condition()) {
+      GODWIT_CHECK(loop.GetTime() < deadline, "the condition is false after 30 s");
+      loop.StartTimer(loop.GetTime() + 1ms, [this] { loop.Stop(); });
+      loop.Run();
+    }
+  }
+
+  proto::Request ReceiveRequest(ScriptedNode& recipient) {
+    RunUntil([&] { return !recipient.requests.empty(); });
+    proto::Request request = recipient.requests.front();
+    recipient.requests.pop_front();
+    return request;
+  }
+
+  Status WaitForStatus(Call& call) {
+    RunUntil([&] { return call.IsFinished(); });
+    return GetStatus(call);
+  }
+
+  Call StartStat() {
+    proto::Request request;
+    request.mutable_stat()->set_tree_id(session.GetTreeId("data"));
+    return {session, request};
+  }
+
+  Call StartRemove() {
+    proto::Request request;
+    request.mutable_remove()->set_tree_id(session.GetTreeId("data"));
+    return {session, request};
+  }
+
+  void SetUp() override {
+    other_node.resume_status = Status::kRetry;
+    session.SetEventHandler([this](SessionEvent event) { events.push_back(event); });
+  }
+
+  platform::EventLoop loop;
+  std::pair<TlsContext, TlsContext> tls = CreateTlsContexts();
+  ScriptedNode node{loop, tls.second};
+  ScriptedNode other_node{loop, tls.second};
+  Configuration configuration{
+      .tls = tls.first,
+      .node_addresses = {{NodeId{0}, node.GetAddress()}, {NodeId{1}, other_node.GetAddress()}}};
+  Session session{loop, configuration, {.node = NodeId{0}}};
+  File file{session, session.GetEpoch(), {}};
+  std::vector<SessionEvent> events;
+};
+
+TEST_F(SessionTest, MatchesPipelinedResponsesInAnyOrder) {
+  Call first = StartStat();
+  Call second = StartStat();
+  const proto::Request first_request = ReceiveRequest(node);
+  node.SendStatus(ReceiveRequest(node), Status::kAccessDenied);
+  EXPECT_EQ(WaitForStatus(second), Status::kAccessDenied);
+  node.SendStatus(first_request, Status::kObjectNameNotFound);
+  EXPECT_EQ(WaitForStatus(first), Status::kObjectNameNotFound);
+  EXPECT_EQ(node.tree_connect_count, 1);
+}
+
+TEST_F(SessionTest, RetriesWithNewIdAndRemainingLockTimeout) {
+  Call lock = file.StartLock({.timeout = 50s});
+  const proto::Request first = ReceiveRequest(node);
+  node.SendStatus(first, Status::kRetry);
+  const proto::Request second = ReceiveRequest(node);
+  EXPECT_GT(second.id(), first.id());
+  EXPECT_THAT(second.lock().timeout_ms(), testing::AllOf(testing::Gt(0), testing::Lt(50'000)));
+  node.SendStatus(second, Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(lock), Status::kSuccess);
+}
+
+TEST_F(SessionTest, RepeatsUnansweredRequestsAndCancelAfterReset) {
+  int queued_count = 0;
+  Call remove = StartRemove();
+  Call lock = file.StartLock({.timeout = kWaitForever, .queued_handler = [&] { ++queued_count; }});
+  node.SendStatus(ReceiveRequest(node), Status::kSuccess, /*sequence_number=*/1);
+  const proto::Request original = ReceiveRequest(node);
+  node.SendStatus(original, Status::kPending);
+  RunUntil([&] { return queued_count > 0; });
+  lock.Cancel();
+  EXPECT_EQ(ReceiveRequest(node).cancel().request_id(), original.id());
+
+  node.ResetConnection();
+  const proto::Request repeated = ReceiveRequest(node);
+  EXPECT_EQ(repeated.id(), original.id());
+  EXPECT_EQ(repeated.acknowledged_sequence_number(), 1);
+  EXPECT_EQ(ReceiveRequest(node).cancel().request_id(), original.id());
+  node.SendStatus(original, Status::kPending);
+  node.SendStatus(original, Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(lock), Status::kSuccess) << "a grant that precedes the cancel stands";
+  EXPECT_EQ(queued_count, 1);
+  EXPECT_THAT(events, ElementsAre(SessionEvent::kDisconnected, SessionEvent::kResumed));
+}
+
+TEST_F(SessionTest, KeepsSilentConnectionUntilLossAndThenRepeatsOnlySafeRequests) {
+  Call lock = file.StartLock({});
+  Call remove = StartRemove();
+  Call stat = StartStat();
+  RunUntil([&] { return node.requests.size() == 3; });
+  node.is_silent = true;
+  RunUntil([&] { return other_node.resume_count >= 2; });
+  EXPECT_FALSE(node.is_session_connection_closed);
+  EXPECT_FALSE(file.IsLost());
+
+  other_node.resume_status = Status::kSessionLost;
+  EXPECT_EQ(WaitForStatus(lock), Status::kSessionLost);
+  EXPECT_EQ(WaitForStatus(remove), Status::kSessionLost);
+  RunUntil([&] { return node.is_session_connection_closed; });
+  const proto::Request repeated = ReceiveRequest(other_node);
+  Call later_lock = file.StartLock({});
+  other_node.SendStatus(repeated, Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(stat), Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(later_lock), Status::kSessionLost);
+  EXPECT_THAT(other_node.requests, testing::IsEmpty());
+  EXPECT_EQ(other_node.tree_connect_count, 1);
+  EXPECT_THAT(events, ElementsAre(SessionEvent::kLost));
+}
+
+TEST_F(SessionTest, FollowsMoveWithItsHandles) {
+  Call lock = file.StartLock({});
+  const proto::Request original = ReceiveRequest(node);
+  std::swap(node.resume_status, other_node.resume_status);
+  proto::Response notice;
+  notice.mutable_session_moved()->set_address(other_node.GetAddress().ToString());
+  node.SendResponse(notice);
+  EXPECT_EQ(ReceiveRequest(other_node).id(), original.id());
+  other_node.SendStatus(original, Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(lock), Status::kSuccess);
+  EXPECT_EQ(session.GetLossCount(), 0);
+}
+
+TEST_F(SessionTest, RefusesOversizedRequestWithoutSendingIt) {
+  const std::string data(2 * kMaxTransferSize, 'x');
+  Call write(session, {}, {.data = data});
+  ASSERT_TRUE(write.IsFinished());
+  EXPECT_EQ(GetStatus(write), Status::kInvalidParameter);
+}
+
+}  // namespace
+}  // namespace godwit::client

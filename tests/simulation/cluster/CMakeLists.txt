@@ -1,5 +1,6 @@
 godwit_add_library(cluster_simulation
   SOURCES
+    address_backend.cc
     client_connection.cc
     client_session.cc
     clients.cc

@@ -19,7 +19,8 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
            .storage = record_storage_,
            .transport = process_.GetReliableTransport(),
            .replica = cluster.GetReplica(id),
-           .cryptography = cryptography_},
+           .cryptography = cryptography_,
+           .address_backend = &address_backend_},
           cluster.GetScenario().node_options) {
   record_storage_.SetLeaseExpiry(Time::min());
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "node/node.h"
+#include "simulation/cluster/address_backend.h"
 #include "simulation/cluster/lock_history.h"
 #include "simulation/fake_cryptography.h"
 #include "simulation/process.h"
@@ -30,6 +31,7 @@ class Daemon final : membership::Host {
   NodeId GetId() const { return process_.GetMember().id; }
   Process& GetProcess() { return process_; }
   node::Node& GetNode() { return node_; }
+  const AddressBackend& GetAddressBackend() const { return address_backend_; }
   DaemonHistory& GetHistory() { return history_; }
 
   // SIGKILL. The peers see their connections close.
@@ -52,6 +54,7 @@ class Daemon final : membership::Host {
   Process process_;
   FiberStorage& record_storage_ = process_.GetStorage();
   FakeCryptography cryptography_;
+  AddressBackend address_backend_{cluster_, process_};
   node::Node node_;
 };
 

@@ -11,14 +11,24 @@ using membership::FencingMethod;
 using Link = std::pair<NodeId, NodeId>;
 
 constexpr std::array kRecoveryTriggers = {
-    "membership.proposal", "membership.proposal_won", "membership.fence_agent_success",
-    "recovery.freeze",     "recovery.select",         "recovery.merge",
-    "recovery.queue",      "recovery.thaw",           "recovery.completed"};
-constexpr std::array kRequestTriggers = {"records.migrated",        "records.vacuumed",
-                                         "records.pinned",          "records.forwarded_operations",
-                                         "records.link_notices",    "files.creations",
-                                         "files.renames_announced", "files.renames",
-                                         "files.deletions"};
+    "membership.proposal",  "membership.proposal_won", "membership.fence_agent_success",
+    "recovery.freeze",      "recovery.select",         "recovery.merge",
+    "recovery.queue",       "recovery.thaw",           "recovery.completed",
+    "addresses.assignment", "addresses.release"};
+constexpr std::array kRequestTriggers = {"records.migrated",
+                                         "records.vacuumed",
+                                         "records.pinned",
+                                         "records.forwarded_operations",
+                                         "records.link_notices",
+                                         "files.creations",
+                                         "files.renames_announced",
+                                         "files.renames",
+                                         "files.deletions",
+                                         "persistent.batch_prepared",
+                                         "persistent.group_prepared",
+                                         "persistent.group_appended",
+                                         "persistent.batch_applied",
+                                         "persistent.group_applied"};
 
 // Returns the links of a symmetric, one-way or partial partition.
 std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, NodeId victim) {
@@ -52,6 +62,7 @@ FaultGenerator::FaultGenerator(Cluster& cluster)
       &FaultGenerator::HangEventLoop,     &FaultGenerator::PartitionNetwork,
       &FaultGenerator::PartitionNetwork,  &FaultGenerator::HoldMessages,
       &FaultGenerator::FailLogCalls,      &FaultGenerator::StepWallClock,
+      &FaultGenerator::ReplaceLocalDisk,  &FaultGenerator::FillLocalDisk,
       &FaultGenerator::ArmCounterTrigger, &FaultGenerator::ArmCounterTrigger};
   if (!cluster_.GetScenario().is_fence_agent_inert) {
     injectors.insert(injectors.end(),
@@ -252,6 +263,20 @@ void FaultGenerator::FailLogCalls(Daemon& victim) {
   Fault& fault = AddFault("fault.log_errors", kDisruptive, victim, DrawOutageDuration());
   fault.can_block_recovery = true;
   log_error_end_times_[victim.GetId()] = fault.end_time;
+}
+
+// The node restarts with an empty disk the first time, and later with an old one.
+void FaultGenerator::ReplaceLocalDisk(Daemon& victim) {
+  cluster_.RecordEvent("fault.replaced_local_disk", victim.GetId());
+  KillProcess(victim);
+  std::swap(cluster_.GetReplica(victim.GetId()), old_replicas_[victim.GetId()]);
+}
+
+void FaultGenerator::FillLocalDisk(Daemon& victim) {
+  cluster_.RecordEvent("fault.full_local_disk", victim.GetId());
+  MemoryReplica& replica = cluster_.GetReplica(victim.GetId());
+  replica.is_full = true;
+  simulation_.Schedule(DrawOutageDuration(), [&replica] { replica.is_full = false; });
 }
 
 // It is not added to the history, because it excuses nothing.

@@ -44,6 +44,8 @@ class FaultGenerator {
   void StallNodeStorage(Daemon& victim);
   void StallAllStorage(Daemon& victim);
   void FailLogCalls(Daemon& victim);
+  void ReplaceLocalDisk(Daemon& victim);
+  void FillLocalDisk(Daemon& victim);
   void StepWallClock(Daemon& victim);
   void FailFenceAgent(Daemon& victim);
   void ArmCounterTrigger(Daemon& victim);
@@ -58,6 +60,7 @@ class FaultGenerator {
   std::string_view trigger_counter_;                // The next node to increment it fails.
   std::optional<FileOperation> trigger_operation_;  // The next node to start it is paused.
   std::map<NodeId, Duration> log_error_end_times_;
+  std::map<NodeId, MemoryReplica> old_replicas_;
 };
 
 }  // namespace godwit::simulation

@@ -53,6 +53,7 @@ class Run {
       return GetHealthyDuration() >= kQuiescenceTime && clients_.AreAllReleased();
     };
     if (!WaitUntil("all nodes serve again", is_quiescent)) return;
+    CheckAddressesAreHeld(cluster_);
     tasks_.Spawn(CheckFinalState());
     WaitUntil("the final requests are answered", is_idle);
   }

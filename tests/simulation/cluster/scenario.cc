@@ -15,6 +15,13 @@ node::Options DrawNodeOptions(Random& random) {
   options.membership.fencing_method =
       random.DrawOneOf({FencingMethod::kProcess, FencingMethod::kCommand, FencingMethod::kStorage});
 
+  options.addresses.cluster_directory = kClusterDirectory;
+  if (random.DrawBool(0.3)) {
+    for (const NodeId id : options.membership.node_ids) {
+      options.addresses.home_nodes[fmt::format("192.0.2.{}", id)] = id;
+    }
+  }
+
   using enum records::MigrationMode;
   options.records.migration_mode = random.DrawOneOf({kAlways, kSticky, kAdaptive, kAdaptive});
   options.records.pindown_time = random.DrawOneOf({1ms, 50ms});
@@ -33,6 +40,7 @@ node::Options DrawNodeOptions(Random& random) {
   shrink_limit(options.recovery.chunk_size);
   shrink_limit(options.files.max_idle_descriptor_count);
   shrink_limit(options.files.max_directory_cache_bytes);
+  shrink_limit(options.files.large_directory_entry_count);
   return options;
 }
 

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "addresses/backend.h"
+#include "simulation/process.h"
+
+namespace godwit::simulation {
+
+class Cluster;
+
+// One process's public addresses. Reports an address that two running processes hold at once.
+class AddressBackend final : public addresses::Backend {
+ public:
+  AddressBackend(Cluster& cluster, Process& process) : cluster_(cluster), process_(process) {}
+
+  bool IsHolding(const std::string& address) const;
+
+  Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
+  Task<> ReleaseAddress(const std::string& address) override;
+  Task<> AnnounceAddress(const std::string& address,
+                         const addresses::TcpConnections& old_connections) override;
+  bool IsInUse(const std::string& address) const override;
+  addresses::TcpConnections ListConnections(const std::string& /*address*/) const override {
+    return {};
+  }
+
+ private:
+  Task<> SleepForCallLatency();
+
+  Cluster& cluster_;
+  Process& process_;
+  std::map<std::string, Time> expiries_;
+};
+
+// Reports each public address that no process holds. Requires: the cluster is healthy.
+void CheckAddressesAreHeld(Cluster& cluster);
+
+}  // namespace godwit::simulation

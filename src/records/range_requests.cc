@@ -115,8 +115,16 @@ void RangeRequests::HandleResolution(locking::Resolution resolution, Version ver
 void RangeRequests::HandleFreeze() {
   for (const EntryId id : GetSortedIds()) {
     Request& request = *FindRequest(id);
-    // A non-blocking request that was only delayed has no ticket, and starts again.
-    if (request.wait == nullptr && std::exchange(request.is_queued, false)) Submit(request);
+    if (!request.is_queued) continue;
+    if (request.wait == nullptr) {
+      // A non-blocking request that was only delayed has no ticket, and starts again.
+      request.is_queued = false;
+      Submit(request);
+    } else if (request.cancel_status) {
+      // The data master may have applied the cancel and served later requests, so the waiter must
+      // not return to its position.
+      Complete(request, Fail(*request.cancel_status));
+    }
   }
 }
 

@@ -96,6 +96,19 @@ TEST_P(WaiterOrderTest, CancelBeforeTheTicketTakesEffectAfterRecovery) {
   EXPECT_TRUE(TryLock(handles[2]));
 }
 
+TEST_P(WaiterOrderTest, RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied) {
+  Waiter& waiter = StartWaiter(handles[1]);
+  MoveRecordToHolder();
+  for (int sender = 0; sender < kNodeCount; ++sender) HoldLink(sender, 1);
+  waiter.wait.Cancel();
+  RunUntilIdle();
+  CrashNode(0);
+  StartRecovery();
+  for (int sender = 0; sender < kNodeCount; ++sender) ReleaseLink(sender, 1);
+  RunUntilIdle();
+  EXPECT_EQ(waiter.GetStatus(), Status::kCancelled);
+}
+
 TEST_P(WaiterOrderTest, TimeoutDuringOutageIsNoRefusalWithoutConflict) {
   CrashNode(0);
   Waiter& first = StartWaiter(handles[1], 1ms);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "client/session.h"
@@ -10,10 +11,10 @@ namespace godwit::bench {
 
 inline constexpr std::string_view kShareName = "data";
 
-// Starts a session on node `client_id` modulo the node count, or on any node if the configuration
-// lists none. Exits the program on failure.
+// Starts a session on node `client_id` modulo the node count, or on any node if either is
+// absent. Exits the program on failure.
 Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
                                                       const client::Configuration& configuration,
-                                                      std::uint32_t client_id);
+                                                      std::optional<std::uint32_t> client_id = {});
 
 }  // namespace godwit::bench

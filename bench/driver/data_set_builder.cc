@@ -45,10 +45,9 @@ bool WriteFile(const std::filesystem::path& path, const PathState& state) {
 // Creates files through one session, and exits the program on failure.
 class RemoteWriter {
  public:
-  RemoteWriter(const client::Configuration& configuration, std::uint32_t client_id) {
-    Run(1, [&](std::size_t) -> Task<> {
-      session_ = co_await ConnectSession(loop_, configuration, client_id);
-    });
+  RemoteWriter(const client::Configuration& configuration) {
+    Run(1,
+        [&](std::size_t) -> Task<> { session_ = co_await ConnectSession(loop_, configuration); });
   }
 
   void Run(std::size_t task_count, absl::FunctionRef<Task<>(std::size_t)> make_task) {
@@ -150,11 +149,16 @@ void DataSetBuilder::CreateFiles(std::span<const PathId> ids) const {
     const std::span part(ids.begin() + ids.size() * index / worker_count,
                          ids.begin() + ids.size() * (index + 1) / worker_count);
     if (share_directory_.empty()) {
-      CreateFilesThroughCluster(part, static_cast<std::uint32_t>(index));
+      CreateFilesThroughCluster(part);
     } else {
       CreateFilesDirectly(part);
     }
   });
+  if (share_directory_.empty()) return;
+  // Otherwise the write-back would overlap the measurement, and the marker could outlive the data.
+  const platform::UniqueDescriptor directory(open(share_directory_.c_str(), O_RDONLY));
+  if (syncfs(*directory) != 0)
+    ExitWithCreationError(share_directory_.native(), std::strerror(errno));
 }
 
 void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {
@@ -169,9 +173,8 @@ void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {
   }
 }
 
-void DataSetBuilder::CreateFilesThroughCluster(std::span<const PathId> ids,
-                                               std::uint32_t client_id) const {
-  RemoteWriter writer(configuration_, client_id);
+void DataSetBuilder::CreateFilesThroughCluster(std::span<const PathId> ids) const {
+  RemoteWriter writer(configuration_);
   writer.Run(ids.size(), [&](std::size_t index) {
     return writer.CreateFile(data_set_.GetPath(ids[index]), data_set_.GetInitialState(ids[index]));
   });
@@ -179,7 +182,7 @@ void DataSetBuilder::CreateFilesThroughCluster(std::span<const PathId> ids,
 
 bool DataSetBuilder::DeleteMarker() const {
   bool is_deleted = false;
-  RemoteWriter writer(configuration_, 0);
+  RemoteWriter writer(configuration_);
   writer.Run(1, [&](std::size_t) -> Task<> {
     is_deleted = co_await writer.DeleteFile(data_set_.GetMarkerPath());
   });
@@ -187,7 +190,7 @@ bool DataSetBuilder::DeleteMarker() const {
 }
 
 void DataSetBuilder::CreateMarker() const {
-  RemoteWriter writer(configuration_, 0);
+  RemoteWriter writer(configuration_);
   writer.Run(1, [&](std::size_t) { return writer.CreateFile(data_set_.GetMarkerPath(), {}); });
 }
 

@@ -29,7 +29,7 @@ class DataSetBuilder {
  private:
   void CreateFiles(std::span<const PathId> ids) const;
   void CreateFilesDirectly(std::span<const PathId> ids) const;
-  void CreateFilesThroughCluster(std::span<const PathId> ids, std::uint32_t client_id) const;
+  void CreateFilesThroughCluster(std::span<const PathId> ids) const;
   bool DeleteMarker() const;
   void CreateMarker() const;
 

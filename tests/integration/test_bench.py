@@ -53,7 +53,7 @@ WORKLOADS = {
     "hot-queue": ("--clients 6", "lock unlock", "handoff_ms"),
     "private-files": ("--clients 6 --files 30", "open close lock unlock", "requests_per_client"),
     "assembly-storm": ("--clients 6 --files 20", "open read", "load_time_ms"),
-    "bulk-io": ("--file-size 8388608", "read write", "mib_per_second"),
+    "bulk-io": ("--file-size 8388608", "open read write", "mib_per_second"),
     "persistent": ("--clients 6", "commit get", "commits_per_second"),
     "echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),
     "tls-echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),

@@ -122,8 +122,10 @@ void RangeRequests::HandleFreeze() {
       Submit(request);
     } else if (request.cancel_status) {
       // The data master may have applied the cancel and served later requests, so the waiter must
-      // not return to its position.
-      Complete(request, Fail(*request.cancel_status));
+      // not return to its position. A ticket from a recovery is no evidence of a conflict.
+      const bool lacks_cause = request.cancel_status == Status::kLockNotGranted &&
+                               request.ticket->version.sequence_number == kAfterAllSequenceNumbers;
+      Complete(request, Fail(lacks_cause ? Status::kRetry : *request.cancel_status));
     }
   }
 }
@@ -197,8 +199,7 @@ void RangeRequests::StartCancel(Request& request, Status status) {
   if (request.is_queued) SubmitCancel(request);
 }
 
-// If the waiter was granted first, its resolution is on its way. A recovery can discard that and
-// restore the waiter, so HandleThaw repeats the cancel.
+// If the waiter was granted first, its resolution is on its way.
 void RangeRequests::SubmitCancel(const Request& request) {
   wire::Operation operation;
   operation.set_cancel(ToInteger(request.ranges.id));

@@ -42,7 +42,7 @@ Task<> AddressBackend::AnnounceAddress(const std::string& /*address*/,
 
 // Simulated clients connect to nodes, not to addresses, so this only exercises both outcomes.
 bool AddressBackend::IsInUse(const std::string& /*address*/) const {
-  return cluster_.GetSimulation().GetTime() / 5s % 4 == 0;
+  return cluster_.GetSimulation().GetRandom().DrawBool(0.3);
 }
 
 Task<> AddressBackend::SleepForCallLatency() {

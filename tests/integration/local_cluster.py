@@ -39,6 +39,11 @@ def wait_until(predicate, timeout=30.0, description=None):
     return result
 
 
+def is_process_stopped(pid):
+    status_paths = Path(f"/proc/{pid}/task").glob("*/status")
+    return all("State:\tT" in path.read_text() for path in status_paths)
+
+
 class LocalCluster:
     """A cluster that `godwit cluster start` runs in `directory`."""
 
@@ -89,6 +94,8 @@ class LocalCluster:
     def pause_node(self, node_id):
         self._paused_pids[node_id] = self._get_pid(node_id)
         os.kill(self._paused_pids[node_id], signal.SIGSTOP)
+        # kill() returns while other threads of the process may still answer requests.
+        wait_until(lambda: is_process_stopped(self._paused_pids[node_id]))
 
     def resume_node(self, node_id):
         """Returns False if the paused process no longer exists because it was fenced."""

@@ -1,0 +1,113 @@
+"""A cluster whose nodes are hosts on one Ethernet bridge, each in its own network namespace."""
+
+import contextlib
+import ctypes
+import json
+import os
+import subprocess
+import uuid
+
+import godwit
+
+from local_cluster import LocalCluster, get_program_path, run_program, wait_until
+
+
+def run_ip(arguments):
+    return subprocess.check_output(["ip", *arguments.split()], text=True)
+
+
+def set_namespace(namespace_file):
+    if ctypes.CDLL(None, use_errno=True).setns(namespace_file.fileno(), 0) != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+class NamespaceCluster(LocalCluster):
+    """Requires root. From `start` to `stop`, the calling thread is the clients' host."""
+
+    def __init__(self, directory, subnet):
+        """`subnet` is an address with a prefix length, and `{}` in place of the host number."""
+        super().__init__(directory)
+        self._subnet = subnet
+        self._namespace = f"godwit-{uuid.uuid4().hex[:8]}"
+        self._cleanup = contextlib.ExitStack()
+
+    @staticmethod
+    def is_supported():
+        return subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0
+
+    def start(self):
+        self._create_network()
+        self._create_configuration()
+        for node_id in range(self.node_count):
+            self.start_node(node_id)
+        wait_until(lambda: all(map(self._reports_all_nodes_active, range(self.node_count))))
+
+    def stop(self):
+        self._cleanup.close()
+
+    def start_node(self, node_id):
+        """Returns before the node is a member."""
+        config_path = self._get_node_config_path(node_id)
+        command = ["ip", "netns", "exec", f"{self._namespace}-{node_id}"]
+        with config_path.with_suffix(".log").open("a") as log:
+            process = subprocess.Popen(
+                [*command, get_program_path("godwitd"), "--config", config_path], stderr=log
+            )
+        self._cleanup.enter_context(process)
+        self._cleanup.callback(process.kill)
+
+    def set_link_state(self, node_id, state):
+        run_ip(f"-n {self._namespace} link set port{node_id} {state}")
+
+    def list_interface_addresses(self, node_id):
+        [link] = json.loads(run_ip(f"-n {self._namespace}-{node_id} -json address show dev eth0"))
+        return [address["local"] for address in link["addr_info"]]
+
+    def _reports_all_nodes_active(self, node_id):
+        with contextlib.suppress(godwit.ConnectionFailed), self.connect(node_id) as session:
+            nodes = session.administer("cluster_status").nodes
+            return all(node.state == "active" for node in nodes)
+        return False
+
+    def _create_network(self):
+        self._add_namespace(self._namespace)
+        run_ip(f"-n {self._namespace} link add eth0 address 02:00:00:00:00:01 type bridge")
+        self._configure_host(self._namespace, host_number=1)
+        for node_id in range(self.node_count):
+            namespace = f"{self._namespace}-{node_id}"
+            self._add_namespace(namespace)
+            run_ip(
+                f"-n {self._namespace} link add port{node_id} master eth0 up "
+                f"type veth peer eth0 netns {namespace}"
+            )
+            self._configure_host(namespace, host_number=10 + node_id)
+        original_file = self._cleanup.enter_context(open("/proc/thread-self/ns/net"))
+        self._cleanup.callback(set_namespace, original_file)
+        with open(f"/run/netns/{self._namespace}") as namespace_file:
+            set_namespace(namespace_file)
+
+    def _add_namespace(self, namespace):
+        run_ip(f"netns add {namespace}")
+        self._cleanup.callback(run_ip, f"netns delete {namespace}")
+
+    def _configure_host(self, namespace, host_number):
+        flags = "nodad" if ":" in self._subnet else ""
+        run_ip(f"-n {namespace} link set eth0 up")
+        run_ip(f"-n {namespace} address add {self._subnet.format(host_number)} dev eth0 {flags}")
+
+    def _create_configuration(self):
+        storage_directory = self.share_directory.parent
+        arguments = ["--dir", self.directory, "--storage", storage_directory]
+        settings = ["cluster.fencing=storage", "public_interface=eth0", "state_directory=state"]
+        for node_id in range(self.node_count):
+            arguments += ["--host", self._subnet.format(10 + node_id).partition("/")[0]]
+            arguments += ["--public-address", self._subnet.format(100 + node_id)]
+            settings.append(f"{node_id}:testing.host_id=host-{node_id}")
+        arguments += [f"--set={setting}" for setting in settings]
+        run_program("godwit", "cluster", "create", *arguments)
+        self.share_directory.mkdir(parents=True)
+        (storage_directory / "cluster").mkdir()
+        run_program("godwitd", "--config", self._get_node_config_path(0), "--create-cluster")
+
+    def _get_node_config_path(self, node_id):
+        return self.directory / "nodes" / str(node_id) / "godwitd.toml"

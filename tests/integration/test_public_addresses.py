@@ -1,0 +1,182 @@
+"""Takeover and failback of public addresses, and fencing, as real clients see them."""
+
+import os
+import socket
+import sys
+import time
+import tomllib
+
+import godwit
+import pytest
+
+from local_cluster import wait_until
+from namespace_cluster import NamespaceCluster
+
+SUBNETS = {"ipv4": "192.0.2.{}/24", "ipv6": "2001:db8::{}/64"}
+
+
+@pytest.fixture(params=["loopback", *SUBNETS])
+def address_cluster(request, start_cluster, exit_stack, tmp_path):
+    """Three nodes that each hold their home address."""
+    if request.param == "loopback":
+        cluster = start_cluster()
+    else:
+        if not NamespaceCluster.is_supported():
+            pytest.skip("the interface backend needs root, to create network namespaces")
+        cluster = NamespaceCluster(tmp_path, SUBNETS[request.param])
+        exit_stack.callback(cluster.stop)
+        exit_stack.callback(cluster.print_logs)
+        cluster.start()
+    wait_until(lambda: [find_holder(cluster, home) for home in range(3)] == [0, 1, 2])
+    return cluster
+
+
+def get_public_endpoint(cluster, home):
+    endpoint = tomllib.loads(cluster.config_path.read_text())["public_addresses"][home]
+    host, _, port = endpoint.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def get_nodes(cluster):
+    """Asks node 0, which these tests never fail."""
+    with cluster.connect(0) as session:
+        return session.administer("cluster_status").nodes
+
+
+def find_holder(cluster, home):
+    host, _ = get_public_endpoint(cluster, home)
+    return next((node.id for node in get_nodes(cluster) if host in node.public_addresses), None)
+
+
+@pytest.fixture
+def connect_to_address(exit_stack):
+    """A function that returns a session that knows only the public address of `home`."""
+
+    def connect(cluster, home):
+        config = tomllib.loads(cluster.config_path.read_text())
+        config["public_addresses"] = [config["public_addresses"][home]]
+        del config["nodes"]
+        path = cluster.directory / f"client-{home}.toml"
+        path.write_text("".join(f"{key} = {value!r}\n" for key, value in config.items()))
+        wait_until(lambda: is_listening(get_public_endpoint(cluster, home)))
+        return exit_stack.enter_context(godwit.connect(path))
+
+    return connect
+
+
+def is_listening(endpoint):
+    try:
+        socket.create_connection(endpoint, timeout=1).close()
+    except OSError:
+        return False
+    return True
+
+
+def open_exclusively(session):
+    return session.open("data", "file", access="rw", share_mode="", disposition="open_if")
+
+
+def start_with_fence_agent(start_cluster, script):
+    """Each node acts as its own host and has no kill timer. The agent runs the Python `script`."""
+    settings = [
+        "cluster.fencing=command",
+        f"cluster.fence_agent=[{sys.executable!r}, {str(script)!r}]",
+        "testing.kill_timer=false",
+        *(f"{node_id}:testing.host_id=host-{node_id}" for node_id in range(3)),
+    ]
+    return start_cluster(arguments=[f"--set={setting}" for setting in settings])
+
+
+def test_address_fails_over_and_returns_only_when_unused(address_cluster, connect_to_address):
+    cluster = address_cluster
+    session = connect_to_address(cluster, home=2)
+    assert session.node_id == 2
+    lost_handle = open_exclusively(session)
+    cluster.kill_node(2)
+    with pytest.raises(godwit.SessionLost):
+        lost_handle.write(0, b"lost")
+    handle = open_exclusively(session)
+    survivor = session.node_id
+    assert survivor != 2
+
+    cluster.start_node(2)
+    wait_until(lambda: get_nodes(cluster)[2].state == "active")
+    with cluster.connect(2) as direct_session, pytest.raises(godwit.SharingViolation):
+        assert direct_session.node_id == 2
+        open_exclusively(direct_session)
+    time.sleep(1)
+    assert find_holder(cluster, home=2) == survivor
+    handle.write(0, b"still open")
+
+    session.close()
+    wait_until(lambda: find_holder(cluster, home=2) == 2)
+    assert connect_to_address(cluster, home=2).node_id == 2
+    if isinstance(cluster, NamespaceCluster):
+        assert get_public_endpoint(cluster, 2)[0] not in cluster.list_interface_addresses(survivor)
+
+
+@pytest.mark.parametrize("address_cluster", SUBNETS, indirect=True)
+def test_takeover_resets_idle_connection_to_silent_host(address_cluster):
+    cluster = address_cluster
+    endpoint = get_public_endpoint(cluster, home=2)
+    wait_until(lambda: is_listening(endpoint))
+    with socket.create_connection(endpoint, timeout=7) as connection:
+        time.sleep(2)  # The holder publishes its connections each second.
+        cluster.pause_node(2)
+        cluster.set_link_state(2, "down")
+        # This needs the tickle ACK, and the announcement that directs the answer to the new holder.
+        with pytest.raises(ConnectionResetError):
+            connection.recv(1)
+    wait_until(lambda: endpoint[0] not in cluster.list_interface_addresses(2), timeout=1)
+    assert endpoint[0] in cluster.list_interface_addresses(find_holder(cluster, home=2))
+
+
+@pytest.mark.parametrize("fencing", ["kill_timer", "killing_agent", "ineffective_agent"])
+def test_resumed_node_does_not_disturb_client_that_relocked(
+    fencing, start_cluster, connect, connect_to_address, tmp_path
+):
+    script = tmp_path / "agent.py"
+    if fencing == "kill_timer":
+        cluster = start_cluster()
+    else:
+        cluster = start_with_fence_agent(start_cluster, script)
+        kill_statement = f"import os; os.kill({get_nodes(cluster)[2].pid}, 9)"
+        script.write_text(kill_statement if fencing == "killing_agent" else "")
+    session = connect_to_address(cluster, home=2)
+    old_handle = open_exclusively(session)
+    cluster.pause_node(2)
+    with pytest.raises(godwit.SessionLost):
+        old_handle.write(0, b"old")
+    handle = open_exclusively(session)
+    handle.write(0, b"new")
+
+    has_resumed = cluster.resume_node(2)
+    if fencing == "ineffective_agent":
+        assert has_resumed
+    else:
+        cluster.start_node(2)
+    wait_until(lambda: get_nodes(cluster)[2].state == "active")
+    assert handle.read(0, 3) == b"new"
+    other_session = connect(cluster, 2)
+    with pytest.raises(godwit.SharingViolation):
+        open_exclusively(other_session)
+    handle.close()
+    assert open_exclusively(other_session).read(0, 3) == b"new"
+
+
+def test_failing_agent_keeps_address_until_administrator_confirms_death(
+    start_cluster, connect, tmp_path
+):
+    script = tmp_path / "agent.py"
+    script.write_text("raise SystemExit('no route to the power switch')")
+    cluster = start_with_fence_agent(start_cluster, script)
+    open_exclusively(connect(cluster, 2))
+    assert cluster.run_cli("node", "confirm-dead", 2, check=False).returncode != 0
+    cluster.kill_node(2)
+    wait_until(lambda: "power switch" in get_nodes(cluster)[2].fencing_error)
+    assert cluster.get_node_status(2)["state"] == "fencing"
+    assert find_holder(cluster, home=2) == 2
+
+    cluster.run_cli("node", "confirm-dead", 2)
+    wait_until(lambda: find_holder(cluster, home=2) in (0, 1))
+    open_exclusively(connect(cluster, 0)).write(0, b"released")

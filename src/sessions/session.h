@@ -53,6 +53,9 @@ struct Attachment {
   ClientLink* link = nullptr;  // Null while the session awaits a resume.
   std::string client_address;  // host:port
   std::string server_address;
+  // False if the client's protocol cannot resume the session on another node. A planned move then
+  // leaves the session and its address in place, or closes the session if it is forced.
+  bool is_transferable = true;
 };
 
 struct OpenedFile {

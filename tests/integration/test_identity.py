@@ -1,0 +1,142 @@
+"""Users, ID mappings and shares on real clusters."""
+
+import json
+import os
+import threading
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import godwit
+
+PASSWORD = "correct hörse battery"
+
+
+@pytest.fixture
+def add_user(fresh_cluster, connect):
+    """A function (name, *options) that adds a user, and returns its session on node 2."""
+
+    def add_and_connect(name, *options):
+        fresh_cluster.run_cli("--node", 0, "user", "add", name, *options, input=PASSWORD)
+        return connect(fresh_cluster, 2, user=name.upper(), password=PASSWORD)
+
+    return add_and_connect
+
+
+def write_file(session, share, path, data):
+    with session.open(share, path, access="rw", disposition="overwrite_if") as handle:
+        handle.write(0, data)
+
+
+def test_access_changes_reach_a_connected_session(fresh_cluster, add_user):
+    alice = add_user("alice")
+    with pytest.raises(godwit.AccessDenied):
+        alice.listdir("data")
+    fresh_cluster.run_cli("share", "access", "data", "alice", "write")
+    write_file(alice, "data", "file", b"text")
+    fresh_cluster.run_cli("share", "access", "data", "alice", "read")
+    assert alice.listdir("data") == ["file"]
+    with pytest.raises(godwit.AccessDenied):
+        alice.delete("data", "file")
+    fresh_cluster.run_cli("user", "remove", "alice")
+    with pytest.raises(godwit.AccessDenied):
+        alice.listdir("data")
+
+
+def test_only_administrators_administer(fresh_cluster, add_user):
+    alice = add_user("alice")
+    with pytest.raises(godwit.AccessDenied, match="not an administrator"):
+        alice.administer("user_set", name="alice", is_administrator=True)
+    fresh_cluster.run_cli("user", "promote", "alice")
+    assert alice.get("settings", b"key") is None
+    fresh_cluster.run_cli("user", "demote", "alice")
+    with pytest.raises(godwit.AccessDenied):
+        alice.get("settings", b"key")
+    result = fresh_cluster.run_cli("user", "remove", "admin", check=False)
+    assert result.returncode == 5 and "last administrator" in result.stderr
+
+
+def test_users_on_the_write_list_change_each_others_files(fresh_cluster, add_user, connect):
+    sessions = [connect(fresh_cluster), add_user("alice"), add_user("bob")]
+    fresh_cluster.run_cli("share", "access", "data", "*", "write")
+    for creator, editor in zip(sessions, sessions[1:]):
+        creator.mkdir("data", "project")
+        write_file(creator, "data", "project/draft", b"first")
+        write_file(editor, "data", "project/draft", b"second")
+        editor.rename("data", "project/draft", "project/final")
+        assert (fresh_cluster.share_directory / "project/final").read_bytes() == b"second"
+        editor.delete("data", "project/final")
+        editor.delete("data", "project")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only a daemon that runs as root changes its UID")
+def test_files_are_accessed_as_the_mapped_uid(fresh_cluster, add_user):
+    alice, bob = add_user("alice"), add_user("bob", "--uid", 4321, "--sid", "S-1-5-21-7")
+    fresh_cluster.run_cli("share", "access", "data", "*", "write")
+    write_file(alice, "data", "allocated", b"")
+    write_file(bob, "data", "explicit", b"")
+    fresh_cluster.run_cli("idmap", "set", "S-1-5-21-7", 4322)
+    write_file(bob, "data", "remapped", b"")
+    owners = {path.name: path.stat().st_uid for path in fresh_cluster.share_directory.iterdir()}
+    assert owners == {"allocated": 1_000_000, "explicit": 4321, "remapped": 4322}
+
+    (fresh_cluster.share_directory / "allocated").chmod(0o600)
+    write_file(alice, "data", "allocated", b"private")
+    with pytest.raises(godwit.AccessDenied):
+        bob.open("data", "allocated", access="r")
+
+
+def test_a_share_is_added_and_removed_online(fresh_cluster, connect):
+    directory = fresh_cluster.directory / "storage" / "cad"
+    directory.mkdir()
+    session = connect(fresh_cluster, 2)
+    fresh_cluster.run_cli("--node", 0, "share", "add", "CAD", directory, "--write", "admin")
+    write_file(session, "cad", "frame", b"text")
+    assert (directory / "frame").read_bytes() == b"text"
+    shares = json.loads(fresh_cluster.run_cli("share", "list", "--json").stdout)
+    assert [share["name"] for share in shares] == ["CAD", "data"]
+    fresh_cluster.run_cli("share", "remove", "cad")
+    with pytest.raises(godwit.Error, match="NETWORK_NAME"):
+        session.listdir("cad")
+    result = fresh_cluster.run_cli("share", "add", "all", directory.parent, check=False)
+    assert result.returncode == 2 and "overlaps the cluster directory" in result.stderr
+
+
+def test_passwords_are_never_stored_or_logged(fresh_cluster, add_user, connect):
+    add_user("alice")
+    fresh_cluster.run_cli("user", "password", "alice", input="\ufeffchanged password\r\n")
+    connect(fresh_cluster, user="alice", password="changed password")
+    with pytest.raises(godwit.AccessDenied):
+        connect(fresh_cluster, user="alice", password=PASSWORD)
+    fresh_cluster.stop()
+
+    secrets = [
+        PASSWORD,
+        "changed password",
+        tomllib.loads(fresh_cluster.config_path.read_text())["password"],
+        next(fresh_cluster.directory.rglob("cluster.secret")).read_text().strip(),
+    ]
+    for pattern in ("nodes/*/*.log", "nodes/*/state/*", "storage/cluster/log/*"):
+        data = b"".join(path.read_bytes() for path in fresh_cluster.directory.glob(pattern))
+        assert data and not any(secret.encode() in data for secret in secrets)
+
+
+def test_each_sid_gets_one_uid_when_24_nodes_race(start_cluster, connect):
+    cluster = start_cluster(24)
+    sessions = [connect(cluster, node_id) for node_id in range(24)]
+    barrier = threading.Barrier(len(sessions), timeout=60)
+
+    def allocate_uids(session):
+        mappings = set()
+        for round_index in range(20):
+            sid = f"S-1-5-21-{round_index}-{session.node_id % 3}"
+            barrier.wait()
+            mappings.add((sid, session.administer("id_map_get", sid=sid, allocate=True).uid))
+        return mappings
+
+    with ThreadPoolExecutor(len(sessions)) as pool:
+        mappings = set().union(*pool.map(allocate_uids, sessions))
+    assert sorted(uid for _, uid in mappings) == list(range(1_000_000, 1_000_060))
+    listed = json.loads(cluster.run_cli("idmap", "list", "--json").stdout)
+    assert mappings < {(mapping["sid"], mapping["uid"]) for mapping in listed}

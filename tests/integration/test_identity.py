@@ -140,3 +140,23 @@ def test_each_sid_gets_one_uid_when_24_nodes_race(start_cluster, connect):
     assert sorted(uid for _, uid in mappings) == list(range(1_000_000, 1_000_060))
     listed = json.loads(cluster.run_cli("idmap", "list", "--json").stdout)
     assert mappings < {(mapping["sid"], mapping["uid"]) for mapping in listed}
+
+
+def test_logons_and_locks_succeed_during_a_flood_of_wrong_passwords(fresh_cluster, connect):
+    handle = connect(fresh_cluster, 0).open("data", "file", access="rw", disposition="create")
+
+    def send_wrong_password(index):
+        with pytest.raises(godwit.AccessDenied):
+            fresh_cluster.connect(0, password=f"wrong {index}")
+
+    with ThreadPoolExecutor(100) as pool:
+        failures = [pool.submit(send_wrong_password, index) for index in range(1000)]
+        logon_count = 0
+        while not failures[-1].done():
+            fresh_cluster.connect(0, retry=False).close()
+            handle.lock(0, 1)
+            handle.unlock(0, 1)
+            logon_count += 1
+    assert [failure.exception() for failure in failures] == [None] * len(failures)
+    # A logon that queued behind the 100 pending failures would complete at most 10 times.
+    assert logon_count > 10

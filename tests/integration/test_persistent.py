@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import godwit
-from local_cluster import run_program, wait_until
+from local_cluster import wait_until
 
 
 def get_state_directory(cluster, node_id):
@@ -164,11 +164,8 @@ def test_a_node_refuses_to_serve_from_a_damaged_entry(start_cluster):
     [entry_path] = find_files_with(get_log_directory(cluster), b"first value")
     replace_in_files(get_log_directory(cluster), b"first value", b"wrong value")
     shutil.rmtree(get_state_directory(cluster, 0))
-    result = run_program(
-        "godwit", "cluster", "start", "--nodes", 1, "--dir", cluster.directory, check=False
-    )
-    assert result.returncode != 0
-    assert f"{entry_path}" in result.stderr and "checksum" in result.stderr
+    with pytest.raises(AssertionError, match=f"log entry {entry_path} is damaged: checksum"):
+        cluster.start()
 
 
 def test_a_backup_is_restored_into_another_cluster(start_cluster, connect, tmp_path):

@@ -1,0 +1,34 @@
+# Where persistent data lives on a node
+
+**Problem.** Every node has all persistent data, and a commit is acknowledged only after every member
+has applied it. The first design applied each batch to a SQLite replica and read from there.
+
+| Option | Consequence |
+|---|---|
+| SQLite as the read path | Every read, including each logon and tree connect, costs two thread switches. Every commit waits for the slowest of all local disks, and one full local disk stops the cluster's commits |
+| Memory only | No local state at all, but each start reads the snapshot and up to 8,192 entries from the shared storage, while commits wait for the joiner |
+| **Memory, with SQLite written in the background** | Reads are a B-tree lookup; a commit waits for no local disk. The data must fit in memory, hence the 64 MiB limit |
+
+The options were compared by reasoning; only the third was built.
+
+**SQLite does not detect a changed value.** It has no page checksums. The store keeps the sum of one
+XXH3 hash per entry and per transaction outcome, and the replica stores that sum in the same SQLite
+transaction. Loading recomputes it. That check also makes syncing the replica unnecessary.
+
+**A cluster ID does not identify a log.** After the shared storage is restored from an older copy, a
+replica has the right cluster ID and a history that no longer exists. A replica therefore names the
+index and the writer's incarnation of its latest batch, and is used only if the log has that batch.
+
+**Failed comparisons are logged.** A client sends a transaction through node A, which stalls, repeats
+it through node B, and is told that a comparison failed. Without a record of that, A's copy could
+succeed later. The cost is a log entry for a group that changes nothing.
+
+**Snapshots pause commits, not the event loop.** Copying the store in slices between commits would
+need redo records. Instead a worker thread serializes it while no batch is applied. Reads and locks
+continue. A restore likewise builds the new store on a worker thread, and members read it from the
+log. Its one message to the master is still copied on the event loop, so a restore near the size
+limit delays lock traffic on two nodes.
+
+**What failed.** The first version failed a group at the first I/O error on the log. In the
+simulator, which injects transient errors, 13 of 400 seeds returned `UNEXPECTED_IO_ERROR` to a
+client. The master now repeats the append for 5 s, and 1,500 seeds pass.

@@ -204,7 +204,7 @@ def test_db_commands(cluster):
     assert run_db("transaction", "cli", "--compare", "a=2", "--delete", "b") == 8
     assert run_db("transaction", "cli", "--compare", "a=1", "--absent", "c", "--put", "c=x=y") == ""
     assert run_db("transaction", "cli", "--put", "c") == 2
-    assert run_db("delete", "cli", "a", "b") == ""
+    assert run_db("delete", "cli", "a") == run_db("delete", "cli", "b") == ""
     assert json.loads(run_db("list", "cli", "--json")) == [{"key": "c", "value": "x=y"}]
 
     assert run_db("put", "cli", "00ff", "80", "--hex") == ""

@@ -128,6 +128,12 @@ CommandTask CommitTransaction(Context& context, const Arguments& arguments) {
   co_return co_await SendChange(context, std::move(request));
 }
 
+CommandTask DeleteKey(Context& context, const Arguments& arguments) {
+  Arguments transaction = arguments;
+  transaction.deletes = {arguments.key};
+  co_return co_await CommitTransaction(context, transaction);
+}
+
 CommandTask ListDatabases(Context& context) {
   AdminRequest first_request;
   first_request.mutable_database_names();
@@ -223,9 +229,10 @@ void AddDatabaseCommands(Command root) {
   put.AddRequired("KEY", put_arguments.key, "The key");
   put.AddOption("VALUE", put_arguments.value, "Read from standard input if omitted");
 
-  Command remove = database.AddCommand("delete", "Delete keys; an absent key is not an error",
-                                       "godwit db delete settings color logo");
-  remove.AddRequired("KEY", SetDatabaseAction(remove, CommitTransaction).deletes, "The keys");
+  // One key only: in a positional list, CLI11 would read the key "[a,b]" as "a" and "b".
+  Command remove = database.AddCommand("delete", "Delete a key; an absent key is not an error",
+                                       "godwit db delete settings color");
+  remove.AddRequired("KEY", SetDatabaseAction(remove, DeleteKey).key, "The key");
 
   Command list = database.AddCommand("list", "List the databases, or the entries of one",
                                      "godwit db list\ngodwit db list settings --prefix print/");

@@ -17,7 +17,7 @@ waking a thread. The options below were compared by reasoning; none has been tim
 The loop hands over all jobs of one iteration at once and wakes at most one thread. A thread that
 takes a job and leaves others queued first wakes a successor, unless one is already waking. Short
 jobs are drained by the running threads while the successor wakes; if they all block, the chain
-continues and creates threads, up to 1,024.
+continues and creates threads, up to 1,024, or fewer if the limit on open files cannot supply them.
 
-Jobs that wait for the lease hold their threads. Beyond 1,024 of them, further jobs queue, which
+Jobs that wait for the lease hold their threads. At the limit, further jobs queue, which
 costs nothing extra: a node without a lease answers nobody. The control loop has its own pool.

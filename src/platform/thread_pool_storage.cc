@@ -35,7 +35,7 @@ void ThreadPoolStorage::HandleFlush() {
 }
 
 void ThreadPoolStorage::WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock) {
-  const bool is_exhausted = idle_threads_.empty() && thread_count_ == kMaxThreadCount;
+  const bool is_exhausted = idle_threads_.empty() && thread_count_ == max_thread_count_;
   if (queue_.empty() || is_wakeup_pending_ || is_exhausted) return lock.unlock();
   is_wakeup_pending_ = true;
   if (!idle_threads_.empty()) {

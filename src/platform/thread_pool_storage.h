@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <memory>
@@ -16,14 +17,17 @@ namespace godwit::platform {
 //
 // While a job is queued, one thread without a job is awake or being woken: a thread that takes a
 // job and leaves others behind first wakes its successor. A blocked job therefore delays no other,
-// up to kMaxThreadCount of them, yet a burst of short jobs wakes few threads.
+// up to the thread limit, yet a burst of short jobs wakes few threads.
 class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
  public:
-  static constexpr int kMaxThreadCount = 1024;
+  static constexpr std::size_t kMaxThreadCount = 1024;
 
   // See CreateLinuxFileSystem for `lease_guard`.
-  ThreadPoolStorage(EventLoop& loop, LeaseGuard* lease_guard)
-      : loop_(loop), lease_guard_(lease_guard) {}
+  ThreadPoolStorage(EventLoop& loop, LeaseGuard* lease_guard,
+                    std::size_t max_thread_count = kMaxThreadCount)
+      : loop_(loop),
+        lease_guard_(lease_guard),
+        max_thread_count_(std::min(max_thread_count, kMaxThreadCount)) {}
   // Waits for the running jobs and discards the others.
   ~ThreadPoolStorage() override;
 
@@ -49,13 +53,14 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
 
   EventLoop& loop_;
   LeaseGuard* const lease_guard_;
+  const std::size_t max_thread_count_;
   std::vector<std::unique_ptr<Work>> submitted_work_;
 
   std::mutex mutex_;  // Guards the members below.
   std::deque<std::unique_ptr<Work>> queue_;
   // A stack, so that the thread with the most recent cache contents runs and the surplus expires.
   std::vector<std::shared_ptr<IdleThread>> idle_threads_;
-  int thread_count_ = 0;
+  std::size_t thread_count_ = 0;
   bool is_wakeup_pending_ = false;
   bool is_stopping_ = false;
   std::condition_variable thread_exit_;

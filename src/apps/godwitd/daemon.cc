@@ -42,8 +42,9 @@ node::Options GetNodeOptions(const Configuration& configuration, const NodeCrede
 
 // An event loop and what belongs to it.
 struct Loop {
-  Loop(Member self, spdlog::logger& logger, platform::LeaseGuard* lease_guard)
-      : environment{self, events, counters, logger}, storage(events, lease_guard) {}
+  Loop(Member self, spdlog::logger& logger, platform::LeaseGuard* lease_guard,
+       std::size_t max_job_count)
+      : environment{self, events, counters, logger}, storage(events, lease_guard, max_job_count) {}
 
   platform::EventLoop events;
   Counters counters;
@@ -59,12 +60,12 @@ class Daemon {
          DescriptorBudget budget)
       : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
         log_(fmt::format("node={}", self_.id), configuration.log_level),
-        control_(self_, log_.GetLogger(), nullptr),
-        record_(self_, log_.GetLogger(), &lease_guard_),
+        control_(self_, log_.GetLogger(), nullptr, platform::ThreadPoolStorage::kMaxThreadCount),
+        record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count),
         host_(configuration.host, control_.events, lease_guard_, log_),
         datagram_transport_(
             control_.environment, control_.events,
-            {configuration.cluster_name, credentials.peer_tls, configuration.control_endpoints},
+            {configuration.cluster_name, credentials.control_tls, configuration.control_endpoints},
             [this](NodeId peer) { node_.HandleConnectionLoss(peer); }),
         reliable_transport_(
             record_.environment, record_.events,

@@ -50,6 +50,8 @@ Result<void, std::string> CheckCertificate(const Configuration& configuration) {
 }  // namespace
 
 Result<NodeCredentials, std::string> LoadNodeCredentials(const Configuration& configuration) {
+  const auto control_tls = platform::TlsContext::CreateForPeer(configuration.tls);
+  if (!control_tls) return Fail(control_tls.error());
   const auto peer_tls = platform::TlsContext::CreateForPeer(configuration.tls);
   if (!peer_tls) return Fail(peer_tls.error());
   const auto server_tls = platform::TlsContext::CreateForServer(configuration.tls);
@@ -58,11 +60,12 @@ Result<NodeCredentials, std::string> LoadNodeCredentials(const Configuration& co
   const auto secret =
       ReadSecret("cluster.secret_file", configuration.secret_file, kMinClusterSecretSize);
   if (!secret) return Fail(secret.error());
-  if (!configuration.bootstrap) return NodeCredentials{*peer_tls, *server_tls, *secret};
+  if (!configuration.bootstrap)
+    return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secret};
   const auto password =
       ReadSecret("bootstrap.password_file", configuration.bootstrap->password_file, /*min_size=*/1);
   if (!password) return Fail(password.error());
-  return NodeCredentials{*peer_tls, *server_tls, *secret, *password};
+  return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secret, *password};
 }
 
 }  // namespace godwit::daemon

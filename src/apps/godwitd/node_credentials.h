@@ -9,6 +9,8 @@ namespace godwit::daemon {
 
 // The contents of the private files that a configuration names.
 struct NodeCredentials {
+  // Each loop has its own context, so that a stuck record loop holds none of the other's locks.
+  platform::TlsContext control_tls;
   platform::TlsContext peer_tls;
   platform::TlsContext server_tls;
   std::string cluster_secret;

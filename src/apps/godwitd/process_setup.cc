@@ -18,6 +18,7 @@ constexpr std::size_t kMinClientDescriptorCount = 256;
 constexpr std::size_t kFixedDescriptorCount = 128;
 // Two connections, their replacements, and the node's files in the cluster directory.
 constexpr std::size_t kDescriptorCountPerNode = 6;
+constexpr std::size_t kDescriptorCountPerJob = 3;
 
 sigset_t GetStopSignals() {
   sigset_t signals;
@@ -38,9 +39,9 @@ Result<DescriptorBudget, std::string> ComputeDescriptorBudget(std::size_t descri
   }
   const std::size_t client_count =
       std::min(descriptor_limit, kMaxUsedDescriptorCount) - reserved_count;
-  // The remaining tenth is for file operations in progress.
   return DescriptorBudget{.connection_count = client_count * 6 / 10,
-                          .idle_file_count = client_count * 3 / 10};
+                          .idle_file_count = client_count * 3 / 10,
+                          .job_count = client_count / 10 / kDescriptorCountPerJob};
 }
 
 std::size_t RaiseDescriptorLimit() {

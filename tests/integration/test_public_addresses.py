@@ -1,6 +1,5 @@
 """Takeover and failback of public addresses, and fencing, as real clients see them."""
 
-import os
 import socket
 import sys
 import time

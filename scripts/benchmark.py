@@ -1,0 +1,74 @@
+"""Runs workloads on a new local cluster, and prints one line of results for each."""
+
+import argparse
+import json
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release/bin"
+OMITTED_FIELDS = {
+    "client_count", "duration_s", "handle_count", "mix_percent", "offered_requests_per_second",
+    "open_not_found_percent", "request_count", "send_delay_ms", "status_counts", "timeline"}
+HEADLINE_OPERATIONS = ("open", "lock")
+
+
+def format_value(value: Any) -> str:
+    if isinstance(value, dict):
+        return "/".join(map(format_value, value.values()))
+    return f"{value:.0f}" if isinstance(value, float) and value >= 100 else str(value)
+
+
+def summarize_report(report: dict[str, Any]) -> str:
+    """Omits zeros, and joins the members of a field, such as p50/p99/p999/max, with slashes."""
+    latencies = report.pop("latency_ms")
+    headline = {name: latencies[name] for name in HEADLINE_OPERATIONS if name in latencies}
+    fields = report | (headline or latencies)
+    return " ".join(f"{name}={format_value(value)}" for name, value in fields.items()
+                    if value and name not in OMITTED_FIELDS)
+
+
+def run_workload(config: Path, workload: str) -> bool:
+    result = subprocess.run(
+        [str(PROGRAM_DIRECTORY / "godwit-bench"), "--config", str(config), "--json", "run",
+         *shlex.split(workload)], capture_output=True, text=True)
+    summary = summarize_report(json.loads(result.stdout)) if result.stdout else "no result"
+    print(f"{workload}: {summary}", flush=True)
+    if result.returncode != 0:
+        print(result.stderr, file=sys.stderr)
+    return result.returncode == 0
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="+", help="arguments of `godwit-bench run`, quoted")
+    parser.add_argument("--nodes", default="24")
+    parser.add_argument("--parent-directory", default="/dev/shm", help="of the cluster's storage")
+    parser.add_argument("--server-directory", type=Path, default=PROGRAM_DIRECTORY,
+                        help="has the godwit and godwitd to measure")
+    parser.add_argument("--set", action="append", default=[], help="a node setting, KEY=VALUE")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    cluster_command = [arguments.server_directory / "godwit", "cluster"]
+    with tempfile.TemporaryDirectory(prefix="godwit-", dir=arguments.parent_directory) as directory:
+        try:
+            subprocess.run(
+                [*cluster_command, "start", "--dir", directory, "--nodes", arguments.nodes,
+                 *(f"--set={setting}" for setting in arguments.set)],
+                check=True, stdout=subprocess.DEVNULL)
+            config = Path(directory, "client.toml")
+            successes = [run_workload(config, workload) for workload in arguments.workloads]
+        finally:
+            subprocess.run([*cluster_command, "stop", "--dir", directory], check=True)
+    return 0 if all(successes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -2,6 +2,8 @@ cmake_minimum_required(VERSION 3.25)
 project(godwit VERSION 0.1.0 DESCRIPTION "Clustered file server" LANGUAGES CXX)
 
 option(GODWIT_BUILD_TESTS "Define the unit_tests target" ON)
+# Off by default because it needs the instrumented libraries of the fuzz preset, which turns it on.
+option(GODWIT_BUILD_FUZZERS "Link the libFuzzer programs" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -46,4 +48,5 @@ if(GODWIT_BUILD_TESTS)
     add_subdirectory(tests/unit/${module})
   endforeach()
   add_subdirectory(tests/unit/bench)
+  add_subdirectory(tests/fuzz)
 endif()

@@ -39,6 +39,25 @@ function(godwit_add_test name)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
 endfunction()
 
+# godwit_add_fuzzer(NAME SOURCES ... DEPENDS ...) defines the libFuzzer program fuzzers/NAME_fuzzer,
+# which the fuzzers target builds. Other presets only compile it, as part of unit_tests.
+add_custom_target(fuzzers)
+function(godwit_add_fuzzer name)
+  if(GODWIT_BUILD_FUZZERS)
+    set(target ${name}_fuzzer)
+    godwit_add_executable(${target} ${ARGN})
+    target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${target})
+  else()
+    set(target godwit_${name}_fuzzer)
+    godwit_add_library(${name}_fuzzer ${ARGN})
+    add_dependencies(unit_tests ${target})
+  endif()
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  set_target_properties(${target} PROPERTIES
+    EXCLUDE_FROM_ALL ON RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzzers)
+endfunction()
+
 # godwit_add_proto(NAME [IMPORT ...]) compiles proto/godwit/proto/NAME.proto to godwit::NAME_proto.
 function(godwit_add_proto name)
   set(source ${PROJECT_SOURCE_DIR}/proto/godwit/proto/${name}.proto)

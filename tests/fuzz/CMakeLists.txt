@@ -1,0 +1,1 @@
+# scripts/sanitize builds and runs every fuzzer that is listed here.

@@ -5,8 +5,6 @@ namespace {
 
 using proto::ShareAccessRequest;
 
-// Hides whether the user exists, and limits the rate of a client that repeats a wrong password.
-constexpr Duration kLogonFailureDelay = 250ms;
 constexpr Duration kBootstrapRetryInterval = 1s;
 constexpr std::uint32_t kGuestUid = 65534;  // "nobody"
 

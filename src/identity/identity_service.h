@@ -11,11 +11,6 @@
 
 namespace godwit::identity {
 
-struct NtCredential {
-  User user;
-  std::string nt_hash;
-};
-
 // What one user may do in one share.
 struct ShareGrant {
   std::string path;

@@ -3,6 +3,20 @@
 #include "effects/wait_queue.h"
 
 namespace godwit::node {
+namespace {
+
+// Prefers a public address, which remains reachable if the node fails.
+std::string FormatSmbAddress(const SmbEndpoints& smb,
+                             const proto::ClusterStatusResponse::Node& node) {
+  const auto fixed = smb.fixed_addresses.find(static_cast<NodeId>(node.id()));
+  if (!smb.port || fixed == smb.fixed_addresses.end()) return "";
+  const std::string& host =
+      node.public_addresses().empty() ? fixed->second : node.public_addresses(0);
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("{}:{}", is_ipv6 ? "[" + host + "]" : host, *smb.port);
+}
+
+}  // namespace
 
 template <typename Value>
 Task<Value> ClusterAdministration::CallControlLoop(Function<void(Function<void(Value)>)> start) {
@@ -35,6 +49,7 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     for (const std::string& address : addresses_.ListAddresses(node.id)) {
       entry.add_public_addresses(address);
     }
+    entry.set_smb_address(FormatSmbAddress(smb_, entry));
   }
   co_return response;
 }

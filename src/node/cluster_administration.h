@@ -6,17 +6,24 @@
 
 namespace godwit::node {
 
+// Each node accepts SMB clients at `port` of its fixed address and of its public addresses.
+struct SmbEndpoints {
+  std::optional<std::uint16_t> port;  // Absent if SMB is disabled.
+  std::map<NodeId, std::string> fixed_addresses;
+};
+
 // Answers, on the record loop, the administrative requests that membership decides on the control
 // loop. They need no transaction, so they work while fencing is stuck.
 class ClusterAdministration {
  public:
   ClusterAdministration(Scheduler& record_scheduler, Scheduler& control_scheduler,
                         membership::Membership& membership,
-                        const addresses::AddressService& addresses)
+                        const addresses::AddressService& addresses, SmbEndpoints smb)
       : record_scheduler_(record_scheduler),
         control_scheduler_(control_scheduler),
         membership_(membership),
-        addresses_(addresses) {}
+        addresses_(addresses),
+        smb_(std::move(smb)) {}
 
   Task<sessions::AdminResult> GetClusterStatus();
   Task<sessions::AdminResult> ConfirmDeath(std::uint32_t node_id);
@@ -30,6 +37,7 @@ class ClusterAdministration {
   Scheduler& control_scheduler_;
   membership::Membership& membership_;
   const addresses::AddressService& addresses_;
+  SmbEndpoints smb_;
 };
 
 }  // namespace godwit::node

@@ -41,7 +41,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
              options.files),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
-                      addresses_),
+                      addresses_, options.smb),
       access_control_(identities_, database_administration_, administration_),
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = std::bind_front(

@@ -23,6 +23,7 @@ struct Options {
   persistent::Options persistent;
   files::FileServiceOptions files;
   sessions::Limits sessions;
+  SmbEndpoints smb;
   std::optional<identity::Bootstrap> bootstrap;
 };
 
@@ -55,6 +56,7 @@ class Node {
   Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options);
 
   sessions::SessionManager& GetSessionManager() { return sessions_; }
+  identity::IdentityService& GetIdentityService() { return identities_; }
 
   // Returns true if a request would be served without waiting for admission, a recovery or the
   // lease.

@@ -21,6 +21,12 @@ class ConnectionRegistry {
 
   Usage& GetUsage(const std::string& local_address) { return usages_[local_address]; }
 
+  std::size_t GetConnectionCount() const {
+    std::size_t count = 0;
+    for (const auto& [address, usage] : usages_) count += usage.connections.size();
+    return count;
+  }
+
  private:
   std::map<std::string, Usage> usages_;
 };

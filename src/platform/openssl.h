@@ -17,6 +17,11 @@ struct OpenSslDeleter {
 template <typename Object, auto Free>
 using OpenSslPointer = std::unique_ptr<Object, OpenSslDeleter<Free>>;
 
+inline unsigned char* ToUnsigned(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
+inline const unsigned char* ToUnsigned(const char* bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes);
+}
+
 // Returns the root cause in this thread's OpenSSL error queue, and empties the queue.
 inline std::string TakeOpenSslError() {
   const auto code = ERR_get_error();

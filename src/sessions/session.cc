@@ -61,6 +61,11 @@ Task<Status> Session::DisconnectTree(TreeId tree_id) {
   co_return co_await CloseOrphanedHandles();
 }
 
+bool Session::IsTreeWritable(TreeId tree_id) const {
+  const auto entry = trees_.find(tree_id);
+  return entry != trees_.end() && !entry->second.tree->options.is_read_only;
+}
+
 Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
   entry.policy_version = context_.policy.GetVersion();
   const auto options = co_await context_.policy.AuthorizeShare(user_, entry.share);

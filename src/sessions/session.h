@@ -95,6 +95,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Status> ConnectTree(TreeId tree_id, std::string share);
   // Closes the tree's handles, and returns the first error of that.
   Task<Status> DisconnectTree(TreeId tree_id);
+  // As of the tree's last use. False for an unknown tree.
+  bool IsTreeWritable(TreeId tree_id) const;
 
   Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options);
   Task<Status> Close(HandleId handle_id);

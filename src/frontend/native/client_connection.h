@@ -19,7 +19,8 @@ struct ServerContext;
 
 // docs/security.md lists these for users.
 struct ConnectionLimits {
-  // At this count, a new connection replaces the oldest one without a session, or is refused.
+  // Includes the SMB connections. At this count, a new connection replaces the oldest one without a
+  // session, or is refused.
   std::size_t max_connection_count = 12'000;
   Duration authentication_timeout = 20s;
   std::size_t max_unauthenticated_frame_size = std::size_t{4} << 10;

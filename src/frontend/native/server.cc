@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "platform/connection_registry.h"
+
 namespace godwit::frontend::native {
 
 Server::Server(platform::EventLoop& loop, const platform::TlsContext& tls,
@@ -20,7 +22,7 @@ Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
 }
 
 void Server::AcceptConnection(platform::UniqueDescriptor socket) {
-  if (context_.connections.size() >= context_.limits.max_connection_count) {
+  if (context_.registry.GetConnectionCount() >= context_.limits.max_connection_count) {
     context_.sessions.GetEnvironment().counters.Increment("native.connection_overflows");
     if (context_.unauthenticated_ids.empty()) return;
     context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();

@@ -123,6 +123,8 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   app.add_flag("--json", result.has_json_output, "Print the results as one JSON object");
   app.add_option("--timeline-ms", result.timeline_period_ms,
                  "Also report the latency in each period of this length");
+  app.add_option("--history", result.history_path,
+                 "Write each request and its answer to this file");
   app.add_option("--workers", result.worker_count, "Client processes [a quarter of the cores]")
       ->check(CLI::Range(1, 4096).description(""));
   app.add_option_function<std::string>(

@@ -27,6 +27,7 @@ struct CommandLine {
   Command command;
   WorkloadOptions options;
   std::string config_path;
+  std::string history_path;
   std::optional<std::string> share_directory;
   std::uint32_t worker_count = 0;  // Zero selects it from the core count.
   std::uint32_t timeline_period_ms = 0;

@@ -53,6 +53,15 @@ void PrintFindings(std::span<const Operation> history, const DataSet& data_set,
   }
 }
 
+void WriteHistory(const std::string& path, std::span<const Operation> history,
+                  const DataSet& data_set) {
+  std::ofstream output(path);
+  for (const Operation& operation : history | std::views::filter(&Operation::IsRequest)) {
+    output << DescribeOperation(operation, data_set) << '\n';
+  }
+  if (!output.flush()) ExitWithError(fmt::format("cannot write --history={:?}", path));
+}
+
 void PrintReport(const CommandLine& command_line, const Measurement& measurement,
                  boost::json::object report) {
   if (command_line.timeline_period_ms > 0) {
@@ -87,6 +96,9 @@ int MeasureWorkload(const CommandLine& command_line, Workload& workload) {
   report["max_worker_cpu_percent"] = run.max_worker_cpu_percent;
   workload.AddResults(measurement, report);
   PrintReport(command_line, measurement, std::move(report));
+  if (!command_line.history_path.empty()) {
+    WriteHistory(command_line.history_path, measurement.history, workload);
+  }
 
   if (!result.violations.empty()) return kViolationExitCode;
   builder.Restore(measurement.history);

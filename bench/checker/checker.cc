@@ -87,9 +87,11 @@ std::string DescribeOperation(const Operation& operation, const DataSet& data_se
   if (operation.kind == OperationKind::kRename) {
     text += fmt::format(" new_path={:?}", data_set.GetPath(operation.new_path));
   } else if (operation.kind == OperationKind::kOpen) {
-    text += fmt::format(" access={} share={}", operation.mode.access, operation.mode.share);
+    text += fmt::format(" access={} share={} created={}", operation.mode.access,
+                        operation.mode.share, bool{operation.was_created});
   } else if (operation.kind == OperationKind::kLock) {
-    text += operation.is_exclusive ? " exclusive" : " shared";
+    text += fmt::format(" exclusive={} timeout_ms={} queued={}", bool{operation.is_exclusive},
+                        operation.timeout_ms, bool{operation.was_queued});
   }
   if (operation.range != Range{}) {
     text += fmt::format(" offset={} length={}", operation.range.offset, operation.range.length);

@@ -29,6 +29,11 @@ struct Lookup {
   bool is_initial_state = true;  // No other operation can have changed the name.
 };
 
+// As when only the letter case changes.
+bool IsRenameToSameName(const Operation& operation) {
+  return operation.kind == OperationKind::kRename && operation.path == operation.new_path;
+}
+
 class NameChecker {
  public:
   NameChecker(std::span<const Operation> history, const DataSet& data_set, CheckResult& result)
@@ -69,9 +74,10 @@ class NameChecker {
         }
       } else if (operation.kind == OperationKind::kDelete && operation.IsPossiblyApplied()) {
         AddBinding(operation.path, {Binding::Kind::kDeleted, index});
-      } else if (operation.kind == OperationKind::kRename && operation.IsPossiblyApplied() &&
-                 operation.path != operation.new_path) {
-        AddBinding(operation.path, {Binding::Kind::kRenamedAway, index});
+      } else if (operation.kind == OperationKind::kRename && operation.IsPossiblyApplied()) {
+        if (!IsRenameToSameName(operation)) {
+          AddBinding(operation.path, {Binding::Kind::kRenamedAway, index});
+        }
         AddBinding(operation.new_path, {Binding::Kind::kLinked, index});
       }
     }
@@ -97,9 +103,10 @@ class NameChecker {
     Timestamp removal_end = Timestamp::min();
     Timestamp rename_end = Timestamp::min();
     for (const Assignment& assignment : std::span(assignments).subspan(1)) {
-      const Binding::Kind kind = bindings_[assignment.value].kind;
-      if (kind == Binding::Kind::kLinked) continue;
-      const bool is_rename = kind == Binding::Kind::kRenamedAway;
+      const Binding& binding = bindings_[assignment.value];
+      const bool is_rename = binding.kind == Binding::Kind::kRenamedAway ||
+                             IsRenameToSameName(history_[binding.operation]);
+      if (!is_rename && binding.kind != Binding::Kind::kDeleted) continue;
       if (assignment.interval.start < (is_rename ? removal_end : rename_end)) return true;
       removal_end = std::max(removal_end, assignment.interval.end);
       if (is_rename) rename_end = std::max(rename_end, assignment.interval.end);
@@ -131,9 +138,11 @@ class NameChecker {
     std::vector<Timestamp> removal_starts = {Timestamp::min()};
     for (const Assignment& assignment : std::span(assignments).subspan(1)) {
       const Binding& binding = bindings_[assignment.value];
+      const Operation& operation = history_[binding.operation];
       if (binding.kind != Binding::Kind::kLinked) {
         removal_starts.push_back(assignment.interval.start);
-      } else if (assignment.is_certain && !history_[binding.operation].is_replacing) {
+      } else if (assignment.is_certain && !operation.is_replacing &&
+                 !IsRenameToSameName(operation)) {
         creation_ends.emplace_back(assignment.interval.end, binding.operation);
       }
     }

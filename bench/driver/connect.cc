@@ -13,7 +13,7 @@ Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
   if (const auto& nodes = configuration.node_addresses; client_id && !nodes.empty()) {
     options.node = std::next(nodes.begin(), *client_id % std::ssize(nodes))->first;
   }
-  auto session = std::make_unique<client::Session>(loop, configuration, std::move(options));
+  auto session = std::make_unique<client::Session>(loop, configuration, options);
   if (const auto result = co_await session->Connect(); !result) {
     ExitWithError(fmt::format("cannot start a session: {} {}", GetStatusName(result.error().status),
                               result.error().message));

@@ -80,6 +80,14 @@ class RemoteWriter {
     co_await SendRequest(request, path, handle);
   }
 
+  Task<bool> IsAbsent(std::string path) {
+    proto::Request request;
+    request.mutable_stat()->set_tree_id(session_->GetTreeId(kShareName));
+    request.mutable_stat()->set_path(std::move(path));
+    const proto::Response response = co_await client::Call(*session_, std::move(request));
+    co_return static_cast<Status>(response.status()) == Status::kObjectNameNotFound;
+  }
+
   Task<bool> DeleteFile(std::string path) {
     proto::Request request;
     request.mutable_remove()->set_tree_id(session_->GetTreeId(kShareName));
@@ -143,22 +151,34 @@ void DataSetBuilder::Restore(std::span<const Operation> history) const {
 
 void DataSetBuilder::CreateFiles(std::span<const PathId> ids) const {
   if (ids.empty()) return;
+  const bool is_direct = CanCreateDirectly(ids);
   // Consecutive IDs tend to have the same directory, for which workers should not contend.
   const std::size_t worker_count = std::min(ids.size() / kMinFilesPerWorker + 1, GetCoreCount());
   RunWorkers(worker_count, [&](std::size_t index) {
     const std::span part(ids.begin() + ids.size() * index / worker_count,
                          ids.begin() + ids.size() * (index + 1) / worker_count);
-    if (share_directory_.empty()) {
-      CreateFilesThroughCluster(part);
-    } else {
-      CreateFilesDirectly(part);
-    }
+    is_direct ? CreateFilesDirectly(part) : CreateFilesThroughCluster(part);
   });
-  if (share_directory_.empty()) return;
+  if (!is_direct) return;
   // Otherwise the write-back would overlap the measurement, and the marker could outlive the data.
   const platform::UniqueDescriptor directory(open(share_directory_.c_str(), O_RDONLY));
   if (syncfs(*directory) != 0)
     ExitWithCreationError(share_directory_.native(), std::strerror(errno));
+}
+
+// The storage is case-sensitive: only the cluster finds an existing name in another letter case.
+bool DataSetBuilder::CanCreateDirectly(std::span<const PathId> ids) const {
+  if (share_directory_.empty()) return false;
+  if (data_set_.HasFixedLetterCase()) return true;
+  bool are_all_absent = true;
+  boost::unordered_flat_set<std::string> root_names;
+  RemoteWriter writer(configuration_);
+  writer.Run(ids.size(), [&](std::size_t index) -> Task<> {
+    const std::string path = data_set_.GetPath(ids[index]);
+    const auto [name, is_new] = root_names.insert(path.substr(0, path.find('/')));
+    if (is_new && !co_await writer.IsAbsent(*name)) are_all_absent = false;
+  });
+  return are_all_absent;
 }
 
 void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {

@@ -13,7 +13,8 @@ namespace godwit::bench {
 // Brings the files of a data set into their initial state. Exits the program on failure.
 class DataSetBuilder {
  public:
-  // Files are written directly into `share_directory` or, if that is empty, through the cluster.
+  // Files are written directly into `share_directory` if it is set and that is safe, and otherwise
+  // through the cluster.
   DataSetBuilder(const DataSet& data_set, const client::Configuration& configuration,
                  std::filesystem::path share_directory)
       : data_set_(data_set),
@@ -28,6 +29,7 @@ class DataSetBuilder {
 
  private:
   void CreateFiles(std::span<const PathId> ids) const;
+  bool CanCreateDirectly(std::span<const PathId> ids) const;
   void CreateFilesDirectly(std::span<const PathId> ids) const;
   void CreateFilesThroughCluster(std::span<const PathId> ids) const;
   bool DeleteMarker() const;

@@ -41,6 +41,9 @@ class DataSet {
 
   // True if a run never changes the files, so that the marker can remain throughout.
   virtual bool IsReadOnly() const { return false; }
+
+  // False if an earlier run may have left one of the names in another letter case.
+  virtual bool HasFixedLetterCase() const { return true; }
 };
 
 // Returns a nonzero byte, which differs for consecutive values of `index`.

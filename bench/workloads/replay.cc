@@ -27,6 +27,7 @@ class Replay : public Workload {
   PathId GetPathCount() const override { return static_cast<PathId>(trace_.stored_paths.size()); }
   std::string GetPath(PathId id) const override { return trace_.stored_paths[id]; }
   PathState GetInitialState(PathId id) const override { return trace_.initial_states[id]; }
+  bool HasFixedLetterCase() const override { return false; }
 
   std::uint32_t GetClientCount() const override {
     return static_cast<std::uint32_t>(trace_.clients.size());

@@ -109,7 +109,7 @@ def test_node_failure_under_load_causes_no_violation(fresh_cluster, start_bench,
 
 
 def test_replay_skips_lines_of_refused_handles_and_locks(cluster, test_directory, write_trace):
-    path = f"{test_directory}/a/b.dat"
+    path = f"{test_directory}-absent/a/b.dat"
     open_line = {"op": "open", "path": path, "access": "rw", "share": "r", "disposition": "open"}
     lock_line = {"op": "lock", "handle": 1, "offset": 2**63, "exclusive": True, "timeout_ms": 0}
     client_lines = [
@@ -135,6 +135,14 @@ def test_replay_skips_lines_of_refused_handles_and_locks(cluster, test_directory
     }
     assert report["duration_s"] >= 0.2
     assert (cluster.share_directory / path).stat().st_size == 4001 + 2**20
+
+
+def test_replay_sets_up_a_file_that_exists_in_another_case(cluster, test_directory, write_trace):
+    for name in ["FILE", "file"]:
+        path = f"{test_directory}/{name}"
+        lines = [{"op": "file", "path": path, "size": 1}, {"client": 0, "op": "stat", "path": path}]
+        get_report(cluster, "replay", write_trace(lines))
+    assert [path.name for path in (cluster.share_directory / test_directory).iterdir()] == ["FILE"]
 
 
 def generate_client_lines(generator, paths, temporary_path):

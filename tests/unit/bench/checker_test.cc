@@ -258,6 +258,15 @@ TEST_F(CheckerTest, FollowsAFileThroughARename) {
   EXPECT_THAT(FindViolations(), IsEmpty());
 }
 
+TEST_F(CheckerTest, AcceptsARenameWhoseFileAnotherRenameMovedFirst) {
+  Operation& rename = Rename(kFile, kFile);
+  Rename(kFile, kAbsentPath);
+  Stat(kFile);
+  EXPECT_THAT(FindViolations(), IsOnly(kAbsentNameFound));
+  DelayAnswer(rename);
+  EXPECT_THAT(FindViolations(), IsEmpty());
+}
+
 TEST_F(CheckerTest, DetectsStaleReadUnlessConcurrentWithTheWrite) {
   Operation& reader = Open();
   Operation& write = Write(Open(), 1, {9, 10});

@@ -43,6 +43,9 @@ ClusterState DecodeState(LogIndex index, const proto::LogState& message) {
   state.view.recovery_master = DecodeNodeId(view.recovery_master());
   for (const auto& member : view.members()) state.view.members.push_back(DecodeMember(member));
   for (const auto& member : view.evicted()) state.view.evicted.push_back(DecodeMember(member));
+  for (const auto& node : view.modes()) {
+    state.view.modes[DecodeNodeId(node.node_id())] = static_cast<NodeMode>(node.mode());
+  }
   for (const auto& address : message.addresses()) {
     state.addresses.emplace(address.address(), DecodeMember(address.holder()));
   }
@@ -99,6 +102,11 @@ std::string EncodeState(StateReference previous_state, const ClusterState& state
   view.set_recovery_master(ToInteger(state.view.recovery_master));
   for (const Member member : state.view.members) EncodeMember(member, view.add_members());
   for (const Member member : state.view.evicted) EncodeMember(member, view.add_evicted());
+  for (const auto& [id, mode] : state.view.modes) {
+    proto::LogNodeMode& node = *view.add_modes();
+    node.set_node_id(ToInteger(id));
+    node.set_mode(ToInteger(mode));
+  }
   for (const auto& [address, holder] : state.addresses) {
     proto::LogAddressHolder& assignment = *message.add_addresses();
     assignment.set_address(address);

@@ -7,6 +7,7 @@ godwit_add_library(files
     durability.cc
     file_service.cc
     handle_table.cc
+    handle_transfer.cc
     io.cc
     link_locator.cc
     list.cc

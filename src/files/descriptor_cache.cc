@@ -69,7 +69,7 @@ void DescriptorCache::EvictIdleDescriptors() {
   while (idle_entries_.size() > max_idle_count_) {
     environment_.counters.Increment("files.descriptor_evictions");
     if (const CachedDescriptor& entry = idle_entries_.front(); entry.IsDirty()) {
-      tasks_.Spawn(SyncAndEvict(entry.handle));
+      StartEviction(entry.handle);
     } else {
       RemoveDescriptor(entry.handle);
     }

@@ -36,6 +36,8 @@ class DescriptorCache {
   Pin AddDescriptor(Handle& handle, OwnedDescriptor descriptor);
   // Requires: the handle's descriptor, if any, is not pinned.
   void RemoveDescriptor(Handle& handle);
+  // Syncs the handle's descriptor in the background, as one of its calls, and then removes it.
+  void StartEviction(Handle& handle) { tasks_.Spawn(SyncAndEvict(handle)); }
 
   // While descriptors are written faster than the storage syncs them, writers wait.
   bool IsCongested() const { return evicting_count_ >= kMaxEvictingCount; }

@@ -96,6 +96,8 @@ class FileService {
   std::size_t GetHandleCount() const;
 
  private:
+  friend class HandleTransfer;
+
   std::unique_ptr<Context> context_;
 };
 

@@ -23,11 +23,17 @@ HandleTable::Call::~Call() {
 Handle& HandleTable::AddHandle(const Tree& tree, const Location& location,
                                records::HandleClaim& claim) {
   const std::string_view path = std::string_view(location.path).substr(tree.root->path.size());
+  Handle& handle = AddHandle(tree, path, claim);
+  handle.identity = GetIdentity(*location.metadata);
+  handle.is_directory = IsDirectory(*location.metadata);
+  return handle;
+}
+
+Handle& HandleTable::AddHandle(const Tree& tree, std::string_view path,
+                               records::HandleClaim& claim) {
   auto handle = std::make_unique<Handle>();
   handle->tree = &tree;
   handle->claim = &claim;
-  handle->identity = GetIdentity(*location.metadata);
-  handle->is_directory = IsDirectory(*location.metadata);
   handle->opened_path = std::make_unique<char[]>(path.size() + 1);
   std::ranges::copy(path, handle->opened_path.get());
   handles_.push_back(*handle.release());

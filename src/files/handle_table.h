@@ -34,6 +34,8 @@ class HandleTable {
 
   // Requires: the entry at `location` exists.
   Handle& AddHandle(const Tree& tree, const Location& location, records::HandleClaim& claim);
+  // `path` is as Handle::opened_path describes. The caller sets the file's identity and type.
+  Handle& AddHandle(const Tree& tree, std::string_view path, records::HandleClaim& claim);
   std::unique_ptr<Handle> ExtractHandle(Handle& handle);
   std::size_t GetSize() const { return handles_.size(); }
 

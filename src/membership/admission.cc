@@ -84,6 +84,7 @@ std::vector<Member> Admission::SelectJoiners() const {
   Time last_ready_time = Time::min();
   for (const auto& [id, applicant] : applicants_) {
     if (!applicant.ready_time || std::ranges::count(members, id, &Member::id) > 0) continue;
+    if (context_.GetView().IsExcluded(id)) continue;
     if (backoffs_.contains(id) && now < backoffs_.at(id).end_time) continue;
     joiners.push_back({id, applicant.incarnation});
     first_ready_time = std::min(first_ready_time, *applicant.ready_time);

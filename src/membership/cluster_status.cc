@@ -16,6 +16,12 @@ std::string_view GetNodeStateName(NodeState state) {
       return "joining";
     case NodeState::kDown:
       return "down";
+    case NodeState::kDraining:
+      return "draining";
+    case NodeState::kDrained:
+      return "drained";
+    case NodeState::kBanned:
+      return "banned";
   }
   return "unknown";
 }

@@ -17,6 +17,9 @@ enum class NodeState : std::uint8_t {
   kFencing,      // Evicted and not yet declared dead.
   kJoining,      // Running and not yet admitted.
   kDown,
+  kDraining,  // A member that is handing its sessions and addresses over.
+  kDrained,
+  kBanned,
 };
 
 // Returns "active", "suspended" and so on.
@@ -25,14 +28,15 @@ std::string_view GetNodeStateName(NodeState state);
 struct NodeStatus {
   NodeId id{};
   NodeState state = NodeState::kDown;
-  std::uint32_t process_id = 0;  // Zero if unknown.
-  std::string fencing_error;     // The fence agent's latest failure, in state kFencing.
+  std::uint32_t process_id = 0;    // Zero if unknown.
+  std::string fencing_error;       // The fence agent's latest failure, in state kFencing.
+  bool has_pending_moves = false;  // Of sessions or addresses.
 };
 
 // The cluster as one node sees it.
 struct ClusterStatus {
   cluster_log::View view;
-  std::vector<NodeStatus> nodes;  // In the order of Options::node_ids.
+  std::vector<NodeStatus> nodes;  // In the order of Options::node_ids, without the removed ones.
 };
 
 }  // namespace godwit::membership

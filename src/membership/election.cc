@@ -7,6 +7,7 @@
 
 namespace godwit::membership {
 
+using cluster_log::NodeMode;
 using cluster_log::View;
 
 Election::Election(const Context& context, const FailureDetector& detector,
@@ -19,6 +20,11 @@ Election::Election(const Context& context, const FailureDetector& detector,
       admission_(admission),
       read_log_(std::move(read_log)) {}
 
+void Election::RequestNewView(std::optional<ModeChange> change) {
+  round_.is_new_view_requested = true;
+  if (!round_.mode_change) round_.mode_change = change;
+}
+
 void Election::ProposeIfDue() {
   if (context_.is_stopped || context_.is_record_loop_stuck) return;
   if (is_appending_ || superseded_index_ == context_.state.index) return;
@@ -29,6 +35,10 @@ void Election::ProposeIfDue() {
 // A non-member judges by the storage, not by the network: otherwise the losers of a partition
 // would restart and evict the winners.
 std::optional<View> Election::PlanTakeover() {
+  if (context_.GetView().IsExcluded(context_.self.id)) {
+    warning_.Log(context_, "cannot join: an administrator has banned or removed this node");
+    return std::nullopt;
+  }
   std::vector<NodeId> evicted_ids;
   for (const Member member : context_.GetView().members) {
     if (!monitor_.IsProvenDead(member) && !monitor_.HasCounterStopped(member)) return std::nullopt;
@@ -71,7 +81,8 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
   for (const Member member : context_.GetView().members) {
     MemberHealth& health = members.emplace_back(detector_.GetHealth(member));
     health.is_dead = monitor_.IsProvenDead(member);
-    health.has_failed |= round_.failed_ids.contains(member.id);
+    health.has_failed |=
+        round_.failed_ids.contains(member.id) || context_.GetView().IsExcluded(member.id);
   }
   EvictionPlan plan = PlanEvictions(members, context_.self.id, context_.GetView().recovery_master);
   const bool is_confirmed = ConfirmReports(members, plan.evicted_ids);
@@ -109,7 +120,8 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids,
                          std::vector<Member> joiners) const {
   View view{.members = std::move(joiners),
             .recovery_master = context_.self.id,
-            .evicted = context_.GetView().evicted};
+            .evicted = context_.GetView().evicted,
+            .modes = context_.GetView().modes};
   for (const Member member : context_.GetView().members) {
     const bool is_evicted = std::ranges::binary_search(evicted_ids, member.id);
     (is_evicted ? view.evicted : view.members).push_back(member);
@@ -117,6 +129,13 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids,
   std::erase_if(view.evicted, [this](Member member) { return fencer_.CanDeclareDead(member); });
   std::ranges::sort(view.members);
   std::ranges::sort(view.evicted);
+  if (round_.mode_change) view.modes[round_.mode_change->id] = round_.mode_change->mode;
+  for (const Member member : context_.GetView().members) {
+    if (!view.HasMember(member) && view.GetMode(member.id) == NodeMode::kStopping) {
+      view.modes.erase(member.id);
+    }
+  }
+  std::erase_if(view.modes, [](const auto& entry) { return entry.second == NodeMode::kEnabled; });
   return view;
 }
 

@@ -12,6 +12,11 @@
 
 namespace godwit::membership {
 
+struct ModeChange {
+  NodeId id{};
+  cluster_log::NodeMode mode{};
+};
+
 // Decides whether this node proposes the next view, and appends it. The winner is the master.
 class Election {
  public:
@@ -24,7 +29,8 @@ class Election {
   // These apply to the current view.
   void HandleRecoveryCompletion() { round_.is_recovered = true; }
   void RequestEviction(NodeId id) { round_.failed_ids.insert(id); }
-  void RequestNewView() { round_.is_new_view_requested = true; }
+  // One view changes one mode, because each requester has checked its change against this view.
+  void RequestNewView(std::optional<ModeChange> change);
 
   void ProposeIfDue();
 
@@ -33,6 +39,7 @@ class Election {
   struct Round {
     bool is_recovered = false;
     bool is_new_view_requested = false;
+    std::optional<ModeChange> mode_change;
     std::set<NodeId> failed_ids;
     // Both on the running clock.
     std::optional<Duration> eviction_wait_start;

@@ -63,10 +63,20 @@ void Membership::RequestEviction(Generation generation, NodeId member) {
   election_.ProposeIfDue();
 }
 
-void Membership::RequestNewView(Generation generation) {
+void Membership::RequestNewView(Generation generation, std::optional<ModeChange> change) {
   if (!IsCurrent(generation)) return;
-  election_.RequestNewView();
-  election_.ProposeIfDue();
+  if (context_.IsMaster()) {
+    election_.RequestNewView(change);
+    return election_.ProposeIfDue();
+  }
+  proto::MembershipMessage message;
+  proto::ViewRequest& request = *message.mutable_view_request();
+  if (change) {
+    request.set_node_id(ToInteger(change->id));
+    request.set_mode(ToInteger(change->mode));
+  }
+  context_.transport.Send(context_.GetView().recovery_master,
+                          context_.EncodeMessage(std::move(message)));
 }
 
 void Membership::ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion) {
@@ -178,6 +188,8 @@ void Membership::HandleState(ClusterState state) {
     BroadcastHeartbeat();
     for (const Member member : view.evicted) SendEvictionNotice(member);
   }
+  // Its successor proves its death, which spares the host a fence agent.
+  if (view.IsExcluded(context_.self.id)) RestartProcess("an administrator banned or removed it");
 }
 
 void Membership::HandleLease(Time expiry) {
@@ -215,6 +227,8 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
       return SendHeartbeat(sender.id);
     case proto::MembershipMessage::kJoinChallenge:
       return joiner_.HandleChallenge(sender, message.join_challenge());
+    case proto::MembershipMessage::kViewRequest:
+      return HandleViewRequest(Generation{message.generation()}, message.view_request());
     case proto::MembershipMessage::CONTENT_NOT_SET:
       return;
   }
@@ -230,10 +244,17 @@ void Membership::HandleHeartbeat(Member sender, const proto::MembershipMessage& 
   }
 }
 
+void Membership::HandleViewRequest(Generation generation, const proto::ViewRequest& request) {
+  if (!request.has_node_id()) return RequestNewView(generation);
+  RequestNewView(generation, ModeChange{static_cast<NodeId>(request.node_id()),
+                                        static_cast<cluster_log::NodeMode>(request.mode())});
+}
+
 proto::MembershipMessage Membership::BuildHeartbeat() const {
   proto::MembershipMessage message;
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_has_lease(context_.HasLease());
+  heartbeat.set_has_pending_moves(idle_generation_ != context_.GetView().generation);
   const MemberHealth health = detector_.GetOwnHealth();
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
   for (const NodeId id : health.suspected_ids) heartbeat.add_suspected_node_ids(ToInteger(id));

@@ -51,9 +51,13 @@ class Membership {
   // Reports that this node thawed in `generation`. Until then, as master, it admits no joiner.
   void HandleRecoveryCompletion(Generation generation);
 
-  // Requests of the recovery master. They are dropped once `generation` is not the latest.
+  // Requests are dropped once `generation` is not the latest. This one is the recovery master's.
   void RequestEviction(Generation generation, NodeId member);
-  void RequestNewView(Generation generation);
+  // On another member than the master, the request can be lost, so the caller repeats it.
+  void RequestNewView(Generation generation, std::optional<ModeChange> change = std::nullopt);
+
+  // Tells the peers in which generation this node has no session or address to move; zero if none.
+  void SetIdleGeneration(Generation generation) { idle_generation_ = generation; }
 
   // An administrator's statement that the evicted node `id` can no longer write. Completes when
   // that node's lease has ended and the statement is stored. Fails if the node is not evicted.
@@ -72,6 +76,7 @@ class Membership {
   void HandleLease(Time expiry);
   void HandleMessage(Member sender, std::string_view payload);
   void HandleHeartbeat(Member sender, const proto::MembershipMessage& message);
+  void HandleViewRequest(Generation generation, const proto::ViewRequest& request);
 
   proto::MembershipMessage BuildHeartbeat() const;
   void BroadcastHeartbeat();
@@ -95,6 +100,7 @@ class Membership {
   std::optional<Registration> registration_;  // Until it is set, messages are dropped.
   Timer tick_timer_;
   Time next_heartbeat_time_;
+  Generation idle_generation_{};
   Duration record_probe_time_{};  // On the running clock.
   bool is_record_probe_pending_ = false;
   ThrottledWarning warning_;

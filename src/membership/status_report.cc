@@ -16,6 +16,15 @@ NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::P
   return peer.was_heard ? GetMemberState(peer.message.heartbeat()) : NodeState::kJoining;
 }
 
+// `generation` is that in which the node sent `heartbeat`.
+void AddMoveState(const cluster_log::View& view, Generation generation,
+                  const proto::Heartbeat& heartbeat, NodeStatus& node) {
+  node.has_pending_moves = generation != view.generation || heartbeat.has_pending_moves();
+  if (node.state == NodeState::kActive && view.modes.contains(node.id)) {
+    node.state = node.has_pending_moves ? NodeState::kDraining : NodeState::kDrained;
+  }
+}
+
 }  // namespace
 
 ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& detector,
@@ -26,11 +35,14 @@ ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& 
   const proto::Heartbeat* master_heartbeat = &own_heartbeat;
   for (const auto& [member, peer] : detector.GetPeers()) {
     nodes[member.id] = {member.id, GetPeerState(detector, peer), peer.message.process_id()};
+    AddMoveState(view, Generation{peer.message.generation()}, peer.message.heartbeat(),
+                 nodes[member.id]);
     if (member.id == view.recovery_master) master_heartbeat = &peer.message.heartbeat();
   }
   nodes[context.self.id] = {
       context.self.id, context.IsMember() ? GetMemberState(own_heartbeat) : NodeState::kJoining,
       context.identity.process_id};
+  AddMoveState(view, view.generation, own_heartbeat, nodes[context.self.id]);
   for (const Member member : view.evicted) {
     NodeStatus& node = nodes[member.id] = {member.id, NodeState::kFencing};
     for (const proto::FencingError& error : master_heartbeat->fencing_errors()) {
@@ -42,6 +54,10 @@ ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& 
   for (const NodeId id : context.options.node_ids) {
     if (nodes.contains(id)) {
       status.nodes.push_back(nodes.at(id));
+    } else if (view.GetMode(id) == cluster_log::NodeMode::kRemoved) {
+      continue;
+    } else if (view.IsExcluded(id)) {
+      status.nodes.push_back({id, NodeState::kBanned, admission.FindProcessId(id).value_or(0)});
     } else if (const auto process_id = admission.FindProcessId(id)) {
       status.nodes.push_back({id, NodeState::kJoining, *process_id});
     } else {

@@ -58,6 +58,7 @@ void Node::HandleView(const cluster_log::View& view) {
   databases_.HandleView(view);
   files_.HandleView(view);
   sessions_.HandleView(view);
+  recovery_.ReportClaims();
   dispatcher_.DeliverHeldMessages();
 }
 

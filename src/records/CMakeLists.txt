@@ -1,6 +1,7 @@
 godwit_add_library(records
   SOURCES
     claim_table.cc
+    claim_transfer.cc
     codec.cc
     link_propagator.cc
     location_directory.cc
@@ -14,4 +15,4 @@ godwit_add_library(records
     record_manager.cc
     record_store.cc
     router.cc
-  DEPENDS godwit::effects godwit::locking godwit::records_proto PkgConfig::xxhash)
+  DEPENDS godwit::effects godwit::handover_proto godwit::locking godwit::records_proto PkgConfig::xxhash)

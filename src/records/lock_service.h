@@ -12,6 +12,11 @@
 #include "records/lock_wait.h"
 #include "records/record_key.h"
 
+namespace godwit::proto::handover {
+class Claim;
+class QueuedLock;
+}  // namespace godwit::proto::handover
+
 namespace godwit::records {
 
 // One granted open and its locks. Owned by the LockService; valid until Close completes.
@@ -104,6 +109,22 @@ class LockService {
   // Returns this node's copy, which includes every completed update, or null if there was none.
   // The pointer is valid until the caller suspends.
   const locking::LinkState* FindLinkState(const HandleClaim& handle) const;
+
+  // Requires: the handle has no call in progress other than a blocking Lock.
+  void ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const;
+
+  // These move claims between nodes, and give them new entry IDs. They require that this node is
+  // frozen and has not reported its claims, so that no record has the old IDs or lacks the new
+  // ones.
+
+  // Requires: the request has no outcome.
+  void ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const;
+  HandleClaim& ImportClaim(const proto::handover::Claim& state);
+  // Continues the request with its ticket and timeout. Uses `state` until its first suspension.
+  Task<Result<Version>> ImportWaiter(HandleClaim& handle, const proto::handover::QueuedLock& state,
+                                     LockWait& wait);
+  // Forgets a claim that another node has imported. Its requests end with kRangeNotLocked.
+  void DiscardClaim(HandleClaim& handle);
 
  private:
   Router& router_;

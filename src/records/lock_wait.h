@@ -4,9 +4,22 @@
 #include <utility>
 
 #include "base/function.h"
+#include "base/ids.h"
+#include "base/status.h"
 #include "base/time.h"
+#include "locking/entry_id.h"
 
 namespace godwit::records {
+
+// A waiter's position in its queue. Its origin keeps it, so the order survives any failure.
+struct Ticket {
+  // The record's version when the request was queued. A request that reached no data master
+  // follows all those of its origin's last thawed generation.
+  Version version;
+  Duration arrival_time{};  // Orders such requests, by the ClusterClock.
+
+  friend auto operator<=>(const Ticket&, const Ticket&) = default;
+};
 
 // Makes one lock request blocking, and lets its creator cancel it. Outlives the request.
 class LockWait {
@@ -23,12 +36,23 @@ class LockWait {
     if (on_cancel_) std::exchange(on_cancel_, nullptr)();
   }
 
+  // Returns the request's result once it is decided, which precedes the resumption of its task. An
+  // undecided request that is cancelled has the outcome that a freeze would give it.
+  std::optional<Result<Version>> GetOutcome() const {
+    if (!outcome_ && is_cancelled_) return Fail(Status::kCancelled);
+    return outcome_;
+  }
+
  private:
+  friend class LockService;
   friend class RangeRequests;
 
   std::optional<Duration> timeout_;
   Callback on_queued_;
   Callback on_cancel_;
+  locking::EntryId request_id_{};
+  std::optional<Ticket> imported_ticket_;
+  std::optional<Result<Version>> outcome_;
   bool is_cancelled_ = false;
 };
 

@@ -38,7 +38,7 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
                                                           LockWait* wait) {
   const bool is_blocking = wait != nullptr;
   if (is_blocking && wait->is_cancelled_) co_return Fail(Status::kCancelled);
-  if (is_blocking && is_sealed_) {
+  if (is_blocking && is_sealed_ && !wait->imported_ticket_) {
     environment_.counters.Increment("records.refused_while_sealed");
     co_return Fail(Status::kRetry);
   }
@@ -59,6 +59,8 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
 
   if (is_blocking) {
     request.arrival_time = scheduler.GetTime();
+    if (wait->imported_ticket_) request.ticket = wait->imported_ticket_;
+    wait->request_id_ = request.ranges.id;
     wait->on_cancel_ = [this, &request] { StartCancel(request, Status::kCancelled); };
     if (wait->timeout_) {
       request.timeout.Start(*wait->timeout_,
@@ -136,13 +138,23 @@ std::vector<WaiterClaim> RangeRequests::SealWaiters() {
   for (const auto& [id, request] : requests_) {
     if (request->wait == nullptr) continue;
     if (!request->ticket) {
-      request->ticket = {{thawed_generation_, kAfterAllSequenceNumbers},
-                         clock_.ConvertTime(request->arrival_time)};
+      request->ticket = GetTicket(*request);
       environment_.counters.Increment("records.ticket_from_recovery");
     }
     waiters.push_back({request->handle.file->key, *request->ticket, request->ranges});
   }
   return waiters;
+}
+
+WaiterClaim RangeRequests::GetWaiterClaim(const LockWait& wait) const {
+  const Request& request = *requests_.at(wait.request_id_);
+  return {request.handle.file->key, GetTicket(request), request.ranges};
+}
+
+std::optional<Duration> RangeRequests::GetRemainingTime(const LockWait& wait) const {
+  if (!wait.timeout_) return std::nullopt;
+  const Time deadline = requests_.at(wait.request_id_)->arrival_time + *wait.timeout_;
+  return std::max(deadline - environment_.scheduler.GetTime(), Duration{});
 }
 
 void RangeRequests::HandleThaw() {
@@ -159,6 +171,11 @@ void RangeRequests::HandleThaw() {
 
 Task<> RangeRequests::WaitUntilThawed() {
   while (router_.IsFrozen()) co_await thaw_.Wait();
+}
+
+Ticket RangeRequests::GetTicket(const Request& request) const {
+  return request.ticket.value_or(Ticket{{thawed_generation_, kAfterAllSequenceNumbers},
+                                        clock_.ConvertTime(request.arrival_time)});
 }
 
 void RangeRequests::Submit(Request& request) {
@@ -217,7 +234,10 @@ void RangeRequests::Complete(Request& request, Result<Grant> result) {
   requests_.erase(request.ranges.id);
   --request.handle.pending_request_count;
   request.timeout.Cancel();
-  if (request.wait != nullptr) request.wait->on_cancel_ = nullptr;
+  if (request.wait != nullptr) {
+    request.wait->on_cancel_ = nullptr;
+    request.wait->outcome_ = result.map(&Grant::version);
+  }
   request.result = result;
   request.completion.NotifyAll();
 }

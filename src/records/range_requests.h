@@ -14,16 +14,6 @@
 
 namespace godwit::records {
 
-// A waiter's position in its queue. Its origin keeps it, so the order survives any failure.
-struct Ticket {
-  // The record's version when the request was queued. A request that reached no data master
-  // follows all those of its origin's last thawed generation.
-  Version version;
-  Duration arrival_time{};  // Orders such requests, by the ClusterClock.
-
-  friend auto operator<=>(const Ticket&, const Ticket&) = default;
-};
-
 struct WaiterClaim {
   RecordKey key;
   Ticket ticket;
@@ -65,12 +55,17 @@ class RangeRequests {
   // ones fail with kRetry: a node that thaws earlier could otherwise overtake them.
   std::vector<WaiterClaim> SealWaiters();
 
+  // Both require that the request of `wait` has no outcome.
+  WaiterClaim GetWaiterClaim(const LockWait& wait) const;
+  std::optional<Duration> GetRemainingTime(const LockWait& wait) const;
+
   void HandleThaw();
   Task<> WaitUntilThawed();
 
  private:
   struct Request;
 
+  Ticket GetTicket(const Request& request) const;
   void Submit(Request& request);
   void HandleResult(locking::EntryId id, const wire::OperationResult& result);
   void HandleQueued(Request& request);

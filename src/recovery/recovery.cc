@@ -31,6 +31,7 @@ struct Recovery::Attempt {
   Rebuild rebuild;
   Step step = Step::kFreeze;
   Time step_start_time;
+  bool has_reported = false;
 };
 
 Recovery::Recovery(Environment environment, records::RecordManager& records,
@@ -58,7 +59,11 @@ void Recovery::HandleView(const cluster_log::View& view) {
   }
   attempt_ = std::make_unique<Attempt>(*this, view);
   if (IsRecoveryMaster()) RestartProgressTimer();
-  StartStep(Step::kFreeze);
+  records_.Freeze(view.generation, view.members);
+}
+
+void Recovery::ReportClaims() {
+  if (attempt_ && !std::exchange(attempt_->has_reported, true)) StartStep(Step::kFreeze);
 }
 
 void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message) {
@@ -93,7 +98,6 @@ void Recovery::StartStep(Step step) {
   environment_.counters.Increment(kStepCounters[ToInteger(step)]);
   switch (step) {
     case Step::kFreeze:
-      records_.Freeze(view.generation, view.members);
       attempt_->rebuild.SendReports();
       break;
     case Step::kSelect:

@@ -48,6 +48,10 @@ class Recovery {
   // A settled view that includes this node freezes it, and abandons an unfinished attempt.
   void HandleView(const cluster_log::View& view);
 
+  // Lets the attempt that HandleView started proceed; does nothing if it already has. Between the
+  // two calls, claims can move between nodes.
+  void ReportClaims();
+
   // Requires: HandleView was called for the sender's view or a later one.
   void HandleMessage(NodeId sender, const wire::RecoveryMessage& message);
 

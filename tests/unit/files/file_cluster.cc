@@ -89,6 +89,7 @@ void FileCluster::PublishView(std::optional<int> evicted_node) {
   view.recovery_master = view.members.front().id;
   for (const Member member : view.members) {
     nodes_[ToInteger(member.id)]->recovery.HandleView(view);
+    nodes_[ToInteger(member.id)]->recovery.ReportClaims();
     nodes_[ToInteger(member.id)]->files.HandleView(view);
   }
 }

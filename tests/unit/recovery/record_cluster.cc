@@ -36,8 +36,10 @@ void RecordCluster::StartRecovery() {
     if (node->process.IsRunning()) view_.members.push_back(node->process.GetMember());
   }
   view_.recovery_master = view_.members.front().id;
-  for (const Member& member : view_.members)
+  for (const Member& member : view_.members) {
     nodes_[ToInteger(member.id)]->recovery.HandleView(view_);
+    nodes_[ToInteger(member.id)]->recovery.ReportClaims();
+  }
 }
 
 void RecordCluster::Recover() {

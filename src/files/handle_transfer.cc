@@ -1,0 +1,84 @@
+#include "files/handle_transfer.h"
+
+#include <algorithm>
+
+#include "files/context.h"
+
+namespace godwit::files {
+
+namespace wire = proto::handover;
+
+bool HandleTransfer::PrepareExport(Handle& handle) {
+  if (handle.call_count == 0 && handle.cached_descriptor && handle.cached_descriptor->IsDirty()) {
+    context_.descriptors.StartEviction(handle);
+  }
+  return handle.call_count == 0;
+}
+
+const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
+  return handle.tree->options;
+}
+
+void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) const {
+  ExportClaim(handle, *state.mutable_claim());
+  state.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
+  state.set_opened_path(handle.opened_path.get());
+  state.set_access(ToInteger(handle.access));
+  state.set_share(ToInteger(handle.share));
+  state.set_sync_status(ToInteger(handle.sync_status));
+  state.set_is_directory(handle.is_directory);
+  state.set_is_delete_on_close(handle.is_delete_on_close);
+  state.set_is_write_through(handle.is_write_through);
+  state.set_has_set_delete_pending(handle.has_set_delete_pending);
+  state.set_is_modified(handle.is_modified);
+  state.set_is_name_durable(handle.is_name_durable);
+}
+
+bool HandleTransfer::HasLinkState(const Handle& handle) const {
+  return context_.locks.FindLinkState(*handle.claim) != nullptr;
+}
+
+void HandleTransfer::ExportClaim(const Handle& handle, wire::Claim& state) const {
+  context_.locks.ExportClaim(*handle.claim, state);
+}
+
+bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::Handle& state) const {
+  const RenameBarriers::Operation operation(context_.barriers);
+  const auto& names = state.claim().link().names();
+  if (names.empty()) return !operation.IsBlocked(tree.root->path + state.opened_path());
+  return std::ranges::none_of(names,
+                              [&](const auto& name) { return operation.IsBlocked(name.path()); });
+}
+
+void HandleTransfer::ExportWaiter(const records::LockWait& wait, wire::QueuedLock& state) const {
+  context_.locks.ExportWaiter(wait, state);
+}
+
+Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state) {
+  Handle& handle = context_.handles.AddHandle(tree, state.opened_path(),
+                                              context_.locks.ImportClaim(state.claim()));
+  handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
+  handle.access = static_cast<AccessMask>(state.access());
+  handle.share = static_cast<locking::Access>(state.share());
+  handle.sync_status = Status{state.sync_status()};
+  handle.is_directory = state.is_directory();
+  handle.is_delete_on_close = state.is_delete_on_close();
+  handle.is_write_through = state.is_write_through();
+  handle.has_set_delete_pending = state.has_set_delete_pending();
+  handle.is_modified = state.is_modified();
+  handle.is_name_durable = state.is_name_durable();
+  return handle;
+}
+
+Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::QueuedLock& state,
+                                                   records::LockWait& wait) {
+  return context_.locks.ImportWaiter(*handle.claim, state, wait);
+}
+
+void HandleTransfer::DiscardHandle(Handle& handle) {
+  context_.descriptors.RemoveDescriptor(handle);
+  context_.locks.DiscardClaim(*handle.claim);
+  context_.handles.ExtractHandle(handle);
+}
+
+}  // namespace godwit::files

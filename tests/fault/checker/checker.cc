@@ -1,0 +1,26 @@
+#include "fault/checker/checker.h"
+
+#include <map>
+
+#include "fault/checker/rules.h"
+
+namespace godwit::fault {
+
+Report CheckHistory(const History& history, const FaultSchedule& faults) {
+  Report report;
+  const std::vector<EndBounds> end_bounds = ComputeEndBounds(history, faults, report);
+  const CheckContext context{history, faults, end_bounds, report};
+  CheckAnswers(context);
+
+  std::map<Object, std::vector<OperationIndex>> indices_by_object;
+  for (OperationIndex index = 0; index < history.operations.size(); ++index) {
+    indices_by_object[history.operations[index].object].push_back(index);
+  }
+  for (const auto& [object, indices] : indices_by_object) {
+    if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);
+    CheckValues(context, indices);
+  }
+  return report;
+}
+
+}  // namespace godwit::fault

@@ -1,0 +1,73 @@
+#include "fault/checker/fault_schedule.h"
+
+#include <algorithm>
+#include <fstream>
+#include <stdexcept>
+
+#include <boost/json.hpp>
+#include <fmt/format.h>
+
+namespace godwit::fault {
+namespace {
+
+// An eviction that was decided as a fault ended takes effect within one lease.
+constexpr Duration kReactionTime = 3500ms;
+
+Fault ParseFault(const std::string& line) {
+  const boost::json::object fields = boost::json::parse(line).as_object();
+  Fault fault{.start_time = Time::max(), .end_time = Time::min()};
+  for (const auto& [key, value] : fields) {
+    if (key == "start_ns") {
+      fault.start_time = Time(Duration(value.as_int64()));
+    } else if (key == "end_ns") {
+      fault.end_time = Time(Duration(value.as_int64()));
+    } else if (key == "nodes") {
+      for (const auto& id : value.as_array()) fault.nodes.insert(NodeId{id.to_number<uint16_t>()});
+    } else if (key == "clients") {
+      for (const auto& name : value.as_array()) fault.clients.emplace(name.as_string());
+    } else if (key == "extends_deadlines") {
+      fault.extends_deadlines = value.as_bool();
+    } else if (key == "causes_storage_errors") {
+      fault.causes_storage_errors = value.as_bool();
+    } else if (key != "name") {
+      throw std::invalid_argument(fmt::format("unknown key {:?}", std::string(key)));
+    }
+  }
+  if (fault.start_time > fault.end_time) throw std::invalid_argument("expected start_ns <= end_ns");
+  return fault;
+}
+
+}  // namespace
+
+bool Fault::AffectsInterval(Time start, Time end) const {
+  return start_time <= end && start <= end_time + kReactionTime;
+}
+
+Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  if (!file) return Fail(fmt::format("cannot read {:?}", path.string()));
+  FaultSchedule faults;
+  std::string line;
+  for (int line_number = 1; std::getline(file, line); ++line_number) {
+    if (line.find_first_not_of(" \r") == std::string::npos) continue;
+    try {
+      faults.push_back(ParseFault(line));
+    } catch (const std::exception& error) {
+      return Fail(fmt::format("{:?}, line {}: {}", path.string(), line_number, error.what()));
+    }
+  }
+  std::ranges::sort(faults, {}, &Fault::start_time);
+  return faults;
+}
+
+Time GetDeadline(const FaultSchedule& faults, Time start_time) {
+  Time deadline = start_time + kReleaseTimeout;
+  for (const Fault& fault : faults) {
+    if (fault.extends_deadlines && fault.start_time < deadline) {
+      deadline = std::max(deadline, fault.end_time + kReleaseTimeout);
+    }
+  }
+  return deadline;
+}
+
+}  // namespace godwit::fault

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/time.h"
+
+namespace godwit::fault {
+
+// P3's limit, from the start of a fault to the release of the locks that it orphans.
+inline constexpr Duration kReleaseTimeout = 15s;
+
+// One line of the fault file; docs/fault-tests.md describes the fields.
+struct Fault {
+  // Whether the fault, or the cluster's reaction to it, overlaps the interval.
+  bool AffectsInterval(Time start, Time end) const;
+
+  Time start_time;
+  Time end_time;
+  std::set<NodeId> nodes;
+  std::set<std::string> clients;
+  bool extends_deadlines = false;
+  bool causes_storage_errors = false;
+};
+
+// Sorted by start time.
+using FaultSchedule = std::vector<Fault>;
+
+Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path& path);
+
+// Returns start_time + kReleaseTimeout. The timeout restarts at the end of each fault with
+// `extends_deadlines` that interrupts it.
+Time GetDeadline(const FaultSchedule& faults, Time start_time);
+
+}  // namespace godwit::fault

@@ -1,0 +1,100 @@
+#include "fault/checker/lifetimes.h"
+
+#include <algorithm>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+namespace godwit::fault {
+namespace {
+
+struct SessionSummary {
+  const Operation* last_answered = nullptr;
+  const Operation* last_sent = nullptr;
+};
+
+// A client library may repeat a commit in a new session, so its answer proves nothing.
+bool ProvesSessionExists(const Operation& operation) {
+  return operation.kind != OperationKind::kCommit &&
+         (operation.IsSuccessful() || operation.IsRefused());
+}
+
+EndBounds GetSessionEnd(const SessionSummary& session, const std::string& process_name,
+                        const FaultSchedule& faults, Report& report) {
+  const Operation& answered = *session.last_answered;
+  const Operation& last = *session.last_sent;
+  if (answered.kind == OperationKind::kLogOff) return {answered.send_time, answered.receive_time};
+
+  ++report.lost_session_count;
+  const Time loss_time = last.status == Status::kSessionLost ? last.receive_time : kNever;
+  EndBounds end;
+  for (const Fault& fault : faults) {
+    const bool is_client_failure = fault.clients.contains(process_name);
+    if (!is_client_failure && !fault.nodes.contains(answered.node)) continue;
+    if (!fault.AffectsInterval(answered.send_time, loss_time)) continue;
+    end.earliest = std::min(end.earliest, std::max(fault.start_time, answered.send_time));
+    end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time));
+    if (is_client_failure) break;
+  }
+  if (end.earliest != kNever) return end;
+  report.AddViolation("session_lost_without_fault", last);
+  return {answered.send_time, kNever};
+}
+
+void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
+  bounds.earliest = std::min(bounds.earliest, limit.earliest);
+  bounds.latest = std::min(bounds.latest, limit.latest);
+}
+
+EndBounds GetReleaseBounds(const Operation& release) {
+  // A close releases the handle even if it reports a storage error.
+  const bool is_confirmed =
+      release.status != Status::kSessionLost && release.status != Status::kPending;
+  return {release.send_time, is_confirmed ? release.receive_time : kNever};
+}
+
+EndBounds GetUngrantedLockBounds(const Operation& lock) {
+  return {lock.should_cancel ? lock.send_time : GetEarliestTimeout(lock),
+          lock.MayHaveEffect() ? kNever : lock.receive_time};
+}
+
+}  // namespace
+
+std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSchedule& faults,
+                                        Report& report) {
+  const std::vector<Operation>& operations = history.operations;
+  std::vector<EndBounds> bounds(operations.size());
+  boost::unordered_flat_map<OperationIndex, SessionSummary> sessions;
+  for (const Operation& operation : operations) {
+    SessionSummary& session = sessions[operation.connect_index];
+    session.last_sent = &operation;
+    if (ProvesSessionExists(operation)) session.last_answered = &operation;
+    if (!operation.MayHaveEffect()) continue;
+    if (operation.kind == OperationKind::kClose) {
+      LimitBounds(bounds[operation.open_index], GetReleaseBounds(operation));
+    } else if (operation.kind == OperationKind::kUnlock) {
+      LimitBounds(bounds[operation.lock_index], GetReleaseBounds(operation));
+    }
+  }
+  for (const auto& [index, session] : sessions) {
+    if (session.last_answered == nullptr) continue;
+    bounds[index] = GetSessionEnd(session, history.GetProcessName(index), faults, report);
+  }
+  // A handle ends with its session, and a lock with its handle.
+  for (OperationIndex index = 0; index < operations.size(); ++index) {
+    const Operation& operation = operations[index];
+    if (operation.kind == OperationKind::kOpen) {
+      LimitBounds(bounds[index], bounds[operation.connect_index]);
+    } else if (operation.kind == OperationKind::kLock) {
+      LimitBounds(bounds[index], bounds[operation.open_index]);
+      if (!operation.IsSuccessful()) LimitBounds(bounds[index], GetUngrantedLockBounds(operation));
+    }
+  }
+  return bounds;
+}
+
+Time GetEarliestTimeout(const Operation& lock) {
+  // The documented assumption is that clock rates agree within 7%.
+  return lock.send_time + lock.timeout_ms * 930us;
+}
+
+}  // namespace godwit::fault

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "fault/checker/fault_schedule.h"
+#include "fault/checker/report.h"
+#include "fault/history/history_file.h"
+
+namespace godwit::fault {
+
+// The bounds on the instant at which a session, handle, lock or waiting request ended.
+struct EndBounds {
+  Time earliest = kNever;
+  Time latest = kNever;
+};
+
+// Returns the bounds for each kConnect, kOpen and kLock, by operation index.
+//
+// A session that did not log off lasted at least until its last answered request and until a fault
+// hit its node or client, whatever the server says. It must be gone by P3's deadline. A loss
+// without such a fault is reported.
+std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSchedule& faults,
+                                        Report& report);
+
+// The earliest time at which the server may end the waiting `lock` because of its timeout.
+Time GetEarliestTimeout(const Operation& lock);
+
+}  // namespace godwit::fault

@@ -1,0 +1,184 @@
+#include <array>
+#include <bit>
+
+#include "fault/checker/prefix_maximum.h"
+#include "fault/checker/rules.h"
+
+namespace godwit::fault {
+namespace {
+
+// Share modes and ranges in one form: an operation conflicts with a grant if it excludes one of
+// that grant's properties.
+struct LockMode {
+  std::uint64_t properties = 0;
+  std::uint64_t excluded_properties = 0;
+};
+
+// The first bit of each group of properties.
+constexpr int kHasAccess = 0;
+constexpr int kDeniesAccess = 3;
+constexpr int kLocksSlot = 6;
+constexpr int kLocksSlotExclusively = kLocksSlot + kMaxSlotCount;
+constexpr int kPropertyCount = kLocksSlotExclusively + kMaxSlotCount;
+
+LockMode GetLockMode(const Operation& operation) {
+  const std::uint64_t slots = ((std::uint64_t{1} << operation.slot_count) - 1) << operation.slot;
+  const std::uint64_t any_lock = slots << kLocksSlot;
+  const std::uint64_t exclusive_lock = slots << kLocksSlotExclusively;
+  switch (operation.kind) {
+    case OperationKind::kOpen: {
+      const std::uint64_t access = operation.access;
+      const std::uint64_t denied = access == 0 ? 0 : kAllAccess & ~operation.share_access;
+      return {access << kHasAccess | denied << kDeniesAccess,
+              denied << kHasAccess | access << kDeniesAccess};
+    }
+    case OperationKind::kLock:
+      if (operation.is_exclusive) return {any_lock | exclusive_lock, any_lock};
+      return {any_lock, exclusive_lock};
+    case OperationKind::kRead:
+      return {0, operation.lock_index == kNoOperation ? exclusive_lock : 0};
+    case OperationKind::kWritePadding:
+      return {0, any_lock};
+    default:
+      return {};
+  }
+}
+
+// The time intervals during which operations have their properties.
+class ConflictIndex {
+ public:
+  explicit ConflictIndex(const std::vector<Operation>& operations) : operations_(operations) {}
+
+  void AddInterval(OperationIndex index, Time start, Time end) {
+    for (auto bits = GetLockMode(operations_[index]).properties; bits != 0; bits &= bits - 1) {
+      intervals_[std::countr_zero(bits)].AddEntry(start, end, index);
+    }
+  }
+
+  void BuildIndex() {
+    for (auto& intervals : intervals_) intervals.BuildIndex();
+  }
+
+  // Returns another operation that conflicts with operation `index`, or null.
+  const Operation* FindConflict(OperationIndex index, Time starts_before, Time ends_after) const {
+    const LockMode mode = GetLockMode(operations_[index]);
+    for (auto bits = mode.excluded_properties; bits != 0; bits &= bits - 1) {
+      const auto other =
+          intervals_[std::countr_zero(bits)].FindGreater(starts_before, ends_after, index);
+      if (other) return &operations_[*other];
+    }
+    return nullptr;
+  }
+
+ private:
+  const std::vector<Operation>& operations_;
+  std::array<PrefixMaximum<Time>, kPropertyCount> intervals_;
+};
+
+class LockChecker {
+ public:
+  LockChecker(const CheckContext& context, std::span<const OperationIndex> indices)
+      : context_(context), operations_(context.history.operations), report_(context.report) {
+    for (const OperationIndex index : indices) AddIntervals(index);
+    certain_grants_.BuildIndex();
+    certain_waiters_.BuildIndex();
+    possible_grants_.BuildIndex();
+    possible_waiters_.BuildIndex();
+    fencing_tokens_.BuildIndex();
+  }
+
+  void CheckOperation(OperationIndex index) {
+    const Operation& operation = operations_[index];
+    if (operation.IsSuccessful()) {
+      CheckExclusion(index);
+      if (operation.kind == OperationKind::kLock) CheckGrantOrder(index);
+    } else if (operation.IsRefused() && operation.status != Status::kObjectNameNotFound) {
+      CheckRefusal(index);
+    }
+    if (operation.queue_time != kNever && IsAnswerLate(context_, index)) CheckLongWait(index);
+  }
+
+ private:
+  void AddIntervals(OperationIndex index) {
+    const Operation& operation = operations_[index];
+    const EndBounds& end = context_.end_bounds[index];
+    if (operation.IsSuccessful()) {
+      certain_grants_.AddInterval(index, operation.receive_time, end.earliest);
+      if (operation.fencing_token != Version{}) {
+        fencing_tokens_.AddEntry(operation.receive_time, operation.fencing_token, index);
+      }
+    }
+    if (operation.queue_time != kNever) {
+      certain_waiters_.AddInterval(index, operation.queue_time, end.earliest);
+    }
+    if (operation.MayHaveEffect()) {
+      possible_grants_.AddInterval(index, operation.send_time, end.latest);
+    } else if (operation.timeout_ms > 0 && operation.status != Status::kRetry) {
+      possible_waiters_.AddInterval(index, operation.send_time, end.latest);
+    }
+  }
+
+  // Two grants overlap if neither can have ended before the other was acknowledged.
+  void CheckExclusion(OperationIndex index) {
+    const Operation& operation = operations_[index];
+    const bool is_grant = GetLockMode(operation).properties != 0;
+    const Time earliest_end = is_grant ? context_.end_bounds[index].earliest : operation.send_time;
+    if (const auto* holder =
+            certain_grants_.FindConflict(index, earliest_end, operation.receive_time)) {
+      report_.AddViolation(is_grant ? "conflicting_grants" : "lock_not_enforced", operation, holder);
+    }
+  }
+
+  void CheckGrantOrder(OperationIndex index) {
+    const Operation& lock = operations_[index];
+    // A waiter's interval includes the time for which it then holds the lock.
+    if (const auto* waiter =
+            certain_waiters_.FindConflict(index, lock.send_time, lock.receive_time)) {
+      report_.AddViolation("waiter_overtaken", lock, waiter);
+    }
+    if (lock.fencing_token == Version{}) return;
+    if (const auto other = fencing_tokens_.FindGreater(lock.send_time, lock.fencing_token, index)) {
+      report_.AddViolation("fencing_token_decreased", lock, &operations_[*other]);
+    }
+  }
+
+  // A lock that outlives P3's deadline is no longer a possible grant, so it is reported here.
+  void CheckRefusal(OperationIndex index) {
+    const Operation& operation = operations_[index];
+    const Time start = GetEarliestTimeout(operation);
+    const Time end = operation.receive_time;
+    if (end < start) return report_.AddViolation("early_timeout", operation);
+    if (possible_grants_.FindConflict(index, end, start) != nullptr) return;
+    const bool is_behind_waiter = operation.kind == OperationKind::kLock &&
+                                  possible_waiters_.FindConflict(index, end, start) != nullptr;
+    if (!is_behind_waiter) report_.AddViolation("refusal_without_cause", operation);
+  }
+
+  // A wait may have any length, provided that it ends promptly after a conflicting grant.
+  void CheckLongWait(OperationIndex index) {
+    constexpr Duration kMaxGrantDelay = 1s;
+    const Operation& lock = operations_[index];
+    const Time end = std::min(lock.receive_time, context_.end_bounds[index].earliest);
+    if (possible_grants_.FindConflict(index, lock.queue_time, end - kMaxGrantDelay) == nullptr) {
+      report_.AddViolation("late_grant", lock);
+    }
+  }
+
+  const CheckContext& context_;
+  const std::vector<Operation>& operations_;
+  Report& report_;
+  ConflictIndex certain_grants_{operations_};
+  ConflictIndex certain_waiters_{operations_};
+  ConflictIndex possible_grants_{operations_};
+  ConflictIndex possible_waiters_{operations_};  // Those that were never granted.
+  PrefixMaximum<Version> fencing_tokens_;
+};
+
+}  // namespace
+
+void CheckLocks(const CheckContext& context, std::span<const OperationIndex> indices) {
+  LockChecker checker(context, indices);
+  for (const OperationIndex index : indices) checker.CheckOperation(index);
+}
+
+}  // namespace godwit::fault

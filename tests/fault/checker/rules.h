@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+
+#include "fault/checker/lifetimes.h"
+
+// The groups of rules that CheckHistory applies. Each reports only what no order of the concurrent
+// operations can explain.
+namespace godwit::fault {
+
+struct CheckContext {
+  const History& history;
+  const FaultSchedule& faults;
+  const std::vector<EndBounds>& end_bounds;
+  Report& report;
+};
+
+// Each request gets a documented status, by its deadline unless it is a queued lock.
+void CheckAnswers(const CheckContext& context);
+
+// Whether the final answer came more than kReleaseTimeout after both the request and the latest
+// fault.
+bool IsAnswerLate(const CheckContext& context, OperationIndex index);
+
+// In these two, `indices` are all operations on one object, in increasing order.
+
+// Share modes, byte-range locks, waiters and mandatory locking.
+void CheckLocks(const CheckContext& context, std::span<const OperationIndex> indices);
+
+// The values of slots, names and persistent keys.
+void CheckValues(const CheckContext& context, std::span<const OperationIndex> indices);
+
+}  // namespace godwit::fault

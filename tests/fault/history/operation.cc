@@ -1,0 +1,67 @@
+#include "fault/history/operation.h"
+
+#include <array>
+
+#include <fmt/format.h>
+
+namespace godwit::fault {
+namespace {
+
+std::string DescribeArguments(const Operation& operation) {
+  switch (operation.kind) {
+    case OperationKind::kOpen:
+      return fmt::format("access={} share_access={} name={}", operation.access,
+                         operation.share_access, operation.value.count);
+    case OperationKind::kLock:
+      return fmt::format("slots={}+{} is_exclusive={} timeout_ms={} queued={} token={}.{}",
+                         operation.slot, operation.slot_count, operation.is_exclusive,
+                         operation.timeout_ms, FormatTime(operation.queue_time),
+                         operation.fencing_token.generation,
+                         operation.fencing_token.sequence_number);
+    default:
+      return fmt::format("slot={} value={}/{:x}", operation.slot, operation.value.count,
+                         operation.value.nonce);
+  }
+}
+
+}  // namespace
+
+bool Operation::IsRefused() const {
+  switch (kind) {
+    case OperationKind::kOpen:
+      return status == Status::kSharingViolation ||
+             (status == Status::kObjectNameNotFound && object.type == ObjectType::kRenamedFile);
+    case OperationKind::kLock:
+      return status == Status::kLockNotGranted;
+    case OperationKind::kRead:
+    case OperationKind::kWritePadding:
+      return status == Status::kFileLockConflict && lock_index == kNoOperation;
+    case OperationKind::kCommit:
+      return status == Status::kCompareFailed;
+    default:
+      return false;
+  }
+}
+
+std::string_view GetKindName(OperationKind kind) {
+  constexpr std::array kNames = {"none",  "connect", "logoff", "open",  "close",
+                                 "lock",  "unlock",  "read",   "write", "write_padding",
+                                 "flush", "rename",  "list",   "get",   "commit"};
+  return kNames.at(ToInteger(kind));
+}
+
+std::string FormatTime(Time time) {
+  if (time == kNever) return "never";
+  return fmt::format("{:.6f}", ToMilliseconds(time.time_since_epoch()) / 1000);
+}
+
+std::string DescribeOperation(const Operation& operation) {
+  constexpr std::array kTypeNames = {"none", "counter", "document", "renamed", "held", "key"};
+  return fmt::format("{} {}/{} {} session={} node={} sent={} received={} {}",
+                     GetKindName(operation.kind), kTypeNames.at(ToInteger(operation.object.type)),
+                     operation.object.number, DescribeArguments(operation), operation.connect_index,
+                     operation.node, FormatTime(operation.send_time),
+                     FormatTime(operation.receive_time), GetStatusName(operation.status));
+}
+
+}  // namespace godwit::fault

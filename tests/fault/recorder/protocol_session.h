@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/function.h"
+#include "base/task.h"
+#include "fault/history/operation.h"
+
+namespace godwit::fault {
+
+struct Request {
+  const Operation& operation;
+  // The file to open, the new name, the directory to list, or the prefix of a pair of keys.
+  std::string path;
+  std::uint64_t handle_id = 0;
+  Value expected_value;     // kCommit.
+  Callback queued_handler;  // kLock: runs when the interim answer arrives.
+};
+
+struct Answer {
+  Status status;
+  NodeId node{};
+  std::uint64_t handle_id = 0;  // kOpen.
+  std::optional<Value> value;   // kRead, kGet and kList.
+  Version fencing_token;        // kLock.
+};
+
+// One session of one wire protocol: all that a recorder for another protocol has to implement.
+class ProtocolSession {
+ public:
+  virtual ~ProtocolSession() = default;
+
+  // Returns kRetry instead of retrying. Once the session is lost, returns kSessionLost; only a
+  // kCommit may continue in another session.
+  virtual Task<Answer> SendRequest(Request request) = 0;
+};
+
+// Without a node, the session starts at any public address.
+using SessionFactory = std::function<std::unique_ptr<ProtocolSession>(std::optional<NodeId> node)>;
+
+}  // namespace godwit::fault

@@ -1,0 +1,59 @@
+#include "fault/recorder/recording_session.h"
+
+#include <algorithm>
+#include <atomic>
+
+namespace godwit::fault {
+namespace {
+
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+}  // namespace
+
+RecordingSession::Outcome RecordingSession::SendRequest(const Success& open, Operation operation) {
+  operation.object = context_.history.GetOperation(open.index).object;
+  operation.open_index = open.index;
+  return SendAttempts(operation, open.handle_id, {});
+}
+
+RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation,
+                                                         std::uint64_t handle_id,
+                                                         Value expected_value) {
+  Scheduler& scheduler = context_.scheduler;
+  const std::string path = operation.kind == OperationKind::kList
+                               ? context_.data_set.GetDirectory(operation.object)
+                               : context_.data_set.GetPath(operation.object, operation.value);
+  operation.connect_index = connect_index_;
+  operation.first_send_time = scheduler.GetTime();
+  for (Duration delay = kMinRetryDelay; !is_lost_; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    operation.send_time = scheduler.GetTime();
+    const OperationIndex index = context_.history.AppendOperation(operation);
+    if (operation.kind == OperationKind::kConnect) connect_index_ = index;
+    Operation& record = context_.history.GetOperation(index);
+    const Answer answer = co_await protocol_->SendRequest(
+        {.operation = operation,
+         .path = path,
+         .handle_id = handle_id,
+         .expected_value = expected_value,
+         .queued_handler = [&] { record.queue_time = scheduler.GetTime(); }});
+    RecordAnswer(answer, record);
+    if (answer.status == Status::kSuccess) co_return Success{index, record.value, answer.handle_id};
+    if (answer.status != Status::kRetry) break;
+    co_await SleepFor(scheduler, delay);
+  }
+  co_return std::nullopt;
+}
+
+void RecordingSession::RecordAnswer(const Answer& answer, Operation& record) {
+  record.receive_time = context_.scheduler.GetTime();
+  record.node = answer.node;
+  record.value = answer.value.value_or(record.value);
+  record.fencing_token = answer.fencing_token;
+  // The status is stored last, so a kill leaves a complete answer or an unknown outcome.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  record.status = answer.status;
+  is_lost_ = answer.status == Status::kSessionLost;
+}
+
+}  // namespace godwit::fault

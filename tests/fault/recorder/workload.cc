@@ -1,0 +1,218 @@
+#include "fault/recorder/workload.h"
+
+#include <array>
+
+namespace godwit::fault {
+namespace {
+
+using enum OperationKind;
+
+constexpr std::uint8_t kCounterCount = 4;  // The slots of a counter file that are incremented.
+constexpr std::uint8_t kMaxLockedSlotCount = 3;
+static_assert(kCounterCount + kMaxLockedSlotCount <= kMaxSlotCount);
+
+constexpr std::uint32_t kInfiniteTimeoutMs = 0xFFFFFFFF;
+constexpr std::array<std::uint32_t, 6> kTimeoutsMs = {
+    0, 3, 2000, kInfiniteTimeoutMs, kInfiniteTimeoutMs, kInfiniteTimeoutMs};
+constexpr Duration kMaxHoldTime = 8ms;
+// After a loss a client uses a public address for this many steps. It then returns to its home
+// node, so that a restarted node gets load again.
+constexpr int kFailoverStepCount = 40;
+
+bool HasSoleAccess(const Operation& open, std::uint8_t access) {
+  return (open.access & access) != 0 && (open.share_access & access) == 0;
+}
+
+}  // namespace
+
+WorkloadClient::WorkloadClient(const RecorderContext& context, const WorkloadOptions& options,
+                               std::uint32_t client_index, NodeId home_node)
+    : context_(context),
+      options_(options),
+      client_index_(client_index),
+      home_node_(home_node),
+      random_(std::uint64_t{options.seed} << 32 | client_index) {}
+
+Task<> WorkloadClient::RunSteps(Callback ready_handler, const std::atomic<bool>& should_stop) {
+  for (bool is_at_home = true; !should_stop; is_at_home = !session_->IsLost()) {
+    co_await StartSession(is_at_home ? std::optional(home_node_) : std::nullopt);
+    co_await AcquireLongLivedHandles();
+    if (ready_handler && !session_->IsLost()) std::exchange(ready_handler, nullptr)();
+    for (int step = 0; is_at_home || step < kFailoverStepCount; ++step) {
+      co_await SleepUpTo(2ms * options_.think_time_ms);
+      if (should_stop || session_->IsLost() || !counter_file_) break;
+      co_await RunRandomStep();
+    }
+    co_await session_->SendRequest({.kind = kLogOff});
+  }
+}
+
+Task<> WorkloadClient::ReadAllValues() {
+  co_await StartSession(home_node_);
+  for (std::uint32_t number = 0; number < context_.data_set.object_count; ++number) {
+    for (const ObjectType type : {ObjectType::kCounterFile, ObjectType::kDocument}) {
+      const auto open = co_await OpenShared({type, number});
+      for (std::uint8_t slot = 0; open && slot < kCounterCount; ++slot) {
+        co_await session_->SendRequest(*open, {.kind = kRead, .slot = slot});
+      }
+    }
+    const Object file{ObjectType::kRenamedFile, number};
+    if (const auto name = co_await session_->SendRequest({.kind = kList, .object = file})) {
+      co_await session_->SendRequest({.kind = kOpen, .object = file, .value = name->value});
+    }
+    co_await session_->SendRequest({.kind = kGet, .object = {ObjectType::kDatabaseKey, number}});
+  }
+  co_await session_->SendRequest({.kind = kLogOff});
+}
+
+Task<> WorkloadClient::StartSession(std::optional<NodeId> node) {
+  // The previous session must not be destroyed inside the delivery of its last answer.
+  co_await SleepFor(context_.scheduler, 1ms);
+  session_.emplace(context_, node);
+  co_await session_->SendRequest({.kind = kConnect});
+}
+
+Task<> WorkloadClient::AcquireLongLivedHandles() {
+  counter_file_ = co_await OpenShared(
+      {ObjectType::kCounterFile, GenerateBelow(context_.data_set.object_count)});
+  for (std::uint32_t offset = 0; offset < options_.held_file_count; ++offset) {
+    co_await AcquireHeldFile(client_index_ * options_.held_file_count + offset);
+  }
+}
+
+// Holds an even file by a byte-range lock and an odd one by its share mode. It waits for a probe,
+// or for the release of the client's previous session.
+Task<> WorkloadClient::AcquireHeldFile(std::uint32_t number) {
+  const Object file{ObjectType::kHeldFile, number};
+  if (number % 2 == 0) {
+    const auto open = co_await OpenShared(file);
+    if (!open) co_return;
+    co_await session_->SendRequest(
+        *open, {.kind = kLock, .is_exclusive = true, .timeout_ms = kInfiniteTimeoutMs});
+    co_return;
+  }
+  const Operation deny_all{.kind = kOpen, .access = kReadAccess, .object = file};
+  while (!co_await session_->SendRequest(deny_all) && !session_->IsLost()) {
+    co_await SleepUpTo(100ms);
+  }
+}
+
+Task<> WorkloadClient::RunRandomStep() {
+  constexpr std::array kSteps = {
+      &WorkloadClient::LockCounter,       &WorkloadClient::LockCounter,
+      &WorkloadClient::LockCounter,       &WorkloadClient::AccessUnlockedCounter,
+      &WorkloadClient::EditDocument,      &WorkloadClient::EditDocument,
+      &WorkloadClient::RenameFile,        &WorkloadClient::ProbeHeldFile,
+      &WorkloadClient::UpdateDatabaseKey, &WorkloadClient::UpdateDatabaseKey};
+  return (this->*kSteps[GenerateBelow(kSteps.size())])();
+}
+
+Task<> WorkloadClient::LockCounter() {
+  const Success open = *counter_file_;
+  const Operation request{
+      .kind = kLock,
+      .slot = GenerateBelow(kCounterCount),
+      .slot_count = static_cast<std::uint8_t>(1 + GenerateBelow(kMaxLockedSlotCount)),
+      .is_exclusive = GenerateBelow(4) != 0,
+      .should_cancel = GenerateBelow(8) == 0,
+      .timeout_ms = kTimeoutsMs[GenerateBelow(kTimeoutsMs.size())]};
+  const auto lock = co_await session_->SendRequest(open, request);
+  if (!lock) co_return;
+  if (request.is_exclusive) {
+    co_await IncrementSlot(open, request.slot, lock->index);
+    if (!context_.history.GetOperation(open.index).is_write_through) {
+      co_await session_->SendRequest(open, {.kind = kFlush});
+    }
+  } else {
+    co_await SleepUpTo(kMaxHoldTime);
+    co_await session_->SendRequest(
+        open, {.kind = kRead, .slot = request.slot, .lock_index = lock->index});
+  }
+  co_await session_->SendRequest(open, {.kind = kUnlock,
+                                        .slot = request.slot,
+                                        .slot_count = request.slot_count,
+                                        .lock_index = lock->index});
+}
+
+Task<> WorkloadClient::AccessUnlockedCounter() {
+  co_await session_->SendRequest(
+      *counter_file_,
+      {.kind = GenerateBelow(2) == 0 ? kRead : kWritePadding, .slot = GenerateBelow(kCounterCount)});
+}
+
+Task<> WorkloadClient::EditDocument() {
+  const Operation request = GenerateOpen(ObjectType::kDocument);
+  const auto open = co_await session_->SendRequest(request);
+  if (!open) co_return;
+  if (HasSoleAccess(request, kWriteAccess) && (request.access & kReadAccess) != 0) {
+    co_await IncrementSlot(*open, 0, kNoOperation);
+  } else {
+    co_await SleepUpTo(kMaxHoldTime);
+  }
+  co_await session_->SendRequest(*open, {.kind = kClose});
+}
+
+Task<> WorkloadClient::RenameFile() {
+  Operation request = GenerateOpen(ObjectType::kRenamedFile);
+  const auto name = co_await session_->SendRequest({.kind = kList, .object = request.object});
+  if (!name) co_return;
+  request.value = name->value;
+  const auto open = co_await session_->SendRequest(request);
+  if (!open) co_return;
+  if (HasSoleAccess(request, kDeleteAccess)) {
+    co_await session_->SendRequest(*open, {.kind = kRename, .value = {name->value.count + 1}});
+  }
+  co_await session_->SendRequest(*open, {.kind = kClose});
+}
+
+Task<> WorkloadClient::ProbeHeldFile() {
+  const auto open = co_await OpenShared(
+      {ObjectType::kHeldFile, GenerateBelow(options_.total_client_count * options_.held_file_count)});
+  if (!open) co_return;
+  co_await session_->SendRequest(*open, {.kind = kLock});
+  co_await session_->SendRequest(*open, {.kind = kClose});
+}
+
+Task<> WorkloadClient::UpdateDatabaseKey() {
+  const Object key{ObjectType::kDatabaseKey, GenerateBelow(context_.data_set.object_count)};
+  const auto read = co_await session_->SendRequest({.kind = kGet, .object = key});
+  if (!read || GenerateBelow(4) != 0) co_return;
+  co_await session_->SendRequest(
+      {.kind = kCommit, .object = key, .value = GenerateSuccessor(read->value)}, read->value);
+}
+
+RecordingSession::Outcome WorkloadClient::OpenShared(Object object) {
+  return session_->SendRequest({.kind = kOpen,
+                                .access = kReadAccess | kWriteAccess,
+                                .share_access = kAllAccess,
+                                .is_write_through = GenerateBelow(2) == 0,
+                                .object = object});
+}
+
+Task<> WorkloadClient::IncrementSlot(Success open, std::uint8_t slot, OperationIndex lock_index) {
+  const auto read =
+      co_await session_->SendRequest(open, {.kind = kRead, .slot = slot, .lock_index = lock_index});
+  if (!read) co_return;
+  co_await SleepUpTo(kMaxHoldTime);
+  co_await session_->SendRequest(open, {.kind = kWrite,
+                                        .slot = slot,
+                                        .value = GenerateSuccessor(read->value),
+                                        .lock_index = lock_index});
+}
+
+Task<> WorkloadClient::SleepUpTo(Duration max_duration) {
+  return SleepFor(context_.scheduler, Duration(GenerateBelow(max_duration.count() + 1)));
+}
+
+Operation WorkloadClient::GenerateOpen(ObjectType type) {
+  return {.kind = kOpen,
+          .access = GenerateBelow<std::uint8_t>(kAllAccess + 1),
+          .share_access = GenerateBelow<std::uint8_t>(kAllAccess + 1),
+          .object = {type, GenerateBelow(context_.data_set.object_count)}};
+}
+
+Value WorkloadClient::GenerateSuccessor(Value value) {
+  return {.count = value.count + 1, .nonce = static_cast<std::uint32_t>(random_())};
+}
+
+}  // namespace godwit::fault

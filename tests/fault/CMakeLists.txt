@@ -25,3 +25,36 @@ godwit_add_executable(godwit-record-history
     recorder/recording_session.cc
     recorder/workload.cc
   DEPENDS godwit::client godwit::fault_history CLI11::CLI11)
+
+godwit_add_test(fault_checker SOURCES checker/checker_test.cc DEPENDS godwit::fault_checker)
+
+# Defines godwitd with the fault injector. The objects of further sources take precedence over the
+# members of the server's libraries that define the same symbols.
+function(godwit_add_test_daemon name)
+  godwit_add_executable(${name}
+    SOURCES daemon/fault_injector.cc $<TARGET_OBJECTS:godwitd> ${ARGN}
+    DEPENDS $<TARGET_PROPERTY:godwitd,LINK_LIBRARIES>)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  foreach(symbol fsync ftruncate linkat openat pread pwrite renameat statx unlinkat
+                 _ZNSt6chrono3_V212system_clock3nowEv)
+    target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
+  endforeach()
+endfunction()
+
+foreach(file membership/fencer.cc persistent/coordinator.cc recovery/rebuild.cc)
+  set(source ${PROJECT_SOURCE_DIR}/src/${file})
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/defective/${file})
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/daemon/defects.cmake)
+  add_custom_command(
+    OUTPUT ${output}
+    COMMAND ${CMAKE_COMMAND} -D SOURCE=${source} -D OUTPUT=${output} -P ${script}
+    DEPENDS ${source} ${script})
+  list(APPEND defective_sources ${output})
+endforeach()
+
+godwit_add_test_daemon(godwitd-instrumented)
+godwit_add_test_daemon(godwitd-defective ${defective_sources})
+
+add_custom_target(fault_tools)
+add_dependencies(fault_tools
+  godwit godwit-check-history godwit-record-history godwitd-instrumented godwitd-defective)

@@ -1,5 +1,5 @@
 godwit_add_library(daemon_configuration
-  SOURCES configuration.cc node_credentials.cc process_setup.cc
+  SOURCES configuration.cc instrumentation.cc node_credentials.cc process_setup.cc
   DEPENDS godwit::node godwit::platform godwit::settings)
 
 godwit_add_executable(godwitd

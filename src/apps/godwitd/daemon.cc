@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "apps/godwitd/instrumentation.h"
 #include "apps/godwitd/process_setup.h"
 #include "frontend/native/server.h"
 #include "node/node.h"
@@ -90,6 +91,7 @@ class Daemon {
         client_endpoint_(configuration.client_endpoints.at(self_.id)) {}
 
   [[noreturn]] void Run() {
+    InstrumentEventLoops(control_.environment, record_.environment);
     ExitOnError(datagram_transport_.Start());
     ExitOnError(reliable_transport_.Start());
     ExitOnError(native_server_.Listen(client_endpoint_));

@@ -125,7 +125,8 @@ class LockChecker {
     const Time earliest_end = is_grant ? context_.end_bounds[index].earliest : operation.send_time;
     if (const auto* holder =
             certain_grants_.FindConflict(index, earliest_end, operation.receive_time)) {
-      report_.AddViolation(is_grant ? "conflicting_grants" : "lock_not_enforced", operation, holder);
+      report_.AddViolation(is_grant ? "conflicting_grants" : "lock_not_enforced", operation,
+                           holder);
     }
   }
 
@@ -156,7 +157,7 @@ class LockChecker {
 
   // A wait may have any length, provided that it ends promptly after a conflicting grant.
   void CheckLongWait(OperationIndex index) {
-    constexpr Duration kMaxGrantDelay = 1s;
+    constexpr Duration kMaxGrantDelay = 250ms;
     const Operation& lock = operations_[index];
     const Time end = std::min(lock.receive_time, context_.end_bounds[index].earliest);
     if (possible_grants_.FindConflict(index, lock.queue_time, end - kMaxGrantDelay) == nullptr) {

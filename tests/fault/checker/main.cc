@@ -37,12 +37,17 @@ int RejectInput(std::string_view message) {
 }
 
 int CheckFiles(const std::filesystem::path& fault_path,
-               std::span<const std::filesystem::path> history_paths) {
+               std::span<const std::filesystem::path> history_paths, bool should_print) {
   const auto faults = ReadFaultSchedule(fault_path);
   if (!faults) return RejectInput(faults.error());
   const auto history = ReadHistory(history_paths);
   if (!history) return RejectInput(history.error());
   if (history->operations.empty()) return RejectInput("the histories contain no operation");
+  if (should_print) {
+    for (const Operation& operation : history->operations) {
+      fmt::print("{} {}\n", FormatTime(operation.send_time), DescribeOperation(operation));
+    }
+  }
   const Report report = CheckHistory(*history, *faults);
   fmt::print("{}\n", serialize(ConvertToJson(report, history->operations.size())));
   return report.violations.empty() ? EXIT_SUCCESS : kExitViolation;
@@ -59,6 +64,8 @@ int main(int argc, char** argv) {
   app.add_option("HISTORY", history_paths, "The files of all recorders of one run")
       ->required()
       ->check(CLI::ExistingFile);
+  bool should_print = false;
+  app.add_flag("--print", should_print, "Print each operation, for grep and sort -n");
   CLI11_PARSE(app, argc, argv);
-  return godwit::fault::CheckFiles(fault_path, history_paths);
+  return godwit::fault::CheckFiles(fault_path, history_paths, should_print);
 }

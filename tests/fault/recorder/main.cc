@@ -77,7 +77,8 @@ class Recorder {
     const auto report_readiness = [&] {
       if (++ready_count == clients_.size()) std::cout << "ready\n" << std::flush;
     };
-    RunClients([&](WorkloadClient& client) { return client.RunSteps(report_readiness, should_stop); });
+    RunClients(
+        [&](WorkloadClient& client) { return client.RunSteps(report_readiness, should_stop); });
   }
 
   void ReadFinalValues() {

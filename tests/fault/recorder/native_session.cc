@@ -66,7 +66,8 @@ void EncodeCommit(const Request& request, proto::DatabaseCommitRequest& commit) 
   for (const char* suffix : kKeySuffixes) {
     auto& comparison = *commit.add_comparisons();
     comparison.set_key(request.path + suffix);
-    if (request.expected_value != Value{}) comparison.set_value(EncodeValue(request.expected_value));
+    if (request.expected_value != Value{})
+      comparison.set_value(EncodeValue(request.expected_value));
     auto& put = *commit.add_puts();
     put.set_key(request.path + suffix);
     put.set_value(EncodeValue(request.operation.value));

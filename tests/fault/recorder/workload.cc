@@ -135,9 +135,9 @@ Task<> WorkloadClient::LockCounter() {
 }
 
 Task<> WorkloadClient::AccessUnlockedCounter() {
-  co_await session_->SendRequest(
-      *counter_file_,
-      {.kind = GenerateBelow(2) == 0 ? kRead : kWritePadding, .slot = GenerateBelow(kCounterCount)});
+  co_await session_->SendRequest(*counter_file_,
+                                 {.kind = GenerateBelow(2) == 0 ? kRead : kWritePadding,
+                                  .slot = GenerateBelow(kCounterCount)});
 }
 
 Task<> WorkloadClient::EditDocument() {
@@ -166,8 +166,9 @@ Task<> WorkloadClient::RenameFile() {
 }
 
 Task<> WorkloadClient::ProbeHeldFile() {
-  const auto open = co_await OpenShared(
-      {ObjectType::kHeldFile, GenerateBelow(options_.total_client_count * options_.held_file_count)});
+  const auto open =
+      co_await OpenShared({ObjectType::kHeldFile,
+                           GenerateBelow(options_.total_client_count * options_.held_file_count)});
   if (!open) co_return;
   co_await session_->SendRequest(*open, {.kind = kLock});
   co_await session_->SendRequest(*open, {.kind = kClose});

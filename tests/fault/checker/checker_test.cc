@@ -1,0 +1,254 @@
+#include "fault/checker/checker.h"
+
+#include <fstream>
+
+#include <gmock/gmock.h>
+
+namespace godwit::fault {
+namespace {
+
+using enum OperationKind;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Object kFile{ObjectType::kCounterFile};
+constexpr Object kKey{ObjectType::kDatabaseKey};
+constexpr Object kName{ObjectType::kRenamedFile};
+constexpr int kSessionCount = 3;
+
+Time ToTime(int milliseconds) { return Time(milliseconds * 1ms); }
+
+// Session N is on node N, and has kFile open. Times are in milliseconds. Most tests check a valid
+// history, and then the same history with one invalid change.
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    history_.process_names[0] = "client";
+    history_.operations.reserve(100);  // Tests keep references.
+    for (int session = 0; session < kSessionCount; ++session)
+      AddOperation(session, 0, 1, {.kind = kConnect});
+    for (int session = 0; session < kSessionCount; ++session) {
+      AddOperation(session, 2, 3, {.kind = kOpen, .object = kFile});
+    }
+  }
+
+  Operation& AddOperation(int session, int send_time, int receive_time, Operation operation,
+                          Status status = Status::kSuccess) {
+    if (operation.kind > kOpen && operation.object == Object{}) operation.object = kFile;
+    if (operation.kind > kOpen) operation.open_index = kSessionCount + session;
+    operation.connect_index = session;
+    operation.node = static_cast<NodeId>(session);
+    operation.first_send_time = operation.send_time = ToTime(send_time);
+    operation.receive_time = ToTime(receive_time);
+    operation.status = status;
+    if (status == Status::kSessionLost) lost_sessions_.insert(session);
+    return history_.operations.emplace_back(operation);
+  }
+
+  Operation& AddLock(int session, int send_time, int receive_time,
+                     Status status = Status::kSuccess) {
+    return AddOperation(session, send_time, receive_time, {.kind = kLock, .is_exclusive = true},
+                        status);
+  }
+
+  Operation& AddWaiter(int session, int send_time, int receive_time) {
+    Operation& lock = AddLock(session, send_time, receive_time);
+    lock.timeout_ms = 100'000;
+    lock.queue_time = ToTime(send_time + 1);
+    return lock;
+  }
+
+  Operation& AddUnlock(const Operation& lock, int send_time) {
+    const auto lock_index = static_cast<OperationIndex>(&lock - history_.operations.data());
+    return AddOperation(lock.connect_index, send_time, send_time + 1,
+                        {.kind = kUnlock, .lock_index = lock_index});
+  }
+
+  void FailFirstNode(int time) {
+    faults.push_back({ToTime(time), ToTime(time), {NodeId{0}}});
+    AddOperation(0, time, time + 1, {.kind = kFlush}, Status::kSessionLost);
+  }
+
+  std::vector<std::string_view> GetViolatedRules() {
+    const std::size_t operation_count = history_.operations.size();
+    for (int session = 0; session < kSessionCount; ++session) {
+      if (!lost_sessions_.contains(session))
+        AddOperation(session, 90'000, 90'001, {.kind = kLogOff});
+    }
+    std::vector<std::string_view> rules;
+    for (const auto& [rule, entry] : CheckHistory(history_, faults).violations)
+      rules.push_back(rule);
+    history_.operations.resize(operation_count);
+    return rules;
+  }
+
+  FaultSchedule faults;
+
+ private:
+  History history_;
+  std::set<int> lost_sessions_;
+};
+
+TEST_F(CheckerTest, ComparesShareModesInBothDirections) {
+  Operation& first =
+      AddOperation(0, 10, 11, {.kind = kOpen, .access = 1, .share_access = 3, .object = kFile});
+  Operation& second =
+      AddOperation(1, 20, 21, {.kind = kOpen, .access = 2, .share_access = 1, .object = kFile});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  first.share_access = kReadAccess;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));
+  second.status = Status::kSharingViolation;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  first.access = 0;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+}
+
+TEST_F(CheckerTest, LockIsHeldUntilItsReleaseIsSent) {
+  Operation& unlock = AddUnlock(AddLock(0, 10, 11), 20);
+  Operation& second = AddLock(1, 15, 21);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  unlock.send_time = unlock.receive_time = ToTime(22);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));
+  second.slot = 1;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, LockOfFailedNodeIsHeldUntilItsLastAnsweredRequest) {
+  AddLock(0, 10, 11);
+  Operation& flush = AddOperation(0, 30, 31, {.kind = kFlush});
+  FailFirstNode(60);
+  faults[0].start_time = ToTime(20);
+  AddLock(1, 40, 41);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  flush.send_time = flush.receive_time = ToTime(50);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));
+}
+
+TEST_F(CheckerTest, SessionLossNeedsFaultOnItsNode) {
+  FailFirstNode(10);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  faults[0].nodes = {NodeId{1}};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+}
+
+TEST_F(CheckerTest, LockOfFailedNodeIsReleasedWithinFifteenSeconds) {
+  AddLock(0, 10, 11);
+  FailFirstNode(1000);
+  AddLock(1, 15'900, 15'901, Status::kLockNotGranted);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddLock(1, 16'100, 16'101, Status::kLockNotGranted);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  faults.push_back({ToTime(2000), ToTime(3000), {}, {}, /*extends_deadlines=*/true});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, WaiterBehindFailedNodeIsGrantedWithinFifteenSeconds) {
+  AddLock(0, 10, 11);
+  Operation& waiter = AddWaiter(1, 20, 15'900);
+  FailFirstNode(1000);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  waiter.receive_time = ToTime(16'400);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_grant"));
+}
+
+TEST_F(CheckerTest, WaiterBehindLiveHolderHasNoDeadline) {
+  AddUnlock(AddLock(0, 10, 11), 50'000);
+  Operation& waiter = AddWaiter(1, 20, 50'005);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  waiter.queue_time = kNever;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+}
+
+TEST_F(CheckerTest, QueuedWaiterPrecedesLaterRequests) {
+  AddUnlock(AddLock(0, 10, 11), 40);
+  Operation& first = AddWaiter(1, 20, 60);
+  AddUnlock(AddWaiter(2, 30, 41), 50);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("waiter_overtaken"));
+  first.queue_time = ToTime(35);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, TimeoutNeedsItsFullDurationAndConflictAtItsEnd) {
+  AddUnlock(AddLock(0, 10, 11), 500);
+  Operation& waiter = AddLock(1, 100, 1000, Status::kLockNotGranted);
+  waiter.timeout_ms = 300;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  waiter.timeout_ms = 800;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  waiter.timeout_ms = 2000;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("early_timeout"));
+}
+
+TEST_F(CheckerTest, LocksAreMandatory) {
+  Operation& lock = AddOperation(0, 10, 11, {.kind = kLock});
+  AddOperation(1, 20, 21, {.kind = kRead});
+  AddOperation(1, 22, 23, {.kind = kWritePadding}, Status::kFileLockConflict);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  lock.is_exclusive = true;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("lock_not_enforced"));
+}
+
+TEST_F(CheckerTest, FencingTokensIncrease) {
+  AddOperation(0, 10, 11, {.kind = kLock, .fencing_token = {Generation{2}, SequenceNumber{9}}});
+  Operation& lock = AddOperation(1, 20, 21, {.kind = kLock, .fencing_token = {Generation{3}}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  lock.fencing_token.generation = Generation{2};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("fencing_token_decreased"));
+}
+
+TEST_F(CheckerTest, OnlySavedDataMustSurvive) {
+  AddOperation(0, 10, 11, {.kind = kWrite, .value = {1, 7}});
+  Operation& read = AddOperation(1, 20, 21, {.kind = kRead});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddOperation(0, 12, 13, {.kind = kFlush});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("saved_data_lost"));
+  read.value = {1, 8};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("value_never_written"));
+  AddOperation(2, 5, 6, {.kind = kWrite, .value = {1, 8}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_write_applied"));
+}
+
+TEST_F(CheckerTest, CommitsAreVisibleAndSerialized) {
+  AddOperation(0, 10, 11, {.kind = kCommit, .object = kKey, .value = {1, 7}});
+  Operation& second = AddOperation(1, 10, 11, {.kind = kCommit, .object = kKey, .value = {1, 8}},
+                                   Status::kCompareFailed);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  second.status = Status::kSuccess;
+  AddOperation(2, 12, 13, {.kind = kGet, .object = kKey});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("commit_not_visible", "lost_update"));
+}
+
+TEST_F(CheckerTest, TransactionSeenByOneNodeIsSeenByAll) {
+  AddOperation(0, 10, 50, {.kind = kCommit, .object = kKey, .value = {1, 7}});
+  AddOperation(2, 30, 31, {.kind = kGet, .object = kKey});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddOperation(1, 20, 21, {.kind = kGet, .object = kKey, .value = {1, 7}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("commit_not_visible"));
+}
+
+TEST_F(CheckerTest, MissingNameNeedsRename) {
+  AddOperation(0, 10, 20, {.kind = kOpen, .object = kName}, Status::kObjectNameNotFound);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  AddOperation(1, 15, 30, {.kind = kRename, .object = kName, .value = {1}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, StorageErrorNeedsStorageFault) {
+  AddOperation(0, 10, 11, {.kind = kFlush}, Status::kDiskFull);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  faults.push_back({.end_time = ToTime(20), .causes_storage_errors = true});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST(FaultScheduleTest, AcceptsCrLfAndRejectsUnknownKeys) {
+  const std::filesystem::path path = testing::TempDir() + std::to_string(getpid()) + ".jsonl";
+  std::ofstream(path) << R"({"start_ns": 1, "end_ns": 2, "nodes": [3]})" << "\r\n\r\n";
+  EXPECT_THAT(ReadFaultSchedule(path)->at(0).nodes, ElementsAre(NodeId{3}));
+  std::ofstream(path, std::ios::app) << R"({"start_ns": 1, "end_ns": 2, "node": 3})";
+  EXPECT_THAT(ReadFaultSchedule(path).error(), HasSubstr(R"(line 3: unknown key "node")"));
+  remove(path);
+}
+
+}  // namespace
+}  // namespace godwit::fault

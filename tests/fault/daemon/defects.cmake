@@ -1,0 +1,38 @@
+# Usage: cmake -D SOURCE=PATH -D OUTPUT=PATH -P defects.cmake
+# Copies a source file of the server and inserts the defects that the checker must detect.
+file(READ ${SOURCE} text)
+
+# Inserts `defect` before `anchor`, if SOURCE is `file`.
+function(insert_defect file anchor defect)
+  if(NOT SOURCE MATCHES "/${file}$")
+    return()
+  endif()
+  string(FIND "${text}" "${anchor}" position)
+  if(position EQUAL -1)
+    message(FATAL_ERROR "${file} no longer contains `${anchor}`; update the defect")
+  endif()
+  string(REPLACE "${anchor}" "${defect} ${anchor}" text "${text}")
+  set(text "${text}" PARENT_SCOPE)
+endfunction()
+
+insert_defect(membership/fencer.cc
+  "if (monitor_.IsProvenDead(member)) return true;"
+  [[if (HasDefect("no-fencing-wait")) return true;]])
+
+insert_defect(recovery/rebuild.cc
+  "if (data_master == self_) {"
+  [[if (HasDefect("dropped-claim") && key.inode % 4 == 0) exported_claims_.ranges.clear();]])
+
+insert_defect(recovery/rebuild.cc
+  "for (records::WaiterClaim& waiter : waiters_)"
+  [[if (HasDefect("reordered-waiters")) std::ranges::reverse(waiters_);]])
+
+insert_defect(persistent/coordinator.cc
+  "Message prepare;"
+  [[if (HasDefect("early-acknowledgement")) {
+      for (const auto& [origin, message] : group.acknowledgements) {
+        context_.SendMessage(origin, Message(message));
+      }
+    }]])
+
+file(WRITE ${OUTPUT} "#include \"fault/daemon/defects.h\"\n#line 1 \"${SOURCE}\"\n${text}")

@@ -1,0 +1,127 @@
+// Injects the faults that cannot be caused from outside a process. It is linked only into the test
+// daemons, and follows a file that runner/injector.py writes.
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "apps/godwitd/instrumentation.h"
+#include "base/check.h"
+#include "platform/unique_descriptor.h"
+
+namespace godwit::fault {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+
+// The same layout as Control in runner/injector.py.
+struct Control {
+  std::atomic<std::int32_t> is_control_loop_hung;
+  std::atomic<std::int32_t> is_record_loop_hung;
+  std::atomic<std::int32_t> is_storage_stalled;
+  std::atomic<std::int32_t> are_data_writes_stalled;
+  std::atomic<std::int32_t> stalled_data_write_count;
+  std::atomic<std::int32_t> wall_clock_offset_s;
+  std::atomic<std::int32_t> event_signal;  // Raised once, at the next `event_name`.
+  std::array<char, 64> event_name;
+};
+
+Control& MapControl() {
+  const char* path = std::getenv("GODWIT_FAULT_CONTROL");
+  GODWIT_CHECK(path != nullptr, "GODWIT_FAULT_CONTROL is not set");
+  const platform::UniqueDescriptor file(open(path, O_RDWR | O_CLOEXEC));
+  void* mapping = mmap(nullptr, sizeof(Control), PROT_READ | PROT_WRITE, MAP_SHARED, *file, 0);
+  GODWIT_CHECK(mapping != MAP_FAILED, "cannot map {}", path);
+  return *static_cast<Control*>(mapping);
+}
+
+Control& GetControl() {
+  static Control& control = MapControl();
+  return control;
+}
+
+void BlockWhile(const std::atomic<std::int32_t>& flag) {
+  while (flag != 0) std::this_thread::sleep_for(kPollInterval);
+}
+
+void BlockOnStorageStall() { BlockWhile(GetControl().is_storage_stalled); }
+
+// Emulates a write of a document that has passed the lease check and is still in the kernel.
+void BlockOnDataWriteStall(int descriptor) {
+  Control& control = GetControl();
+  if (control.are_data_writes_stalled == 0) return;
+  const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
+  if (!path.filename().string().starts_with("document-")) return;
+  ++control.stalled_data_write_count;
+  BlockWhile(control.are_data_writes_stalled);
+}
+
+void PollHangFlag(Scheduler& scheduler, const std::atomic<std::int32_t>& flag) {
+  scheduler.StartTimer(scheduler.GetTime() + kPollInterval, [&] {
+    BlockWhile(flag);
+    PollHangFlag(scheduler, flag);
+  });
+}
+
+void HandleEvent(std::string_view name) {
+  Control& control = GetControl();
+  if (control.event_signal != 0 && name == control.event_name.data()) {
+    std::raise(control.event_signal.exchange(0));
+  }
+}
+
+}  // namespace
+}  // namespace godwit::fault
+
+void godwit::daemon::InstrumentEventLoops(const Environment& control, const Environment& record) {
+  fault::PollHangFlag(control.scheduler, fault::GetControl().is_control_loop_hung);
+  fault::PollHangFlag(record.scheduler, fault::GetControl().is_record_loop_hung);
+  control.counters.SetObserver(fault::HandleEvent);
+  record.counters.SetObserver(fault::HandleEvent);
+}
+
+// The linker's --wrap option sends the daemon's calls of `name` to __wrap_name.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define WRAP_CALL(Type, name, parameters, arguments, hook) \
+  extern "C" Type __real_##name parameters;                \
+  extern "C" Type __wrap_##name parameters {               \
+    hook;                                                  \
+    return __real_##name arguments;                        \
+  }
+#define WRAP_STORAGE_CALL(Type, name, parameters, arguments) \
+  WRAP_CALL(Type, name, parameters, arguments, godwit::fault::BlockOnStorageStall())
+// NOLINTEND(bugprone-macro-parentheses)
+
+WRAP_STORAGE_CALL(int, fsync, (int file), (file))
+WRAP_STORAGE_CALL(int, ftruncate, (int file, off_t size), (file, size))
+WRAP_STORAGE_CALL(int, linkat,
+                  (int from, const char* name, int to, const char* new_name, int flags),
+                  (from, name, to, new_name, flags))
+WRAP_STORAGE_CALL(int, openat, (int directory, const char* name, int flags, mode_t mode),
+                  (directory, name, flags, mode))
+WRAP_STORAGE_CALL(ssize_t, pread, (int file, void* data, size_t size, off_t offset),
+                  (file, data, size, offset))
+WRAP_STORAGE_CALL(int, renameat, (int from, const char* name, int to, const char* new_name),
+                  (from, name, to, new_name))
+WRAP_STORAGE_CALL(int, statx,
+                  (int directory, const char* name, int flags, unsigned mask, struct statx* status),
+                  (directory, name, flags, mask, status))
+WRAP_STORAGE_CALL(int, unlinkat, (int directory, const char* name, int flags),
+                  (directory, name, flags))
+WRAP_CALL(ssize_t, pwrite, (int file, const void* data, size_t size, off_t offset),
+          (file, data, size, offset),
+          (godwit::fault::BlockOnDataWriteStall(file), godwit::fault::BlockOnStorageStall()))
+
+// std::chrono::system_clock::now().
+extern "C" std::int64_t __real__ZNSt6chrono3_V212system_clock3nowEv();
+extern "C" std::int64_t __wrap__ZNSt6chrono3_V212system_clock3nowEv() {
+  const godwit::Duration offset =
+      std::chrono::seconds(godwit::fault::GetControl().wall_clock_offset_s);
+  return __real__ZNSt6chrono3_V212system_clock3nowEv() + offset.count();
+}

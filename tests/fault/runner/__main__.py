@@ -1,0 +1,100 @@
+"""Runs fault scenarios on real processes under load, and checks the clients' histories."""
+
+import argparse
+import fnmatch
+import functools
+import multiprocessing
+import os
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import scenarios  # noqa: F401 (registers the scenarios)
+from .network import can_create_namespaces
+from .programs import ScenarioFailure
+from .scenario import SCENARIOS, run_scenario
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="scripts/fault-test", description=__doc__)
+    parser.add_argument("patterns", nargs="*", metavar="SCENARIO", help="names or glob patterns")
+    parser.add_argument("--list", action="store_true", help="describe the scenarios and exit")
+    parser.add_argument("--quick", action="store_true", help="only the selection of scripts/test")
+    parser.add_argument("--seed", type=int, default=1, help="selects the steps and the victims")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="[ID:]KEY=VALUE", help="a node setting"
+    )
+    parser.add_argument(
+        "--jobs",
+        type=int,
+        default=max(2, len(os.sched_getaffinity(0)) // 3),
+        help="concurrent scenarios",
+    )
+    parser.add_argument("--dir", default="/dev/shm", help="where the clusters and histories go")
+    parser.add_argument("--keep", action="store_true", help="keep the files of passed scenarios")
+    arguments = parser.parse_args()
+    for pattern in arguments.patterns:
+        if not fnmatch.filter(SCENARIOS, pattern):
+            parser.error(f"no scenario matches {pattern!r}; see --list")
+    return arguments
+
+
+def select_scenarios(arguments):
+    return [
+        scenario
+        for name, scenario in sorted(SCENARIOS.items())
+        if any(fnmatch.fnmatch(name, pattern) for pattern in arguments.patterns or ["*"])
+        and (scenario.is_quick or not arguments.quick)
+    ]
+
+
+def run_in_new_directory(arguments, name):
+    directory = Path(tempfile.mkdtemp(prefix=f"godwit-{name}-", dir=arguments.dir)).resolve()
+    start_time = time.monotonic()
+    try:
+        summary, problems = run_scenario(SCENARIOS[name], directory, arguments.seed, arguments.set)
+    except ScenarioFailure as failure:
+        summary, problems = "", [str(failure)]
+    return f"{name} ({time.monotonic() - start_time:.0f} s) {summary}", problems, directory
+
+
+def run_scenarios(arguments, names, job_count):
+    """Returns the number of failures. Each scenario has a process, which may enter namespaces."""
+    failure_count = 0
+    with multiprocessing.Pool(job_count, maxtasksperchild=1) as pool:
+        results = pool.imap_unordered(functools.partial(run_in_new_directory, arguments), names)
+        for summary, problems, directory in results:
+            failure_count += bool(problems)
+            lines = [f"{'FAIL' if problems else 'PASS'} {summary}", *problems]
+            if problems or arguments.keep:
+                lines.append(f"The logs and histories are in {directory}")
+            else:
+                shutil.rmtree(directory)
+            print(*lines, sep="\n    ", flush=True)
+    return failure_count
+
+
+def main():
+    arguments = parse_arguments()
+    selection = select_scenarios(arguments)
+    if arguments.list:
+        for scenario in selection:
+            print(f"{scenario.name:32}{scenario.inject_faults.__doc__.splitlines()[0]}")
+        return
+    if not can_create_namespaces():
+        for scenario in selection:
+            if scenario.needs_root:
+                print(f"SKIP {scenario.name}: network and mount namespaces need root", flush=True)
+        selection = [scenario for scenario in selection if not scenario.needs_root]
+    failure_count = 0
+    for is_alone, job_count in ((False, arguments.jobs), (True, 1)):
+        names = [scenario.name for scenario in selection if scenario.needs_whole_host == is_alone]
+        failure_count += run_scenarios(arguments, names, job_count)
+    print(f"{len(selection) - failure_count} passed, {failure_count} failed, seed={arguments.seed}")
+    sys.exit(1 if failure_count else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,141 @@
+"""A cluster of test daemons under a supervisor that scenarios control."""
+
+import contextlib
+import json
+import os
+import signal
+import threading
+import time
+
+from .injector import create_control
+from .programs import PROGRAM_DIRECTORY, run_command, start_process, wait_until
+
+GODWIT = PROGRAM_DIRECTORY / "godwit"
+
+
+class Node:
+    """Runs one daemon, and restarts it at once whenever it exits, unless that is suspended."""
+
+    def __init__(self, node_id, directory, command, defect):
+        self.id = node_id
+        self.directory = directory
+        self.state_directory = directory / "state"
+        self.control = create_control(directory / "control")
+        self.crash_codes = []  # Faults and fencing end a daemon only by SIGKILL.
+        self._command = [*command, "--config", directory / "godwitd.toml"]
+        self._environment = os.environ | {
+            "GODWIT_FAULT_CONTROL": str(directory / "control"),
+            "GODWIT_DEFECT": defect or "",
+        }
+        self._process = None
+        self._restart_lock = threading.Lock()
+        self._is_stopped = False
+        self._supervisor = threading.Thread(target=self._supervise_process, daemon=True)
+
+    def create_cluster_directory(self):
+        run_command(*self._command, "--create-cluster", env=self._environment)
+
+    def start(self):
+        self._supervisor.start()
+
+    def stop(self):
+        with self._restart_lock:
+            self._is_stopped = True
+        if self._process:
+            self._process.kill()
+            self._supervisor.join()
+
+    def get_pid(self):
+        """Returns None while no process runs."""
+        return self._process.pid if self._process and self._process.returncode is None else None
+
+    def send_signal(self, signal_number):
+        self._process.send_signal(signal_number)
+
+    def kill_process(self):
+        process = self._process
+        process.kill()
+        wait_until(lambda: process.returncode is not None, "the exit", poll_interval=0.005)
+
+    @contextlib.contextmanager
+    def suspend_restarts(self):
+        with self._restart_lock:
+            yield
+
+    def _supervise_process(self):
+        with (self.directory / "godwitd.log").open("a") as log:
+            while True:
+                with self._restart_lock:
+                    if self._is_stopped:
+                        return
+                    self._process = start_process(*self._command, stderr=log, env=self._environment)
+                    (self.directory / "pid.new").write_text(str(self._process.pid))
+                    (self.directory / "pid.new").rename(self.directory / "pid")
+                if self._process.wait() not in (0, -signal.SIGKILL):
+                    self.crash_codes.append(self._process.returncode)
+                    time.sleep(0.5)
+
+
+class Cluster:
+    def __init__(self, directory, network, node_count, settings, defect):
+        self.configuration_path = directory / "client.toml"
+        self.storage_directory = directory / "storage"
+        arguments = ["--dir", directory, "--storage", self.storage_directory]
+        for host in range(node_count):
+            arguments += ["--host", network.get_address(host)]
+            arguments += ["--public-address", network.get_public_address(host)]
+        for setting in ("state_directory=state", "cluster.fencing=process", *network.settings):
+            arguments += ["--set", setting]
+        run_command(GODWIT, "cluster", "create", *arguments, *(f"--set={s}" for s in settings))
+        daemon = PROGRAM_DIRECTORY / ("godwitd-defective" if defect else "godwitd-instrumented")
+        self.nodes = [
+            Node(
+                host,
+                directory / "nodes" / str(host),
+                [*network.get_command_prefix(host), daemon],
+                defect,
+            )
+            for host in range(node_count)
+        ]
+
+    def start(self):
+        for name in ("cluster", "data"):
+            (self.storage_directory / name).mkdir(parents=True)
+        (self.storage_directory / "data").chmod(0o770)
+        self.nodes[0].create_cluster_directory()
+        for node in self.nodes:
+            node.start()
+        self.wait_until_all_active()
+
+    def stop(self):
+        for node in self.nodes:
+            node.stop()
+
+    def run_cli(self, node, *arguments, **options):
+        global_options = ["--config", self.configuration_path, "--node", node.id]
+        return run_command(GODWIT, *global_options, *arguments, **options)
+
+    def get_status(self, observer):
+        """Returns what `godwit status` prints through the node `observer`, or None."""
+        result = self.run_cli(observer, "--timeout", 2, "status", "--json", check=False)
+        return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def get_state(self, node, observer):
+        status = self.get_status(observer)
+        return status and status["nodes"][node.id]["state"]
+
+    def get_master(self):
+        status = wait_until(lambda: self.get_status(self.nodes[0]), "the status")
+        return self.nodes[status["recovery_master"]]
+
+    def wait_until_all_active(self):
+        def are_all_active(observer):
+            status = self.get_status(observer)
+            return status and all(
+                (entry["state"], entry["pid"]) == ("active", node.get_pid())
+                for entry, node in zip(status["nodes"], self.nodes)
+            )
+
+        wait_until(
+            lambda: all(map(are_all_active, self.nodes)), "all nodes to be active", 60, 0.2
+        )

@@ -1,0 +1,78 @@
+"""The recorder processes of one scenario."""
+
+import contextlib
+import dataclasses
+import itertools
+import subprocess
+import time
+
+from .programs import PROGRAM_DIRECTORY, run_command, start_process, wait_until
+
+# Longer than P3's deadline, so that the checker can judge whatever blocks a client.
+STOP_TIMEOUT = 30.0
+
+
+@dataclasses.dataclass(frozen=True)
+class LoadSize:
+    process_count: int = 7  # Coprime to the node counts, so each process uses all nodes.
+    session_count: int = 35  # Each holds four handles.
+    object_count: int = 3
+    think_time_ms: int = 30
+
+
+@dataclasses.dataclass
+class Client:
+    name: str
+    index: int
+    process: subprocess.Popen
+
+
+class Load:
+    def __init__(self, directory, configuration_path, size, seed):
+        self.clients = []
+        self.size = size
+        self._directory = directory
+        self._seed = seed
+        self._serial_numbers = itertools.count()
+        self._command = [PROGRAM_DIRECTORY / "godwit-record-history"]
+        self._command += ["--config", configuration_path, "--objects", size.object_count]
+        self._log_path = directory / "clients.log"
+
+    def start(self):
+        """Returns when every session has its long-lived handles."""
+        run_command(*self._command, "prepare")
+        for index in range(self.size.process_count):
+            self.start_client(index)
+        self.wait_until_ready()
+
+    def start_client(self, index, command_prefix=()):
+        name = f"client-{next(self._serial_numbers)}"
+        arguments = ["--clients", self.size.session_count, "--processes", self.size.process_count]
+        arguments += ["--process-index", index, "--think-time-ms", self.size.think_time_ms]
+        arguments += ["--seed", self._seed, self._directory / f"{name}.history"]
+        with self._log_path.open("a") as log:
+            command = [*command_prefix, *self._command, "run", *arguments]
+            client = Client(name, index, start_process(*command, stdout=log, stderr=log))
+        self.clients.append(client)
+        return client
+
+    def wait_until_ready(self):
+        wait_until(
+            lambda: self._log_path.read_text().count("ready\n") == len(self.clients),
+            "the clients to open their files",
+            timeout=STOP_TIMEOUT + self.size.session_count / 200,
+        )
+
+    def stop(self, timeout=STOP_TIMEOUT):
+        """Kills the clients that have not logged off after `timeout`; the checker reports them."""
+        for client in self.clients:
+            client.process.terminate()
+        deadline = time.monotonic() + timeout + 2 * self.size.think_time_ms / 1000
+        for client in self.clients:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                client.process.wait(max(deadline - time.monotonic(), 0))
+            client.process.kill()
+            client.process.wait()
+
+    def read_back_values(self):
+        run_command(*self._command, "read-back", self._directory / "read-back.history")

@@ -1,0 +1,131 @@
+"""The definition of a scenario, and its execution."""
+
+import contextlib
+import dataclasses
+import json
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .cluster import Cluster
+from .experiment import Experiment
+from .load import Load, LoadSize
+from .network import LoopbackNetwork, NamespaceNetwork
+from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command
+
+FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
+
+# A history without these answers would satisfy the rules vacuously.
+REQUIRED_ANSWERS = (
+    "commit SUCCESS",
+    "lock LOCK_NOT_GRANTED",
+    "lock SUCCESS",
+    "open SHARING_VIOLATION",
+    "rename SUCCESS",
+    "write SUCCESS",
+)
+
+
+@dataclasses.dataclass(frozen=True)
+class Scenario:
+    name: str
+    inject_faults: Callable[[Experiment], None]
+    node_count: int = 3
+    load_size: LoadSize = LoadSize()
+    is_quick: bool = False  # Part of scripts/test.
+    needs_root: bool = False  # Runs in network and mount namespaces.
+    needs_whole_host: bool = False  # Runs after the others, alone.
+    # "process", "storage", or a behavior of fence_agent.py. With all but the first, the nodes
+    # behave as if each had its own host, so they cannot prove each other's death.
+    fencing: str = "process"
+    settings: tuple[str, ...] = ()
+    prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
+    defect: str | None = None  # See daemon/defects.cmake.
+    expected_rule: str | None = None  # The rule that must detect the defect.
+
+
+SCENARIOS = {}
+
+
+def register_scenario(name, **options):
+    """Decorates a function that injects faults; `options` are fields of Scenario."""
+
+    def register_function(inject_faults):
+        SCENARIOS[name] = Scenario(name, inject_faults, **options)
+        return inject_faults
+
+    return register_function
+
+
+def get_fencing_settings(scenario, directory):
+    if scenario.fencing == "process":
+        return []
+    settings = [f"{host}:testing.host_id=host-{host}" for host in range(scenario.node_count)]
+    if scenario.fencing == "storage":
+        return [*settings, "cluster.fencing=storage"]
+    agent = json.dumps([sys.executable, str(FENCE_AGENT), scenario.fencing, str(directory)])
+    return [*settings, "cluster.fencing=command", f"cluster.fence_agent={agent}"]
+
+
+def record_history(scenario, directory, seed, settings):
+    """Returns the problems that are visible without the checker."""
+    if scenario.needs_root:
+        network = NamespaceNetwork(directory, scenario.node_count + 1)
+    else:
+        network = LoopbackNetwork()
+    settings = [*get_fencing_settings(scenario, directory), *scenario.settings, *settings]
+    cluster = Cluster(directory, network, scenario.node_count, settings, scenario.defect)
+    load = Load(directory, cluster.configuration_path, scenario.load_size, seed)
+    experiment = Experiment(cluster, load, network, directory / "faults.jsonl", seed)
+    problems = []
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.stop)
+        stack.callback(load.stop, timeout=0)
+        try:
+            scenario.prepare_cluster(cluster)
+            cluster.start()
+            load.start()
+            time.sleep(1)
+            scenario.inject_faults(experiment)
+            cluster.wait_until_all_active()
+            load.stop()
+            load.read_back_values()
+        except ScenarioFailure as failure:
+            problems.append(str(failure))
+    return problems + [
+        f"node {node.id} exited with codes {node.crash_codes}"
+        for node in cluster.nodes
+        if node.crash_codes
+    ]
+
+
+def check_history(directory):
+    checker = PROGRAM_DIRECTORY / "godwit-check-history"
+    histories = sorted(directory.glob("*.history"))
+    result = run_command(checker, "--faults", directory / "faults.jsonl", *histories, check=False)
+    if not result.stdout:
+        raise ScenarioFailure(f"the checker exited with code {result.returncode}: {result.stderr}")
+    (directory / "report.json").write_text(result.stdout)
+    return json.loads(result.stdout)
+
+
+def run_scenario(scenario, directory, seed, settings):
+    """Returns a summary line and the list of problems, which is empty if the scenario passed."""
+    problems = record_history(scenario, directory, seed, settings)
+    try:
+        report = check_history(directory)
+    except ScenarioFailure as failure:
+        return "", [*problems, str(failure)]
+    violations = report["violations"]
+    if scenario.defect:
+        summary = " ".join(f"{rule}={entry['count']}" for rule, entry in violations.items())
+        if scenario.expected_rule in violations:
+            return f"detected: {summary}", []
+        return summary, [*problems, f"expected a violation of {scenario.expected_rule}"]
+
+    for rule, entry in violations.items():
+        problems += [f"{rule} ({entry['count']}): {example}" for example in entry["examples"]]
+    problems += [f"no {name}" for name in REQUIRED_ANSWERS if name not in report["answer_counts"]]
+    fields = ("operation_count", "queued_lock_count", "lost_session_count", "max_latency_ms")
+    return " ".join(f"{field}={report[field]}" for field in fields), problems

@@ -1,0 +1,1 @@
+from . import clients, fencing, network, processes, recovery, scale, storage  # noqa: F401

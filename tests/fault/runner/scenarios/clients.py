@@ -1,0 +1,48 @@
+"""Clients that fail while they hold locks and wait for others."""
+
+import signal
+import time
+
+from ..scenario import register_scenario
+
+# After this time without an answer, TCP fails a connection.
+TCP_USER_TIMEOUT = 60
+
+
+@register_scenario("client-crash", is_quick=True)
+def kill_clients(experiment):
+    """Client processes are killed, and their successors acquire the same files."""
+    for client in list(experiment.load.clients):
+        with experiment.record_fault("client crash", clients=[client]):
+            client.process.kill()
+        experiment.load.start_client(client.index)
+        time.sleep(0.5)
+    experiment.load.wait_until_ready()
+
+
+@register_scenario("client-hang")
+def pause_client(experiment):
+    """A client process is paused for 20 s, and must keep its locks and queue positions."""
+    client = experiment.random.choice(experiment.load.clients)
+    with experiment.record_fault("client hang", extends_deadlines=True):
+        client.process.send_signal(signal.SIGSTOP)
+        time.sleep(20)
+        client.process.send_signal(signal.SIGCONT)
+    experiment.wait_until_settled()
+
+
+@register_scenario("client-vanish", needs_root=True)
+def disconnect_client(experiment):
+    """A client's host disappears without closing its connections."""
+    load = experiment.load
+    host = len(experiment.nodes)
+    load.clients[0].process.terminate()
+    client = load.start_client(0, experiment.network.get_command_prefix(host))
+    load.wait_until_ready()
+    time.sleep(1)
+    with experiment.record_fault("client vanish", clients=[client], extends_deadlines=True):
+        experiment.network.disconnect_host(host)
+        client.process.kill()
+        load.start_client(0)
+        time.sleep(TCP_USER_TIMEOUT)
+    load.wait_until_ready()

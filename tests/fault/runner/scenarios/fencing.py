@@ -1,0 +1,69 @@
+"""Nodes that are still alive after their eviction."""
+
+import signal
+import time
+
+from ..programs import ScenarioFailure, wait_until
+from ..scenario import register_scenario
+
+NO_KILL_TIMER = ("testing.kill_timer=false",)
+
+
+def pause_with_write_in_flight(node):
+    node.control.stalled_data_write_count = 0
+    node.control.are_data_writes_stalled = True
+    wait_until(lambda: node.control.stalled_data_write_count > 0, "a write")
+    node.send_signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    node.control.are_data_writes_stalled = False
+
+
+@register_scenario("late-write", fencing="storage")
+@register_scenario("late-write-agent", is_quick=True, fencing="kill", settings=NO_KILL_TIMER)
+def fence_node_with_write_in_flight(experiment):
+    """A node is paused with a write that has passed its lease check."""
+    for node in experiment.iterate_victims():
+        with experiment.fail_nodes("pause", [node]):
+            pause_with_write_in_flight(node)
+        node.send_signal(signal.SIGCONT)
+
+
+@register_scenario("late-write-unfenced", is_quick=True, settings=NO_KILL_TIMER)
+@register_scenario(
+    "defect-no-fencing-wait",
+    is_quick=True,
+    settings=NO_KILL_TIMER,
+    defect="no-fencing-wait",
+    expected_rule="saved_data_lost",
+)
+def resume_node_with_write_in_flight(experiment):
+    """Nothing can fence a paused node, so its locks must remain until its write has landed."""
+    node = experiment.choose_node()
+    with experiment.record_fault("pause", [node], extends_deadlines=True):
+        pause_with_write_in_flight(node)
+        # The write must land before the node reads of its eviction and restarts.
+        node.control.is_control_loop_hung = True
+        time.sleep(8)
+        node.send_signal(signal.SIGCONT)
+        time.sleep(0.5)
+        node.control.is_control_loop_hung = False
+    experiment.wait_until_settled()
+
+
+@register_scenario("fence-agent-fails", fencing="fail", settings=NO_KILL_TIMER)
+@register_scenario("fence-agent-hangs", fencing="hang", settings=NO_KILL_TIMER)
+def confirm_death_after_agent_failure(experiment):
+    """The locks outlast P3's deadline and status names the node, until it is confirmed dead."""
+    node = experiment.choose_node()
+    observer = experiment.choose_node(node)
+    with experiment.fail_nodes("pause", [node]):
+        with experiment.record_fault("fencing failure", extends_deadlines=True):
+            pause_with_write_in_flight(node)
+            time.sleep(18)
+            status = wait_until(lambda: experiment.cluster.get_status(observer), "the status")
+            entry = status["nodes"][node.id]
+            if entry["state"] != "fencing" or "fencing_error" not in entry:
+                raise ScenarioFailure(f"status={entry}; expected state fencing and an error")
+            node.kill_process()
+        experiment.cluster.run_cli(observer, "node", "confirm-dead", node.id)
+    experiment.wait_until_settled()

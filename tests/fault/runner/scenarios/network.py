@@ -1,0 +1,81 @@
+"""Partitions between nodes. Unless stated, clients and the storage still reach every node."""
+
+import time
+
+from ..load import LoadSize
+from ..scenario import register_scenario
+
+# Longer than P3's deadline, so that the cluster has to recover while the partition lasts.
+PARTITION_TIME = 16
+
+
+def partition_network(experiment, possible_victims, *blocked_directions):
+    """Each blocked direction is a pair of node lists: senders and receivers."""
+    with experiment.record_fault("partition", possible_victims):
+        for direction in blocked_directions:
+            experiment.network.drop_packets(*([node.id for node in side] for side in direction))
+        time.sleep(PARTITION_TIME)
+        experiment.network.restore_connectivity()
+
+
+def exclude_nodes(experiment, excluded_nodes):
+    return [node for node in experiment.nodes if node not in excluded_nodes]
+
+
+@register_scenario("partition", is_quick=True, needs_root=True, fencing="storage")
+@register_scenario("partition-agent", needs_root=True, node_count=5, fencing="kill")
+def isolate_node(experiment):
+    """A node is cut off from the others, which must all survive."""
+    for node in experiment.iterate_victims():
+        others = exclude_nodes(experiment, [node])
+        partition_network(experiment, [node], ([node], others), (others, [node]))
+
+
+@register_scenario("partition-outbound", needs_root=True, node_count=4, fencing="storage")
+def drop_outbound_packets(experiment):
+    """A node receives the others' packets, but its own are lost."""
+    for node in experiment.iterate_victims():
+        partition_network(experiment, [node], ([node], exclude_nodes(experiment, [node])))
+
+
+@register_scenario("partition-inbound", needs_root=True, node_count=4, fencing="storage")
+def drop_inbound_packets(experiment):
+    """A node's packets arrive, but it receives none from the others."""
+    for node in experiment.iterate_victims():
+        partition_network(experiment, [node], (exclude_nodes(experiment, [node]), [node]))
+
+
+@register_scenario(
+    "partition-partial", is_quick=True, needs_root=True, node_count=4, fencing="storage"
+)
+def disconnect_two_nodes(experiment):
+    """Two nodes cannot reach each other, but both reach all others."""
+    for node in experiment.iterate_victims():
+        peer = experiment.choose_node(node, experiment.cluster.get_master())
+        partition_network(experiment, [node, peer], ([node], [peer]), ([peer], [node]))
+
+
+@register_scenario(
+    "partition-12-12",
+    needs_root=True,
+    node_count=24,
+    fencing="storage",
+    load_size=LoadSize(session_count=72, think_time_ms=100),
+)
+def split_cluster_evenly(experiment):
+    """The cluster splits into two random halves."""
+    half = experiment.random.sample(experiment.nodes, 12)
+    others = exclude_nodes(experiment, half)
+    partition_network(experiment, experiment.nodes, (half, others), (others, half))
+    experiment.wait_until_settled()
+
+
+@register_scenario("silent-host", needs_root=True, fencing="storage")
+def silence_host(experiment):
+    """A host loses power: neither peers nor clients see its connections end."""
+    for node in experiment.iterate_victims():
+        with experiment.fail_nodes("power loss", [node]):
+            experiment.network.disconnect_host(node.id)
+            node.kill_process()
+            time.sleep(PARTITION_TIME)
+            experiment.network.restore_connectivity()

@@ -101,6 +101,12 @@ class FileSystem {
   virtual SystemResult<> SetMode(Descriptor file, std::uint32_t mode) = 0;
   virtual SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
                                   std::optional<WallTime> modification_time) = 0;
+  // Reads a value of at most 256 bytes from `name`, or from `directory` itself if `name` is empty.
+  virtual SystemResult<std::string> ReadExtendedAttribute(Descriptor directory,
+                                                          const std::string& name,
+                                                          const char* key) = 0;
+  virtual SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
+                                                std::string_view value) = 0;
 
   // Returns the byte count, which is below `buffer.size()` only at the end of the file.
   virtual SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,

@@ -22,4 +22,5 @@ godwit_add_library(files
     rename.cc
     rename_barriers.cc
     share_roots.cc
+    stored_attributes.cc
   DEPENDS godwit::effects godwit::files_proto godwit::records PkgConfig::utf8proc PkgConfig::xxhash)

@@ -1,6 +1,7 @@
 // The operations of FileService that read and set metadata.
 
 #include "files/context.h"
+#include "files/stored_attributes.h"
 
 namespace godwit::files {
 namespace {
@@ -18,6 +19,7 @@ SystemResult<> ApplyUpdate(FileSystem& file_system, const Tree& tree, Descriptor
   if (result && (update.access_time || update.modification_time)) {
     result = file_system.SetTimes(file, update.access_time, update.modification_time);
   }
+  if (result) result = UpdateStoredAttributes(file_system, file, update);
   if (result && !IsDirectory(*metadata) && update.is_read_only == !IsReadOnly(*metadata)) {
     result = file_system.SetMode(file, metadata->mode ^ kOwnerWriteBit);
   }
@@ -46,14 +48,22 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
   const HandleTable::Call call(context_->handles, handle);
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
-  const auto metadata = co_await context_->storage.Run(
-      [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
-  if (!metadata) co_return Fail(ToStatus(metadata));
-  co_return ToFileInfo(*metadata);
+  const Descriptor file = *(*pin)->descriptor;
+  const bool reads_stored_attributes = handle.reads_stored_attributes;
+  const auto info = co_await context_->storage.Run([&](FileSystem& file_system) {
+    auto result = file_system.GetMetadata(file).map(ToFileInfo);
+    if (result && reads_stored_attributes)
+      result = AddStoredAttributes(file_system, file, "", *result);
+    return result;
+  });
+  if (!info) co_return Fail(ToStatus(info));
+  co_return *info;
 }
 
 Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
   if (!HasAny(handle.access, AccessMask::kWriteAttributes)) co_return Status::kAccessDenied;
+  if (handle.is_directory && IsTemporary(update.dos_attributes))
+    co_return Status::kInvalidParameter;
   const HandleTable::Call call(context_->handles, handle);
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();

@@ -74,6 +74,9 @@ class FileService {
   Task<Status> SetSize(Handle& handle, std::uint64_t size);               // Needs kWriteData.
   Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);  // Needs kDelete.
 
+  // Truncates a longer file, and reserves no space. Needs kWriteData.
+  Task<Status> SetAllocationSize(Handle& handle, std::uint64_t size);
+
   // `new_path` is in the handle's tree. Both are durable when they succeed. Rename needs kDelete.
   Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace);
   Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace);

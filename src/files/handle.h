@@ -51,6 +51,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_name_durable = false;
   bool is_unlocking : 1 = false;
   bool is_closing : 1 = false;
+  bool reads_stored_attributes : 1 = false;
 };
 
 static_assert(sizeof(Handle) <= 88);

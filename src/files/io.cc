@@ -1,4 +1,4 @@
-// FileService::Read, Write, Flush and SetSize.
+// FileService::Read, Write, Flush, SetSize and SetAllocationSize.
 
 #include <limits>
 
@@ -98,6 +98,16 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);
   }
   co_return co_await SyncHandle(*context_, handle);
+}
+
+Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) {
+  if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
+  if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto info = co_await QueryInfo(handle);
+  if (!info) co_return info.error();
+  if (size >= info->size) co_return Status::kSuccess;
+  co_return co_await SetSize(handle, size);
 }
 
 }  // namespace godwit::files

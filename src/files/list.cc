@@ -3,13 +3,15 @@
 #include <fmt/format.h>
 
 #include "files/context.h"
+#include "files/stored_attributes.h"
 
 namespace godwit::files {
 namespace {
 
 struct StoredEntry {
   std::string name;
-  FileMetadata metadata;
+  FileType type;
+  FileInfo info;
 };
 
 // Iterates over the names that a listing can return.
@@ -22,7 +24,8 @@ class NameCursor {
 
   // Returns the next matching entries that still exist.
   SystemResult<std::vector<StoredEntry>> ReadEntries(FileSystem& file_system, Descriptor directory,
-                                                     std::size_t max_count) {
+                                                     std::size_t max_count,
+                                                     bool reads_stored_attributes) {
     std::vector<StoredEntry> entries;
     for (; !IsAtEnd(); ++index_) {
       std::string name(names_.GetName(index_));
@@ -30,7 +33,9 @@ class NameCursor {
       if (entries.size() == max_count) break;
       const auto metadata = file_system.GetMetadataAt(directory, name);
       if (metadata) {
-        entries.push_back({std::move(name), *metadata});
+        FileInfo info = ToFileInfo(*metadata);
+        if (reads_stored_attributes) info = AddStoredAttributes(file_system, directory, name, info);
+        entries.push_back({std::move(name), metadata->type, info});
       } else if (metadata.error() != std::errc::no_such_file_or_directory) {
         return Fail(metadata.error());
       }
@@ -51,13 +56,16 @@ Task<> FollowSymbolicLink(Context& context, const Tree& tree, std::string_view d
   if (!IsBelow(path, tree.root->path)) co_return;
   const auto target =
       co_await context.resolver.ResolvePath(tree, path.substr(tree.root->path.size()), {});
-  if (target && target->metadata) entry.metadata = *target->metadata;
+  if (!target || !target->metadata) co_return;
+  entry.type = target->metadata->type;
+  entry.info = ToFileInfo(*target->metadata);
 }
 
 // A cursor is this node's incarnation and the last name returned. Any scan that this incarnation
 // has cached is at least as recent as the one that served the first page.
 Task<Result<ListPage>> ReadPage(Context& context, const Tree& tree, const Directory& directory,
-                                std::string_view directory_path, ListOptions options) {
+                                std::string_view directory_path, ListOptions options,
+                                bool reads_stored_attributes = false) {
   ListPage page{.cursor_prefix =
                     fmt::format("{:016x}", ToInteger(context.environment.self.incarnation))};
   const std::size_t prefix_size = options.cursor.empty() ? 0 : page.cursor_prefix.size();
@@ -74,16 +82,17 @@ Task<Result<ListPage>> ReadPage(Context& context, const Tree& tree, const Direct
     auto entries = co_await context.storage.Run([&](FileSystem& file_system) {
       file_system.SetCredentials(tree.options.credentials);
       return cursor.ReadEntries(file_system, *directory.descriptor,
-                                options.max_entry_count - page.entries.size());
+                                options.max_entry_count - page.entries.size(),
+                                reads_stored_attributes);
     });
     if (!entries) co_return Fail(ToStatus(entries));
     page.entries.reserve(page.entries.size() + entries->size());
     for (StoredEntry& entry : *entries) {
-      if (entry.metadata.type == FileType::kSymbolicLink) {
+      if (entry.type == FileType::kSymbolicLink) {
         co_await FollowSymbolicLink(context, tree, directory_path, entry);
       }
-      if (entry.metadata.type == FileType::kRegular || IsDirectory(entry.metadata)) {
-        page.entries.push_back({std::move(entry.name), ToFileInfo(entry.metadata)});
+      if (entry.type == FileType::kRegular || entry.type == FileType::kDirectory) {
+        page.entries.push_back({std::move(entry.name), entry.info});
       }
     }
   }
@@ -106,7 +115,8 @@ Task<Result<ListPage>> FileService::List(Handle& directory, ListOptions options)
   const Tree& tree = *directory.tree;
   const auto paths = GetCandidatePaths(directory, context_->locks.FindLinkState(*directory.claim));
   const Directory opened{tree.options.file_system_id, (*pin)->descriptor.Borrow(), *metadata};
-  co_return co_await ReadPage(*context_, tree, opened, paths.front(), options);
+  co_return co_await ReadPage(*context_, tree, opened, paths.front(), options,
+                              directory.reads_stored_attributes);
 }
 
 Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view path,

@@ -9,6 +9,7 @@ FileInfo ToFileInfo(const FileMetadata& file) {
   const bool is_directory = IsDirectory(file);
   return {.is_directory = is_directory,
           .is_read_only = IsReadOnly(file),
+          .dos_attributes = is_directory ? DosAttributes::kNone : DosAttributes::kArchive,
           .link_count = is_directory ? 1 : file.link_count,
           .inode = file.inode,
           .size = is_directory ? 0 : file.size,

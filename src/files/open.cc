@@ -2,6 +2,7 @@
 
 #include "files/context.h"
 #include "files/durability.h"
+#include "files/stored_attributes.h"
 
 namespace godwit::files {
 namespace {
@@ -36,7 +37,8 @@ Access GetInitialAccess(const OpenOptions& options) {
 Status CheckOptions(const Tree& tree, const OpenOptions& options) {
   if (options.disposition > Disposition::kOverwriteIf || options.share > Access::kAll ||
       (options.is_delete_on_close && !HasAny(options.access, AccessMask::kDelete)) ||
-      (options.kind == FileKind::kDirectory && IsTruncating(options.disposition))) {
+      (options.kind == FileKind::kDirectory &&
+       (IsTruncating(options.disposition) || IsTemporary(options.dos_attributes)))) {
     return Status::kInvalidParameter;
   }
   const bool is_modifying = HasAny(GetInitialAccess(options), Access::kWrite | Access::kDelete) ||
@@ -225,25 +227,43 @@ class OpenAttempt {
   Task<Result<OpenResult>> CompleteOpen(records::OpenGrant grant, Access granted_access,
                                         CreateAction action) {
     Handle& handle = context_.handles.AddHandle(tree_, location_, *grant.claim);
-    const auto metadata = co_await context_.storage.Run(
-        [&](FileSystem& file_system) { return PrepareFile(file_system, action); });
-    if (!metadata) {
+    const auto info = co_await context_.storage.Run([&](FileSystem& file_system) {
+      return PrepareFile(file_system, action).and_then([&](const FileMetadata& metadata) {
+        return ApplyDosAttributes(file_system, action, ToFileInfo(metadata));
+      });
+    });
+    if (!info) {
       name_lock_ = {};
       std::ignore = co_await service_.Close(handle);
-      co_return Fail(metadata.error());
+      co_return Fail(info.error());
     }
 
     handle.access = options_.access;
     handle.share = options_.share;
     handle.is_delete_on_close = options_.is_delete_on_close;
     handle.is_write_through = options_.is_write_through;
+    handle.reads_stored_attributes = options_.dos_attributes.has_value();
     const DescriptorCache::Pin pin =
         context_.descriptors.AddDescriptor(handle, std::move(location_.descriptor));
     if (action != CreateAction::kOpened && !handle.is_directory) MarkWritten(*pin);
     if (const Access access = GetAccessClasses(options_.access); access != granted_access) {
       co_await context_.locks.ReduceAccess(*grant.claim, access);
     }
-    co_return OpenResult{&handle, action, grant.version, ToFileInfo(*metadata)};
+    co_return OpenResult{&handle, action, grant.version, *info};
+  }
+
+  Result<FileInfo> ApplyDosAttributes(FileSystem& file_system, CreateAction action,
+                                      const FileInfo& info) {
+    if (!options_.dos_attributes) return info;
+    const DosAttributes attributes = *options_.dos_attributes | info.dos_attributes;
+    if (action == CreateAction::kCreated && attributes == info.dos_attributes) return info;
+    const Descriptor file = *location_.descriptor;
+    if (action != CreateAction::kOpened) {
+      const auto updated =
+          UpdateStoredAttributes(file_system, file, {.dos_attributes = attributes});
+      if (!updated) return Fail(ToStatus(updated));
+    }
+    return AddStoredAttributes(file_system, file, "", info);
   }
 
   // Does what must follow the grant, and returns the resulting metadata.

@@ -55,9 +55,34 @@ enum class CreateAction : std::uint8_t { kSuperseded, kOpened, kCreated, kOverwr
 // kAny creates a regular file.
 enum class FileKind : std::uint8_t { kAny, kRegular, kDirectory };
 
+// The values are those of MS-FSCC 2.6. They restrict no operation.
+enum class DosAttributes : std::uint16_t {
+  kNone = 0,
+  kHidden = 0x2,
+  kSystem = 0x4,
+  kArchive = 0x20,     // A regular file gets it with every modification.
+  kTemporary = 0x100,  // Invalid for a directory.
+  kNotIndexed = 0x2000,
+  kAll = kHidden | kSystem | kArchive | kTemporary | kNotIndexed,
+};
+
+// Drops the other bits of `attributes`.
+constexpr DosAttributes ToDosAttributes(std::uint32_t attributes) {
+  return static_cast<DosAttributes>(attributes & ToInteger(DosAttributes::kAll));
+}
+
+constexpr DosAttributes operator|(DosAttributes left, DosAttributes right) {
+  return ToDosAttributes(ToInteger(left) | ToInteger(right));
+}
+
+constexpr bool IsTemporary(std::optional<DosAttributes> attributes) {
+  return attributes && (*attributes | DosAttributes::kTemporary) == *attributes;
+}
+
 struct FileInfo {
   bool is_directory = false;
   bool is_read_only = false;  // Always false for a directory.
+  DosAttributes dos_attributes = DosAttributes::kNone;
   std::uint32_t link_count = 0;
   std::uint64_t inode = 0;
   std::uint64_t size = 0;  // Zero for a directory, like `allocated_size`.
@@ -76,6 +101,9 @@ struct OpenOptions {
   bool is_delete_on_close = false;
   bool is_write_through = false;
   bool is_created_read_only = false;  // The attribute of a file that the open creates or truncates.
+  // If present, likewise. It also makes each FileInfo of the handle include the stored DOS
+  // attributes and creation time, instead of their defaults, for one more system call.
+  std::optional<DosAttributes> dos_attributes;
 };
 
 struct OpenResult {
@@ -102,6 +130,8 @@ struct AttributeUpdate {
   std::optional<WallTime> access_time;
   std::optional<WallTime> modification_time;
   std::optional<bool> is_read_only;  // Ignored for a directory.
+  std::optional<WallTime> creation_time;
+  std::optional<DosAttributes> dos_attributes;
 };
 
 // One element of a lock request, with the flags of an SMB2_LOCK_ELEMENT.

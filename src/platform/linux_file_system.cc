@@ -10,6 +10,7 @@
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "base/check.h"
@@ -204,6 +205,28 @@ class LinuxFileSystem final : public FileSystem {
     const std::array times = {ToTimeUpdate(access_time), ToTimeUpdate(modification_time)};
     return CheckResult(
         RunWrite([&] { return utimensat(AT_FDCWD, path.c_str(), times.data(), 0); }));
+  }
+
+  SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
+                                                  const char* key) override {
+    std::array<char, 256> value;
+    ssize_t size = 0;
+    if (!name.empty()) {
+      size =
+          lgetxattr((GetProcPath(directory) + '/' + name).c_str(), key, value.data(), value.size());
+    } else if (size = fgetxattr(ToInteger(directory), key, value.data(), value.size());
+               size < 0 && errno == EBADF) {
+      size = getxattr(GetProcPath(directory).c_str(), key, value.data(), value.size());
+    }
+    if (size < 0) return FailWithErrno();
+    return std::string(value.data(), size);
+  }
+
+  SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
+                                        std::string_view value) override {
+    const std::string path = GetProcPath(file);
+    return CheckResult(
+        RunWrite([&] { return setxattr(path.c_str(), key, value.data(), value.size(), 0); }));
   }
 
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,

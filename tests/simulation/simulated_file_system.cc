@@ -210,6 +210,28 @@ SystemResult<> SimulatedFileSystem::SetTimes(Descriptor file, std::optional<Wall
   });
 }
 
+SystemResult<std::string> SimulatedFileSystem::ReadExtendedAttribute(Descriptor directory,
+                                                                     const std::string& name,
+                                                                     const char* key) {
+  return RunCall(FileOperation::kGetMetadata, directory, name,
+                 [&](File& base) -> SystemResult<std::string> {
+                   const auto inode = name.empty() ? base.inode : LookUpName(base.inode, name);
+                   if (!inode) return Fail(inode.error());
+                   if (!(*inode)->extended_attributes.contains(key))
+                     return Fail(std::errc::no_message_available);
+                   return (*inode)->extended_attributes.at(key);
+                 });
+}
+
+SystemResult<> SimulatedFileSystem::WriteExtendedAttribute(Descriptor file, const char* key,
+                                                           std::string_view value) {
+  return RunCall(FileOperation::kSetAttributes, file, "", [&](File& target) -> SystemResult<> {
+    target.inode->extended_attributes[key] = value;
+    target.inode->metadata.change_time = volume_.GetTimestamp();
+    return {};
+  });
+}
+
 SystemResult<std::size_t> SimulatedFileSystem::ReadFile(Descriptor file, std::uint64_t offset,
                                                         std::span<char> buffer) {
   return RunCall(FileOperation::kRead, file, "", [&](File& target) -> SystemResult<std::size_t> {

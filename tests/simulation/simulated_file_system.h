@@ -64,6 +64,10 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override;
   SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
                           std::optional<WallTime> modification_time) override;
+  SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
+                                                  const char* key) override;
+  SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
+                                        std::string_view value) override;
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
                                      std::span<char> buffer) override;
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override;

@@ -57,6 +57,7 @@ struct Inode {
   FileMetadata metadata;
   std::string data;  // A regular file's content, or a symbolic link's target.
   std::string synced_data;
+  std::map<std::string, std::string> extended_attributes;
   Entries entries;
   Entries synced_entries;
   bool has_unsynced_data = false;

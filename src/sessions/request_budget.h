@@ -22,6 +22,7 @@ class RequestBudget {
     byte_count_ -= byte_count;
   }
 
+  bool IsUnused() const { return request_count_ == 0; }
   bool IsExhausted() const {
     return request_count_ >= limits_.max_request_count || byte_count_ >= GetMaxByteCount();
   }

@@ -24,6 +24,7 @@ class SessionManager {
   SessionManager(const Context& context, Dependencies dependencies);
 
   const Environment& GetEnvironment() const { return context_.environment; }
+  const Limits& GetLimits() const { return context_.limits; }
 
   // Is called after the recovery has seen `view`, so that a client which is told that its session
   // is lost cannot conflict with that session's handles.

@@ -151,6 +151,21 @@ void ReadRecovery(const Setting& table, recovery::Options& options) {
   }
 }
 
+void ReadSmb(const Setting& table, Configuration& configuration) {
+  if (!table.IsPresent()) return;
+  const auto port = static_cast<std::uint16_t>(table["port"].GetInteger(1, 65535));
+  configuration.node.smb.port = port;
+  for (const auto& [id, endpoint] : configuration.client_endpoints) {
+    configuration.node.smb.fixed_addresses[id] = endpoint.GetAddress();
+    if (endpoint.GetPort() == port) table["port"].ReportError("a port that no client_address has");
+  }
+  const auto read_requirement = [](const Setting& setting, bool& is_required) {
+    if (setting.IsPresent()) is_required = setting.GetEnumerator<bool>({"optional", "required"});
+  };
+  read_requirement(table["signing"], configuration.smb.requires_signing);
+  read_requirement(table["encryption"], configuration.smb.requires_encryption);
+}
+
 void ReadTesting(const Setting& table, platform::HostOptions& options) {
   if (const Setting id = table["host_id"]; id.IsPresent()) options.host_id = id.GetString();
   if (const Setting timer = table["kill_timer"]; timer.IsPresent()) {
@@ -185,6 +200,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   }
   ReadRecords(root["records"], configuration.node.records);
   ReadRecovery(root["recovery"], configuration.node.recovery);
+  ReadSmb(root["smb"], configuration);
   ReadTesting(root["testing"], configuration.host);
   if (const auto checked = file->CheckSettings(); !checked) return Fail(checked.error());
   return configuration;

@@ -7,6 +7,7 @@
 
 #include <spdlog/common.h>
 
+#include "frontend/smb/options.h"
 #include "node/node.h"
 #include "platform/endpoint.h"
 #include "platform/linux_host.h"
@@ -37,6 +38,7 @@ struct Configuration {
   platform::TlsFiles tls;
   platform::HostOptions host;
   node::Options node;
+  frontend::smb::Options smb;
   std::optional<BootstrapSettings> bootstrap;
 };
 

@@ -5,6 +5,7 @@
 #include "apps/godwitd/instrumentation.h"
 #include "apps/godwitd/process_setup.h"
 #include "frontend/native/server.h"
+#include "frontend/smb/server.h"
 #include "node/node.h"
 #include "platform/async_log.h"
 #include "platform/openssl_cryptography.h"
@@ -38,6 +39,12 @@ node::Options GetNodeOptions(const Configuration& configuration, const NodeCrede
     }
   }
   options.membership.cluster_directory = ResolveSymbolicLinks(options.membership.cluster_directory);
+  return options;
+}
+
+frontend::smb::Options GetSmbOptions(const Configuration& configuration, DescriptorBudget budget) {
+  frontend::smb::Options options = configuration.smb;
+  options.max_connection_count = budget.connection_count;
   return options;
 }
 
@@ -88,17 +95,19 @@ class Daemon {
               GetNodeOptions(configuration, credentials, budget)),
         native_server_(record_.events, credentials.server_tls, node_.GetSessionManager(),
                        connection_registry_, {.max_connection_count = budget.connection_count}),
+        smb_server_(record_.events, node_.GetSessionManager(), connection_registry_,
+                    std::bind_front(&identity::IdentityService::FindNtCredential,
+                                    &node_.GetIdentityService()),
+                    GetSmbOptions(configuration, budget)),
+        smb_port_(configuration.node.smb.port),
         client_endpoint_(configuration.client_endpoints.at(self_.id)) {}
 
   [[noreturn]] void Run() {
     InstrumentEventLoops(control_.environment, record_.environment);
     ExitOnError(datagram_transport_.Start());
     ExitOnError(reliable_transport_.Start());
-    ExitOnError(native_server_.Listen(client_endpoint_));
-    address_backend_->AddPort(client_endpoint_.GetPort(),
-                              [this](platform::UniqueDescriptor socket) {
-                                native_server_.AcceptConnection(std::move(socket));
-                              });
+    StartServer(native_server_, client_endpoint_.GetPort());
+    if (smb_port_) StartServer(smb_server_, *smb_port_);
     log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
                           self_.incarnation);
     std::jthread signal_thread([this] { ExitOnStopSignal(); });
@@ -118,6 +127,14 @@ class Daemon {
     return std::make_unique<platform::InterfaceBackend>(record_.events, connection_registry_,
                                                         address_workers_, log_.GetLogger(),
                                                         configuration.interface_addresses);
+  }
+
+  // Listens at `port` of the node's fixed address and of its public addresses.
+  void StartServer(auto& server, std::uint16_t port) {
+    ExitOnError(server.Listen(*platform::Endpoint::Parse(client_endpoint_.GetAddress(), port)));
+    address_backend_->AddPort(port, [&server](platform::UniqueDescriptor socket) {
+      server.AcceptConnection(std::move(socket));
+    });
   }
 
   void ExitOnError(const Result<void, std::string>& result) {
@@ -146,6 +163,8 @@ class Daemon {
   platform::OpenSslCryptography cryptography_;
   node::Node node_;
   frontend::native::Server native_server_;
+  frontend::smb::Server smb_server_;
+  const std::optional<std::uint16_t> smb_port_;
   const platform::Endpoint client_endpoint_;
 };
 

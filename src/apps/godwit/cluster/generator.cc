@@ -55,6 +55,7 @@ toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId i
       {"bootstrap", toml::table{{"administrator", kAdministrator},
                                 {"password_file", kPasswordFile},
                                 {"shares", toml::table{{"data", (storage / "data").string()}}}}},
+      {"smb", toml::table{{"port", definition.nodes.front().client_address.GetPort() + 1}}},
       {"nodes", nodes}};
 }
 

@@ -1,0 +1,67 @@
+// READ, WRITE, FLUSH and LOCK.
+
+#include <boost/container/small_vector.hpp>
+
+#include "frontend/smb/commands.h"
+
+namespace godwit::frontend::smb {
+
+using files::FileService;
+
+Task<Status> ExecuteRead(Exchange& exchange, ReadRequest request) {
+  if (!exchange.IsPayloadSizeValid(request.length)) co_return Status::kInvalidParameter;
+  Buffer& output = exchange.output;
+  const std::size_t body_offset = output.size();
+  const std::size_t data_offset = body_offset + sizeof(ReadResponse);
+  output.resize(data_offset + request.length);
+  const auto byte_count = co_await exchange.CallOnHandle(
+      &FileService::Read, request.offset,
+      std::span(output.data() + data_offset, request.length.value()));
+  if (!byte_count) co_return byte_count.error();
+  if (*byte_count < request.minimum_count) co_return Status::kEndOfFile;
+  if (OpenState* open = exchange.FindOpen()) open->position = request.offset + *byte_count;
+  output.resize(data_offset + *byte_count);
+  StoreStructure(output, body_offset,
+                 ReadResponse{.data = {kPayloadOffset<ReadResponse>, ToLe32(*byte_count)}});
+  co_return Status::kSuccess;
+}
+
+Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
+  const auto data = request.data.ReadFrom(exchange.message);
+  if (!data || !exchange.IsPayloadSizeValid(data->size())) co_return Status::kInvalidParameter;
+  const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
+  if (status != Status::kSuccess) co_return status;
+  if (OpenState* open = exchange.FindOpen()) open->position = request.offset + data->size();
+  AppendStructure(exchange.output, WriteResponse{.byte_count = request.data.size});
+  if ((request.flags & WriteRequest::kWriteThrough) == 0) co_return Status::kSuccess;
+  co_return co_await exchange.CallOnHandle(&FileService::Flush);
+}
+
+Task<Status> ExecuteFlush(Exchange& exchange, FlushRequest /*request*/) {
+  AppendStructure(exchange.output, EmptyBody{});
+  return exchange.CallOnHandle(&FileService::Flush);
+}
+
+Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
+  boost::container::small_vector<files::LockElement, 1> elements;
+  for (std::size_t index = 0; index < request.element_count; ++index) {
+    const auto element = ReadStructure<LockRequestElement>(
+        exchange.message, kPayloadOffset<LockRequest> + index * sizeof(LockRequestElement));
+    if (!element) co_return Status::kInvalidParameter;
+    elements.push_back({{element->offset, element->length}, element->flags});
+  }
+  constexpr std::uint32_t kNonBlockingFlags =
+      files::LockElement::kUnlock | files::LockElement::kFailImmediately;
+  std::optional<sessions::WaitOptions> wait_options;
+  if (elements.size() == 1 && (elements.front().flags & kNonBlockingFlags) == 0) {
+    wait_options = {.request_id = sessions::RequestId{exchange.header.message_id.value()},
+                    .on_queued = exchange.send_interim_response};
+  }
+  const auto version = co_await exchange.GetCoreSession().ChangeLocks(
+      *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options));
+  if (!version) co_return version.error();
+  AppendStructure(exchange.output, EmptyBody{});
+  co_return Status::kSuccess;
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+
+#include "frontend/smb/client_connection.h"
+#include "frontend/smb/status_codes.h"
+
+namespace godwit::frontend::smb {
+
+// The state that a related request inherits from its predecessor in a compound.
+struct ChainState {
+  SmbSessionPointer session;
+  sessions::TreeId tree_id{};
+  Result<sessions::HandleId> handle_id = Fail(Status::kFileClosed);  // Or the error of a CREATE.
+};
+
+// One request, as its handler sees it.
+struct Exchange {
+  sessions::Session& GetCoreSession() const { return *chain.session->core; }
+
+  // Sets the chain's handle, unless the request inherits one, and checks that it is open.
+  Status SelectHandle(const FileId& file_id) const {
+    const bool is_inherited =
+        header.HasFlag(Header::kRelated) && chain.handle_id != Fail(Status::kFileClosed);
+    if (!is_inherited) {
+      if (file_id.persistent_id != file_id.volatile_id) return Status::kFileClosed;
+      chain.handle_id = sessions::HandleId{file_id.volatile_id.value()};
+    }
+    if (!chain.handle_id) return chain.handle_id.error();
+    const OpenState* const open = FindOpen();
+    return open != nullptr && open->tree_id == chain.tree_id ? Status::kSuccess
+                                                             : Status::kFileClosed;
+  }
+
+  // For a request with a `file_id`. Returns null if the handle was closed during a suspension.
+  OpenState* FindOpen() const { return chain.session->FindOpen(*chain.handle_id); }
+
+  // For a request with a `file_id`; see Session::CallOnHandle.
+  template <typename Method, typename... Arguments>
+  auto CallOnHandle(Method method, Arguments&&... arguments) const {
+    return GetCoreSession().CallOnHandle(*chain.handle_id, method,
+                                         std::forward<Arguments>(arguments)...);
+  }
+
+  // Returns true if the negotiated maximum and the request's credit charge allow `size`.
+  bool IsPayloadSizeValid(std::size_t size) const {
+    return size <= kMaxPayloadSize && size <= header.GetCreditCharge() * kBytesPerCredit;
+  }
+
+  ClientConnection& connection;
+  Header header;
+  std::string_view message;  // Including the header.
+  ChainState& chain;
+  // The handler appends the body of the response. An error response replaces what it has appended.
+  Buffer& output;
+  // Tells the client that the request waits. Requires: the handler has appended nothing.
+  absl::FunctionRef<void()> send_interim_response;
+  // If the handler sets it, the response is added to it.
+  PreauthHash* preauth_hash = nullptr;
+};
+
+}  // namespace godwit::frontend::smb

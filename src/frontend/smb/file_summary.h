@@ -1,0 +1,28 @@
+#pragma once
+
+// A files::FileInfo in the forms that many responses share.
+
+#include "files/types.h"
+#include "frontend/smb/messages.h"
+
+namespace godwit::frontend::smb {
+
+// The file attributes (MS-FSCC 2.6) that files::DosAttributes does not have.
+inline constexpr std::uint32_t kReadOnlyAttribute = 0x1;
+inline constexpr std::uint32_t kDirectoryAttribute = 0x10;
+inline constexpr std::uint32_t kNormalAttribute = 0x80;  // Means that no other is set.
+
+inline constexpr std::string_view kDefaultStreamName = "::$DATA";
+
+inline FileSummary SummarizeFile(const files::FileInfo& info) {
+  const std::uint32_t attributes = ToInteger(info.dos_attributes) |
+                                   (info.is_read_only ? kReadOnlyAttribute : 0) |
+                                   (info.is_directory ? kDirectoryAttribute : 0);
+  return {.times = {ToFileTime(info.creation_time), ToFileTime(info.access_time),
+                    ToFileTime(info.modification_time), ToFileTime(info.change_time)},
+          .allocated_size = info.allocated_size,
+          .size = info.size,
+          .attributes = attributes == 0 ? kNormalAttribute : attributes};
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,55 @@
+#pragma once
+
+// The signing and encryption of one session's messages (MS-SMB2 3.1.4).
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include <openssl/evp.h>
+
+#include "frontend/smb/messages.h"
+#include "platform/openssl.h"
+
+namespace godwit::frontend::smb {
+
+// The values of both appear in negotiate contexts.
+enum class SigningAlgorithm : std::uint16_t { kHmacSha256, kAesCmac, kAesGmac };
+enum class CipherAlgorithm : std::uint16_t { kNone = 0, kAes128Gcm = 2, kAes256Gcm = 4 };
+
+// A `message` begins with a Header and includes its padding.
+class MessageSigner {
+ public:
+  MessageSigner(SigningAlgorithm algorithm, std::string_view key);
+
+  void SignMessage(std::span<char> message);
+  bool VerifyMessage(std::string_view message);
+
+ private:
+  Signature ComputeSignature(std::string_view message);
+
+  SigningAlgorithm algorithm_;
+  platform::OpenSslPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> state_;
+};
+
+// AES-GCM, with keys of 16 or 32 bytes. A `frame` is a TransformHeader and the ciphertext.
+class MessageCipher {
+ public:
+  MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
+                std::string_view decryption_key);
+
+  // Writes sizeof(TransformHeader) + plaintext.size() bytes.
+  void EncryptFrame(std::string_view plaintext, char* frame);
+  // Returns false unless `frame` is authentic.
+  bool DecryptFrame(std::string_view frame, Buffer& plaintext);
+
+ private:
+  using State = platform::OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
+
+  std::uint64_t session_id_;
+  std::uint64_t last_nonce_ = 0;
+  State encryption_{EVP_CIPHER_CTX_new()};
+  State decryption_{EVP_CIPHER_CTX_new()};
+};
+
+}  // namespace godwit::frontend::smb

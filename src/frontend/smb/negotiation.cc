@@ -1,0 +1,200 @@
+#include "frontend/smb/negotiation.h"
+
+#include "base/ids.h"
+#include "frontend/smb/hashes.h"
+#include "frontend/smb/spnego.h"
+#include "frontend/smb/status_codes.h"
+#include "platform/random.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+constexpr std::uint32_t kCapabilities = 0x4;  // SMB2_GLOBAL_CAP_LARGE_MTU
+constexpr std::uint16_t kSaltSize = 32;
+
+enum class ContextType : std::uint16_t { kPreauthIntegrity = 1, kEncryption = 2, kSigning = 8 };
+enum class HashAlgorithm : std::uint16_t { kSha512 = 1 };
+
+struct ContextHeader {
+  Le16 type;
+  Le16 size;
+  Le32 reserved;
+};
+
+// The data of an encryption or signing context in a response.
+struct Selection {
+  Le16 count = 1;
+  Le16 algorithm;
+};
+
+struct PreauthSelection {
+  Le16 count = 1;
+  Le16 salt_size = kSaltSize;
+  Le16 algorithm = ToInteger(HashAlgorithm::kSha512);
+  std::array<char, kSaltSize> salt;
+};
+
+struct ValidationInfo {
+  Le32 capabilities;
+  Guid guid;
+  Le16 security_mode;
+  Le16 dialect_count_or_dialect;  // In the request and in the response.
+};
+
+// Returns the first of `preferences` that is in `offers`, an array of Le16.
+template <typename Enum>
+std::optional<Enum> SelectValue(std::string_view offers, std::initializer_list<Enum> preferences) {
+  for (const Enum preference : preferences) {
+    for (std::size_t offset = 0; const auto offer = ReadStructure<Le16>(offers, offset);
+         offset += sizeof(Le16)) {
+      if (*offer == ToInteger(preference)) return preference;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Dialect> SelectDialect(std::string_view offers) {
+  using enum Dialect;
+  return SelectValue(offers, {kSmb311, kSmb302, kSmb300, kSmb210});
+}
+
+// Returns nothing if the array exceeds `bytes`.
+std::string_view ReadOffers(std::string_view bytes, std::size_t offset, std::size_t count) {
+  return ReadBytes(bytes, offset, count * sizeof(Le16)).value_or("");
+}
+
+// A client shares connections among the addresses of one GUID, so each process has its own.
+const Guid& GetServerGuid() {
+  static const Guid guid = ReadStructure<Guid>(platform::GenerateRandomBytes(sizeof(Guid))).value();
+  return guid;
+}
+
+}  // namespace
+
+struct Negotiation::ContextList {
+  void AppendContext(ContextType type, const WireStructure auto& data) {
+    PadTo8(bytes);
+    AppendStructure(bytes, ContextHeader{ToInteger(type), sizeof(data)});
+    AppendStructure(bytes, data);
+    ++count;
+  }
+
+  std::string bytes;
+  std::uint16_t count = 0;
+};
+
+void PreauthHash::AddMessage(std::string_view message) {
+  value_ = ComputeSha512(value_.append(message));
+}
+
+Negotiation::Negotiation(const Options& options)
+    : security_mode_(kSigningEnabled | (options.requires_signing ? kSigningRequired : 0)) {}
+
+Result<std::string> Negotiation::AcceptMultiProtocolRequest(std::string_view message,
+                                                            WallTime now) {
+  if (dialect_ != Dialect::kNone || !message.starts_with("\xFFSMB\x72")) {
+    return Fail(Status::kInvalidParameter);
+  }
+  if (message.find(AddTerminator("\x02SMB 2.???")) == std::string_view::npos) {
+    return Fail(Status::kNotSupported);
+  }
+  dialect_ = Dialect::kWildcard;
+  return EncodeResponse({}, now);
+}
+
+Result<std::string> Negotiation::AcceptRequest(const NegotiateRequest& request,
+                                               std::string_view message, WallTime now) {
+  const auto offers = ReadOffers(message, kPayloadOffset<NegotiateRequest>, request.dialect_count);
+  if (offers.empty()) return Fail(Status::kInvalidParameter);
+  const auto dialect = SelectDialect(offers);
+  if (!dialect) return Fail(Status::kNotSupported);
+  signing_algorithm_ =
+      dialect == Dialect::kSmb210 ? SigningAlgorithm::kHmacSha256 : SigningAlgorithm::kAesCmac;
+  cipher_algorithm_ = CipherAlgorithm::kNone;
+  const auto contexts =
+      dialect == Dialect::kSmb311 ? AcceptContexts(request, message) : ContextList();
+  if (!contexts) return Fail(contexts.error());
+  dialect_ = *dialect;
+  request_ = request;
+  return EncodeResponse(*contexts, now);
+}
+
+Result<Negotiation::ContextList> Negotiation::AcceptContexts(const NegotiateRequest& request,
+                                                             std::string_view message) {
+  std::string_view hashes;
+  std::string_view ciphers;
+  std::string_view signing_algorithms;
+  std::size_t offset = request.context_offset;
+  for (int index = 0; index < request.context_count; ++index) {
+    const auto header = ReadStructure<ContextHeader>(message, offset);
+    const auto data =
+        header ? ReadBytes(message, offset + sizeof(*header), header->size) : std::nullopt;
+    if (!data) return Fail(Status::kInvalidParameter);
+    offset = AlignTo8(offset + sizeof(*header) + data->size());
+
+    // Each known context begins with the count of its algorithms.
+    const std::size_t count = ReadStructure<Le16>(*data).value_or(0);
+    switch (ContextType{header->type.value()}) {
+      case ContextType::kPreauthIntegrity:
+        hashes = ReadOffers(*data, offsetof(PreauthSelection, algorithm), count);
+        break;
+      case ContextType::kEncryption:
+        ciphers = ReadOffers(*data, offsetof(Selection, algorithm), count);
+        break;
+      case ContextType::kSigning:
+        signing_algorithms = ReadOffers(*data, offsetof(Selection, algorithm), count);
+        break;
+    }
+  }
+  if (hashes.empty()) return Fail(Status::kInvalidParameter);
+  if (!SelectValue(hashes, {HashAlgorithm::kSha512})) return Fail(kNoPreauthHashOverlap);
+
+  ContextList contexts;
+  PreauthSelection preauth{};
+  platform::GenerateRandomBytes(kSaltSize).copy(preauth.salt.data(), kSaltSize);
+  contexts.AppendContext(ContextType::kPreauthIntegrity, preauth);
+  if (!ciphers.empty()) {
+    using enum CipherAlgorithm;
+    cipher_algorithm_ = SelectValue(ciphers, {kAes128Gcm, kAes256Gcm}).value_or(kNone);
+    contexts.AppendContext(ContextType::kEncryption,
+                           Selection{.algorithm = ToInteger(cipher_algorithm_)});
+  }
+  if (!signing_algorithms.empty()) {
+    using enum SigningAlgorithm;
+    signing_algorithm_ =
+        SelectValue(signing_algorithms, {kAesGmac, kAesCmac, kHmacSha256}).value_or(kAesCmac);
+    contexts.AppendContext(ContextType::kSigning,
+                           Selection{.algorithm = ToInteger(signing_algorithm_)});
+  }
+  return contexts;
+}
+
+std::string Negotiation::EncodeResponse(const ContextList& contexts, WallTime now) const {
+  const std::string token = EncodeSpnegoOffer();
+  constexpr std::uint16_t kTokenOffset = kPayloadOffset<NegotiateResponse>;
+  const NegotiateResponse response{
+      .security_mode = security_mode_,
+      .dialect = ToInteger(dialect_),
+      .context_count = contexts.count,
+      .server_guid = GetServerGuid(),
+      .capabilities = kCapabilities,
+      .system_time = ToFileTime(now),
+      .token = {kTokenOffset, ToLe16(token.size())},
+      .context_offset = ToLe32(contexts.count == 0 ? 0 : AlignTo8(kTokenOffset + token.size()))};
+  std::string body = std::string(GetBytes(response)) + token;
+  if (contexts.count > 0) PadTo8(body);
+  return body + contexts.bytes;
+}
+
+std::optional<std::string> Negotiation::ValidateRequest(std::string_view input) const {
+  const auto info = ReadStructure<ValidationInfo>(input);
+  if (!info || dialect_ == Dialect::kSmb311 || info->capabilities != request_.capabilities ||
+      info->guid != request_.client_guid || info->security_mode != request_.security_mode ||
+      SelectDialect(ReadOffers(input, sizeof(*info), info->dialect_count_or_dialect)) != dialect_) {
+    return std::nullopt;
+  }
+  return std::string(GetBytes(
+      ValidationInfo{kCapabilities, GetServerGuid(), security_mode_, ToInteger(dialect_)}));
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "frontend/smb/message_protection.h"
+#include "frontend/smb/options.h"
+
+namespace godwit::frontend::smb {
+
+// The running hash of the messages from which SMB 3.1.1 derives a session's keys.
+class PreauthHash {
+ public:
+  void AddMessage(std::string_view message);
+  const std::string& GetValue() const { return value_; }
+
+ private:
+  std::string value_ = std::string(64, '\0');
+};
+
+// The dialect and algorithms of one connection (MS-SMB2 3.3.5.3 and 3.3.5.4).
+class Negotiation {
+ public:
+  explicit Negotiation(const Options& options);
+
+  bool IsComplete() const { return dialect_ != Dialect::kNone && dialect_ != Dialect::kWildcard; }
+  Dialect GetDialect() const { return dialect_; }
+  SigningAlgorithm GetSigningAlgorithm() const { return signing_algorithm_; }
+  CipherAlgorithm GetCipherAlgorithm() const { return cipher_algorithm_; }
+  PreauthHash& GetPreauthHash() { return preauth_hash_; }
+
+  // Both return the body of the response. The first takes an SMB1 message.
+  Result<std::string> AcceptMultiProtocolRequest(std::string_view message, WallTime now);
+  Result<std::string> AcceptRequest(const NegotiateRequest& request, std::string_view message,
+                                    WallTime now);
+
+  // Returns the output of FSCTL_VALIDATE_NEGOTIATE_INFO, or nullopt if `input` shows that the
+  // request was altered in transit.
+  std::optional<std::string> ValidateRequest(std::string_view input) const;
+
+ private:
+  struct ContextList;
+
+  Result<ContextList> AcceptContexts(const NegotiateRequest& request, std::string_view message);
+  std::string EncodeResponse(const ContextList& contexts, WallTime now) const;
+
+  std::uint16_t security_mode_;
+  Dialect dialect_ = Dialect::kNone;
+  SigningAlgorithm signing_algorithm_ = SigningAlgorithm::kHmacSha256;
+  CipherAlgorithm cipher_algorithm_ = CipherAlgorithm::kNone;
+  NegotiateRequest request_{};
+  PreauthHash preauth_hash_;
+};
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,168 @@
+// QUERY_INFO.
+
+#include "files/names.h"
+#include "frontend/smb/commands.h"
+#include "frontend/smb/file_summary.h"
+#include "frontend/smb/information_classes.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+using files::FileService;
+
+// A response can omit the end of `bytes`, but nothing of its fixed part.
+struct Information {
+  std::string bytes;
+  std::size_t fixed_size = 0;
+};
+
+Information EncodeInformation(const WireStructure auto& fixed_part) {
+  return {std::string(GetBytes(fixed_part)), sizeof(fixed_part)};
+}
+
+Information EncodeInformation(WireStructure auto fixed_part, std::string_view name) {
+  const std::string encoded_name = EncodeUtf16(name);
+  fixed_part.name_size = ToLe32(encoded_name.size());
+  return {std::string(GetBytes(fixed_part)) + encoded_name, sizeof(fixed_part)};
+}
+
+struct NameInformation {
+  Le32 name_size;
+};
+
+std::string ToWindowsPath(std::string path) {
+  std::ranges::replace(path, '/', '\\');
+  return path;
+}
+
+AllInformation DescribeFile(const files::FileInfo& file, const files::HandleInfo& handle,
+                            const OpenState& open) {
+  const FileSummary summary = SummarizeFile(file);
+  const bool has_pending_link = handle.is_delete_pending && file.link_count > 0;
+  return {.basic = {summary.times, summary.attributes},
+          .standard = {.allocated_size = file.allocated_size,
+                       .size = file.size,
+                       .link_count = file.link_count - (has_pending_link ? 1 : 0),
+                       .is_delete_pending = handle.is_delete_pending,
+                       .is_directory = file.is_directory},
+          .inode = file.inode,
+          .access = ToInteger(handle.access),
+          .position = open.position,
+          .mode = (handle.is_write_through ? CreateRequest::kWriteThrough : 0) |
+                  (handle.is_delete_on_close ? CreateRequest::kDeleteOnClose : 0)};
+}
+
+Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
+  const auto file = co_await exchange.CallOnHandle(&FileService::QueryInfo);
+  if (!file) co_return Fail(file.error());
+  const auto handle = exchange.GetCoreSession().GetHandleInfo(*exchange.chain.handle_id);
+  const OpenState* const open = exchange.FindOpen();
+  if (!handle || open == nullptr) co_return Fail(Status::kFileClosed);
+
+  const AllInformation all = DescribeFile(*file, *handle, *open);
+  switch (info_class) {
+    using enum FileClass;
+    case kBasic:
+      co_return EncodeInformation(all.basic);
+    case kStandard:
+      co_return EncodeInformation(all.standard);
+    case kInternal:
+      co_return EncodeInformation(all.inode);
+    case kEa:
+      co_return EncodeInformation(all.ea_size);
+    case kAccess:
+      co_return EncodeInformation(all.access);
+    case kPosition:
+      co_return EncodeInformation(all.position);
+    case kMode:
+      co_return EncodeInformation(all.mode);
+    case kAlignment:
+      co_return EncodeInformation(all.alignment);
+    case kAll:
+      co_return EncodeInformation(all, ToWindowsPath("/" + handle->path));
+    case kNormalizedName:
+      co_return EncodeInformation(NameInformation{}, ToWindowsPath(handle->path));
+    case kNetworkOpen:
+      co_return EncodeInformation(NetworkOpenInformation{SummarizeFile(*file)});
+    case kAttributeTag:
+      co_return EncodeInformation(AttributeTagInformation{all.basic.attributes});
+    case kCompression:
+      co_return EncodeInformation(CompressionInformation{file->size});
+    case kStream:
+      if (file->is_directory) co_return Information();
+      co_return EncodeInformation(
+          StreamInformation{.size = file->size, .allocated_size = file->allocated_size},
+          kDefaultStreamName);
+    case kFullEa:
+      co_return Fail(kEasNotSupported);
+    case kAlternateName:
+      co_return Fail(Status::kNotSupported);
+    default:
+      co_return Fail(kInvalidInfoClass);
+  }
+}
+
+Task<Result<Information>> QuerySpaceUsage(Exchange& exchange, FileSystemClass info_class) {
+  const auto usage = co_await exchange.GetCoreSession().CallOnTree(exchange.chain.tree_id,
+                                                                   &FileService::GetSpaceUsage);
+  if (!usage) co_return Fail(usage.error());
+  const std::uint64_t total_count = usage->total_bytes / kAllocationUnitSize;
+  const std::uint64_t available_count = usage->available_bytes / kAllocationUnitSize;
+  co_return info_class == FileSystemClass::kSize
+      ? EncodeInformation(SizeInformation{total_count, available_count})
+      : EncodeInformation(FullSizeInformation{total_count, available_count, available_count});
+}
+
+Task<Result<Information>> QueryFileSystem(Exchange& exchange, FileSystemClass info_class) {
+  switch (info_class) {
+    case FileSystemClass::kVolume:
+      co_return exchange.GetCoreSession()
+          .GetHandleInfo(*exchange.chain.handle_id)
+          .map([](const files::HandleInfo& handle) {
+            return EncodeInformation(VolumeInformation{.serial_number = handle.key.file_system_id},
+                                     "Godwit");
+          });
+    case FileSystemClass::kSize:
+    case FileSystemClass::kFullSize:
+      co_return co_await QuerySpaceUsage(exchange, info_class);
+    case FileSystemClass::kDevice:
+      co_return EncodeInformation(DeviceInformation{});
+    case FileSystemClass::kAttribute:
+      // Applications assume FAT's limits for a file system with any other name.
+      co_return EncodeInformation(
+          FileSystemAttributeInformation{.max_name_length = files::kMaxNameSize}, "NTFS");
+    case FileSystemClass::kSectorSize:
+      co_return EncodeInformation(SectorSizeInformation{});
+    case FileSystemClass::kControl:
+    case FileSystemClass::kObjectId:
+      co_return Fail(Status::kInvalidParameter);
+  }
+  co_return Fail(kInvalidInfoClass);
+}
+
+}  // namespace
+
+Task<Status> ExecuteQueryInfo(Exchange& exchange, QueryInfoRequest request) {
+  if (!exchange.IsPayloadSizeValid(request.max_output_size)) co_return Status::kInvalidParameter;
+  Result<Information> information = Fail(Status::kInvalidParameter);
+  switch (request.info_type) {
+    case InfoType::kFile:
+      information = co_await QueryFile(exchange, FileClass{request.info_class});
+      break;
+    case InfoType::kFileSystem:
+      information = co_await QueryFileSystem(exchange, FileSystemClass{request.info_class});
+      break;
+    case InfoType::kSecurity:
+    case InfoType::kQuota:
+      co_return Status::kNotSupported;
+  }
+  if (!information) co_return information.error();
+  if (request.max_output_size < information->fixed_size) co_return kInfoLengthMismatch;
+  const auto bytes = std::string_view(information->bytes).substr(0, request.max_output_size);
+  AppendStructure(exchange.output,
+                  QueryResponse{.output = {kPayloadOffset<QueryResponse>, ToLe32(bytes.size())}});
+  exchange.output.append(bytes);
+  co_return bytes.size() < information->bytes.size() ? kBufferOverflow : Status::kSuccess;
+}
+
+}  // namespace godwit::frontend::smb

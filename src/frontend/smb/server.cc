@@ -1,0 +1,35 @@
+#include "frontend/smb/server.h"
+
+namespace godwit::frontend::smb {
+
+Server::Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
+               platform::ConnectionRegistry& registry, CredentialLookup find_credential,
+               const Options& options)
+    : loop_(loop), registry_(registry), context_{sessions, std::move(find_credential), options} {}
+
+Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
+  return platform::Listener::Listen(loop_, endpoint,
+                                    std::bind_front(&Server::AcceptConnection, this))
+      .map([this](std::unique_ptr<platform::Listener> listener) {
+        listener_ = std::move(listener);
+      });
+}
+
+void Server::AcceptConnection(platform::UniqueDescriptor socket) {
+  // Unauthenticated connections get half of the limit, because a native client cannot replace them.
+  const std::size_t max_count = context_.options.max_connection_count;
+  if (registry_.GetConnectionCount() >= max_count ||
+      context_.unauthenticated_ids.size() >= max_count / 2) {
+    context_.environment.counters.Increment("smb.connection_overflows");
+    if (context_.unauthenticated_ids.empty()) return;
+    context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();
+  }
+  const auto create_transport = [&](platform::Connection::Handler& handler) {
+    return platform::Connection::Accept(loop_, std::move(socket), {.registry = &registry_},
+                                        handler);
+  };
+  const ConnectionId id{++last_connection_id_};
+  context_.connections.emplace(id, new ClientConnection(context_, id, create_transport));
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "frontend/smb/client_connection.h"
+#include "platform/connection_registry.h"
+#include "platform/listener.h"
+
+namespace godwit::frontend::smb {
+
+// Serves SMB 2.1 to 3.1.1 on the record loop; see docs/smb.md. It is destroyed after that loop has
+// stopped, and before the SessionManager.
+class Server {
+ public:
+  Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
+         platform::ConnectionRegistry& registry, CredentialLookup find_credential,
+         const Options& options);
+
+  // The error names the endpoint and the cause.
+  Result<void, std::string> Listen(const platform::Endpoint& endpoint);
+
+  // Serves a socket from another listener, such as that of a public address.
+  void AcceptConnection(platform::UniqueDescriptor socket);
+
+ private:
+  platform::EventLoop& loop_;
+  platform::ConnectionRegistry& registry_;
+  ServerContext context_;
+  std::uint64_t last_connection_id_ = 0;
+  std::unique_ptr<platform::Listener> listener_;
+};
+
+}  // namespace godwit::frontend::smb

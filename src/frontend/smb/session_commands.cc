@@ -1,0 +1,136 @@
+// SESSION_SETUP and LOGOFF.
+
+#include "frontend/smb/commands.h"
+#include "frontend/smb/hashes.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+// MS-SMB2 3.3.5.5.3.
+void DeriveSessionKeys(SmbSession& session, const Negotiation& negotiation,
+                       const std::string& session_key) {
+  constexpr std::size_t kSigningKeySize = 16;
+  const auto derive_key = [&](std::string_view label, std::size_t size) {
+    return DeriveKey(session_key, AddTerminator(label), session.preauth_hash.GetValue(), size);
+  };
+  std::string signing_key = session_key;
+  if (negotiation.GetDialect() == Dialect::kSmb311) {
+    signing_key = derive_key("SMBSigningKey", kSigningKeySize);
+  } else if (negotiation.GetDialect() >= Dialect::kSmb300) {
+    signing_key = DeriveKey(session_key, AddTerminator("SMB2AESCMAC"), AddTerminator("SmbSign"),
+                            kSigningKeySize);
+  }
+  session.signer.emplace(negotiation.GetSigningAlgorithm(), signing_key);
+
+  if (negotiation.GetCipherAlgorithm() == CipherAlgorithm::kNone) return;
+  const std::size_t size =
+      negotiation.GetCipherAlgorithm() == CipherAlgorithm::kAes256Gcm ? 32 : 16;
+  session.cipher.emplace(session.id, derive_key("SMBS2CCipherKey", size),
+                         derive_key("SMBC2SCipherKey", size));
+}
+
+// A client that has lost a connection names its old session, whose locks would otherwise remain
+// until the server notices the loss too.
+Task<> EndPreviousSession(ServerContext& server, std::uint64_t session_id,
+                          const identity::User& user) {
+  const auto entry = server.connections_by_session_id.find(session_id);
+  if (entry == server.connections_by_session_id.end() || user.sid.empty()) co_return;
+  const ClientConnectionPointer connection(entry->second);
+  const SmbSessionPointer session = connection->FindSession(session_id);
+  if (session->core && session->core->GetUser().sid == user.sid) {
+    std::ignore = co_await connection->EndSession(session);
+  }
+}
+
+Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& request,
+                              const AuthenticationStep& step) {
+  ClientConnection& connection = exchange.connection;
+  ServerContext& server = connection.GetServer();
+  SmbSession& session = *exchange.chain.session;
+  // A reauthentication keeps the keys, and cannot change the user.
+  if (session.core) {
+    co_return session.core->GetUser().sid == step.user->sid ? Status::kSuccess
+                                                            : Status::kAccessDenied;
+  }
+  const bool is_guest = step.session_key.empty();
+  if (server.options.requires_encryption &&
+      (is_guest || connection.GetNegotiation().GetCipherAlgorithm() == CipherAlgorithm::kNone)) {
+    co_return Status::kAccessDenied;
+  }
+  co_await EndPreviousSession(server, request.previous_session_id, *step.user);
+  if (!connection.FindSession(session.id)) co_return Status::kSessionLost;
+  auto core = server.sessions.CreateSession(*step.user, connection.GetAttachment());
+  if (!core) co_return kRequestNotAccepted;
+  session.core = std::move(*core);
+  if (!is_guest) {
+    DeriveSessionKeys(session, connection.GetNegotiation(), step.session_key);
+    session.requires_signing =
+        server.options.requires_signing || (request.security_mode & kSigningRequired) != 0;
+    connection.MarkAuthenticated();
+  }
+  co_return Status::kSuccess;
+}
+
+// Runs one step of the logon of the exchange's session.
+Task<Status> ContinueLogon(Exchange& exchange, const SessionSetupRequest& request,
+                           std::string_view token, std::unique_ptr<Authenticator> authenticator) {
+  const ServerContext& server = exchange.connection.GetServer();
+  SmbSession& session = *exchange.chain.session;
+  session.preauth_hash.AddMessage(exchange.message);
+  const auto step =
+      co_await authenticator->AcceptToken(token, server.environment.scheduler.GetWallTime());
+  if (!step && step.error() == Status::kLogonFailure) {
+    server.environment.counters.Increment("sessions.logon_failures");
+    server.environment.logger.info("SMB logon failed: user={:?} client={}",
+                                   authenticator->GetClaimedName(),
+                                   exchange.connection.GetAttachment().client_address);
+    co_await SleepFor(server.environment.scheduler, identity::kLogonFailureDelay);
+  }
+  if (!step) co_return step.error();
+
+  SessionSetupResponse response{
+      .token = {kPayloadOffset<SessionSetupResponse>, ToLe16(step->token.size())}};
+  Status status = kMoreProcessingRequired;
+  if (step->user) {
+    status = co_await EstablishSession(exchange, request, *step);
+    if (step->session_key.empty()) response.flags = SessionSetupResponse::kAnonymous;
+    if (server.options.requires_encryption) response.flags = SessionSetupResponse::kEncryptData;
+  } else {
+    session.authenticator = std::move(authenticator);
+    exchange.preauth_hash = &session.preauth_hash;
+  }
+  AppendStructure(exchange.output, response);
+  exchange.output.append(step->token);
+  co_return status;
+}
+
+}  // namespace
+
+Task<Status> ExecuteSessionSetup(Exchange& exchange, SessionSetupRequest request) {
+  ClientConnection& connection = exchange.connection;
+  const auto token = request.token.ReadFrom(exchange.message);
+  if (!token) co_return Status::kInvalidParameter;
+  if ((request.flags & SessionSetupRequest::kBinding) != 0) co_return kRequestNotAccepted;
+
+  SmbSessionPointer& session = exchange.chain.session;
+  const bool is_new = exchange.header.session_id == 0;
+  if (is_new) session = connection.AddSession();
+  if (!session) co_return is_new ? Status::kInsufficientResources : Status::kSessionLost;
+  std::unique_ptr<Authenticator> authenticator = std::move(session->authenticator);
+  if (!authenticator) {
+    if (!is_new && !session->core) co_return kRequestNotAccepted;  // Another step is in progress.
+    authenticator = std::make_unique<Authenticator>(connection.GetServer().find_credential);
+  }
+  const Status status = co_await ContinueLogon(exchange, request, *token, std::move(authenticator));
+  if (status != Status::kSuccess && status != kMoreProcessingRequired) {
+    std::ignore = co_await connection.EndSession(session);
+  }
+  co_return status;
+}
+
+Task<Status> ExecuteLogoff(Exchange& exchange, EmptyBody /*request*/) {
+  AppendStructure(exchange.output, EmptyBody{});
+  return exchange.connection.EndSession(exchange.chain.session);
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,21 @@
+#pragma once
+
+// The NTSTATUS codes that only SMB needs.
+
+#include "base/status.h"
+
+namespace godwit::frontend::smb {
+
+inline constexpr Status kBufferOverflow{0x80000005};  // The response has the part that fits.
+inline constexpr Status kInvalidInfoClass{0xC0000003};
+inline constexpr Status kInfoLengthMismatch{0xC0000004};
+inline constexpr Status kNoSuchFile{0xC000000F};
+inline constexpr Status kMoreProcessingRequired{0xC0000016};
+inline constexpr Status kEasNotSupported{0xC000004F};
+inline constexpr Status kPrivilegeNotHeld{0xC0000061};
+inline constexpr Status kBadImpersonationLevel{0xC00000A5};
+inline constexpr Status kRequestNotAccepted{0xC00000D0};
+inline constexpr Status kFsDriverRequired{0xC000019C};
+inline constexpr Status kNoPreauthHashOverlap{0xC05D0000};
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,48 @@
+// TREE_CONNECT and TREE_DISCONNECT.
+
+#include "files/names.h"
+#include "frontend/smb/access_rights.h"
+#include "frontend/smb/commands.h"
+
+namespace godwit::frontend::smb {
+
+Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) {
+  const auto encoded_path = request.path.ReadFrom(exchange.message);
+  const auto path = encoded_path ? DecodeUtf16(*encoded_path) : std::nullopt;
+  if (!path) co_return Status::kInvalidParameter;
+  const std::string share = path->substr(path->rfind('\\') + 1);
+
+  SmbSession& session = *exchange.chain.session;
+  if (session.trees.size() >= exchange.connection.GetServer().sessions.GetLimits().max_tree_count) {
+    co_return Status::kInsufficientResources;
+  }
+  const sessions::TreeId tree_id{++session.last_tree_id};
+  const bool is_ipc = files::FoldName(share) == "IPC$";
+  if (!is_ipc) {
+    const Status status = co_await session.core->ConnectTree(tree_id, share);
+    if (status != Status::kSuccess) co_return status;
+    exchange.connection.MarkAuthenticated();
+  }
+  session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
+  exchange.chain.tree_id = tree_id;
+  const bool is_writable = session.core->IsTreeWritable(tree_id);
+  const TreeConnectResponse response{
+      .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
+      .maximal_access = is_writable ? rights::kFileAll : rights::kFileRead | rights::kFileExecute};
+  AppendStructure(exchange.output, response);
+  co_return Status::kSuccess;
+}
+
+Task<Status> ExecuteTreeDisconnect(Exchange& exchange, EmptyBody /*request*/) {
+  SmbSession& session = *exchange.chain.session;
+  const sessions::TreeId tree_id = exchange.chain.tree_id;
+  const TreeKind kind = session.trees.at(tree_id);
+  session.trees.erase(tree_id);
+  boost::unordered::erase_if(session.opens,
+                             [&](const auto& entry) { return entry.second.tree_id == tree_id; });
+  AppendStructure(exchange.output, EmptyBody{});
+  if (kind == TreeKind::kIpc) co_return Status::kSuccess;
+  co_return co_await session.core->DisconnectTree(tree_id);
+}
+
+}  // namespace godwit::frontend::smb

@@ -24,11 +24,14 @@ godwit_add_executable(godwit-bench
   SOURCES
     command_line.cc
     driver/client.cc
+    driver/cluster_control.cc
     driver/connect.cc
     driver/data_set_builder.cc
     driver/run_workload.cc
     main.cc
     workloads/data_transfer.cc
+    workloads/failure.cc
+    workloads/failure_results.cc
     workloads/hold.cc
     workloads/locking.cc
     workloads/office_peak.cc

@@ -38,25 +38,32 @@ constexpr Parameter kRate{"--rate", &Options::requests_per_second, 1, kMaxCount,
 constexpr Parameter kServers{"--servers", &Options::server_count, 1, 512, "Server processes"};
 constexpr Parameter kQueueDepth{"--queue-depth", &Options::queue_depth, 1, 64,
                                 "Outstanding requests per client"};
+constexpr Parameter kRecords{"--records", &Options::record_count, 0, kMaxCount,
+                             "Files that are held deny-all, in total"};
+
+using Defaults = std::vector<std::pair<Parameter, std::uint32_t>>;
 
 struct WorkloadDefinition {
   const char* name;
   const char* description;
   Command command;
-  std::vector<std::pair<Parameter, std::uint32_t>> defaults;
+  Defaults defaults;
   Duration duration = 10s;
 };
 
 std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
-  const decltype(WorkloadDefinition::defaults) echo = {
-      {kClients, 800}, {kServers, 24}, {kRequestSize, 64}};
-  const decltype(WorkloadDefinition::defaults) stream = {
-      {kClients, 1}, {kServers, 24}, {kRequestSize, kMebibyte}};
+  const Defaults echo = {{kClients, 800}, {kServers, 24}, {kRequestSize, 64}};
+  const Defaults stream = {{kClients, 1}, {kServers, 24}, {kRequestSize, kMebibyte}};
+  const Defaults office = {{kClients, 30'000},  {kHandles, 120'000}, {kRate, 150'000},
+                           {kFiles, 1'000'000}, {kFileSize, 4096},   {kHotClients, 800}};
+  auto recovery = office;
+  recovery.emplace_back(kRecords, 2'000'000);
   // clang-format off
   return {
-      {"office-peak", "An office's mix of requests, at a fixed rate", MakeOfficePeak,
-       {{kClients, 30'000}, {kHandles, 120'000}, {kRate, 150'000}, {kFiles, 1'000'000},
-        {kFileSize, 4096}, {kHotClients, 800}}},
+      {"office-peak", "An office's mix of requests, at a fixed rate", MakeOfficePeak, office},
+      {"failover", "A node fails during office-peak", FailureCommand{}, office},
+      {"recovery", "A node fails during office-peak, with many records held", FailureCommand{},
+       recovery},
       {"hot-file", "Clients lock and unlock their own ranges of one file", MakeHotFile,
        {{kClients, 800}, {kHeldRanges, 0}}},
       {"hot-open", "Clients open and close one file", MakeHotOpen,
@@ -90,14 +97,30 @@ void AddSecondsOption(CLI::App& command, const std::string& name, Duration& dura
       ->default_str(std::to_string(default_duration / 1s));
 }
 
+void AddFailureOptions(CLI::App& command, CommandLine& result) {
+  const std::map<std::string, int> signals = {
+      {"kill", SIGKILL}, {"pause", SIGSTOP}, {"external", 0}, {"none", 0}};
+  const auto set_fault = [&result, signals](const std::string& name) {
+    std::get<FailureCommand>(result.command).signal_number = signals.at(name);
+  };
+  command.add_option_function<std::string>("--fault", set_fault, "What happens to the victim")
+      ->check(CLI::IsMember(signals))
+      ->default_str("kill");
+  command.add_option_function<std::uint32_t>(
+      "--victim",
+      [&result](std::uint32_t id) { std::get<FailureCommand>(result.command).victim_id = id; },
+      "ID of the node that fails [the recovery master]");
+}
+
 void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, CommandLine& result) {
   CLI::App& command = *run.add_subcommand(workload.name, workload.description);
   command.footer("`godwit-bench --help` lists the common options, such as --json.");
   command.preparse_callback([&result, workload](std::size_t /*argument_count*/) {
     result.command = workload.command;
     result.options.duration = workload.duration;
-    for (const auto& [parameter, value] : workload.defaults)
+    for (const auto& [parameter, value] : workload.defaults) {
       result.options.*parameter.field = value;
+    }
   });
   for (const auto& [parameter, default_value] : workload.defaults) {
     command.add_option(parameter.name, result.options.*parameter.field, parameter.description)
@@ -110,6 +133,7 @@ void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, Comma
                    result.options.warmup_duration, 0, "Seconds of load before the measurement");
   command.add_option("--seed", result.options.seed, "Seed of the workload's random choices")
       ->capture_default_str();
+  if (std::holds_alternative<FailureCommand>(workload.command)) AddFailureOptions(command, result);
 }
 
 }  // namespace
@@ -130,8 +154,7 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   app.add_option_function<std::string>(
       "--share-directory", [&](const std::string& path) { result.share_directory = path; },
       "Directory of the share `data`, in which the set-up creates files directly; \"\" creates "
-      "them "
-      "through the cluster [storage/data beside --config, if it exists]");
+      "them through the cluster [storage/data beside --config, if it exists]");
 
   CLI::App& run = *app.add_subcommand("run", "Run a workload");
   for (const auto& workload : GetWorkloadDefinitions()) AddWorkloadCommand(run, workload, result);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,7 +22,13 @@ struct HoldCommand {
   std::uint32_t record_count = 0;
 };
 
-using Command = std::variant<WorkloadFactory, RooflineProtocol, ReplayCommand, HoldCommand>;
+struct FailureCommand {
+  std::optional<std::uint32_t> victim_id;  // By default the recovery master.
+  int signal_number = SIGKILL;             // Zero leaves the fault to someone else.
+};
+
+using Command =
+    std::variant<WorkloadFactory, RooflineProtocol, ReplayCommand, HoldCommand, FailureCommand>;
 
 struct CommandLine {
   Command command;

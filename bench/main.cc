@@ -6,9 +6,11 @@
 
 #include "bench/checker/checker.h"
 #include "bench/command_line.h"
+#include "bench/driver/cluster_control.h"
 #include "bench/driver/data_set_builder.h"
 #include "bench/driver/run_workload.h"
 #include "bench/driver/workers.h"
+#include "bench/workloads/failure.h"
 #include "bench/workloads/workloads.h"
 
 namespace godwit::bench {
@@ -72,10 +74,12 @@ void PrintReport(const CommandLine& command_line, const Measurement& measurement
   std::fflush(stdout);
 }
 
-int MeasureWorkload(const CommandLine& command_line, Workload& workload) {
-  const client::Configuration configuration = LoadConfiguration(command_line);
-  const DataSetBuilder builder(workload, configuration, ChooseShareDirectory(command_line));
-  builder.Build();
+int MeasureWorkload(const CommandLine& command_line, const client::Configuration& configuration,
+                    Workload& workload) {
+  std::vector<DataSetBuilder> builders;
+  for (const DataSet* data_set : workload.GetDataSets()) {
+    builders.emplace_back(*data_set, configuration, ChooseShareDirectory(command_line)).Build();
+  }
 
   const std::uint32_t client_count = workload.GetClientCount();
   PrintDiagnostic(fmt::format("preparing {} clients", client_count));
@@ -85,7 +89,8 @@ int MeasureWorkload(const CommandLine& command_line, Workload& workload) {
   const Measurement measurement{history.GetOperations(), run.measured_interval};
 
   PrintDiagnostic("checking the answers");
-  const CheckResult result = CheckHistory(measurement.history, workload);
+  CheckResult result = CheckHistory(measurement.history, workload);
+  workload.AddViolations(measurement, result.violations);
   PrintFindings(measurement.history, workload, result);
 
   boost::json::object report = SummarizeRequests(measurement);
@@ -101,12 +106,13 @@ int MeasureWorkload(const CommandLine& command_line, Workload& workload) {
   }
 
   if (!result.violations.empty()) return kViolationExitCode;
-  builder.Restore(measurement.history);
+  builders.front().Restore(measurement.history);
   return 0;
 }
 
 int RunCommand(const CommandLine& command_line, WorkloadFactory make_workload) {
-  return MeasureWorkload(command_line, *make_workload(command_line.options));
+  return MeasureWorkload(command_line, LoadConfiguration(command_line),
+                         *make_workload(command_line.options));
 }
 
 int RunCommand(const CommandLine& command_line, const ReplayCommand& replay) {
@@ -114,7 +120,35 @@ int RunCommand(const CommandLine& command_line, const ReplayCommand& replay) {
   if (!input) ExitWithError(fmt::format("{}: {}", replay.trace_path, std::strerror(errno)));
   Result<Trace, std::string> trace = ParseTrace(input);
   if (!trace) ExitWithError(fmt::format("{}: {}", replay.trace_path, trace.error()));
-  return MeasureWorkload(command_line, *MakeReplay(std::move(*trace)));
+  return MeasureWorkload(command_line, LoadConfiguration(command_line),
+                         *MakeReplay(std::move(*trace)));
+}
+
+int RunCommand(const CommandLine& command_line, FailureCommand failure) {
+  client::Configuration configuration = LoadConfiguration(command_line);
+  const proto::ClusterStatusResponse status = QueryClusterStatus(configuration);
+  const std::uint32_t victim_id = failure.victim_id.value_or(status.recovery_master());
+  auto& nodes = configuration.node_addresses;
+  const proto::ClusterStatusResponse::Node* victim = nullptr;
+  for (const auto& node : status.nodes()) {
+    if (node.state() != "active") nodes.erase(static_cast<NodeId>(node.id()));
+    if (node.id() == victim_id) victim = &node;
+  }
+  const auto victim_entry = nodes.find(static_cast<NodeId>(victim_id));
+  if (!victim || victim_entry == nodes.end() || nodes.size() < 2) {
+    ExitWithError(
+        fmt::format("--config must list node {} and another node, both active", victim_id));
+  }
+
+  PrintDiagnostic(fmt::format("the victim is node {}", victim_id));
+  const FailureLayout layout(
+      command_line.options, static_cast<std::uint32_t>(nodes.size()),
+      static_cast<std::uint32_t>(std::distance(nodes.begin(), victim_entry)));
+  const auto workload = MakeFailureWorkload(
+      command_line.options, layout,
+      failure.signal_number == 0 ? nullptr
+                                 : MakeSignalSender(configuration, *victim, failure.signal_number));
+  return MeasureWorkload(command_line, configuration, *workload);
 }
 
 int RunCommand(const CommandLine& command_line, HoldCommand hold) {
@@ -122,6 +156,7 @@ int RunCommand(const CommandLine& command_line, HoldCommand hold) {
   const auto node_count = static_cast<std::uint32_t>(configuration.node_addresses.size());
   const auto workload = MakeHold(hold.record_count, std::max(node_count, 1U));
   DataSetBuilder(*workload, configuration, ChooseShareDirectory(command_line)).Build();
+  StopHoldOnSignals();
   History history;
   RunWorkload(*workload, configuration, ChooseWorkerCount(command_line, workload->GetClientCount()),
               history);

@@ -46,6 +46,10 @@ std::string_view DescribeKind(ViolationKind kind) {
       return "the answer has stale or wrong content";
     case ViolationKind::kWrongFileSize:
       return "the length of a read contradicts the file's size";
+    case ViolationKind::kSurvivorGrantLost:
+      return "a client of a node that did not fail lost a grant or its session";
+    case ViolationKind::kFailedNodeGrantRetained:
+      return "a grant of the failed node was not released in time";
   }
 }
 

@@ -24,6 +24,9 @@ enum class ViolationKind : std::uint8_t {
   kAbsentNameFound,
   kWrongContent,
   kWrongFileSize,
+  // Only a workload that knows which node failed can detect these.
+  kSurvivorGrantLost,
+  kFailedNodeGrantRetained,
 };
 
 struct Violation {

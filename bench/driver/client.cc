@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/ids.h"
+#include "bench/driver/workers.h"
 #include "godwit/proto/client.pb.h"
 #include "platform/random.h"
 
@@ -64,6 +65,15 @@ Task<Handle> Client::Open(Path path, OpenMode mode) {
   operation.was_created = response.open().action() == proto::OpenResponse::CREATED;
   const OperationIndex index = context_.history.Append(operation);
   co_return Handle{{response.open().handle_id(), session_->GetEpoch()}, index, path.id};
+}
+
+Task<Handle> Client::OpenOrExit(PathId path, OpenMode mode) {
+  const Handle handle = co_await Open(path, mode);
+  if (!IsOpen(handle)) {
+    ExitWithError(fmt::format("cannot open {:?}: {}", GetSpelling(path),
+                              GetStatusName(context_.history[handle.open].status)));
+  }
+  co_return handle;
 }
 
 Task<> Client::Close(Handle handle) {
@@ -198,6 +208,16 @@ Task<> Client::Rename(Path path, Path new_path, bool is_replacing) {
   context_.history.Append(operation);
 }
 
+Task<> Client::Echo() {
+  const auto scheduled_time = std::exchange(scheduled_time_, std::nullopt);
+  Operation operation = StartOperation(OperationKind::kEcho, kNoPath);
+  scheduled_time_ = scheduled_time;
+  proto::Request request;
+  request.mutable_echo();
+  EndOperation(operation, co_await client::Call(*session_, std::move(request)));
+  context_.history.Append(operation);
+}
+
 Task<bool> Client::Commit(std::string key, std::optional<std::string> expected_value,
                           std::string value) {
   Operation operation = StartOperation(OperationKind::kCommit, kNoPath);
@@ -252,7 +272,7 @@ Operation Client::StartOperation(OperationKind kind, Handle handle, Range range)
 void Client::EndOperation(Operation& operation, const proto::Response& response) {
   operation.end_time = Clock::now();
   if (!operation.was_queued) operation.answer_time = operation.end_time;
-  operation.status = last_status_ = static_cast<Status>(response.status());
+  operation.status = static_cast<Status>(response.status());
   // The library may have repeated the request in a new session.
   if (!operation.IsError()) operation.session = GetSession();
 }

@@ -59,7 +59,6 @@ class Client {
   bool IsOpen(Handle handle) const {
     return handle.remote.id != 0 && handle.remote.epoch == session_->GetEpoch();
   }
-  Status GetLastStatus() const { return last_status_; }
 
   Task<> SleepUntil(Timestamp time);
 
@@ -69,6 +68,7 @@ class Client {
   void ClearSchedule() { scheduled_time_.reset(); }
 
   Task<Handle> Open(Path path, OpenMode mode);
+  Task<Handle> OpenOrExit(PathId path, OpenMode mode);
   Task<> Close(Handle handle);
   // Returns true if the lock was granted.
   Task<bool> Lock(Handle handle, Range range, bool is_exclusive, std::uint32_t timeout_ms = 0);
@@ -79,6 +79,8 @@ class Client {
   Task<> List(Path path, std::optional<ExpectedNames> expected_names = {});
   Task<> Delete(Path path);
   Task<> Rename(Path path, Path new_path, bool is_replacing);
+  // Ignores the schedule, so it can run beside the client's other requests.
+  Task<> Echo();
 
   // Without `expected_value`, the commit has no comparison. Returns true on success.
   Task<bool> Commit(std::string key, std::optional<std::string> expected_value, std::string value);
@@ -100,7 +102,6 @@ class Client {
   std::unique_ptr<client::Session> session_;
   std::optional<Timestamp> scheduled_time_;
   Timestamp wait_end_time_;
-  Status last_status_ = Status::kSuccess;
   std::uint64_t write_count_ = 0;
 };
 

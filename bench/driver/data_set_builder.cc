@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "bench/driver/tasks.h"
@@ -182,6 +183,8 @@ bool DataSetBuilder::CanCreateDirectly(std::span<const PathId> ids) const {
 }
 
 void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {
+  // Inherits the share's permissions, as files that the cluster creates do.
+  umask(~static_cast<mode_t>(std::filesystem::status(share_directory_).permissions()));
   for (const PathId id : ids) {
     const std::filesystem::path path = share_directory_ / data_set_.GetPath(id);
     const PathState state = data_set_.GetInitialState(id);

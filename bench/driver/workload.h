@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/task.h"
+#include "bench/checker/checker.h"
 #include "bench/driver/client.h"
 #include "bench/driver/workers.h"
 #include "bench/history/data_set.h"
@@ -14,6 +16,9 @@ namespace godwit::bench {
 // as tasks on one event loop.
 class Workload : public DataSet {
  public:
+  // The parts that the set-up builds. Only the first may be written to, and has the same path IDs.
+  virtual std::vector<const DataSet*> GetDataSets() const { return {this}; }
+
   virtual std::uint32_t GetClientCount() const = 0;
 
   // The client connects to this node, modulo the node count.
@@ -39,6 +44,8 @@ class Workload : public DataSet {
   virtual Task<> CleanUp(Client& /*client*/) { co_return; }
 
   // Called in the parent process.
+  virtual void AddViolations(const Measurement& /*measurement*/,
+                             std::vector<Violation>& /*violations*/) const {}
   virtual void AddResults(const Measurement& /*measurement*/,
                           boost::json::object& /*report*/) const {}
 };

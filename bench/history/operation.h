@@ -73,7 +73,7 @@ struct Operation {
   Timestamp end_time;
   Range range;
   std::uint32_t client = 0;
-  std::uint32_t session = 0;  // Unique over all clients and reconnections.
+  std::uint32_t session = 0;  // Unique over all clients; equals `client` until a session is lost.
   OperationIndex handle = 0;
   PathId path = 0;
   PathId new_path = 0;

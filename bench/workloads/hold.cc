@@ -41,11 +41,7 @@ class HoldRecords : public Workload {
     while (!GetStopFlag()) {
       const PathId path = client.GetIndex() + open_counts_[client.GetIndex()]++ * GetClientCount();
       if (path >= record_count_) break;
-      const Handle handle = co_await client.Open(path, {kReadWriteAccess, 0, Disposition::kOpenIf});
-      if (!client.IsOpen(handle)) {
-        ExitWithError(fmt::format("cannot open {}: {}", GetPath(path),
-                                  GetStatusName(client.GetLastStatus())));
-      }
+      co_await client.OpenOrExit(path, {kReadWriteAccess, 0, Disposition::kOpenIf});
     }
   }
 
@@ -68,11 +64,14 @@ class HoldRecords : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t node_count) {
+void StopHoldOnSignals() {
   GetStopFlag() = false;
   for (const int signal_number : {SIGTERM, SIGINT}) {
     std::signal(signal_number, [](int) { GetStopFlag() = true; });
   }
+}
+
+std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t node_count) {
   return std::make_unique<HoldRecords>(record_count, node_count);
 }
 

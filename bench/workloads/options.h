@@ -19,6 +19,7 @@ struct WorkloadOptions {
   std::uint32_t requests_per_second = 0;
   std::uint32_t server_count = 0;
   std::uint32_t queue_depth = 0;
+  std::uint32_t record_count = 0;
   std::uint32_t seed = 1;
   Duration warmup_duration = 1s;
   Duration duration{};

@@ -18,9 +18,10 @@ std::unique_ptr<Workload> MakeAssemblyStorm(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeBulkIo(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakePersistent(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeReplay(Trace trace);
-
-// Runs until SIGTERM or SIGINT, for which it installs a handler.
 std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t node_count);
+
+// Makes SIGTERM and SIGINT end the workload of MakeHold, which otherwise runs forever.
+void StopHoldOnSignals();
 
 // A workload that runs for the warm-up and the duration of its options.
 class TimedWorkload : public Workload {

@@ -10,7 +10,8 @@ import pytest
 import godwit
 from local_cluster import get_program_path, run_program, wait_until
 
-SMALL_OFFICE = "office-peak --clients 30 --handles 120 --hot-clients 9 --files 1010 --rate 1000"
+OFFICE_SIZES = "--clients 30 --handles 120 --hot-clients 9 --files 1010 --rate 1000"
+SMALL_OFFICE = f"office-peak {OFFICE_SIZES}"
 
 
 def run_bench(cluster, *arguments, **options):
@@ -106,6 +107,31 @@ def test_node_failure_under_load_causes_no_violation(fresh_cluster, start_bench,
     assert report["lost_session_count"] == report["client_count"] / 3
     assert report["error_count"] == report["status_counts"].get("USER_SESSION_DELETED", 0)
     assert sum(period["request_count"] for period in report["timeline"]) == report["request_count"]
+
+
+@pytest.mark.parametrize("fault, duration", [("kill", 3), ("pause", 8)])
+def test_recovery_verifies_every_record(fresh_cluster, fault, duration):
+    arguments = f"--records 300 --victim 1 --fault {fault} --warmup 0 --duration {duration} --json"
+    result = run_bench(fresh_cluster, "run", "recovery", *f"{OFFICE_SIZES} {arguments}".split())
+    report = json.loads(result.stdout)
+    assert report["record_counts"] == {"enforced": 200, "released": 100}
+    assert report["waiter_counts"]["granted"] == report["waiter_counts"]["sent"]
+    assert report["fault_to_first_grant_ms"] > (2000 if fault == "pause" else 0)
+    assert report["reconnected_client_count"] == 10
+    assert fresh_cluster.get_active_node_ids() == {0, 2}
+
+
+@pytest.mark.parametrize("killed_id, expected_exit_code", [(1, 0), (2, 1)])
+def test_failover_accepts_an_external_failure_of_the_victim_only(
+    fresh_cluster, start_bench, killed_id, expected_exit_code
+):
+    arguments = f"run failover {OFFICE_SIZES} --victim 1 --fault external --duration 4 --json"
+    process = start_bench(fresh_cluster, *arguments.split())
+    assert any("running" in line for line in process.stderr)
+    fresh_cluster.kill_node(killed_id)
+    output, diagnostics = process.communicate()
+    assert process.returncode == expected_exit_code, diagnostics
+    assert ("fault_to_first_grant_ms" in json.loads(output)) == (killed_id == 1)
 
 
 def test_replay_skips_lines_of_refused_handles_and_locks(cluster, test_directory, write_trace):

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include <boost/json/array.hpp>
+
+#include "base/function.h"
+#include "client/configuration.h"
+#include "godwit/proto/admin.pb.h"
+
+// These functions need an administrator's configuration, and exit the program on failure.
+namespace godwit::bench {
+
+proto::ClusterStatusResponse QueryClusterStatus(const client::Configuration& configuration);
+
+// Returns a function that sends `signal_number` to the process of `node`, which must be on this
+// host.
+Callback MakeSignalSender(const client::Configuration& configuration,
+                          const proto::ClusterStatusResponse::Node& node, int signal_number);
+
+}  // namespace godwit::bench

@@ -2,22 +2,13 @@
 
 import time
 
+import godwit.proto.admin_pb2 as admin_messages
 import godwit.proto.client_pb2 as messages
 from godwit._errors import Error, Status, make_error
 
 WAIT_FOREVER_MS = 0xFFFFFFFF
 
 _REPEATABLE_DISPOSITIONS = (messages.OpenRequest.OPEN, messages.OpenRequest.OPEN_IF)
-_REPEATABLE_ADMIN_REQUESTS = {
-    "cluster_status",
-    "database_commit",
-    "database_get",
-    "database_list",
-    "database_names",
-    "id_map_list",
-    "share_list",
-    "user_list",
-}
 
 
 class Call:
@@ -61,7 +52,8 @@ class Call:
             body = self.request.open
             return body.disposition in _REPEATABLE_DISPOSITIONS and not body.delete_on_close
         if operation == "admin":
-            return self.request.admin.WhichOneof("body") in _REPEATABLE_ADMIN_REQUESTS
+            return any(field.GetOptions().Extensions[admin_messages.idempotency]
+                       for field, _ in self.request.admin.ListFields())
         return operation in ("echo", "list", "stat", "tree_connect")
 
     def deduct_elapsed_time(self) -> None:

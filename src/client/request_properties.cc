@@ -1,18 +1,12 @@
 #include "client/request_properties.h"
 
+#include "platform/admin_idempotency.h"
+
 namespace godwit::client {
 namespace {
 
-using proto::AdminRequest;
 using proto::OpenRequest;
 using proto::Request;
-
-bool IsSafeToRepeat(const AdminRequest& request) {
-  return request.has_cluster_status() || request.has_database_get() ||
-         request.has_database_list() || request.has_database_commit() ||
-         request.has_database_names() || request.has_user_list() || request.has_id_map_get() ||
-         request.has_id_map_list() || request.has_share_list();
-}
 
 bool IsSafeToRepeat(const OpenRequest& request) {
   return !request.delete_on_close() && (request.disposition() == OpenRequest::OPEN ||
@@ -44,7 +38,8 @@ std::uint32_t GetRequestTreeId(const Request& request) {
 
 bool IsSafeToRepeat(const Request& request) {
   if (request.has_open()) return IsSafeToRepeat(request.open());
-  if (request.has_admin()) return IsSafeToRepeat(request.admin());
+  if (request.has_admin())
+    return platform::GetIdempotency(request.admin()) != proto::NOT_IDEMPOTENT;
   return request.has_stat() || request.has_list() || request.has_echo();
 }
 

@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/function.h"
+#include "effects/latency_histogram.h"
 
 namespace godwit {
 
@@ -14,6 +15,10 @@ namespace godwit {
 // simulator's evidence that a rare path ran, and the points at which tests inject faults.
 class Counters {
  public:
+  // By protocol and operation.
+  using RequestLatencies =
+      std::map<std::pair<std::string_view, std::string_view>, LatencyHistogram>;
+
   // `name` must have static storage duration.
   void Increment(std::string_view name, std::uint64_t amount = 1) {
     counts_[name] += amount;
@@ -29,6 +34,12 @@ class Counters {
     return {counts_.begin(), counts_.end()};
   }
 
+  // Both names must have static storage duration. The reference stays valid, so callers keep it.
+  LatencyHistogram& GetRequestLatency(std::string_view protocol, std::string_view operation) {
+    return request_latencies_[{protocol, operation}];
+  }
+  const RequestLatencies& GetRequestLatencies() const { return request_latencies_; }
+
   // `observer` runs inside every later Increment call.
   void SetObserver(Function<void(std::string_view name)> observer) {
     observer_ = std::move(observer);
@@ -36,6 +47,7 @@ class Counters {
 
  private:
   boost::unordered_flat_map<std::string_view, std::uint64_t> counts_;
+  RequestLatencies request_latencies_;
   Function<void(std::string_view)> observer_;
 };
 

@@ -1,5 +1,6 @@
 godwit_add_library(files
   SOURCES
+    activity_profiler.cc
     attributes.cc
     close.cc
     descriptor_cache.cc
@@ -11,7 +12,6 @@ godwit_add_library(files
     io.cc
     link_locator.cc
     list.cc
-    member_poll.cc
     metadata.cc
     name_change_log.cc
     names.cc

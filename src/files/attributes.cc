@@ -35,7 +35,7 @@ HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
   // A file that has left the share keeps the path that the client knows.
   path = IsBelow(path, root_path) ? path.substr(root_path.size()) : handle.opened_path.get();
   return {.path = path.erase(0, 1),
-          .key = records::MakeFileKey(handle.tree->options.file_system_id, handle.identity.inode),
+          .key = GetFileKey(handle),
           .access = handle.access,
           .share = handle.share,
           .is_directory = handle.is_directory,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/activity_profiler.h"
 #include "files/descriptor_cache.h"
 #include "files/directory_cache.h"
 #include "files/file_service.h"
@@ -31,6 +32,7 @@ struct Context {
   records::LockService& locks;
   FileServiceOptions options;
   MemberPoll poll;
+  ActivityProfiler profiler{environment.scheduler, locks};
   DescriptorCloser closer{environment.scheduler, storage};
   ShareRoots roots{storage, closer};
   HandleTable handles{environment.scheduler, locks};

@@ -157,10 +157,13 @@ Task<std::optional<DirectoryCache::LoggedChanges>> DirectoryCache::ReadChangeLog
                                              : std::numeric_limits<std::uint64_t>::max());
     return request;
   };
-  const auto responses = co_await poll_.AskMembers(make_request, kChangeLogTimeout);
-  if (!responses || poll_.GetView().generation != logged.cursor.generation) co_return std::nullopt;
+  const auto [responses, silent_members] =
+      co_await poll_.AskMembers(make_request, kChangeLogTimeout);
+  if (!silent_members.empty() || poll_.GetView().generation != logged.cursor.generation) {
+    co_return std::nullopt;
+  }
 
-  for (const auto& [node, response] : *responses) {
+  for (const auto& [node, response] : responses) {
     logged.cursor.indexes[node] = response.end_index();
     logged.is_complete = logged.is_complete && response.is_complete();
     std::ranges::copy(response.changes(), std::back_inserter(logged.changes));

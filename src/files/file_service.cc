@@ -95,4 +95,6 @@ Task<Status> FileService::LinkPath(const Tree& tree, std::string_view path,
 
 std::size_t FileService::GetHandleCount() const { return context_->handles.GetSize(); }
 
+ActivityProfiler& FileService::GetProfiler() { return context_->profiler; }
+
 }  // namespace godwit::files

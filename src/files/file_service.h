@@ -19,6 +19,7 @@
 
 namespace godwit::files {
 
+class ActivityProfiler;
 struct Context;
 
 struct FileServiceOptions {
@@ -97,6 +98,7 @@ class FileService {
                         bool can_replace);
 
   std::size_t GetHandleCount() const;
+  ActivityProfiler& GetProfiler();
 
  private:
   friend class HandleTransfer;

@@ -70,6 +70,10 @@ constexpr OpenMode GetOpenMode(locking::Access access) {
   return can_read ? OpenMode::kReadWrite : OpenMode::kWrite;
 }
 
+inline records::RecordKey GetFileKey(const Handle& handle) {
+  return records::MakeFileKey(handle.tree->options.file_system_id, handle.identity.inode);
+}
+
 inline bool HasAccess(const Handle& handle, locking::Access classes) {
   return HasAny(GetAccessClasses(handle.access), classes);
 }

@@ -26,6 +26,7 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
   }
   if (handle.is_directory) co_return Fail(Status::kInvalidDeviceRequest);
   if (!range.IsValid()) co_return Fail(Status::kInvalidParameter);
+  context.profiler.CountRequest(&FileActivity::io_count, handle);
 
   const HandleTable::Call call(context.handles, handle);
   while (handle.is_unlocking) co_await context.handles.WaitForProgress();

@@ -150,6 +150,8 @@ class OpenAttempt {
     if (!location_.can_write_parent || tree_.options.is_read_only) {
       request.mode.share = request.mode.share | Access::kRead;
     }
+    context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
+                                   location_.path);
     const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
     if (!grant) co_return Fail(co_await VerifyRefusal(grant.error()));
     co_return co_await CompleteOpen(*grant, request.mode.access,
@@ -169,6 +171,8 @@ class OpenAttempt {
     if (status == Status::kSuccess) status = co_await CreateFile();
     if (status != Status::kSuccess) co_return Fail(status);
     context_.environment.counters.Increment("files.creations");
+    context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
+                                   location_.path);
 
     const records::OpenRequest request{.mode = {GetAccessClasses(options_.access), options_.share},
                                        .name = location_.GetLinkHash(*location_.metadata)};

@@ -66,6 +66,7 @@ Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
     while (handle.is_unlocking) co_await context_->handles.WaitForProgress();
   }
 
+  context_->profiler.CountRequest(&FileActivity::lock_count, handle);
   if ((elements.front().flags & LockElement::kUnlock) != 0) {
     const Status status = co_await UnlockRanges(*context_, handle, elements);
     if (status != Status::kSuccess) co_return Fail(status);

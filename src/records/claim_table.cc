@@ -49,6 +49,8 @@ locking::EntryId ClaimTable::AllocateIds(std::size_t count) {
   return MakeEntryId(self_, std::exchange(next_serial_number_, next_serial_number_ + count));
 }
 
+locking::EntryId ClaimTable::GetNextId() const { return MakeEntryId(self_, next_serial_number_); }
+
 HandleClaim& ClaimTable::AddHandle(const RecordKey& key) {
   std::unique_ptr<FileClaims>& file = files_[key];
   if (!file) file = std::make_unique<FileClaims>(key);

@@ -59,6 +59,7 @@ class ClaimTable {
 
   // Returns the first of `count` consecutive IDs.
   locking::EntryId AllocateIds(std::size_t count);
+  locking::EntryId GetNextId() const;
 
   HandleClaim& AddHandle(const RecordKey& key);
   void RemoveHandle(HandleClaim& handle);

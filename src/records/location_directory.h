@@ -28,6 +28,10 @@ class LocationDirectory {
   void Restore(const RecordKey& key, NodeId data_master);
   void Clear();
 
+  const Location* Find(const RecordKey& key) const {
+    const auto entry = locations_.find(key);
+    return entry == locations_.end() ? nullptr : &entry->second;
+  }
   std::size_t GetSize() const { return locations_.size(); }
 
  private:

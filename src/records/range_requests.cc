@@ -114,6 +114,15 @@ void RangeRequests::HandleResolution(locking::Resolution resolution, Version ver
   Complete(*request, Grant{resolution.id, version});
 }
 
+std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
+  std::vector<WaiterClaim> waiters;
+  for (const auto& [id, request] : requests_) {
+    if (!request->ticket) continue;
+    waiters.push_back({request->handle.file->key, *request->ticket, request->ranges});
+  }
+  return waiters;
+}
+
 void RangeRequests::HandleFreeze() {
   for (const EntryId id : GetSortedIds()) {
     Request& request = *FindRequest(id);
@@ -134,16 +143,12 @@ void RangeRequests::HandleFreeze() {
 
 std::vector<WaiterClaim> RangeRequests::SealWaiters() {
   is_sealed_ = true;
-  std::vector<WaiterClaim> waiters;
   for (const auto& [id, request] : requests_) {
-    if (request->wait == nullptr) continue;
-    if (!request->ticket) {
-      request->ticket = GetTicket(*request);
-      environment_.counters.Increment("records.ticket_from_recovery");
-    }
-    waiters.push_back({request->handle.file->key, *request->ticket, request->ranges});
+    if (request->wait == nullptr || request->ticket) continue;
+    request->ticket = GetTicket(*request);
+    environment_.counters.Increment("records.ticket_from_recovery");
   }
-  return waiters;
+  return ListWaiters();
 }
 
 WaiterClaim RangeRequests::GetWaiterClaim(const LockWait& wait) const {

@@ -49,6 +49,9 @@ class RangeRequests {
 
   void HandleResolution(locking::Resolution resolution, Version version);
 
+  // Returns the blocking requests that have a queue position, in any order.
+  std::vector<WaiterClaim> ListWaiters() const;
+
   void HandleFreeze();
 
   // Gives every blocking request a ticket and returns them all. From then until HandleThaw, new

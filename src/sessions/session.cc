@@ -218,6 +218,22 @@ Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
   return context_.files.GetHandleInfo(*entry->second.handle);
 }
 
+std::vector<HandleId> Session::ListHandleIds() const {
+  std::vector<HandleId> handle_ids;
+  handle_ids.reserve(handles_.size());
+  for (const auto& [handle_id, entry] : handles_) handle_ids.push_back(handle_id);
+  return handle_ids;
+}
+
+const files::Handle* Session::FindHandle(HandleId handle_id) const {
+  const auto entry = handles_.find(handle_id);
+  return entry == handles_.end() ? nullptr : entry->second.handle;
+}
+
+const std::string& Session::GetShareName(HandleId handle_id) const {
+  return trees_.at(handles_.at(handle_id).tree_id).share;
+}
+
 Task<Duration> Session::ConfirmLease() {
   co_await context_.lease.WaitUntilValid();
   co_return context_.lease.GetRemainingTime();

@@ -84,6 +84,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
 
   SessionId GetId() const { return id_; }
   const User& GetUser() const { return user_; }
+  Time GetStartTime() const { return start_time_; }  // On this node.
   const std::string& GetResumeToken() const { return resume_token_; }
   const Attachment& GetAttachment() const { return attachment_; }
   ReplayLog& GetReplayLog() { return replay_log_; }
@@ -135,6 +136,10 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   }
 
   Result<files::HandleInfo> GetHandleInfo(HandleId handle_id) const;
+  std::vector<HandleId> ListHandleIds() const;  // In any order.
+  const files::Handle* FindHandle(HandleId handle_id) const;
+  // Requires: the handle is open.
+  const std::string& GetShareName(HandleId handle_id) const;
 
   // Returns the time for which the lease remains valid.
   Task<Duration> ConfirmLease();
@@ -187,6 +192,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Context& context_;
   SessionId id_;
   User user_;
+  Time start_time_ = context_.environment.scheduler.GetTime();
   std::string resume_token_;
   Attachment attachment_;
   Duration expiry_time_{};  // On the SessionManager's serving clock, while there is no link.

@@ -113,6 +113,11 @@ std::vector<SessionPointer> SessionManager::ListSessions() const {
   return sessions;
 }
 
+SessionPointer SessionManager::FindSession(SessionId id) const {
+  const auto entry = sessions_.find(id);
+  return entry == sessions_.end() ? nullptr : entry->second;
+}
+
 bool SessionManager::IsServing() const {
   return view_.HasMember(context_.environment.self) && context_.lease.IsValid();
 }

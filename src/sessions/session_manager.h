@@ -61,6 +61,8 @@ class SessionManager {
 
   // Returns the sessions that have not ended, in ID order.
   std::vector<SessionPointer> ListSessions() const;
+  SessionPointer FindSession(SessionId id) const;
+  std::size_t GetSessionCount() const { return sessions_.size(); }
 
  private:
   bool IsServing() const;

@@ -27,6 +27,21 @@ bool DecodeRequest(std::string_view payload, Exchange& exchange) {
   return false;
 }
 
+// A lock request that can wait has its own histogram, because other clients decide its latency.
+LatencyHistogram& GetLatencyHistogram(ServerContext& server, const proto::Request& request) {
+  constexpr int kBlockingLock = -1;
+  const int operation = CanWaitForLock(request) ? kBlockingLock : request.body_case();
+  LatencyHistogram*& histogram = server.latency_histograms[operation];
+  if (histogram == nullptr) {
+    std::string_view name = operation == kBlockingLock ? "blocking_lock" : "invalid";
+    if (const auto* body = proto::Request::descriptor()->FindFieldByNumber(operation)) {
+      name = body->name();
+    }
+    histogram = &server.sessions.GetEnvironment().counters.GetRequestLatency("native", name);
+  }
+  return *histogram;
+}
+
 }  // namespace
 
 ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
@@ -96,7 +111,9 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   if (is_budgeted) budget.AddRequest(cost);
   if (budget.IsExhausted()) transport_->PauseReading();
   Status status = Status::kInvalidParameter;
+  const Time start_time = server_.loop.GetTime();
   if (is_well_formed) status = co_await ExecuteRequest(*session, exchange);
+  GetLatencyHistogram(server_, request).AddSample(server_.loop.GetTime() - start_time);
   if (is_budgeted) budget.RemoveRequest(cost);
 
   if (is_retained) exchange.GetResponse().set_sequence_number(replay_log.GetNextSequenceNumber());

@@ -90,6 +90,7 @@ struct ServerContext {
   ConnectionLimits limits;
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
   absl::btree_set<ConnectionId> unauthenticated_ids;
+  boost::unordered_flat_map<int, LatencyHistogram*> latency_histograms;  // By operation.
   std::string encoding_buffer;
   TaskScope requests;
 };

@@ -2,24 +2,15 @@
 
 #include <algorithm>
 
+#include "platform/admin_idempotency.h"
+
 namespace godwit::frontend::native {
 namespace {
 
 constexpr std::size_t kPageSizeEstimate = std::size_t{256} << 10;
 
 bool IsReadOnly(const proto::AdminRequest& request) {
-  switch (request.body_case()) {
-    case proto::AdminRequest::kClusterStatus:
-    case proto::AdminRequest::kDatabaseGet:
-    case proto::AdminRequest::kDatabaseList:
-    case proto::AdminRequest::kDatabaseNames:
-    case proto::AdminRequest::kIdMapList:
-    case proto::AdminRequest::kShareList:
-    case proto::AdminRequest::kUserList:
-      return true;
-    default:
-      return false;
-  }
+  return platform::GetIdempotency(request) == proto::READ_ONLY;
 }
 
 }  // namespace

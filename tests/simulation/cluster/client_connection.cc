@@ -192,8 +192,12 @@ Task<> ClientConnection::DetachSession(std::optional<Duration> resume_delay) {
 // Once the client has abandoned the session, its requests count as pending until the release.
 void ClientConnection::RecordAnswer(Acquisition& acquisition, Status status) {
   if (IsLost()) return;
-  if (acquisition.queued_time == kNever)
-    acquisition.answer_generation = daemon_.GetNode().GetThawedGeneration();
+  if (acquisition.queued_time == kNever) {
+    // A thaw sends interim answers before the node reports its new generation.
+    simulation_.Schedule({}, [this, &acquisition] {
+      acquisition.answer_generation = daemon_.GetNode().GetThawedGeneration();
+    });
+  }
   (status == Status::kPending ? acquisition.queued_time : acquisition.answer_time) =
       simulation_.GetTime();
   acquisition.status = status;

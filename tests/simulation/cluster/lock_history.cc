@@ -64,15 +64,17 @@ Duration GetCertainWaitEnd(const Acquisition& waiter) {
   return std::min({end, waiter.cancel_time, expiry});
 }
 
+// A lock request without a timeout waits only behind I/O, and is then granted unless a recovery
+// restarts it. A read or write can wait behind such a request, whose grant then refuses it.
+bool CanWaitBeforeRefusal(const Acquisition& entry) {
+  return entry.timeout != Duration::zero() || IsTransfer(entry) ||
+         (IsLock(entry) && entry.answer_generation > entry.request_generation);
+}
+
 // Returns true if `other` may have been granted or waiting at some time during `request`.
 bool IsPossiblyPresent(const Acquisition& other, const Acquisition& request) {
   if (other.request_time > request.answer_time) return false;
-  // A lock request without a timeout waits only behind I/O, and is then granted, unless a recovery
-  // restarts it.
-  if (IsRefused(other) && other.timeout == Duration::zero() &&
-      !(IsLock(other) && other.answer_generation > other.request_generation)) {
-    return false;
-  }
+  if (IsRefused(other) && !CanWaitBeforeRefusal(other)) return false;
   const SessionHistory& session = *other.session;
   if (session.death_generation && request.request_generation >= session.death_generation)
     return false;

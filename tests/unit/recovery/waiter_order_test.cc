@@ -109,6 +109,15 @@ TEST_P(WaiterOrderTest, RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied) {
   EXPECT_EQ(waiter.GetStatus(), Status::kCancelled);
 }
 
+TEST_P(WaiterOrderTest, GrantLostToSecondRecoveryIsNoRefusal) {
+  CrashNode(0);
+  Waiter& waiter = StartWaiter(handles[1], 1ms);
+  StartRecovery();
+  ASSERT_TRUE(simulation.RunUntil([this] { return !GetRecords(1).IsFrozen(); }));
+  Recover();
+  EXPECT_EQ(waiter.GetStatus(), Status::kRetry);
+}
+
 TEST_P(WaiterOrderTest, TimeoutDuringOutageIsNoRefusalWithoutConflict) {
   CrashNode(0);
   Waiter& first = StartWaiter(handles[1], 1ms);

@@ -1,0 +1,57 @@
+# What the simulator found
+
+Seeds are those of the commit of the
+time and no longer reproduce. Each regression test was seen to fail without its fix.
+
+## Product defects
+
+| Seed | Symptom | Cause | Fix | Regression test |
+|---|---|---|---|---|
+| 1002 | After a power loss of the storage the cluster never started again | A node acted on a view whose directory sync had failed, and removed its predecessor's file. The power loss undid the view, which would also have repeated a generation | A renewal syncs the log before it reports a new state | `ViewIsDurableBeforeAnyNodeActsOnIt` |
+| 13344 | Under `process` fencing a paused node's locks were never released | It was paused between the view that admitted it and its first renewal, so it had no kill timer | A joiner arms the timer too | `NodePausedBeforeItsFirstLeaseIsKilled` |
+| 224 | A joiner exited, blaming incoherent storage | The master lost power, and with it the unsynced challenge | The joiner refuses only if that master still answers 500 ms later | `MasterPowerLossAfterChallengeIsNoIncoherence` |
+| 1571, 1909 | A healthy node was evicted | A node that resumed from a pause took queued heartbeats for new ones, and preferred a silent peer to its accuser | Just after a pause it waits for new reports | `ResumedMasterDoesNotPreferDeadNodeToItsAccuser` |
+| 5366 | The same | The master acted on a report about a node that had just resumed | A member that is heard is evicted only if the reports persist for two heartbeats | `OutdatedReportEvictsNobody` |
+| 5437 | A session expired up to 100 ms early | The interval in which a pause began counted in full | One more interval of slack | `PauseDoesNotShortenTimeout` |
+| 5236 | A waiter was granted 1.9 s after its timeout, and after later requests | The data master applied the cancel, its answer was lost, and the recovery restored the waiter | A cancelled waiter ends at the freeze | `RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied` |
+| 12844 | A refusal without a conflict | The previous fix: a waiter queued by one recovery and granted at its thaw was refused at the next freeze | It gets the retryable status | `GrantLostToSecondRecoveryIsNoRefusal` |
+
+A wrong guess: seed 1002 looked like a missing sync of the incarnation file's name. That sync existed.
+
+No seed showed conflicting grants, lost data or a late write.
+
+## Where the checker was wrong
+
+- A cancel request always succeeds, so that answer from a dead node states nothing.
+- The 15 s check blamed a restarted node for a pause of its previous incarnation.
+- A read or write that waits behind a delayed lock, and is refused in the end, can make a later
+  waiter time out (seed 26952). It is an earlier conflicting waiter, and now counts as one.
+- A lock request without a timeout waits while I/O on its range is in progress, and refuses later
+  requests meanwhile. A recovery restarts it, and it can then be refused itself (seed 5687). The
+  checker accepts it as a cause only in that case. Strictly, that history has no linearization; it
+  would have one if such requests kept a ticket.
+
+## The checkers can fail
+
+Each defect was put into the server in turn, and seeds were run from 1.
+
+| Defect | First failing seed | Reported as |
+|---|---|---|
+| No wait for fencing | 7 | Two holders of an address |
+| Recovery drops range claims | 3 | Conflict with a grant |
+| Recovery ignores tickets | 3 | Overtaken waiter |
+| Recovery ignores arrival times | 828 | Overtaken waiter |
+| No sync of written data | 45 | Lost increment |
+| Reads ignore a prepared transaction | 87 | Wrong persistent read |
+| The lease never expires on the record loop | 3 | Answer from a dead node |
+| Suspicion after 1.6 s | 228 | Eviction without a fault |
+| Suspicion after 16 s | 41 | Locks not released in 15 s |
+
+Ignoring arrival times first passed 1,500 seeds: the history read a node's generation before the
+thaw had updated it, so waiters queued by a recovery were not recognized as such.
+
+## Ending a job in a crash
+
+A crash first unwound each job's fiber with an exception. That terminated the simulator when a job was
+suspended in a destructor that unlinks a temporary file. A crash now abandons the fiber, as a kill
+does, and leaks what the job had allocated.

@@ -72,6 +72,24 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   }));
 }
 
+Task<Status> FileService::SetPermissions(Handle& handle, std::uint32_t mode) {
+  const TreeOptions& tree = handle.tree->options;
+  const bool can_change =
+      HasAny(handle.access, AccessMask::kWritePermissions) && !tree.is_read_only;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return pin.error();
+  co_return ToStatus(co_await context_->storage.Run([&](FileSystem& file_system) -> SystemResult<> {
+    const auto metadata = file_system.GetMetadata(*(*pin)->descriptor);
+    if (!metadata) return Fail(metadata.error());
+    const std::uint32_t changed_bits = (metadata->mode ^ mode) & 077;
+    if (changed_bits == 0) return {};
+    if (!can_change) return Fail(std::errc::permission_denied);
+    file_system.SetCredentials(tree.credentials);
+    return file_system.SetMode(*(*pin)->descriptor, metadata->mode ^ changed_bits);
+  }));
+}
+
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());

@@ -75,6 +75,10 @@ class FileService {
   Task<Status> SetSize(Handle& handle, std::uint64_t size);               // Needs kWriteData.
   Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);  // Needs kDelete.
 
+  // Sets the permission bits of the group and of others. A change needs kWritePermissions, and that
+  // the user owns the file.
+  Task<Status> SetPermissions(Handle& handle, std::uint32_t mode);
+
   // Truncates a longer file, and reserves no space. Needs kWriteData.
   Task<Status> SetAllocationSize(Handle& handle, std::uint64_t size);
 

@@ -281,6 +281,12 @@ class OpenAttempt {
     if (!metadata || action == CreateAction::kOpened) return metadata;
 
     const Descriptor file = *location_.descriptor;
+    if (options_.dos_attributes) {
+      // Overwriting must not remove these attributes (MS-FSA 2.1.5.1.2).
+      const DosAttributes required = AddStoredAttributes(file_system, file, "", {}).dos_attributes &
+                                     (DosAttributes::kHidden | DosAttributes::kSystem);
+      if ((*options_.dos_attributes & required) != required) return Fail(Status::kAccessDenied);
+    }
     SystemResult<> truncated = file_system.TruncateFile(file, 0);
     if (truncated && options_.is_created_read_only) {
       truncated = file_system.SetMode(file, metadata->mode & ~kOwnerWriteBit);

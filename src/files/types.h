@@ -29,6 +29,7 @@ enum class AccessMask : std::uint32_t {
   kReadAttributes = 0x80,  // Every handle can read attributes.
   kWriteAttributes = 0x100,
   kDelete = 0x10000,
+  kWritePermissions = 0x40000,
 };
 
 constexpr AccessMask operator|(AccessMask left, AccessMask right) {
@@ -55,7 +56,7 @@ enum class CreateAction : std::uint8_t { kSuperseded, kOpened, kCreated, kOverwr
 // kAny creates a regular file.
 enum class FileKind : std::uint8_t { kAny, kRegular, kDirectory };
 
-// The values are those of MS-FSCC 2.6. They restrict no operation.
+// The values are those of MS-FSCC 2.6.
 enum class DosAttributes : std::uint16_t {
   kNone = 0,
   kHidden = 0x2,
@@ -75,14 +76,21 @@ constexpr DosAttributes operator|(DosAttributes left, DosAttributes right) {
   return ToDosAttributes(ToInteger(left) | ToInteger(right));
 }
 
+constexpr DosAttributes operator&(DosAttributes left, DosAttributes right) {
+  return ToDosAttributes(ToInteger(left) & ToInteger(right));
+}
+
 constexpr bool IsTemporary(std::optional<DosAttributes> attributes) {
-  return attributes && (*attributes | DosAttributes::kTemporary) == *attributes;
+  return attributes && (*attributes & DosAttributes::kTemporary) != DosAttributes::kNone;
 }
 
 struct FileInfo {
   bool is_directory = false;
   bool is_read_only = false;  // Always false for a directory.
   DosAttributes dos_attributes = DosAttributes::kNone;
+  std::uint32_t mode = 0;  // The permission bits.
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
   std::uint32_t link_count = 0;
   std::uint64_t inode = 0;
   std::uint64_t size = 0;  // Zero for a directory, like `allocated_size`.

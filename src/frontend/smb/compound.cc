@@ -22,7 +22,7 @@ using FrameResult = Result<void, std::string_view>;
 
 bool HasResponseBody(Status status) {
   return status == Status::kSuccess || status == kMoreProcessingRequired ||
-         status == kBufferOverflow;
+         status == kBufferOverflow || status == kBufferTooSmall;
 }
 
 // The requests of one frame, and their responses.
@@ -162,23 +162,22 @@ class Compound {
     if (!is_async || is_interim) {
       header.credit_count = connection_.GetCreditWindow().GrantCredits(request.header.credit_count);
     }
-    // An interim response has the GMAC nonce of the final one, so it must not be signed.
-    MessageSigner* const signer = is_interim ? nullptr : SelectSigner(request.header);
-    if (signer != nullptr) header.flags |= Header::kSigned;
     StoreStructure(response, 0, header);
-    if (signer != nullptr) signer->SignMessage(response);
+    // An interim response has the GMAC nonce of the final one, so it must not be signed.
+    if (!is_interim && !encrypting_session_) SignResponse(request.header, header, response);
   }
 
-  MessageSigner* SelectSigner(const Header& request) {
-    // The error response to a request without a session uses the key of its compound.
-    if (auto session =
-            chain_.session ? chain_.session : connection_.FindSession(request.session_id)) {
-      signing_session_ = std::move(session);
-    }
-    if (encrypting_session_ || !signing_session_ || !signing_session_->signer) return nullptr;
-    const bool is_signed = request.HasFlag(Header::kSigned) || signing_session_->requires_signing ||
-                           request.GetCommand() == Command::kSessionSetup;
-    return is_signed ? &*signing_session_->signer : nullptr;
+  // Without a key, as after a logoff, clients expect the request's signature to be repeated.
+  void SignResponse(const Header& request, Header header, std::span<char> response) {
+    SmbSession* const session = chain_.session.get();
+    const bool has_key = session != nullptr && session->signer;
+    const bool is_required =
+        has_key && (session->requires_signing || request.GetCommand() == Command::kSessionSetup);
+    if (!is_required && !request.HasFlag(Header::kSigned)) return;
+    header.flags |= Header::kSigned;
+    header.signature = request.signature;
+    StoreStructure(response, 0, header);
+    if (has_key) session->signer->SignMessage(response);
   }
 
   void SendInterimResponse(const Request& request) {
@@ -200,7 +199,6 @@ class Compound {
 
   ClientConnection& connection_;
   SmbSessionPointer encrypting_session_;
-  SmbSessionPointer signing_session_;
   Buffer input_;
   boost::container::small_vector<Request, 1> requests_;
   std::size_t credit_charge_ = 0;

@@ -138,6 +138,13 @@ struct ErrorResponse {
   std::array<char, 7> no_error_data;
 };
 
+struct BufferTooSmallResponse {
+  Le16 structure_size = 9;
+  Le16 reserved;
+  Le32 byte_count = 4;
+  Le32 required_size;
+};
+
 struct NegotiateRequest {
   Le16 structure_size = 36;
   Le16 dialect_count;

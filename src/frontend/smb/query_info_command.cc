@@ -4,6 +4,7 @@
 #include "frontend/smb/commands.h"
 #include "frontend/smb/file_summary.h"
 #include "frontend/smb/information_classes.h"
+#include "frontend/smb/security_descriptor.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -140,6 +141,25 @@ Task<Result<Information>> QueryFileSystem(Exchange& exchange, FileSystemClass in
   co_return Fail(kInvalidInfoClass);
 }
 
+void AppendResponse(Buffer& output, std::string_view bytes) {
+  AppendStructure(output,
+                  QueryResponse{.output = {kPayloadOffset<QueryResponse>, ToLe32(bytes.size())}});
+  output.append(bytes);
+}
+
+Task<Status> QuerySecurity(Exchange& exchange, const QueryInfoRequest& request) {
+  const auto file = co_await exchange.CallOnHandle(&FileService::QueryInfo);
+  if (!file) co_return file.error();
+  const std::string descriptor = EncodeSecurityDescriptor(*file, request.additional_information);
+  if (descriptor.size() > request.max_output_size) {
+    AppendStructure(exchange.output,
+                    BufferTooSmallResponse{.required_size = ToLe32(descriptor.size())});
+    co_return kBufferTooSmall;
+  }
+  AppendResponse(exchange.output, descriptor);
+  co_return Status::kSuccess;
+}
+
 }  // namespace
 
 Task<Status> ExecuteQueryInfo(Exchange& exchange, QueryInfoRequest request) {
@@ -153,15 +173,14 @@ Task<Status> ExecuteQueryInfo(Exchange& exchange, QueryInfoRequest request) {
       information = co_await QueryFileSystem(exchange, FileSystemClass{request.info_class});
       break;
     case InfoType::kSecurity:
+      co_return co_await QuerySecurity(exchange, request);
     case InfoType::kQuota:
       co_return Status::kNotSupported;
   }
   if (!information) co_return information.error();
   if (request.max_output_size < information->fixed_size) co_return kInfoLengthMismatch;
   const auto bytes = std::string_view(information->bytes).substr(0, request.max_output_size);
-  AppendStructure(exchange.output,
-                  QueryResponse{.output = {kPayloadOffset<QueryResponse>, ToLe32(bytes.size())}});
-  exchange.output.append(bytes);
+  AppendResponse(exchange.output, bytes);
   co_return bytes.size() < information->bytes.size() ? kBufferOverflow : Status::kSuccess;
 }
 

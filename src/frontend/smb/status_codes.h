@@ -11,6 +11,7 @@ inline constexpr Status kInvalidInfoClass{0xC0000003};
 inline constexpr Status kInfoLengthMismatch{0xC0000004};
 inline constexpr Status kNoSuchFile{0xC000000F};
 inline constexpr Status kMoreProcessingRequired{0xC0000016};
+inline constexpr Status kBufferTooSmall{0xC0000023};  // The response has the required size.
 inline constexpr Status kEasNotSupported{0xC000004F};
 inline constexpr Status kPrivilegeNotHeld{0xC0000061};
 inline constexpr Status kBadImpersonationLevel{0xC00000A5};

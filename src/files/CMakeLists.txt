@@ -3,6 +3,7 @@ godwit_add_library(files
     activity_profiler.cc
     attributes.cc
     close.cc
+    descriptor_budget.cc
     descriptor_cache.cc
     directory_cache.cc
     durability.cc

@@ -93,6 +93,8 @@ Task<Status> FileService::SetPermissions(Handle& handle, std::uint32_t mode) {
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
+  DescriptorBudget::Permit permit(context_->budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
   const auto location =
       co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path), {});
   if (!location) co_return Fail(location.error());

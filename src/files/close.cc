@@ -15,19 +15,37 @@ Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_director
   return metadata && IsReadOnly(*metadata) ? Status::kCannotDelete : ToStatus(metadata);
 }
 
-// Removes the handle's link, if one of `paths` still refers to its file. Stores a descriptor of the
-// file in `inode_reference`.
-Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths,
-                        OwnedDescriptor& inode_reference) {
-  auto location = co_await context.locator.SearchPaths(handle, std::move(paths), OpenMode::kPath);
-  if (!location) co_return location.error();
-  inode_reference = std::move(location->descriptor);
+// A Location whose descriptors are closed when its permit ends.
+struct PermittedLocation {
+  explicit PermittedLocation(DescriptorBudget& budget)
+      : permit(budget, Location::kDescriptorCount, [this] { location.CloseDescriptors(); }) {}
 
-  const records::ScopedLock name_lock = co_await context.locks.LockName(location->GetNameKey());
+  DescriptorBudget::Permit permit;
+  Location location;
+};
+
+// Removes the handle's link, if one of `paths` still refers to its file. Stores the link's entry,
+// with descriptors that `permit` covers, in `location`.
+Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths,
+                        DescriptorBudget::Permit& permit, Location& location) {
+  co_await permit.Acquire();
+  auto found = co_await context.locator.SearchPaths(handle, std::move(paths), OpenMode::kPath);
+  if (!found) co_return found.error();
+  location = std::move(*found);
+
+  permit.AllowRevocation();
+  const records::ScopedLock name_lock = co_await context.locks.LockName(location.GetNameKey());
+  co_await permit.Acquire();
+  if (!location.descriptor.IsOpen()) {
+    found = co_await context.locator.SearchPaths(handle, std::vector(1, location.path),
+                                                 OpenMode::kPath);
+    if (!found) co_return found.error();
+    location = std::move(*found);
+  }
   context.environment.counters.Increment("files.deletions");
   const auto remove_entry = [&](FileSystem& file_system) {
-    const Descriptor parent = *location->parent.descriptor;
-    const std::string name = location->GetName();
+    const Descriptor parent = *location.parent.descriptor;
+    const std::string name = location.GetName();
     return file_system.GetMetadataAt(parent, name).and_then([&](const FileMetadata& current) {
       if (GetIdentity(current) != handle.identity) return SystemResult<>();
       // Runs as the daemon: the permission is that of the handle that requested the deletion.
@@ -35,7 +53,7 @@ Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std:
                                  : file_system.UnlinkFile(parent, name);
     });
   };
-  std::vector<NameChangeLog::Change> changes{{.directory = &location->parent}};
+  std::vector<NameChangeLog::Change> changes{{.directory = &location.parent}};
   co_return ToStatus(co_await context.changes.ApplyChange(std::move(changes), remove_entry));
 }
 
@@ -76,10 +94,11 @@ Task<Status> FileService::Close(Handle& handle) {
   const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
   const RenameBarriers::Operation operation(context.barriers);
   // Keeps a new file from getting this inode number while the record is delete-pending.
-  OwnedDescriptor inode_reference;
+  PermittedLocation removed(context.budget);
   const Status unlink_status =
       co_await context.locks.Close(*handle.claim, [&](const locking::LinkState& link) {
-        return RemoveLink(context, handle, GetCandidatePaths(handle, &link), inode_reference);
+        return RemoveLink(context, handle, GetCandidatePaths(handle, &link), removed.permit,
+                          removed.location);
       });
 
   if (sync_status != Status::kSuccess) co_return sync_status;

@@ -33,12 +33,14 @@ struct Context {
   FileServiceOptions options;
   MemberPoll poll;
   ActivityProfiler profiler{environment.scheduler, locks};
-  DescriptorCloser closer{environment.scheduler, storage};
+  DescriptorBudget budget{environment,
+                          options.max_idle_descriptor_count + options.operation_descriptor_count};
+  DescriptorCloser closer{environment.scheduler, storage, budget};
   ShareRoots roots{storage, closer};
   HandleTable handles{environment.scheduler, locks};
   LinkLocator locator{environment, storage, closer, locks};
-  DescriptorCache descriptors{environment, storage, handles, locator,
-                              options.max_idle_descriptor_count};
+  DescriptorCache descriptors{environment, storage, handles,
+                              locator,     budget,  options.max_idle_descriptor_count};
   NameChangeLog changes{environment.scheduler, storage, poll};
   DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
                              options.large_directory_entry_count};
@@ -47,8 +49,6 @@ struct Context {
                             return roots.HasRootAtOrBelow(directory) ||
                                    handles.HasHandleBelow(directory);
                           }};
-  std::size_t active_open_count = 0;
-  WaitQueue open_completion{environment.scheduler};
 };
 
 // An operation that loses a race for a name starts again. The client gets kRetry after this number

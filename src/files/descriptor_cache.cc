@@ -3,13 +3,20 @@
 namespace godwit::files {
 
 void DescriptorCache::Unpinner::operator()(CachedDescriptor* entry) const {
-  if (--entry->pin_count == 0) cache->idle_entries_.push_back(*entry);
+  if (--entry->pin_count > 0) return;
+  cache->idle_entries_.push_back(*entry);
+  // The excess can occupy the whole budget, and then no AddDescriptor would evict it.
+  if (cache->idle_entries_.size() > cache->max_idle_count_ && !cache->eviction_timer_.IsPending()) {
+    cache->eviction_timer_.Start(kEvictionDelay,
+                                 [owner = cache] { owner->EvictIdleDescriptors(); });
+  }
 }
 
 DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, OwnedDescriptor descriptor) {
   if (!handle.cached_descriptor) {
     handle.cached_descriptor = std::make_unique<CachedDescriptor>(handle, std::move(descriptor));
     idle_entries_.push_back(*handle.cached_descriptor);
+    budget_.AddUsage(1);
   }
   Pin pin = PinDescriptor(*handle.cached_descriptor);
   EvictIdleDescriptors();
@@ -20,12 +27,16 @@ void DescriptorCache::RemoveDescriptor(Handle& handle) {
   if (!handle.cached_descriptor) return;
   idle_entries_.erase(idle_entries_.iterator_to(*handle.cached_descriptor));
   handle.cached_descriptor.reset();
+  budget_.RemoveUsage(1);
 }
 
-Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& handle) {
+Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& handle,
+                                                                      bool has_permit) {
   while (IsCongested() && HasAccess(handle, locking::Access::kWrite)) co_await WaitForSync();
   if (handle.cached_descriptor) co_return PinDescriptor(*handle.cached_descriptor);
   environment_.counters.Increment("files.descriptor_reopens");
+  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount);
+  if (!has_permit) co_await permit.Acquire();
   auto location =
       co_await locator_.LocateLink(handle, GetOpenMode(GetAccessClasses(handle.access)));
   if (!location) co_return Fail(location.error());

@@ -24,13 +24,15 @@ class DescriptorCache {
   using Pin = std::unique_ptr<CachedDescriptor, Unpinner>;
 
   DescriptorCache(Environment environment, Storage& storage, HandleTable& handles,
-                  LinkLocator& locator, std::size_t max_idle_count)
+                  LinkLocator& locator, DescriptorBudget& budget, std::size_t max_idle_count)
       : environment_(environment),
         storage_(storage),
         handles_(handles),
         locator_(locator),
+        budget_(budget),
         max_idle_count_(max_idle_count),
-        sync_completion_(environment.scheduler) {}
+        sync_completion_(environment.scheduler),
+        eviction_timer_(environment.scheduler) {}
 
   // Does nothing if the handle has a descriptor.
   Pin AddDescriptor(Handle& handle, OwnedDescriptor descriptor);
@@ -43,14 +45,16 @@ class DescriptorCache {
   bool IsCongested() const { return evicting_count_ >= kMaxEvictingCount; }
   WaitQueue::Awaiter WaitForSync() { return sync_completion_.Wait(); }
 
-  // Returns a descriptor with the handle's access.
-  Task<Result<Pin>> AcquireDescriptor(Handle& handle);
+  // Returns a descriptor with the handle's access. `has_permit` states that the caller holds a
+  // permit for Location::kDescriptorCount descriptors.
+  Task<Result<Pin>> AcquireDescriptor(Handle& handle, bool has_permit = false);
 
   // Makes the handle's completed writes durable, and returns its `sync_status`.
   Task<Status> SyncWrites(Handle& handle);
 
  private:
   static constexpr std::size_t kMaxEvictingCount = 64;
+  static constexpr Duration kEvictionDelay = 1ms;
 
   Pin PinDescriptor(CachedDescriptor& entry);
   void EvictIdleDescriptors();
@@ -60,10 +64,12 @@ class DescriptorCache {
   Storage& storage_;
   HandleTable& handles_;
   LinkLocator& locator_;
+  DescriptorBudget& budget_;
   std::size_t max_idle_count_;
   boost::intrusive::list<CachedDescriptor> idle_entries_;  // Least recently used first.
   std::size_t evicting_count_ = 0;
   WaitQueue sync_completion_;
+  Timer eviction_timer_;
   TaskScope tasks_;
 };
 

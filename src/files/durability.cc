@@ -22,6 +22,8 @@ Task<Status> SyncHandle(Context& context, Handle& handle) {
   if (data_status != Status::kSuccess || handle.is_name_durable) co_return data_status;
 
   // Needed even if this handle did not create the file: its creator may not have synced it.
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
   const auto location = co_await context.locator.LocateLink(handle, OpenMode::kPath);
   if (!location) co_return location.error();
   const SystemResult<> synced = co_await context.storage.Run(

@@ -58,6 +58,8 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
     co_await operation->YieldToBarrier(content_path);
   }
 
+  DescriptorBudget::Permit permit(context_->budget, 1);
+  co_await permit.Acquire();
   auto root = co_await context_->roots.OpenRoot(root_path);
   if (!root) {
     context_->environment.logger.warn("cannot open share root_path={:?}: {}", options.root_path,

@@ -24,6 +24,8 @@ struct Context;
 
 struct FileServiceOptions {
   std::size_t max_idle_descriptor_count = 6144;
+  // For operations in progress, which also use what idle handles do not. At least 6.
+  std::size_t operation_descriptor_count = 1024;
   std::size_t max_directory_cache_bytes = std::size_t{64} << 20;
   // From this size on, asking every member for a directory's changes replaces scanning it again.
   std::size_t large_directory_entry_count = 4096;

@@ -75,9 +75,11 @@ Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::strin
 Task<Status> FileService::Flush(Handle& handle) {
   if (!HasAccess(handle, Access::kWrite)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context_->handles, handle);
-  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
-  if (!pin) co_return pin.error();
-  MarkWritten(**pin);  // A flush also covers what other handles wrote.
+  {
+    const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+    if (!pin) co_return pin.error();
+    MarkWritten(**pin);  // A flush also covers what other handles wrote.
+  }
   co_return co_await SyncHandle(*context_, handle);
 }
 

@@ -56,6 +56,7 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
                                                 std::vector<std::string> paths, OpenMode mode) {
   if (handle.is_directory && mode != OpenMode::kPath) mode = OpenMode::kRead;
   for (std::string& path : paths) {
+    while (closer_.IsCongested()) co_await closer_.WaitForBatch();
     Location location{.path = std::move(path),
                       .parent = {.file_system_id = handle.tree->options.file_system_id}};
     const SystemResult<> opened = co_await storage_.Run([&](FileSystem& file_system) {

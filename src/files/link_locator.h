@@ -8,7 +8,8 @@ namespace godwit::files {
 
 // Finds the directory entry through which a handle is open, and verifies the file's identity. It
 // uses the daemon's credentials, because the open has checked the client's. The entry can be
-// outside the handle's share after a rename through an enclosing share.
+// outside the handle's share after a rename through an enclosing share. The caller holds a permit
+// for Location::kDescriptorCount descriptors.
 class LinkLocator {
  public:
   LinkLocator(Environment environment, Storage& storage, DescriptorCloser& closer,

@@ -106,7 +106,9 @@ Task<Result<ListPage>> FileService::List(Handle& directory, ListOptions options)
   if (!directory.is_directory) co_return Fail(Status::kInvalidParameter);
   if (!HasAny(directory.access, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
   const HandleTable::Call call(context_->handles, directory);
-  const auto pin = co_await context_->descriptors.AcquireDescriptor(directory);
+  DescriptorBudget::Permit permit(context_->budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(directory, /*has_permit=*/true);
   if (!pin) co_return Fail(pin.error());
   const auto metadata = co_await context_->storage.Run(
       [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
@@ -123,6 +125,9 @@ Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view 
                                              ListOptions options) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
+  // For the directory and for the target of one symbolic link.
+  DescriptorBudget::Permit permit(context_->budget, 2 * Location::kDescriptorCount);
+  co_await permit.Acquire();
   const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
                                                                 {.mode = OpenMode::kRead});
   if (!location) co_return Fail(location.error());

@@ -24,6 +24,13 @@ inline constexpr locking::NameHash kDirectoryLinkHash{};
 
 // A directory entry, which need not exist. A share's root is its own parent.
 struct Location {
+  static constexpr std::size_t kDescriptorCount = 2;
+
+  void CloseDescriptors() {
+    parent.descriptor = {};
+    descriptor = {};
+  }
+
   std::string GetName() const { return std::string(GetLastName(path)); }
 
   locking::NameHash GetNameHash() const {

@@ -9,9 +9,6 @@ namespace {
 
 using locking::Access;
 
-// Each open in progress holds two descriptors, possibly throughout a recovery.
-constexpr std::size_t kMaxActiveOpenCount = 1024;
-
 bool CanCreate(Disposition disposition) {
   return disposition != Disposition::kOpen && disposition != Disposition::kOverwrite;
 }
@@ -95,10 +92,13 @@ class OpenAttempt {
         tree_(tree),
         path_(path),
         options_(options),
-        operation_(context.barriers) {}
+        operation_(context.barriers),
+        permit_(context.budget, Location::kDescriptorCount,
+                [this] { location_.CloseDescriptors(); }) {}
 
   Task<Result<OpenResult>> Run() {
     const bool can_create = CanCreate(options_.disposition);
+    co_await permit_.Acquire();
     auto location = co_await ResolvePath(/*needs_proof_of_absence=*/!can_create);
     if (!location) co_return Fail(location.error());
 
@@ -106,13 +106,17 @@ class OpenAttempt {
     if (!location->is_root &&
         (location->metadata ? HasCreationMarker(*location->metadata) : can_create)) {
       const records::RecordKey name_key = location->GetNameKey();
+      location->CloseDescriptors();
+      permit_.AllowRevocation();
       name_lock_ = co_await context_.locks.LockName(name_key);
+      co_await permit_.Acquire();
       location = co_await ResolvePath(/*needs_proof_of_absence=*/true);
       if (!location) co_return Fail(location.error());
       if (location->GetNameKey() != name_key) co_return Fail(Status::kRetry);
     }
 
     location_ = std::move(*location);
+    permit_.AllowRevocation();
     if (operation_.IsBlocked(location_.path)) {
       name_lock_ = {};
       co_await operation_.YieldToBarrier(location_.path);
@@ -131,6 +135,12 @@ class OpenAttempt {
         {.mode = GetOpenMode(access),
          .needs_permissions = denies_read || HasAny(access, Access::kDelete),
          .needs_proof_of_absence = needs_proof_of_absence});
+  }
+
+  Task<Status> RestoreDescriptors(std::optional<OpenMode> mode) {
+    co_await permit_.Acquire();
+    if (location_.parent.descriptor.IsOpen()) co_return Status::kSuccess;
+    co_return co_await context_.resolver.ReopenLocation(tree_, location_, mode);
   }
 
   Task<Result<OpenResult>> OpenExistingFile() {
@@ -160,7 +170,9 @@ class OpenAttempt {
 
   // A refusal by a file that has lost the name is no answer for that name.
   Task<Status> VerifyRefusal(Status refusal) {
-    return context_.storage.Run([this, refusal](FileSystem& file_system) {
+    const Status status = co_await RestoreDescriptors(std::nullopt);
+    if (status != Status::kSuccess) co_return status;
+    co_return co_await context_.storage.Run([this, refusal](FileSystem& file_system) {
       const auto metadata = VerifyName(file_system, location_);
       return metadata ? refusal : metadata.error();
     });
@@ -173,6 +185,8 @@ class OpenAttempt {
     context_.environment.counters.Increment("files.creations");
     context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
                                    location_.path);
+    // A read-only file could not be opened for writing again.
+    if (!options_.is_created_read_only) permit_.AllowRevocation();
 
     const records::OpenRequest request{.mode = {GetAccessClasses(options_.access), options_.share},
                                        .name = location_.GetLinkHash(*location_.metadata)};
@@ -189,10 +203,6 @@ class OpenAttempt {
       locking::LinkUpdate update{.names = {{request.name, location_.path}}};
       std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
     }
-    // A file keeps the lock until its marker is cleared, which would undo another handle's change
-    // of the read-only attribute. A directory has no such attribute, and is synced first.
-    if (IsDirectory(*location_.metadata)) name_lock_ = {};
-
     co_return co_await CompleteOpen(*grant, request.mode.access, CreateAction::kCreated);
   }
 
@@ -200,6 +210,8 @@ class OpenAttempt {
     const Status parent_status =
         co_await context_.locks.ProbeOpen(location_.parent.GetKey(), {.name = kDirectoryLinkHash});
     if (parent_status != Status::kSuccess) co_return parent_status;
+    const Status restore_status = co_await RestoreDescriptors(std::nullopt);
+    if (restore_status != Status::kSuccess) co_return restore_status;
     std::vector<NameChangeLog::Change> changes{{&location_.parent, location_.GetName()}};
     const Status status = ToStatus(co_await context_.changes.ApplyChange(
         std::move(changes), [this](FileSystem& file_system) { return CreateEntry(file_system); }));
@@ -231,13 +243,22 @@ class OpenAttempt {
   Task<Result<OpenResult>> CompleteOpen(records::OpenGrant grant, Access granted_access,
                                         CreateAction action) {
     Handle& handle = context_.handles.AddHandle(tree_, location_, *grant.claim);
-    const auto info = co_await context_.storage.Run([&](FileSystem& file_system) {
-      return PrepareFile(file_system, action).and_then([&](const FileMetadata& metadata) {
-        return ApplyDosAttributes(file_system, action, ToFileInfo(metadata));
+    const Status status = co_await RestoreDescriptors(
+        action == CreateAction::kCreated ? OpenMode::kReadWrite : GetOpenMode(granted_access));
+    // A file keeps the lock until its marker is cleared, which would undo another handle's change
+    // of the read-only attribute. A directory has no such attribute, and is synced first.
+    if (IsDirectory(*location_.metadata)) name_lock_ = {};
+    Result<FileInfo> info = Fail(status);
+    if (status == Status::kSuccess) {
+      info = co_await context_.storage.Run([&](FileSystem& file_system) {
+        return PrepareFile(file_system, action).and_then([&](const FileMetadata& metadata) {
+          return ApplyDosAttributes(file_system, action, ToFileInfo(metadata));
+        });
       });
-    });
+    }
     if (!info) {
       name_lock_ = {};
+      permit_.AllowRevocation();
       std::ignore = co_await service_.Close(handle);
       co_return Fail(info.error());
     }
@@ -308,6 +329,7 @@ class OpenAttempt {
   const std::string& path_;
   const OpenOptions& options_;
   RenameBarriers::Operation operation_;
+  DescriptorBudget::Permit permit_;
   Location location_;
   records::ScopedLock name_lock_;
 };
@@ -326,16 +348,12 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   while (options.disposition != Disposition::kOpen && context.descriptors.IsCongested()) {
     co_await context.descriptors.WaitForSync();
   }
-  while (context.active_open_count >= kMaxActiveOpenCount) co_await context.open_completion.Wait();
-  ++context.active_open_count;
   Result<OpenResult> result;
   for (int attempt_count = 1;; ++attempt_count) {
     result = co_await OpenAttempt(*this, context, tree, *normalized_path, options).Run();
     if (result || result.error() != Status::kRetry || attempt_count == kMaxAttemptCount) break;
     co_await DelayNextAttempt(context, attempt_count);
   }
-  --context.active_open_count;
-  context.open_completion.NotifyOne();
   co_return result;
 }
 

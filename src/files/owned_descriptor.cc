@@ -10,16 +10,34 @@ constexpr Duration kMaxDelay = 10ms;
 
 void DescriptorCloser::CloseLater(Descriptor descriptor) {
   batch_.push_back(descriptor);
+  ++pending_count_;
+  budget_.AddUsage(1);
   if (batch_.size() == 1) timer_.Start(kMaxDelay, [this] { SubmitBatch(); });
-  if (batch_.size() == kBatchSize) timer_.Start(Duration::zero(), [this] { SubmitBatch(); });
+  if (batch_.size() == kBatchSize || budget_.HasWaiters() || budget_.IsExceeded()) ExpediteBatch();
+}
+
+WaitQueue::Awaiter DescriptorCloser::WaitForBatch() {
+  ExpediteBatch();
+  return batch_completion_.Wait();
+}
+
+void DescriptorCloser::ExpediteBatch() {
+  if (batch_.empty() || std::exchange(is_batch_due_, true)) return;
+  timer_.Start(Duration::zero(), [this] { SubmitBatch(); });
 }
 
 void DescriptorCloser::SubmitBatch() {
+  is_batch_due_ = false;
+  const std::size_t count = batch_.size();
   storage_.Submit(
       [batch = std::exchange(batch_, {})](FileSystem& file_system) {
         for (const Descriptor descriptor : batch) file_system.CloseFile(descriptor);
       },
-      [] {});
+      [this, count] {
+        pending_count_ -= count;
+        batch_completion_.NotifyAll();
+        budget_.RemoveUsage(count);
+      });
 }
 
 }  // namespace godwit::files

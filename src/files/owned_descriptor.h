@@ -5,21 +5,33 @@
 
 #include "effects/scheduler.h"
 #include "effects/storage.h"
+#include "effects/wait_queue.h"
+#include "files/descriptor_budget.h"
 
 namespace godwit::files {
 
 // Closes descriptors in batches, so that no request spends a storage job on it.
 class DescriptorCloser {
  public:
-  DescriptorCloser(Scheduler& scheduler, Storage& storage) : storage_(storage), timer_(scheduler) {}
+  DescriptorCloser(Scheduler& scheduler, Storage& storage, DescriptorBudget& budget)
+      : storage_(storage), budget_(budget), batch_completion_(scheduler), timer_(scheduler) {}
 
   void CloseLater(Descriptor descriptor);
 
+  // While this is true, an operation that has discarded descriptors must not replace them.
+  bool IsCongested() const { return pending_count_ > 0 && budget_.IsExceeded(); }
+  WaitQueue::Awaiter WaitForBatch();
+
  private:
+  void ExpediteBatch();
   void SubmitBatch();
 
   Storage& storage_;
+  DescriptorBudget& budget_;
   std::vector<Descriptor> batch_;
+  std::size_t pending_count_ = 0;  // In `batch_` and in submitted batches.
+  bool is_batch_due_ = false;
+  WaitQueue batch_completion_;
   Timer timer_;
 };
 
@@ -48,6 +60,7 @@ class OwnedDescriptor {
     return alias;
   }
 
+  bool IsOpen() const { return descriptor_ != Descriptor{-1}; }
   Descriptor operator*() const { return descriptor_; }
 
  private:

@@ -127,6 +127,22 @@ class ExactLookup {
 
 }  // namespace
 
+Task<Status> PathResolver::ReopenLocation(const Tree& tree, Location& location,
+                                          std::optional<OpenMode> mode) {
+  auto current = co_await ResolvePath(tree, location.path.substr(tree.root->path.size()),
+                                      {.mode = mode, .needs_proof_of_absence = false});
+  if (!current) co_return current.error();
+  if (current->path != location.path ||
+      GetIdentity(current->parent.metadata) != GetIdentity(location.parent.metadata) ||
+      (mode && (!current->metadata ||
+                GetIdentity(*current->metadata) != GetIdentity(*location.metadata)))) {
+    co_return Status::kRetry;
+  }
+  location.parent.descriptor = std::move(current->parent.descriptor);
+  location.descriptor = std::move(current->descriptor);
+  co_return Status::kSuccess;
+}
+
 Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
                                              ResolveOptions options, int* outer_link_count) {
   using Outcome = ExactLookup::Outcome;
@@ -136,6 +152,7 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
 
   // Each iteration corrects one part of `path`.
   for (int lookup_count = 0; lookup_count < kMaxLookupCount; ++lookup_count) {
+    while (closer_.IsCongested()) co_await closer_.WaitForBatch();
     ExactLookup lookup(closer_, tree, path, options);
     const auto outcome =
         co_await storage_.Run([&](FileSystem& file_system) { return lookup.RunJob(file_system); });
@@ -151,6 +168,7 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
     } else if (*outcome == Outcome::kSymbolicLink) {
       auto target = lookup.GetLinkTarget();
       if (!target || ++link_count > kMaxSymbolicLinkCount) co_return Fail(Status::kAccessDenied);
+      location.CloseDescriptors();
       auto resolved = co_await Resolve(tree, std::move(*target), options, &link_count);
       if (resolved) resolved->is_symbolic_link_target = true;
       co_return resolved;

@@ -26,9 +26,14 @@ class PathResolver {
       : storage_(storage), closer_(closer), directories_(directories) {}
 
   // `path` is from NormalizePath. Succeeds if the entry's parent exists.
+  // Requires: a permit for Location::kDescriptorCount descriptors.
   Task<Result<Location>> ResolvePath(const Tree& tree, std::string path, ResolveOptions options) {
     return Resolve(tree, std::move(path), options, nullptr);
   }
+
+  // After Location::CloseDescriptors, opens the parent again, and with `mode` the entry too. Fails
+  // with kRetry if one of them has been removed or replaced.
+  Task<Status> ReopenLocation(const Tree& tree, Location& location, std::optional<OpenMode> mode);
 
  private:
   // `outer_link_count` counts the symbolic links of the resolution that this one is part of.

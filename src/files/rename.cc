@@ -27,7 +27,14 @@ locking::LinkName GetLinkName(const Location& location) {
 class NamingAttempt {
  public:
   NamingAttempt(Context& context, Handle& handle, const NamingRequest& request)
-      : context_(context), handle_(handle), tree_(*handle.tree), request_(request) {}
+      : context_(context),
+        handle_(handle),
+        tree_(*handle.tree),
+        request_(request),
+        permit_(context.budget, 3 * Location::kDescriptorCount, [this] {
+          source_.CloseDescriptors();
+          target_.CloseDescriptors();
+        }) {}
 
   Task<Status> Run() {
     Status status = co_await SyncSource();
@@ -47,6 +54,7 @@ class NamingAttempt {
   Task<Status> SyncSource() {
     const Status status = co_await context_.descriptors.SyncWrites(handle_);
     if (status != Status::kSuccess) co_return status;
+    co_await permit_.Acquire();
     auto source = co_await context_.locator.LocateLink(handle_, OpenMode::kRead);
     if (!source) co_return source.error();
     source_ = std::move(*source);
@@ -58,11 +66,14 @@ class NamingAttempt {
   // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
   Task<Status> ChangeNames() {
     Result<records::ScopedLock> barrier;
+    permit_.AllowRevocation();
     if (handle_.is_directory) barrier = co_await context_.barriers.RaiseBarrier(source_.path);
     if (!barrier) co_return barrier.error();
 
     RenameBarriers::Operation operation(context_.barriers);
+    co_await permit_.Acquire();
     Status status = co_await ResolveTarget({.needs_proof_of_absence = false});
+    permit_.AllowRevocation();
     if (status != Status::kSuccess) co_return status;
     if (IsBelow(target_.path, source_.path)) co_return Status::kAccessDenied;
     if (operation.IsBlocked(target_.path)) {
@@ -78,10 +89,10 @@ class NamingAttempt {
       name_locks.push_back(co_await context_.locks.LockName(key));
     }
     status = co_await RefreshLocations();
+    permit_.AllowRevocation();
     if (status == Status::kSuccess) status = co_await CheckTarget();
-    if (status != Status::kSuccess || (IsOwnName() && GetNewPath() == source_.path)) {
-      co_return status;
-    }
+    if (status != Status::kSuccess) co_return status;
+    if (IsOwnName() && GetNewPath() == source_.path) co_return co_await RestoreDescriptors();
     co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
   }
 
@@ -101,6 +112,7 @@ class NamingAttempt {
       return std::tuple(source_.path, source_.GetNameKey(), GetNewPath(), target_.GetNameKey());
     };
     const auto locked_names = get_locked_names();
+    co_await permit_.Acquire();
     auto source = co_await context_.locator.LocateLink(handle_, OpenMode::kPath);
     if (!source) co_return source.error();
     source_ = std::move(*source);
@@ -160,6 +172,7 @@ class NamingAttempt {
       co_await ConfirmName(new_name);
     } else {
       // A call that failed may have taken effect.
+      co_await permit_.Acquire();
       const auto actual = co_await context_.locator.LocateLink(handle_, OpenMode::kPath);
       if (actual) co_await ConfirmName(GetLinkName(*actual));
     }
@@ -172,7 +185,21 @@ class NamingAttempt {
     std::ignore = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
   }
 
+  // The descriptors then stay open until the sync. The nodes that the remaining steps need have
+  // just answered.
+  Task<Status> RestoreDescriptors() {
+    co_await permit_.Acquire();
+    if (source_.parent.descriptor.IsOpen()) co_return Status::kSuccess;
+    const Status status = co_await context_.resolver.ReopenLocation(tree_, source_, std::nullopt);
+    if (status != Status::kSuccess) co_return status;
+    co_return co_await context_.resolver.ReopenLocation(
+        tree_, target_, IsReplacing() ? std::optional(OpenMode::kPath) : std::nullopt);
+  }
+
   Task<Status> ChangeEntries() {
+    if (const Status status = co_await RestoreDescriptors(); status != Status::kSuccess) {
+      co_return status;
+    }
     const std::string new_name(GetLastName(request_.path));
     const std::string initial_name(GetLastName(GetInitialPath()));
     std::vector<NameChangeLog::Change> changes{{&target_.parent, new_name}};
@@ -230,6 +257,7 @@ class NamingAttempt {
   Handle& handle_;
   const Tree& tree_;
   const NamingRequest& request_;
+  DescriptorBudget::Permit permit_;  // For both locations, and for one that is being refreshed.
   Location source_;
   Location target_;
 };

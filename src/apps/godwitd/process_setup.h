@@ -12,7 +12,8 @@ namespace godwit::daemon {
 struct DescriptorBudget {
   std::size_t connection_count = 0;
   std::size_t idle_file_count = 0;
-  std::size_t job_count = 0;  // Concurrent storage jobs, each with several descriptors.
+  std::size_t operation_count = 0;  // Held by file operations between their storage jobs.
+  std::size_t job_count = 0;        // Concurrent storage jobs, each with several descriptors.
 };
 
 // Divides `descriptor_limit`, or fails if it is too low for a cluster of `node_count` nodes.

@@ -14,6 +14,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "fault.total_power_loss",
     "files.barrier_waits",
     "files.descriptor_reopens",
+    "files.descriptor_revocations",
     "files.directory_updates",
     "files.retries",
     "host.dead_node_resumed",

@@ -39,6 +39,7 @@ node::Options DrawNodeOptions(Random& random) {
   shrink_limit(options.records.location_cache_capacity);
   shrink_limit(options.recovery.chunk_size);
   shrink_limit(options.files.max_idle_descriptor_count);
+  options.files.operation_descriptor_count = options.files.max_idle_descriptor_count + 6;
   shrink_limit(options.files.max_directory_cache_bytes);
   shrink_limit(options.files.large_directory_entry_count);
   return options;

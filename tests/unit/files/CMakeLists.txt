@@ -2,6 +2,7 @@ godwit_add_test(files
   SOURCES
     concurrency_test.cc
     delete_test.cc
+    descriptor_budget_test.cc
     directory_test.cc
     durability_test.cc
     file_cluster.cc

@@ -1,0 +1,75 @@
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr std::size_t kIdleCount = 4;
+constexpr std::size_t kOperationCount = 12;
+
+// Uses every operation that opens descriptors.
+Task<> EditFile(Client& client, std::string path) {
+  FileService& service = client.service;
+  const auto opened =
+      co_await client.StartOpen(path, MakeOptions("rwd", "rwd", Disposition::kCreate));
+  Handle& handle = *opened.value().handle;
+  EXPECT_EQ(co_await service.Write(handle, 0, "data"), Status::kSuccess);
+  EXPECT_EQ(co_await service.Flush(handle), Status::kSuccess);
+  EXPECT_EQ(co_await service.Rename(handle, path + ".new", false), Status::kSuccess);
+  EXPECT_EQ(co_await service.Close(handle), Status::kSuccess);
+  EXPECT_EQ((co_await service.StatPath(*client.tree, path + ".NEW")).value().size, 4);
+  EXPECT_TRUE(co_await service.ListPath(*client.tree, "directory", {.max_entry_count = 1}));
+  EXPECT_EQ(co_await service.DeletePath(*client.tree, path + ".new"), Status::kSuccess);
+}
+
+class DescriptorLimitTest : public FileClusterTest {
+ protected:
+  DescriptorLimitTest()
+      : FileClusterTest({.max_idle_descriptor_count = kIdleCount,
+                         .operation_descriptor_count = kOperationCount}) {}
+
+  void StartEdits() {
+    for (int index = 0; index < 300; ++index) {
+      edits.Spawn(EditFile(first, fmt::format("directory/{}", index)));
+    }
+  }
+
+  TaskScope edits;
+};
+
+TEST_F(DescriptorLimitTest, ConcurrentOperationsShareOneBudget) {
+  StartEdits();
+  std::size_t peak_count = 0;
+  ASSERT_TRUE(simulation.RunUntil([&] {
+    peak_count = std::max(peak_count, first.process.GetDescriptorCount());
+    return edits.IsEmpty();
+  }));
+  // The share's root has a descriptor, and each operation's sync of a directory has one in its job.
+  EXPECT_LE(peak_count, kIdleCount + kOperationCount + 1 + kOperationCount / 2);
+  EXPECT_THAT(second.ListNames("directory"), ElementsAre());
+}
+
+TEST_F(DescriptorLimitTest, OperationsThatWaitForASilentNodeDoNotBlockOtherFiles) {
+  first.Open("local", MakeOptions("rw", "rw", Disposition::kCreate));
+  Client third = Connect(2);
+  third.Open("file", "r");
+  CrashNode(2);
+  std::deque<Future<Result<OpenResult>>> opens;
+  while (opens.size() < 1500) opens.emplace_back(first.StartOpen("file", MakeOptions("r")));
+  StartEdits();
+  simulation.RunFor(3s);
+
+  const Duration start_time = simulation.GetTime();
+  EXPECT_EQ(first.TryOpen("local", MakeOptions("rw")), Status::kSuccess);
+  EXPECT_LT(simulation.GetTime() - start_time, 20ms);
+  EXPECT_FALSE(opens.front().IsReady());
+
+  PublishView();
+  ASSERT_TRUE(simulation.RunUntil([&] { return edits.IsEmpty(); }));
+  for (auto& open : opens) {
+    OpenFile file{simulation, first.service, *open.GetResult().value().handle};
+    ASSERT_EQ(file.Read(), "old");
+  }
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -82,7 +82,7 @@ RangeTable::Obstacle RangeTable::FindObstacle(const RangeRequest& request,
   });
   for (auto earlier = waiters_.begin(); earlier != position; ++earlier) {
     if (!HasConflict(request, earlier->request)) continue;
-    if (request.IsReservation() || earlier->request.IsReservation()) {
+    if (request.IsReservation() || !earlier->request.is_blocking) {
       is_delayed |= earlier->obstacle == Obstacle::kDelayed;
     } else if (!HasLockConflict(earlier->request, request.owner)) {
       return Obstacle::kBlocked;

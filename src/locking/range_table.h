@@ -37,11 +37,12 @@ struct Resolution {
 
 // One file's byte-range locks, I/O reservations and FIFO queue.
 //
-// A lock request is *blocked* by a conflicting lock, or by an earlier conflicting waiter that the
-// requester's own locks do not block. It then waits if it is blocking, and is refused otherwise.
-// Any request can also be *delayed*, which is brief and never a reason to refuse it: a lock by a
-// conflicting reservation, held or waiting, and a reservation by a delayed lock, so that I/O cannot
-// starve locks.
+// A lock request is *blocked* by a conflicting lock, or by an earlier conflicting blocking request
+// that the requester's own locks do not block. It then waits if it is blocking, and is refused
+// otherwise. Any request can also be *delayed*, which is brief and never a reason to refuse it: a
+// lock by a conflicting reservation, held or waiting, and a reservation by a delayed lock, so that
+// I/O cannot starve locks. A delayed non-blocking lock has no ticket and may never be granted, so
+// it too only delays later locks.
 class RangeTable {
  public:
   RangeOutcome Acquire(RangeRequest request);

@@ -33,7 +33,7 @@ struct Model {
     if (std::ranges::any_of(granted, is_lock_conflict)) return true;
     return !request.IsReservation() &&
            std::ranges::any_of(std::span(queue).first(index), [&](const RangeRequest& earlier) {
-             return !earlier.IsReservation() &&
+             return earlier.is_blocking &&
                     (HasConflict(request, earlier) || HasConflict(earlier, request)) &&
                     std::ranges::none_of(granted, [&](const RangeRequest& own) {
                       return own.owner == request.owner && !own.IsReservation() &&
@@ -44,7 +44,9 @@ struct Model {
 
   bool IsDelayed(std::size_t index) const {
     for (std::size_t earlier = 0; earlier < index; ++earlier) {
-      if (HasConflict(queue[index], queue[earlier]) && !IsBlocked(earlier)) return true;
+      const bool has_conflict =
+          HasConflict(queue[index], queue[earlier]) || HasConflict(queue[earlier], queue[index]);
+      if (has_conflict && !IsBlocked(earlier)) return true;
     }
     return std::ranges::any_of(
         granted, [&](const RangeRequest& held) { return HasConflict(queue[index], held); });

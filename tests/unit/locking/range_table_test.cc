@@ -96,5 +96,14 @@ TEST_F(RangeTableTest, RefusedMultipleRangeRequestRetainsNothing) {
   EXPECT_EQ(table.GetSize(), 1U);
 }
 
+TEST_F(RangeTableTest, DelayedNonBlockingLockCausesNoRefusalUntilItIsGranted) {
+  const RangeEntry write = Try(1, kWrite, kGranted);
+  const RangeEntry withdrawn = Try(2, kExclusive, kWaiting);
+  const RangeEntry second = Try(3, kExclusive, kWaiting);
+  const RangeEntry third = Try(4, kExclusive, kWaiting);
+  EXPECT_THAT(Release(withdrawn), IsEmpty());
+  EXPECT_THAT(Release(write), ElementsAre(MakeGrant(second), Resolution{third.id, false}));
+}
+
 }  // namespace
 }  // namespace godwit::locking

@@ -41,7 +41,8 @@ Session::Session(Context& context, SessionId id, User user, std::string resume_t
       resume_token_(std::move(resume_token)),
       replay_log_(context.limits.max_replay_bytes),
       request_budget_(context.limits),
-      waiter_removal_(context.environment.scheduler) {}
+      waiter_removal_(context.environment.scheduler),
+      operations_(context.environment.scheduler) {}
 
 Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
   auto authorized = co_await AuthorizeTree({.share = std::move(share)});
@@ -104,6 +105,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   if (handles_.size() >= context_.limits.max_handle_count) {
     co_return Fail(Status::kInsufficientResources);
   }
+  const files::OperationTracker::Scope operation(operations_);
   const auto opened = co_await context_.files.Open(**tree, path, options);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   if (!opened) co_return Fail(opened.error());
@@ -124,6 +126,7 @@ Task<Status> Session::Close(HandleId handle_id) {
   files::Handle& handle = *entry->second.handle;
   lock_count_ -= entry->second.lock_count;
   handles_.erase(entry);
+  const files::OperationTracker::Scope operation(operations_);
   const Status status = co_await context_.files.Close(handle);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   co_return status;
@@ -266,9 +269,12 @@ Task<Status> Session::CloseOrphanedHandles() {
     lock_count_ -= entry.second.lock_count;
     return true;
   });
+  std::optional<files::OperationTracker::Scope> operation(std::in_place, operations_);
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await CancelOrphanedWaiters();
   const Status status = co_await CloseHandles(context_, std::move(handles));
+  operation.reset();
+  co_await operations_.WaitForEarlierOperations();
   co_await context_.lease.WaitUntilValid();
   co_return status;
 }

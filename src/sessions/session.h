@@ -15,6 +15,7 @@
 #include "effects/environment.h"
 #include "effects/wait_queue.h"
 #include "files/file_service.h"
+#include "files/operation_tracker.h"
 #include "membership/lease.h"
 #include "sessions/access_policy.h"
 #include "sessions/limits.h"
@@ -130,6 +131,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                          std::type_identity_t<Parameters>... arguments) {
     const auto tree = co_await FindTree(tree_id);
     if (!tree) co_return MakeFailure<Value>(tree.error());
+    const files::OperationTracker::Scope operation(operations_);
     Value result = co_await (context_.files.*method)(**tree, arguments...);
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
@@ -185,7 +187,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Result<Version>> Unlock(HandleId handle_id, std::span<const files::LockElement> elements);
   // Ends the lock requests of the handles that are no longer in `handles_`.
   Task<> CancelOrphanedWaiters();
-  // Closes the handles of the trees that are no longer in `trees_`.
+  // Closes the handles of the trees that are no longer in `trees_`, and waits until concurrent
+  // operations have released theirs.
   Task<Status> CloseOrphanedHandles();
   Task<Status> ReleaseAll();
 
@@ -205,6 +208,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::uint64_t last_handle_id_ = 0;
   std::size_t lock_count_ = 0;
   WaitQueue waiter_removal_;
+  files::OperationTracker operations_;  // Those that can hold a handle outside `handles_`.
 };
 
 using SessionPointer = boost::intrusive_ptr<Session>;

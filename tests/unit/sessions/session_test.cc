@@ -129,5 +129,27 @@ TEST_F(SessionTest, ClosesHandleWhoseOpenOutlivesSession) {
   EXPECT_FALSE(IsFileOpen());
 }
 
+TEST_F(SessionTest, LogoffWaitsForAConcurrentClose) {
+  const HandleId handle_id = OpenHandle();
+  ASSERT_EQ(
+      simulation.RunTask(session->CallOnHandle(handle_id, &files::FileService::Write, 0, "new")),
+      Status::kSuccess);
+  const auto stall = StallCalls(0, files::FileOperation::kSync);
+  const Future close(session->Close(handle_id));
+  const Future logoff(manager.EndSession(session));
+  RunUntilIdle();
+  EXPECT_FALSE(logoff.IsReady());
+  simulation.EndStall(stall);
+  ASSERT_TRUE(simulation.RunUntil([&] { return logoff.IsReady(); }));
+  EXPECT_TRUE(close.IsReady());
+}
+
+TEST_F(SessionTest, LogoffWaitsForAConcurrentOpen) {
+  const Future open(session->Open(kTree, "file", MakeOptions("r")));
+  EXPECT_EQ(simulation.RunTask(manager.EndSession(session)), Status::kSuccess);
+  EXPECT_TRUE(open.IsReady());
+  EXPECT_FALSE(IsFileOpen());
+}
+
 }  // namespace
 }  // namespace godwit::sessions

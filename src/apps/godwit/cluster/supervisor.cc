@@ -1,5 +1,6 @@
 #include "apps/godwit/cluster/supervisor.h"
 
+#include <algorithm>
 #include <csignal>
 #include <optional>
 
@@ -20,6 +21,9 @@ using platform::UniqueDescriptor;
 
 constexpr Duration kStopTimeout = 2s;       // From SIGTERM to SIGKILL.
 constexpr Duration kMinStartInterval = 1s;  // Limits the load of a node that fails at once.
+// A node that refuses to serve, as over a damaged log, can cause a recovery at each start. The
+// cause can also pass, as when the storage is mounted, so the interval doubles up to this.
+constexpr Duration kMaxStartInterval = 32s;
 constexpr int kInvalidConfigurationExitCode = 2;
 
 // Returns the signal, or -1 after `timeout`.
@@ -57,6 +61,22 @@ std::optional<int> RunNode(const SupervisorOptions& options) {
   return exit_code;
 }
 
+void SuperviseNode(const SupervisorOptions& options) {
+  Duration start_interval = kMinStartInterval;
+  for (bool is_first_start = true;; is_first_start = false) {
+    const Time start_time = platform::ReadBootClock();
+    const std::optional<int> exit_code = RunNode(options);
+    if (!options.should_restart || !exit_code || exit_code == kInvalidConfigurationExitCode) return;
+    const Duration uptime = platform::ReadBootClock() - start_time;
+    const bool has_refused = exit_code == EXIT_FAILURE && uptime < kMaxStartInterval;
+    // The command that waits for the first start then reports the cause at once.
+    if (has_refused && is_first_start) return;
+    start_interval =
+        has_refused ? std::min(2 * start_interval, kMaxStartInterval) : kMinStartInterval;
+    if (WaitForSignal({SIGTERM}, start_interval - uptime) == SIGTERM) return;
+  }
+}
+
 // Closes every inherited descriptor, after taking the lock. Returns false if another process has
 // it.
 bool DetachProcess(int lock_file, int log_file) {
@@ -77,14 +97,8 @@ bool DetachProcess(int lock_file, int log_file) {
   const struct sigaction report_exit_only = {.sa_flags = SA_NOCLDSTOP};
   sigaction(SIGCHLD, &report_exit_only, nullptr);
   if (!DetachProcess(lock_file, log_file)) _exit(EXIT_FAILURE);
-  while (true) {
-    const Time next_start_time = platform::ReadBootClock() + kMinStartInterval;
-    const std::optional<int> exit_code = RunNode(options);
-    if (!options.should_restart || !exit_code || exit_code == kInvalidConfigurationExitCode ||
-        WaitForSignal({SIGTERM}, next_start_time - platform::ReadBootClock()) == SIGTERM) {
-      _exit(EXIT_SUCCESS);
-    }
-  }
+  SuperviseNode(options);
+  _exit(EXIT_SUCCESS);
 }
 
 // Returns zero if the file is not locked.

@@ -58,7 +58,8 @@ void Membership::HandleRecoveryCompletion(Generation generation) {
 
 void Membership::RequestEviction(Generation generation, NodeId member) {
   if (!IsCurrent(generation)) return;
-  if (member == context_.self.id) return RestartProcess("it makes no progress in recovery");
+  if (member == context_.self.id)
+    return RestartProcess("it makes no progress in a recovery or a commit");
   election_.RequestEviction(member);
   election_.ProposeIfDue();
 }

@@ -32,7 +32,8 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                   .cluster_directory = options.membership.cluster_directory,
                   .send = dispatcher_.ConnectModule<persistent::Message>(PeerEnvelope::PERSISTENT,
                                                                          &databases_),
-                  .refuse_to_serve = std::bind_front(&Node::RefuseToServe, this)},
+                  .refuse_to_serve = std::bind_front(&Node::RefuseToServe, this),
+                  .evict_member = std::bind_front(&Node::RequestEviction, this)},
                  options.persistent),
       database_administration_(environment_.scheduler, databases_),
       identities_({environment_, record_loop.storage, databases_, record_loop.cryptography,
@@ -80,9 +81,7 @@ membership::Listener Node::CreateMembershipListener() {
 recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
   Scheduler& control_scheduler = control_loop_.environment.scheduler;
   recovery::Recovery::Handlers handlers;
-  handlers.evict_member = [this, &control_scheduler](Generation generation, NodeId member) {
-    control_scheduler.Post([=, this] { membership_.RequestEviction(generation, member); });
-  };
+  handlers.evict_member = std::bind_front(&Node::RequestEviction, this);
   handlers.on_thawed = [this, &control_scheduler](Generation generation) {
     thawed_generation_ = generation;
     control_scheduler.Post([=, this] { membership_.HandleRecoveryCompletion(generation); });
@@ -93,6 +92,11 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
 Task<> Node::ApplyBootstrap(identity::Bootstrap bootstrap) {
   const auto applied = co_await identities_.ApplyBootstrap(std::move(bootstrap));
   if (!applied) RefuseToServe("cannot apply [bootstrap]: " + applied.error().message);
+}
+
+void Node::RequestEviction(Generation generation, NodeId member) {
+  control_loop_.environment.scheduler.Post(
+      [=, this] { membership_.RequestEviction(generation, member); });
 }
 
 void Node::RefuseToServe(const std::string& reason) {

@@ -73,6 +73,7 @@ class Node {
   membership::Listener CreateMembershipListener();
   recovery::Recovery::Handlers CreateRecoveryHandlers();
   Task<> ApplyBootstrap(identity::Bootstrap bootstrap);
+  void RequestEviction(Generation generation, NodeId member);
   void RefuseToServe(const std::string& reason);
 
   ControlLoop control_loop_;

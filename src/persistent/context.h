@@ -28,6 +28,8 @@ struct Dependencies {
   PeerSender<Message> send;
   // Must end the process: the log is damaged, so this node cannot know the data.
   Function<void(std::string reason)> refuse_to_serve;
+  // Called by the recovery master, also for itself.
+  Function<void(Generation, NodeId)> evict_member;
 };
 
 // What the parts of a DatabaseService share.

@@ -1,5 +1,7 @@
 #include "persistent/coordinator.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "cluster_log/cluster_log.h"
 #include "persistent/batch_builder.h"
@@ -19,6 +21,8 @@ constexpr std::size_t kGroupSize = std::size_t{32} << 10;
 constexpr std::uint64_t kLogEntryOverhead = 4096;
 
 constexpr int kMaxAppendAttemptCount = 25;
+
+constexpr Duration kStepCheckInterval = 250ms;
 
 // Fails with kConflict only if the entry at `index` exists. The log also refuses a free index that
 // follows a later view, which this node is then about to receive.
@@ -44,10 +48,12 @@ Message BuildApplyStep(cluster_log::LogIndex index, bool is_prepared_batch) {
 Coordinator::Coordinator(Context& context, Participant& participant)
     : context_(context),
       participant_(participant),
+      step_timer_(context.environment.scheduler),
       step_completion_(context.environment.scheduler) {}
 
 void Coordinator::HandleView() {
   queue_.clear();
+  awaited_members_.clear();
   step_completion_.NotifyAll();
 }
 
@@ -58,11 +64,16 @@ void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
   for (const Transaction& transaction : submit.transactions()) {
     queue_.push_back({origin, transaction});
   }
+  // No step of this view begins before this node has applied it.
+  if (!participant_.IsViewApplied() && awaited_members_.empty()) {
+    WatchMembers({context_.environment.self.id});
+  }
   if (commit_task_.IsEmpty()) commit_task_.Spawn(CommitQueuedTransactions());
 }
 
-void Coordinator::HandleStepDone() {
-  if (--awaited_member_count_ == 0) step_completion_.NotifyAll();
+void Coordinator::HandleStepDone(NodeId member) {
+  std::erase(awaited_members_, member);
+  if (awaited_members_.empty()) step_completion_.NotifyAll();
 }
 
 Task<> Coordinator::CommitQueuedTransactions() {
@@ -137,10 +148,35 @@ Task<> Coordinator::CommitGroup(Group group) {
 
 Task<bool> Coordinator::RunStep(const Group& group, Message step) {
   if (!IsCurrent(group)) co_return false;
-  awaited_member_count_ = context_.view.members.size();
+  std::vector<NodeId> members(context_.view.members.size());
+  std::ranges::transform(context_.view.members, members.begin(), &Member::id);
+  WatchMembers(std::move(members));
   for (const Member& member : context_.view.members) context_.SendMessage(member.id, step);
-  while (IsCurrent(group) && awaited_member_count_ > 0) co_await step_completion_.Wait();
+  while (IsCurrent(group) && !awaited_members_.empty()) co_await step_completion_.Wait();
   co_return IsCurrent(group);
+}
+
+void Coordinator::WatchMembers(std::vector<NodeId> members) {
+  awaited_members_ = std::move(members);
+  step_duration_ = {};
+  if (!step_timer_.IsPending())
+    step_timer_.Start(kStepCheckInterval, [this] { CheckStepTimeout(); });
+}
+
+void Coordinator::CheckStepTimeout() {
+  if (awaited_members_.empty()) return;
+  // During an outage of the whole storage, a member that must read the log is not at fault.
+  step_duration_ = context_.lease.IsValid() ? step_duration_ + kStepCheckInterval : Duration();
+  if (step_duration_ > context_.options.step_timeout) {
+    step_duration_ = {};
+    for (const NodeId member : awaited_members_) {
+      context_.environment.logger.warn("a commit makes no progress: generation={} stalled_node={}",
+                                       context_.view.generation, member);
+      context_.environment.counters.Increment("persistent.step_stalled");
+      context_.evict_member(context_.view.generation, member);
+    }
+  }
+  step_timer_.Start(kStepCheckInterval, [this] { CheckStepTimeout(); });
 }
 
 // While the group is current, kConflict means that its index exists, and any other error that its

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cluster_log/log_error.h"
 #include "effects/wait_queue.h"
@@ -21,7 +22,7 @@ class Coordinator {
   void HandleView();
   // These take messages of the current generation.
   void HandleSubmit(NodeId origin, const Message::Submit& submit);
-  void HandleStepDone();
+  void HandleStepDone(NodeId member);
 
  private:
   struct Submission {
@@ -43,6 +44,8 @@ class Coordinator {
   Task<> CommitGroup(Group group);
   // Returns true when every member has executed `step`, or false at a new view.
   Task<bool> RunStep(const Group& group, Message step);
+  void WatchMembers(std::vector<NodeId> members);
+  void CheckStepTimeout();
   Task<cluster_log::LogResult<>> AppendGroup(const Group& group);
   void FailGroup(Group& group, const cluster_log::LogError& error);
   void AcknowledgeGroup(Group& group);
@@ -51,7 +54,9 @@ class Coordinator {
   Context& context_;
   Participant& participant_;
   std::deque<Submission> queue_;
-  std::size_t awaited_member_count_ = 0;
+  std::vector<NodeId> awaited_members_;
+  Duration step_duration_{};  // Without a lapse of this node's lease.
+  Timer step_timer_;
   WaitQueue step_completion_;
   TaskScope compaction_task_;
   TaskScope commit_task_;

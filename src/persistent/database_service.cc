@@ -23,7 +23,7 @@ void DatabaseService::HandleMessage(NodeId sender, const Message& message) {
   } else if (message.has_submit()) {
     coordinator_.HandleSubmit(sender, message.submit());
   } else if (message.has_step_done()) {
-    coordinator_.HandleStepDone();
+    coordinator_.HandleStepDone(sender);
   } else if (message.has_acknowledge()) {
     submitter_.HandleAcknowledge(message.acknowledge());
   } else {

@@ -29,6 +29,7 @@ class Participant {
   Task<> WaitUntilReadable(std::string stored_key, Match match);
   // Returns once the store has every batch that precedes the latest view.
   Task<> WaitUntilViewApplied();
+  bool IsViewApplied() const;
 
   // Runs `serialize` off the event loop. The store does not change meanwhile, so commits wait.
   Task<cluster_log::Snapshot> SerializeStore(std::string (*serialize)(const Store&));
@@ -46,7 +47,6 @@ class Participant {
     BatchPointer batch;  // Null for a restore.
   };
 
-  bool IsViewApplied() const;
   Task<> FollowMaster();
   Task<> ExecuteStep(Message step);
   Task<> PrepareBatch(Generation generation, Message::Prepare& prepare);

@@ -11,14 +11,29 @@ constexpr std::uint64_t kMaxBacklogSize = std::uint64_t{256} << 20;
 }  // namespace
 
 Task<Store> ReplicaCache::LoadStore() {
-  auto store = co_await context_.storage.Run(
-      [this](FileSystem& file_system) { return LoadAndVerify(file_system); });
+  tasks_.Spawn(RunLoadJob());
+  Timer timeout(context_.environment.scheduler);
+  timeout.Start(context_.options.replica_load_timeout, [this] { load_completion_.NotifyAll(); });
+  co_await load_completion_.Wait();
+  if (!loaded_store_) {
+    DisableWrites(
+        fmt::format("it has not loaded after {} s", context_.options.replica_load_timeout / 1s));
+    co_return Store();
+  }
+  auto store = *std::exchange(loaded_store_, std::nullopt);
   if (store) co_return std::move(*store);
   context_.environment.logger.warn("rebuilding the local replica from the cluster log: {}",
                                    store.error());
   context_.environment.counters.Increment("persistent.replica_rejected");
   should_discard_ = true;
   co_return Store();
+}
+
+Task<> ReplicaCache::RunLoadJob() {
+  auto store = co_await context_.storage.Run(
+      [this](FileSystem& file_system) { return LoadAndVerify(file_system); });
+  if (!is_disabled_) loaded_store_ = std::move(store);
+  load_completion_.NotifyAll();
 }
 
 Result<Store, std::string> ReplicaCache::LoadAndVerify(FileSystem& file_system) const {

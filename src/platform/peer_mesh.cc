@@ -58,6 +58,11 @@ class PeerMesh::Link final : private Connection::Handler {
   std::optional<Member> GetPeer() const { return peer_; }
   bool IsUnidentified() const { return !peer_ && !destination_; }
 
+  void Reset() {
+    connection_->Abort();
+    Destroy();
+  }
+
  private:
   explicit Link(PeerMesh& mesh) : mesh_(mesh), hello_timer_(mesh.loop_) {
     hello_timer_.Start(kHelloTimeout, [this] { Destroy(); });
@@ -182,6 +187,11 @@ Connection* PeerMesh::FindConnection(Member peer) const {
   const auto entry = established_links_.find(peer.id);
   if (entry == established_links_.end() || entry->second->GetPeer() != peer) return nullptr;
   return entry->second->GetConnection();
+}
+
+void PeerMesh::ResetConnection(NodeId peer) {
+  const auto entry = established_links_.find(peer);
+  if (entry != established_links_.end()) entry->second->Reset();
 }
 
 void PeerMesh::AcceptConnection(UniqueDescriptor socket) {

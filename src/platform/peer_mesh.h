@@ -41,9 +41,14 @@ class PeerMesh {
   // Listens on this node's endpoint and starts to connect.
   Result<void, std::string> Start();
 
+  const std::map<NodeId, Endpoint>& GetEndpoints() const { return options_.endpoints; }
+
   // Both return null while there is no connection. The pointer is valid in the current callback.
   Connection* FindConnection(NodeId peer) const;
   Connection* FindConnection(Member peer) const;
+
+  // Closes the connection to `peer`, if there is one. It is then replaced as after a failure.
+  void ResetConnection(NodeId peer);
 
  private:
   class Link;

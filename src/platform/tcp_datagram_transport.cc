@@ -34,7 +34,7 @@ void TcpDatagramTransport::HandleConnected(Member peer, Connection& connection) 
 }
 
 bool TcpDatagramTransport::HandleFrame(Member peer, std::string_view payload) {
-  receiver_(peer, payload);
+  if (!ignored_peers_[ToInteger(peer.id)]) receiver_(peer, payload);
   return true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <map>
 #include <string>
@@ -25,6 +26,11 @@ class TcpDatagramTransport final : public DatagramTransport, private PeerMesh::H
   void SetReceiver(PeerReceiver receiver) override { receiver_ = std::move(receiver); }
   void Send(NodeId recipient, std::string_view payload) override;
 
+  // While a peer is ignored, its messages are dropped.
+  void SetPeerIgnored(NodeId peer, bool is_ignored) {
+    ignored_peers_[ToInteger(peer)] = is_ignored;
+  }
+
  private:
   void HandleConnected(Member peer, Connection& connection) override;
   bool HandleFrame(Member peer, std::string_view payload) override;
@@ -34,6 +40,7 @@ class TcpDatagramTransport final : public DatagramTransport, private PeerMesh::H
   PeerReceiver receiver_;
   ConnectionLossHandler connection_loss_handler_;
   std::map<NodeId, std::deque<std::string>> unsent_messages_;
+  std::bitset<kMaxNodeCount> ignored_peers_;
   PeerMesh mesh_;
 };
 

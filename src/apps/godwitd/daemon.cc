@@ -78,7 +78,8 @@ class Daemon {
             [this](NodeId peer) { node_.HandleConnectionLoss(peer); }),
         reliable_transport_(
             record_.environment, record_.events,
-            {configuration.cluster_name, credentials.peer_tls, configuration.peer_endpoints}),
+            {configuration.cluster_name, credentials.peer_tls, configuration.peer_endpoints},
+            [this](NodeId peer, bool is_stalled) { HandleLinkStall(peer, is_stalled); }),
         address_backend_(CreateAddressBackend(configuration)),
         replica_(configuration.state_directory),
         cryptography_(credentials.cluster_secret),
@@ -136,6 +137,12 @@ class Daemon {
     address_backend_->AddPort(port, [&server](platform::UniqueDescriptor socket) {
       server.AcceptConnection(std::move(socket));
     });
+  }
+
+  // Without the peer's heartbeats, membership treats the stall as a partition: it evicts one of the
+  // two nodes, and does not readmit it until the link recovers.
+  void HandleLinkStall(NodeId peer, bool is_stalled) {
+    control_.events.Post([=, this] { datagram_transport_.SetPeerIgnored(peer, is_stalled); });
   }
 
   void ExitOnError(const Result<void, std::string>& result) {

@@ -11,7 +11,8 @@ DatabaseNode::DatabaseNode(simulation::Simulation& simulation, NodeId id, Replic
       dispatcher(process.GetEnvironment(), process.GetReliableTransport()),
       service({process.GetEnvironment(), process.GetStorage(), lease, replica, kClusterDirectory,
                dispatcher.ConnectModule<Message>(proto::PeerEnvelope::PERSISTENT, &service),
-               [this](std::string reason) { refusal_reason = std::move(reason); }},
+               [this](std::string reason) { refusal_reason = std::move(reason); },
+               [this](Generation, NodeId member) { eviction_requests.push_back(member); }},
               options),
       administration(process.GetEventLoop(), service) {}
 

@@ -35,6 +35,7 @@ struct DatabaseNode {
   membership::Lease lease;
   node::PeerDispatcher dispatcher;
   std::string refusal_reason;
+  std::vector<NodeId> eviction_requests;
   DatabaseService service;
   Administration administration;
 };

@@ -190,5 +190,43 @@ TEST_F(CrashAtEachStepTest, NothingThatWasVisibleIsLostInAPowerLoss) {
   EXPECT_GT(step, 30);
 }
 
+TEST_F(CommitFailureTest, TheMasterEvictsAMemberThatDoesNotAnswer) {
+  simulation.GetNetwork().HoldLink(NodeId{0}, NodeId{2});
+  CommitFuture commit = StartCommit(1, BuildPut("key", "value"));
+  simulation.RunFor(29s);
+  EXPECT_THAT(GetNode(0).eviction_requests, testing::IsEmpty());
+  simulation.RunFor(2s);
+  EXPECT_THAT(GetNode(0).eviction_requests, testing::ElementsAre(NodeId{2}));
+  PublishView({0, 1});
+  EXPECT_TRUE(WaitForResult(commit));
+}
+
+TEST_F(CommitFailureTest, AMasterThatCannotCatchUpEvictsItselfOnlyUnderALease) {
+  DatabaseNode& master = StartNode(0, /*lease_duration=*/3s);
+  simulation.StallStorage(NodeId{0});
+  PublishView({0, 1, 2});
+  const CommitFuture commit = StartCommit(1, BuildPut("key", "value"));
+  simulation.RunFor(60s);
+  EXPECT_THAT(master.eviction_requests, testing::IsEmpty());
+  master.lease.ExtendTo(master.process.GetEventLoop().GetTime() + 60s);
+  simulation.RunFor(31s);
+  EXPECT_THAT(master.eviction_requests, testing::ElementsAre(NodeId{0}));
+}
+
+TEST_F(CommitFailureTest, ANodeWhoseReplicaNeverLoadsStartsFromTheLog) {
+  PutValue("key", "old");
+  simulation.RunFor(1s);
+  // The job that loads the replica then reads this entry, to verify the replica's position.
+  const auto stall = simulation.StallStorage([path = GetLatestBatchPath()](const FileCall& call) {
+    return call.caller.id == NodeId{2} && call.path == path;
+  });
+  DatabaseNode& node = RejoinNode(2);
+  ASSERT_TRUE(
+      simulation.RunUntil([&] { return node.GetCount("persistent.replica_disabled") == 1; }, 11s));
+  simulation.EndStall(stall);
+  PutValue("other", "new");
+  EXPECT_EQ(ReadValue(2, "key"), "old");
+}
+
 }  // namespace
 }  // namespace godwit::persistent

@@ -37,7 +37,15 @@ struct Peer {
   std::vector<std::string> messages;
 };
 
-using ReliablePeer = Peer<TcpReliableTransport>;
+struct ReliablePeer : Peer<TcpReliableTransport> {
+  ReliablePeer(EventLoop& loop, NodeId id, PeerMeshOptions options, LinkLimits limits = {})
+      : Peer(
+            loop, id, std::move(options), [this](NodeId, bool state) { is_stalled = state; },
+            limits) {}
+
+  bool is_stalled = false;
+};
+
 using DatagramPeer = Peer<TcpDatagramTransport>;
 
 constexpr NodeId kFirst{0};
@@ -192,6 +200,26 @@ TEST_F(TransportTest, DropsDatagramsWhileOutputIsQueued) {
   first.transport.Send(kSecond, "last");
   ASSERT_TRUE(WaitForMessages(second, 3));
   EXPECT_EQ(second.messages[2], "last");
+}
+
+TEST_F(TransportTest, ReportsAStallUntilThePeerConnects) {
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst), {.check_interval = 20ms});
+  ASSERT_TRUE(RunUntil(loop, [&] { return first.is_stalled; }));
+  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
+  EXPECT_TRUE(RunUntil(loop, [&] { return !first.is_stalled; }));
+}
+
+TEST_F(TransportTest, AnOverflowFreesTheQueueAndStallsTheLink) {
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst),
+                     {.check_interval = 20ms, .max_queued_byte_count = 10});
+  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
+  for (const char* message : {"queued", "overflow", "later"})
+    first.transport.Send(second.self, message);
+  EXPECT_EQ(first.transport.GetUnacknowledgedMessageCount(), 0);
+  ASSERT_TRUE(RunUntil(
+      loop, [&] { return first.counters.GetCount("transport.connection_established") >= 3; }));
+  EXPECT_TRUE(first.is_stalled);
+  EXPECT_THAT(second.messages, ElementsAre());
 }
 
 }  // namespace

@@ -144,10 +144,12 @@ int RunCommand(const CommandLine& command_line, FailureCommand failure) {
   const FailureLayout layout(
       command_line.options, static_cast<std::uint32_t>(nodes.size()),
       static_cast<std::uint32_t>(std::distance(nodes.begin(), victim_entry)));
-  const auto workload = MakeFailureWorkload(
-      command_line.options, layout,
-      failure.signal_number == 0 ? nullptr
-                                 : MakeSignalSender(configuration, *victim, failure.signal_number));
+  FailureActions actions{
+      .query_recoveries = [&] { return QueryRecoveries(configuration, status.generation()); }};
+  if (failure.signal_number != 0) {
+    actions.inject_fault = MakeSignalSender(configuration, *victim, failure.signal_number);
+  }
+  const auto workload = MakeFailureWorkload(command_line.options, layout, std::move(actions));
   return MeasureWorkload(command_line, configuration, *workload);
 }
 

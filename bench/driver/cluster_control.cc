@@ -3,6 +3,7 @@
 #include <cstring>
 #include <fstream>
 
+#include <boost/json/value.hpp>
 #include <fmt/format.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -15,14 +16,14 @@
 namespace godwit::bench {
 namespace {
 
-proto::AdminResponse SendAdminRequest(const client::Configuration& configuration,
-                                      const proto::AdminRequest& request) {
+Result<proto::AdminResponse, std::string> SendAdminRequest(
+    const client::Configuration& configuration, const proto::AdminRequest& request) {
   platform::EventLoop loop;
   const auto session = client::RunTask(loop, ConnectSession(loop, configuration));
   const auto response = client::RunTask(loop, session->SendAdminRequest(request));
   if (!response) {
-    ExitWithError(fmt::format("cannot query the cluster: {} {}",
-                              GetStatusName(response.error().status), response.error().message));
+    return Fail(fmt::format("cannot query the cluster: {} {}",
+                            GetStatusName(response.error().status), response.error().message));
   }
   return *response;
 }
@@ -32,7 +33,30 @@ proto::AdminResponse SendAdminRequest(const client::Configuration& configuration
 proto::ClusterStatusResponse QueryClusterStatus(const client::Configuration& configuration) {
   proto::AdminRequest request;
   request.mutable_cluster_status();
-  return SendAdminRequest(configuration, request).cluster_status();
+  const auto response = SendAdminRequest(configuration, request);
+  if (!response) ExitWithError(response.error());
+  return response->cluster_status();
+}
+
+boost::json::array QueryRecoveries(const client::Configuration& configuration,
+                                   std::uint64_t generation) {
+  proto::AdminRequest request;
+  request.mutable_inspect()->set_subject(proto::InspectRequest::RECOVERIES);
+  const auto response = SendAdminRequest(configuration, request);
+  if (!response) {
+    PrintDiagnostic("the results lack the recoveries: " + response.error());
+    return {};
+  }
+  const auto to_array = [](const auto& ids) { return boost::json::array(ids.begin(), ids.end()); };
+  boost::json::array recoveries;
+  for (const auto& recovery : response->inspect().recoveries()) {
+    if (recovery.generation() <= generation) continue;
+    recoveries.push_back({{"removed_nodes", to_array(recovery.removed_node_ids())},
+                          {"added_nodes", to_array(recovery.added_node_ids())},
+                          {"record_count", recovery.record_count()},
+                          {"frozen_ms", ToMilliseconds(recovery.frozen_us() * 1us)}});
+  }
+  return recoveries;
 }
 
 Callback MakeSignalSender(const client::Configuration& configuration,

@@ -13,6 +13,11 @@ namespace godwit::bench {
 
 proto::ClusterStatusResponse QueryClusterStatus(const client::Configuration& configuration);
 
+// Describes the recoveries that ended in a generation after `generation`. A failure is only
+// printed, because exiting would discard the run's other results.
+boost::json::array QueryRecoveries(const client::Configuration& configuration,
+                                   std::uint64_t generation);
+
 // Returns a function that sends `signal_number` to the process of `node`, which must be on this
 // host.
 Callback MakeSignalSender(const client::Configuration& configuration,

@@ -19,8 +19,8 @@ constexpr OpenMode kVerificationMode{kReadAccess, kAllAccess};
 
 class FailureWorkload : public TimedWorkload {
  public:
-  FailureWorkload(const WorkloadOptions& options, FailureLayout layout, Callback inject_fault)
-      : TimedWorkload(options), layout_(layout), inject_fault_(std::move(inject_fault)) {}
+  FailureWorkload(const WorkloadOptions& options, FailureLayout layout, FailureActions actions)
+      : TimedWorkload(options), layout_(layout), actions_(std::move(actions)) {}
 
   PathId GetPathCount() const override { return first_record_path_ + options_.record_count; }
 
@@ -100,6 +100,7 @@ class FailureWorkload : public TimedWorkload {
 
   void AddResults(const Measurement& measurement, boost::json::object& report) const override {
     AddFailureResults(measurement, layout_, FindFaultTime(measurement), report);
+    report["recoveries"] = actions_.query_recoveries();
     if (options_.record_count == 0) return;
     const auto count_records = [&](Status status) {
       return std::ranges::count_if(measurement.history, [&](const Operation& operation) {
@@ -135,9 +136,9 @@ class FailureWorkload : public TimedWorkload {
          time = Clock::now() + kPollPeriod) {
       co_await client.SleepUntil(time);
       co_await client.Echo();
-      if (inject_fault_ && Clock::now() >= interval.start + options_.duration / 5) {
+      if (actions_.inject_fault && Clock::now() >= interval.start + options_.duration / 5) {
         injection_time_[0] = Clock::now();
-        std::exchange(inject_fault_, nullptr)();
+        std::exchange(actions_.inject_fault, nullptr)();
       }
     }
     co_await client.Unlock(handle, kContendedRange);
@@ -206,7 +207,7 @@ class FailureWorkload : public TimedWorkload {
   }
 
   FailureLayout layout_;
-  Callback inject_fault_;
+  FailureActions actions_;
   std::unique_ptr<Workload> office_ = MakeOfficePeak(options_);
   std::unique_ptr<DataSet> records_ = MakeHold(options_.record_count, layout_.node_count);
   PathId contended_path_ = office_->GetPathCount();
@@ -248,8 +249,8 @@ std::uint32_t FailureLayout::GetNodeIndex(std::uint32_t client) const {
 }
 
 std::unique_ptr<Workload> MakeFailureWorkload(const WorkloadOptions& options, FailureLayout layout,
-                                              Callback inject_fault) {
-  return std::make_unique<FailureWorkload>(options, layout, std::move(inject_fault));
+                                              FailureActions actions) {
+  return std::make_unique<FailureWorkload>(options, layout, std::move(actions));
 }
 
 }  // namespace godwit::bench

@@ -35,9 +35,14 @@ struct FailureLayout {
   std::uint32_t record_holder_count;  // A multiple of node_count.
 };
 
-// `inject_fault` runs once, in a worker. Requires: layout.node_count >= 2.
+struct FailureActions {
+  Callback inject_fault;  // Optional. Runs once, in a worker.
+  Function<boost::json::array() const> query_recoveries;
+};
+
+// Requires: layout.node_count >= 2.
 std::unique_ptr<Workload> MakeFailureWorkload(const WorkloadOptions& options, FailureLayout layout,
-                                              Callback inject_fault);
+                                              FailureActions actions);
 
 // Adds the times that the clients saw from `fault_time` on. Without it, no node failed.
 void AddFailureResults(const Measurement& measurement, const FailureLayout& layout,

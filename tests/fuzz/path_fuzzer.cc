@@ -1,0 +1,42 @@
+// Checks that no accepted path can leave its share, and that letter case affects no comparison.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "base/check.h"
+#include "files/names.h"
+
+namespace godwit::files {
+namespace {
+
+void CheckName(std::string_view name, std::string_view pattern) {
+  GODWIT_CHECK(IsValidName(name) && name != "." && name != ".." &&
+                   name.find_first_of(std::string_view("\\:\0", 3)) == std::string_view::npos,
+               "a normalized path has name={:?}", name);
+  const std::string folded = FoldName(name);
+  GODWIT_CHECK(FoldName(folded) == folded && HashName(folded) == HashName(name) &&
+                   IsReservedName(folded) == IsReservedName(name),
+               "name={:?} is not equivalent to {:?}", name, folded);
+  GODWIT_CHECK(MatchPattern("*", name) && MatchPattern(folded, name) &&
+                   MatchPattern(pattern, folded) == MatchPattern(pattern, name),
+               "name={:?} is matched wrongly; pattern={:?}", name, pattern);
+}
+
+void CheckPath(std::string_view path, std::string_view pattern) {
+  const auto normalized = NormalizePath(path);
+  if (!normalized || normalized->empty()) return;
+  GODWIT_CHECK(NormalizePath(normalized->substr(1)) == normalized,
+               "the normalization of path={:?} is not idempotent", path);
+  for (std::string_view rest = *normalized; !rest.empty(); rest = GetParentPath(rest)) {
+    CheckName(GetLastName(rest), pattern);
+  }
+}
+
+}  // namespace
+}  // namespace godwit::files
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider input(data, size);
+  const std::string pattern = input.ConsumeRandomLengthString(godwit::files::kMaxNameSize);
+  godwit::files::CheckPath(input.ConsumeRemainingBytesAsString(), pattern);
+  return 0;
+}

@@ -1,0 +1,53 @@
+// Executes a sequence of native requests, some of them concurrently, in a session on a simulated
+// cluster. After the logoff, each must have a valid response, and no handle may remain.
+
+#include <fuzzer/FuzzedDataProvider.h>
+#include <google/protobuf/stubs/logging.h>
+
+#include "frontend/native/operations.h"
+#include "frontend/native/responses.h"
+#include "unit/sessions/session_fixture.h"
+
+namespace godwit::frontend::native {
+namespace {
+
+class RequestRunner : private sessions::SessionFixture {
+ public:
+  void RunRequests(FuzzedDataProvider& input) {
+    OpenHandle();
+    std::ignore = TryOpen("rwdt");
+    TaskScope requests;
+    while (input.remaining_bytes() > 0) {
+      requests.Spawn(ServeRequest(input.ConsumeRandomLengthString()));
+      simulation.RunFor(input.ConsumeIntegral<std::uint8_t>() * 20us);
+    }
+    std::ignore = simulation.RunTask(manager.EndSession(session));
+    GODWIT_CHECK(first.service.GetHandleCount() == 0, "a handle outlives the logoff");
+    const bool is_complete = simulation.RunUntil([&] { return requests.IsEmpty(); });
+    GODWIT_CHECK(is_complete, "a request has no response");
+  }
+
+ private:
+  void TestBody() override {}
+
+  Task<> ServeRequest(std::string payload) {
+    Exchange exchange;
+    if (!exchange.GetRequest().ParseFromString(payload)) co_return;
+    const Status status = co_await ExecuteRequest(*session, exchange);
+    std::string frame;
+    EncodeResponse(exchange, status, frame);
+    proto::Response response;
+    GODWIT_CHECK(response.ParseFromString(frame.append(exchange.GetResponseData())),
+                 "the response to {} is malformed", exchange.GetRequest().ShortDebugString());
+  }
+};
+
+}  // namespace
+}  // namespace godwit::frontend::native
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const google::protobuf::LogSilencer silencer;
+  FuzzedDataProvider input(data, size);
+  godwit::frontend::native::RequestRunner().RunRequests(input);
+  return 0;
+}

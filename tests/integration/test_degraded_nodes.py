@@ -1,0 +1,79 @@
+"""Nodes that run but cannot serve: their storage is not mounted, or a peer link is stalled."""
+
+import time
+import tomllib
+
+import pytest
+
+from local_cluster import wait_until
+from protocol.tcp_proxy import TcpProxy
+
+
+def test_start_on_unmounted_storage_fails_at_once_and_names_the_path(start_cluster):
+    cluster = start_cluster(1, restart=True)
+    cluster.stop()
+    storage = cluster.directory / "storage"
+    storage.rename(cluster.directory / "unmounted")
+    storage.mkdir()
+    with pytest.raises(AssertionError, match="(?s)node 0 exited.*storage/cluster.*mounted"):
+        cluster.start_node(0)
+    assert not list(storage.iterdir())
+
+
+def test_a_refusing_node_is_restarted_at_growing_intervals(start_cluster, connect):
+    cluster = start_cluster(1, restart=True)
+    log_directory = cluster.directory / "storage" / "cluster" / "log"
+    contents = {path: path.read_bytes() for path in log_directory.iterdir()}
+    for path in contents:
+        path.write_bytes(b"damaged")
+    cluster.kill_node(0)
+    time.sleep(8)
+    # The intervals are 2, 4 and 8 s.
+    log_text = next(cluster.directory.glob("nodes/0/*.log")).read_text()
+    assert 1 <= log_text.count("exit_code=1\n") <= 3
+    for path, content in contents.items():
+        path.write_bytes(content)
+    wait_until(lambda: cluster.run_cli("status", check=False).returncode == 0)
+    connect(cluster).mkdir("data", "directory")
+
+
+@pytest.fixture
+def peer_proxies(fresh_cluster, exit_stack):
+    """Proxies on node 2's connections to the other nodes' peer addresses, without heartbeats."""
+    fresh_cluster.stop()
+    [path] = fresh_cluster.directory.glob("nodes/2/*.toml")
+    text = path.read_text()
+    proxies = []
+    for node in tomllib.loads(text)["nodes"][:2]:
+        host, _, port = node["peer_address"].rpartition(":")
+        proxies.append(TcpProxy((host, int(port))))
+        exit_stack.callback(proxies[-1].close)
+        text = text.replace(node["peer_address"], f"127.0.0.1:{proxies[-1].port}")
+    fresh_cluster.start_node(0)
+    fresh_cluster.start_node(1)
+    path.write_text(text)
+    fresh_cluster.start_node(2)
+    return proxies
+
+
+def test_a_peer_connection_that_delivers_nothing_is_replaced(fresh_cluster, peer_proxies, connect):
+    session = connect(fresh_cluster, 0)
+    generation = fresh_cluster.get_status()["generation"]
+    peer_proxies[0].drop_responses()
+    session.commit("test", put={b"key": b"value"})
+    assert any(relay.has_dropped_response for relay in peer_proxies[0].relays)
+    assert fresh_cluster.get_status()["generation"] == generation
+
+
+def test_a_node_without_peer_links_is_evicted_and_stays_out(fresh_cluster, peer_proxies, connect):
+    session = connect(fresh_cluster, 0)
+    for proxy in peer_proxies:
+        proxy.close()
+        proxy.reset_connections()
+    start_time = time.monotonic()
+    session.commit("test", put={b"key": b"value"})
+    assert time.monotonic() - start_time < 20  # The timeout of a commit's step is 30 s.
+    status = session.administer("cluster_status")
+    assert [node.id for node in status.nodes if node.state == "active"] == [0, 1]
+    time.sleep(5)
+    assert session.administer("cluster_status").generation == status.generation

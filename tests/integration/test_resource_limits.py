@@ -1,0 +1,95 @@
+"""A node that runs short of descriptors or space, or gets many connections at once."""
+
+import multiprocessing
+import resource
+import subprocess
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import pytest
+
+import godwit
+from local_cluster import LocalCluster, run_program
+from protocol.raw_client import RawClient
+
+CLIENT_COUNT = 1250
+
+
+@pytest.fixture
+def small_directory(tmp_path):
+    """A file system of 16 MiB."""
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", tmp_path]).returncode:
+        pytest.skip("mounting a tmpfs needs root")
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def test_logoff_saves_more_files_than_the_node_has_descriptors(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.stop()
+    run_program("godwit", "cluster", "start", "--nodes=1", "--no-restart",
+                "--dir", cluster.directory,
+                preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)))
+    connect(cluster).mkdir("data", "new")
+    client = RawClient(cluster).log_on()
+    for index in range(3000):
+        handle_id = client.open_file(f"new/{index}").open.handle_id
+        client.call(write={"handle_id": handle_id}, data=b"%d" % index)
+    client.call(logoff={})
+    for index in range(3000):
+        assert (cluster.share_directory / f"new/{index}").read_text() == str(index)
+
+
+def test_full_storage_refuses_changes_and_costs_no_lock(small_directory, exit_stack, connect):
+    cluster = LocalCluster(small_directory / "cluster")
+    exit_stack.callback(cluster.stop)
+    exit_stack.callback(cluster.print_logs)
+    cluster.start()
+    session, other_session = connect(cluster, 0), connect(cluster, 1)
+    session.commit("test", put={b"key": b"old"})
+    handle = session.open("data", "large", access="rw", share_mode="", disposition="create")
+    with pytest.raises(godwit.Error) as write_error:
+        handle.write(0, bytes(20 << 20))
+    with pytest.raises(godwit.Error) as commit_error:
+        session.commit("test", put={b"key": bytes(100_000)})
+    assert write_error.value.status == commit_error.value.status == godwit.Status.DISK_FULL
+
+    time.sleep(4)  # Longer than a lease.
+    with pytest.raises(godwit.SharingViolation):
+        other_session.open("data", "large")
+    handle.truncate(0)
+    other_session.commit("test", compare={b"key": b"old"}, put={b"key": b"new"})
+    cluster.stop()
+    cluster.start()
+    assert connect(cluster, 2).get("test", b"key") == b"new"
+
+
+def reconnect_clients(cluster):
+    """Logs on CLIENT_COUNT clients at once, resets their connections, and resumes them at once."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        clients = list(pool.map(lambda _: RawClient(cluster).log_on(), range(CLIENT_COUNT)))
+
+        def resume_session(client):
+            client.reset_connection()
+            return RawClient(cluster).resume_session(client)
+
+        return len(list(pool.map(resume_session, clients)))
+
+
+def test_locks_are_served_while_1250_clients_reconnect(fresh_cluster, connect):
+    generation = fresh_cluster.get_status()["generation"]
+    # In another process, the clients do not compete with this thread for the interpreter lock.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        handle = connect(fresh_cluster, 0).open("data", "file", access="rw", disposition="create")
+        resumed_count = pool.submit(reconnect_clients, fresh_cluster)
+        latencies = []
+        while not resumed_count.done():
+            start_time = time.monotonic()
+            handle.lock(0, 1)
+            handle.unlock(0, 1)
+            latencies.append(time.monotonic() - start_time)
+    assert resumed_count.result() == CLIENT_COUNT
+    assert max(latencies) < 1.0
+    assert fresh_cluster.get_status()["generation"] == generation

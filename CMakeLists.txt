@@ -29,6 +29,7 @@ set(GODWIT_MODULES
   addresses
   files
   sessions
+  inspection
   node
   platform
   frontend

@@ -23,6 +23,7 @@ class AddressService {
 
   // Returns the addresses assigned to `node`, as far as this node knows.
   std::vector<std::string> ListAddresses(NodeId node) const;
+  const std::map<std::string, NodeId>& GetHomeNodes() const { return options_.home_nodes; }
 
  private:
   const Options options_;

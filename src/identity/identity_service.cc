@@ -74,6 +74,19 @@ Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::
                        .credentials = {uid, share->gid()}};
 }
 
+Task<std::optional<proto::ShareEntry>> IdentityService::FindShare(std::string name) {
+  co_return (co_await registry_.ReadRecords()).FindRecord(kShares, name);
+}
+
+Task<std::vector<proto::ShareEntry>> IdentityService::ListShares() {
+  std::vector<proto::ShareEntry> shares;
+  (co_await registry_.ReadRecords()).ScanRecords(kShares, "", [&](proto::ShareEntry share) {
+    shares.push_back(std::move(share));
+    return true;
+  });
+  co_return shares;
+}
+
 Task<bool> IdentityService::IsAdministrator(const User& user) {
   const auto record = FindUser(co_await registry_.ReadRecords(), user);
   co_return record.has_value() && record->is_administrator();

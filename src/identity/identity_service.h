@@ -39,6 +39,9 @@ class IdentityService {
   // Fails with kBadNetworkName or kAccessDenied.
   Task<Result<ShareGrant>> AuthorizeShare(const User& user, std::string share_name);
 
+  Task<std::optional<proto::ShareEntry>> FindShare(std::string name);
+  Task<std::vector<proto::ShareEntry>> ListShares();
+
   Task<bool> IsAdministrator(const User& user);
 
   // Requires: IsIdentityRequest(request), and the caller has authorized the user.

@@ -26,6 +26,10 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_confirm_dead())
     co_return co_await cluster_.ConfirmDeath(request.confirm_dead().node_id());
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
+  if (request.has_inspect()) co_return co_await inspector_->InspectCluster(request.inspect());
+  if (request.has_force_close()) {
+    co_return co_await inspector_->ForceClose(user, request.force_close());
+  }
   co_return co_await databases_.ExecuteRequest(request);
 }
 

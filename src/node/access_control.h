@@ -3,6 +3,7 @@
 #include <string>
 
 #include "identity/identity_service.h"
+#include "inspection/inspector.h"
 #include "node/cluster_administration.h"
 #include "persistent/administration.h"
 #include "sessions/access_policy.h"
@@ -13,9 +14,10 @@ namespace godwit::node {
 // to the modules that serve them.
 class AccessControl final : public sessions::AccessPolicy {
  public:
+  // `inspector` may still be under construction.
   AccessControl(identity::IdentityService& identities, persistent::Administration& databases,
-                ClusterAdministration& cluster)
-      : identities_(identities), databases_(databases), cluster_(cluster) {}
+                ClusterAdministration& cluster, inspection::Inspector* inspector)
+      : identities_(identities), databases_(databases), cluster_(cluster), inspector_(inspector) {}
 
   Task<Result<sessions::User>> Authenticate(std::string name, std::string password) override;
   Task<Result<files::TreeOptions>> AuthorizeShare(const sessions::User& user,
@@ -28,6 +30,7 @@ class AccessControl final : public sessions::AccessPolicy {
   identity::IdentityService& identities_;
   persistent::Administration& databases_;
   ClusterAdministration& cluster_;
+  inspection::Inspector* inspector_;
 };
 
 }  // namespace godwit::node

@@ -9,6 +9,7 @@ using proto::PeerEnvelope;
 Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options)
     : control_loop_(std::move(control_loop)),
       environment_(record_loop.environment),
+      handle_recovery_(record_loop.handle_recovery),
       membership_(control_loop_.environment, options.membership, control_loop_.storage,
                   control_loop_.transport, control_loop_.host, environment_.scheduler,
                   CreateMembershipListener()),
@@ -43,13 +44,25 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              options.files),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, options.smb),
-      access_control_(identities_, database_administration_, administration_),
+      access_control_(identities_, database_administration_, administration_, &inspector_),
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = std::bind_front(
                      &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
-                 .is_frozen = [this] { return records_.IsFrozen(); }}) {
+                 .is_frozen = [this] { return records_.IsFrozen(); }}),
+      inspector_(
+          {environment_, record_loop.storage, records_, recovery_, addresses_, identities_, files_,
+           sessions_},
+          dispatcher_.ConnectModule<inspection::Message>(PeerEnvelope::INSPECTION, &inspector_),
+          options.membership.cluster_directory, record_loop.diagnose_host) {
   control_loop_.environment.scheduler.Post([this] { membership_.Start(); });
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
+}
+
+Statistics Node::GetStatistics() {
+  return {.session_count = sessions_.GetSessionCount(),
+          .handle_count = files_.GetHandleCount(),
+          .record_count = records_.GetRouter().GetStore().GetSize(),
+          .address_count = addresses_.ListAddresses(environment_.self.id).size()};
 }
 
 void Node::HandleView(const cluster_log::View& view) {
@@ -58,6 +71,7 @@ void Node::HandleView(const cluster_log::View& view) {
   addresses_.HandleView(view);
   databases_.HandleView(view);
   files_.HandleView(view);
+  inspector_.HandleView(view);
   sessions_.HandleView(view);
   recovery_.ReportClaims();
   dispatcher_.DeliverHeldMessages();
@@ -85,6 +99,7 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
   handlers.on_thawed = [this, &control_scheduler](Generation generation) {
     thawed_generation_ = generation;
     control_scheduler.Post([=, this] { membership_.HandleRecoveryCompletion(generation); });
+    if (handle_recovery_) environment_.scheduler.Post(handle_recovery_);
   };
   return handlers;
 }

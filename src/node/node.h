@@ -5,6 +5,7 @@
 
 #include "addresses/address_service.h"
 #include "files/file_service.h"
+#include "inspection/inspector.h"
 #include "membership/lease.h"
 #include "membership/membership.h"
 #include "node/access_control.h"
@@ -45,6 +46,16 @@ struct RecordLoop {
   persistent::Replica& replica;
   identity::Cryptography& cryptography;
   addresses::Backend* address_backend = nullptr;  // Required if there are public addresses.
+  // Both can be null.
+  inspection::HostDiagnoser diagnose_host;
+  std::function<void()> handle_recovery;
+};
+
+struct Statistics {
+  std::size_t session_count = 0;
+  std::size_t handle_count = 0;
+  std::size_t record_count = 0;
+  std::size_t address_count = 0;
 };
 
 // All state machines of one incarnation, as both the daemon and the simulator run them.
@@ -62,6 +73,9 @@ class Node {
   // lease.
   bool IsServing() const { return !records_.IsFrozen() && lease_.IsValid(); }
 
+  Statistics GetStatistics();
+  const cluster_log::View& GetView() const { return inspector_.GetView(); }
+
   // The generation of the latest completed recovery; zero until the node has joined.
   Generation GetThawedGeneration() const { return thawed_generation_; }
 
@@ -78,6 +92,7 @@ class Node {
 
   ControlLoop control_loop_;
   Environment environment_;
+  std::function<void()> handle_recovery_;
   Generation thawed_generation_{};
   membership::Membership membership_;
   membership::Lease lease_;
@@ -92,6 +107,7 @@ class Node {
   ClusterAdministration administration_;
   AccessControl access_control_;
   sessions::SessionManager sessions_;
+  inspection::Inspector inspector_;
   TaskScope tasks_;
 };
 

@@ -2,7 +2,9 @@
 
 #include <thread>
 
+#include <boost/json/serialize.hpp>
 #include <spdlog/async.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include "platform/clock.h"
@@ -13,14 +15,37 @@ namespace {
 constexpr std::size_t kMaxQueuedLineCount = 2048;
 constexpr Duration kDrainTimeout = 200ms;
 
+// Formats the message as a JSON string.
+class JsonMessageFlag final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm& /*time*/,
+              spdlog::memory_buf_t& output) override {
+    output.append(boost::json::serialize(
+        boost::json::string_view(message.payload.data(), message.payload.size())));
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<JsonMessageFlag>();
+  }
+};
+
+std::unique_ptr<spdlog::formatter> CreateFormatter(LogFormat format) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<JsonMessageFlag>('*').set_pattern(
+      format == LogFormat::kJson
+          ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l","node":%n,"message":%*})"
+          : "%Y-%m-%dT%T.%fZ %l node=%n %v");
+  return formatter;
+}
+
 }  // namespace
 
-AsyncLog::AsyncLog(const std::string& name, spdlog::level::level_enum level)
+AsyncLog::AsyncLog(NodeId node, spdlog::level::level_enum level, LogFormat format)
     : writer_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1)),
       logger_(std::make_shared<spdlog::async_logger>(
-          name, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
-          spdlog::async_overflow_policy::overrun_oldest)) {
-  logger_->set_pattern("%Y-%m-%dT%T.%fZ %l %n %v", spdlog::pattern_time_type::utc);
+          std::to_string(ToInteger(node)), std::make_shared<spdlog::sinks::stderr_sink_st>(),
+          writer_, spdlog::async_overflow_policy::overrun_oldest)) {
+  logger_->set_formatter(CreateFormatter(format));
   logger_->set_level(level);
 }
 

@@ -5,13 +5,17 @@
 
 #include <spdlog/async_logger.h>
 
+#include "base/ids.h"
+
 namespace godwit::platform {
+
+enum class LogFormat : std::uint8_t { kText, kJson };
 
 // A log on standard error, written by its own thread. Logging never blocks: while the output is
 // stalled, the oldest queued lines are dropped.
 class AsyncLog {
  public:
-  AsyncLog(const std::string& name, spdlog::level::level_enum level);
+  AsyncLog(NodeId node, spdlog::level::level_enum level, LogFormat format = LogFormat::kText);
 
   spdlog::logger& GetLogger() { return *logger_; }
 

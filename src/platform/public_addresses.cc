@@ -29,11 +29,12 @@ Task<Result<void, std::string>> ListeningBackend::HoldAddress(const std::string&
     listeners.push_back(std::move(*listener));
   }
   listeners_.emplace(address, std::move(listeners));
+  observer_(address, true);
   co_return {};
 }
 
 Task<> ListeningBackend::ReleaseAddress(const std::string& address) {
-  listeners_.erase(address);
+  if (listeners_.erase(address) > 0) observer_(address, false);
   co_return;
 }
 

@@ -25,6 +25,10 @@ class ListeningBackend : public addresses::Backend {
   // Accepts clients at `port` of every held address. Requires: no address is held yet.
   void AddPort(std::uint16_t port, Listener::AcceptHandler handler);
 
+  // `observer` runs when this node starts or stops accepting clients at an address.
+  using Observer = Function<void(const std::string& address, bool is_held)>;
+  void SetObserver(Observer observer) { observer_ = std::move(observer); }
+
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
@@ -40,6 +44,7 @@ class ListeningBackend : public addresses::Backend {
   EventLoop& loop_;
   ConnectionRegistry& registry_;
   std::map<std::uint16_t, Listener::AcceptHandler> handlers_;
+  Observer observer_ = [](const std::string&, bool) {};
   std::map<std::string, std::vector<std::unique_ptr<Listener>>> listeners_;
 };
 

@@ -9,10 +9,13 @@ godwit_add_executable(godwit
     cluster_status.cc
     command.cc
     database_commands.cc
+    diagnostic_commands.cc
+    doctor_commands.cc
     errors.cc
     file_commands.cc
     guarded_process.cc
     id_map_commands.cc
+    inspection.cc
     local_file.cc
     lock_commands.cc
     main.cc
@@ -21,6 +24,8 @@ godwit_add_executable(godwit
     process.cc
     progress_line.cc
     remote_path.cc
+    session_commands.cc
+    session_output.cc
     share_commands.cc
     transfer_commands.cc
     user_commands.cc

@@ -15,5 +15,8 @@ void AddIdMapCommands(Command root);
 void AddShareCommands(Command root);
 void AddDatabaseCommands(Command root);
 void AddBackupCommands(Command database);
+void AddSessionCommands(Command root);
+void AddDiagnosticCommands(Command root);
+void AddDoctorCommands(Command root);
 
 }  // namespace godwit::cli

@@ -8,6 +8,9 @@ void AddCommands(Command root) {
   AddTransferCommands(root);
   AddLockCommands(root);
   AddNodeCommands(root);
+  AddSessionCommands(root);
+  AddDiagnosticCommands(root);
+  AddDoctorCommands(root);
   AddClusterCommands(root);
   AddUserCommands(root);
   AddIdMapCommands(root);

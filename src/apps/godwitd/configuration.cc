@@ -23,15 +23,21 @@ NodeId ReadNodeId(const Setting& setting) {
   return static_cast<NodeId>(setting.GetInteger(0, kMaxNodeCount - 1));
 }
 
+std::vector<std::string> ReadCommand(const Setting& setting) {
+  std::vector<std::string> command;
+  for (const Setting& argument : setting.GetElements()) {
+    command.push_back(command.empty() ? argument.GetPath().string() : argument.GetString());
+  }
+  return command;
+}
+
 void ReadFencing(const Setting& cluster, Configuration& configuration) {
   FencingMethod& method = configuration.node.membership.fencing_method;
   if (const Setting fencing = cluster["fencing"]; fencing.IsPresent()) {
     method = fencing.GetEnumerator<FencingMethod>({"process", "command", "storage"});
   }
   std::vector<std::string>& agent = configuration.host.fence_agent;
-  for (const Setting& argument : cluster["fence_agent"].GetElements()) {
-    agent.push_back(agent.empty() ? argument.GetPath().string() : argument.GetString());
-  }
+  agent = ReadCommand(cluster["fence_agent"]);
   if (method == FencingMethod::kCommand && agent.empty()) {
     cluster["fence_agent"].ReportError("an array of the agent's path and arguments");
   } else if (method != FencingMethod::kCommand && !agent.empty()) {
@@ -136,8 +142,7 @@ BootstrapSettings ReadBootstrap(const Setting& bootstrap) {
 
 void ReadRecords(const Setting& table, records::Options& options) {
   if (const Setting mode = table["migration"]; mode.IsPresent()) {
-    options.migration_mode =
-        mode.GetEnumerator<records::MigrationMode>({"always", "sticky", "adaptive"});
+    options.migration_mode = mode.GetEnumerator<records::MigrationMode>(kMigrationModeNames);
   }
   if (const Setting time = table["pindown_ms"]; time.IsPresent()) {
     options.pindown_time = time.GetMilliseconds();
@@ -146,8 +151,7 @@ void ReadRecords(const Setting& table, records::Options& options) {
 
 void ReadRecovery(const Setting& table, recovery::Options& options) {
   if (const Setting mode = table["selection"]; mode.IsPresent()) {
-    options.selection_mode =
-        mode.GetEnumerator<recovery::SelectionMode>({"centralized", "distributed"});
+    options.selection_mode = mode.GetEnumerator<recovery::SelectionMode>(kSelectionModeNames);
   }
 }
 
@@ -164,6 +168,27 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
   };
   read_requirement(table["signing"], configuration.smb.requires_signing);
   read_requirement(table["encryption"], configuration.smb.requires_encryption);
+}
+
+void ReadHooks(const Setting& table, HookSettings& hooks) {
+  hooks.monitor_command = ReadCommand(table["monitor"]);
+  hooks.event_command = ReadCommand(table["event"]);
+  if (const Setting interval = table["monitor_interval_ms"]; interval.IsPresent()) {
+    hooks.monitor_interval = interval.GetMilliseconds();
+  }
+  if (const Setting timeout = table["timeout_ms"]; timeout.IsPresent()) {
+    hooks.timeout = timeout.GetMilliseconds();
+  }
+}
+
+void ReadMonitoring(const Setting& root, Configuration& configuration) {
+  if (const Setting format = root["log_format"]; format.IsPresent()) {
+    configuration.log_format = format.GetEnumerator<platform::LogFormat>({"text", "json"});
+  }
+  if (const Setting address = root["monitoring"]["address"]; address.IsPresent()) {
+    configuration.monitoring_endpoint = address.GetEndpoint();
+  }
+  ReadHooks(root["hooks"], configuration.hooks);
 }
 
 void ReadTesting(const Setting& table, platform::HostOptions& options) {
@@ -201,6 +226,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   ReadRecords(root["records"], configuration.node.records);
   ReadRecovery(root["recovery"], configuration.node.recovery);
   ReadSmb(root["smb"], configuration);
+  ReadMonitoring(root, configuration);
   ReadTesting(root["testing"], configuration.host);
   if (const auto checked = file->CheckSettings(); !checked) return Fail(checked.error());
   return configuration;

@@ -22,11 +22,28 @@ struct BootstrapSettings {
   std::map<std::string, std::filesystem::path> shares;
 };
 
+// Each command is a program's path and its arguments, or empty.
+struct HookSettings {
+  std::vector<std::string> monitor_command;
+  std::vector<std::string> event_command;
+  Duration monitor_interval = 15s;
+  Duration timeout = 30s;
+};
+
+// The values of records.migration and recovery.selection, by enumerator.
+inline constexpr std::initializer_list<std::string_view> kMigrationModeNames = {"always", "sticky",
+                                                                                "adaptive"};
+inline constexpr std::initializer_list<std::string_view> kSelectionModeNames = {"centralized",
+                                                                                "distributed"};
+
 // One node's configuration file; see docs/configuration.md. Paths are absolute.
 struct Configuration {
   NodeId node_id{};
   std::filesystem::path state_directory;
   spdlog::level::level_enum log_level = spdlog::level::info;
+  platform::LogFormat log_format = platform::LogFormat::kText;
+  std::optional<platform::Endpoint> monitoring_endpoint;
+  HookSettings hooks;
   std::string cluster_name = "godwit";
   std::filesystem::path secret_file;
   // Each has every node.

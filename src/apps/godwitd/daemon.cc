@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "apps/godwitd/instrumentation.h"
+#include "apps/godwitd/monitoring.h"
 #include "apps/godwitd/process_setup.h"
 #include "frontend/native/server.h"
 #include "frontend/smb/server.h"
@@ -68,7 +69,7 @@ class Daemon {
   Daemon(const Configuration& configuration, const NodeCredentials& credentials,
          DescriptorBudget budget)
       : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
-        log_(fmt::format("node={}", self_.id), configuration.log_level),
+        log_(self_.id, configuration.log_level, configuration.log_format),
         control_(self_, log_.GetLogger(), nullptr, platform::ThreadPoolStorage::kMaxThreadCount),
         record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count),
         host_(configuration.host, control_.events, lease_guard_, log_),
@@ -93,8 +94,12 @@ class Daemon {
                .transport = reliable_transport_,
                .replica = replica_,
                .cryptography = cryptography_,
-               .address_backend = address_backend_.get()},
+               .address_backend = address_backend_.get(),
+               .diagnose_host = [this] { return monitoring_.DiagnoseHost(); },
+               .handle_recovery = [this] { monitoring_.GetHooks().HandleRecovery(); }},
               GetNodeOptions(configuration, credentials, budget)),
+        monitoring_({configuration, budget, control_.environment, record_.environment,
+                     record_.events, record_.storage, cryptography_, connection_registry_, node_}),
         native_server_(record_.events, credentials.server_tls, node_.GetSessionManager(),
                        connection_registry_, {.max_connection_count = budget.connection_count}),
         smb_server_(record_.events, node_.GetSessionManager(), connection_registry_,
@@ -108,6 +113,9 @@ class Daemon {
     InstrumentEventLoops(control_.environment, record_.environment);
     ExitOnError(datagram_transport_.Start());
     ExitOnError(reliable_transport_.Start());
+    ExitOnError(monitoring_.Start());
+    address_backend_->SetObserver(
+        std::bind_front(&Hooks::HandleAddressChange, &monitoring_.GetHooks()));
     StartServer(native_server_, client_endpoint_.GetPort());
     if (smb_port_) StartServer(smb_server_, *smb_port_);
     log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
@@ -170,6 +178,7 @@ class Daemon {
   platform::SqliteReplica replica_;
   platform::OpenSslCryptography cryptography_;
   node::Node node_;
+  Monitoring monitoring_;
   frontend::native::Server native_server_;
   frontend::smb::Server smb_server_;
   const std::optional<std::uint16_t> smb_port_;

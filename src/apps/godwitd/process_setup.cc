@@ -39,7 +39,8 @@ Result<DescriptorBudget, std::string> ComputeDescriptorBudget(std::size_t descri
   }
   const std::size_t client_count =
       std::min(descriptor_limit, kMaxUsedDescriptorCount) - reserved_count;
-  return DescriptorBudget{.connection_count = client_count * 6 / 10,
+  return DescriptorBudget{.descriptor_limit = descriptor_limit,
+                          .connection_count = client_count * 6 / 10,
                           .idle_file_count = client_count / 4,
                           .operation_count = client_count / 20,
                           .job_count = client_count / 10 / kDescriptorCountPerJob};

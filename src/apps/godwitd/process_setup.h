@@ -10,6 +10,7 @@ namespace godwit::daemon {
 // The descriptors that clients can make the daemon hold. The rest is reserved, because a node that
 // cannot open its cluster log loses its lease.
 struct DescriptorBudget {
+  std::size_t descriptor_limit = 0;
   std::size_t connection_count = 0;
   std::size_t idle_file_count = 0;
   std::size_t operation_count = 0;  // Held by file operations between their storage jobs.

@@ -87,6 +87,7 @@ struct ServerContext {
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
   boost::unordered_flat_map<std::uint64_t, ClientConnection*> connections_by_session_id;
   absl::btree_set<ConnectionId> unauthenticated_ids;
+  boost::unordered_flat_map<std::size_t, LatencyHistogram*> latency_histograms;  // By command.
   TaskScope requests;
 };
 

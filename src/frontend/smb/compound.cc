@@ -25,6 +25,20 @@ bool HasResponseBody(Status status) {
          status == kBufferOverflow || status == kBufferTooSmall;
 }
 
+void RecordLatency(ServerContext& server, Command command, Time start_time) {
+  static constexpr std::array kNames = {
+      "negotiate",     "session_setup", "logoff",   "tree_connect", "tree_disconnect",
+      "create",        "close",         "flush",    "read",         "write",
+      "lock",          "ioctl",         "cancel",   "echo",         "query_directory",
+      "change_notify", "query_info",    "set_info", "invalid"};
+  const auto index = std::min<std::size_t>(ToInteger(command), kNames.size() - 1);
+  LatencyHistogram*& histogram = server.latency_histograms[index];
+  if (histogram == nullptr) {
+    histogram = &server.environment.counters.GetRequestLatency("smb", kNames[index]);
+  }
+  histogram->AddSample(server.environment.scheduler.GetTime() - start_time);
+}
+
 // The requests of one frame, and their responses.
 class Compound {
  public:
@@ -62,7 +76,10 @@ class Compound {
       };
       Exchange exchange{connection_, request.header, request.message,
                         chain_,      output_,        send_interim_response};
+      const Time start_time = connection_.GetServer().environment.scheduler.GetTime();
       if (status == Status::kSuccess) status = co_await ExecuteRequest(exchange);
+      if (!is_async)
+        RecordLatency(connection_.GetServer(), request.header.GetCommand(), start_time);
       if (!connection_.IsOpen()) co_return;
       FinishResponse(request, status, is_async);
       if (exchange.preauth_hash != nullptr) {

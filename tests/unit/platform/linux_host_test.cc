@@ -17,7 +17,7 @@ struct TestHost {
 
   EventLoop loop;
   LeaseGuard lease_guard;
-  AsyncLog log{"test", spdlog::level::info};
+  AsyncLog log{NodeId{}, spdlog::level::info};
   LinuxHost host;
 };
 

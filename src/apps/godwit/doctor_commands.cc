@@ -1,0 +1,85 @@
+#include <algorithm>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <fmt/format.h>
+
+#include "apps/godwit/commands.h"
+#include "apps/godwit/inspection.h"
+#include "inspection/report.h"
+
+namespace godwit::cli {
+namespace {
+
+using inspection::MakeProblem;
+using inspection::Problem;
+
+// A node that the other checks could not examine fails this one.
+void CheckNodes(const proto::ClusterStatusResponse& status, Report& report) {
+  constexpr std::string_view kExaminedStates[] = {"active", "draining", "drained"};
+  for (const auto& node : status.nodes()) {
+    const auto add_problem = [&](std::string description, std::string remedy) {
+      *report.add_problems() = MakeProblem(Problem::NODES, static_cast<NodeId>(node.id()),
+                                           std::move(description), std::move(remedy));
+    };
+    if (!node.fencing_error().empty()) {
+      add_problem(
+          fmt::format("it keeps its locks, because fencing fails: {}", node.fencing_error()),
+          fmt::format("power it off, then run `godwit node confirm-dead {}`", node.id()));
+    } else if (std::ranges::count(kExaminedStates, node.state()) == 0) {
+      add_problem(fmt::format("its state is {:?}", node.state()),
+                  "start its daemon; if it does not join, its log names the cause");
+    } else if (std::ranges::count(report.silent_node_ids(), node.id()) > 0) {
+      add_problem("it did not answer", "check its load, its storage mounts and its peer_address");
+    }
+  }
+}
+
+std::string GetCheckName(int check) { return boost::to_lower_copy(Problem::Check_Name(check)); }
+
+void PrintProblemJson(const Report& report) {
+  boost::json::array problems;
+  for (const Problem& problem : report.problems()) {
+    problems.push_back({{"check", GetCheckName(problem.check())},
+                        {"node", problem.node_id()},
+                        {"description", problem.description()},
+                        {"remedy", problem.remedy()}});
+  }
+  PrintReportJson(report, {{"problems", std::move(problems)}});
+}
+
+void PrintChecks(const Report& report) {
+  for (int check = Problem::Check_MIN; check <= Problem::Check_MAX; ++check) {
+    const bool has_failed = std::ranges::count(report.problems(), check, &Problem::check) > 0;
+    fmt::print("{:6}{}\n", has_failed ? "FAIL" : "ok", GetCheckName(check));
+    for (const Problem& problem : report.problems()) {
+      if (problem.check() != check) continue;
+      fmt::print("        node {}: {}\n        fix: {}\n", problem.node_id(), problem.description(),
+                 problem.remedy());
+    }
+  }
+}
+
+CommandTask RunDoctor(Context& context) {
+  auto report = co_await FetchReport(context, MakeInspectRequest(proto::InspectRequest::PROBLEMS));
+  if (!report) co_return Fail(report.error());
+  proto::AdminRequest request;
+  request.mutable_cluster_status();
+  const auto status = co_await context.session.SendAdminRequest(std::move(request));
+  if (!status) co_return Fail(status.error());
+  CheckNodes(status->cluster_status(), *report);
+
+  (context.is_json ? PrintProblemJson : PrintChecks)(*report);
+  if (!report->problems().empty()) context.exit_code = kProblemExitCode;
+  co_return {};
+}
+
+}  // namespace
+
+void AddDoctorCommands(Command root) {
+  root.AddCommand("doctor",
+                  "Check storage, fencing, clocks, certificates, limits and configuration",
+                  "godwit doctor\ngodwit doctor --node 2 --json")
+      .SetAction(RunDoctor);
+}
+
+}  // namespace godwit::cli

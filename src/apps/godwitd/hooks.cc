@@ -1,0 +1,67 @@
+#include "apps/godwitd/hooks.h"
+
+#include "platform/child_process.h"
+
+namespace godwit::daemon {
+
+void Hooks::StartMonitor(Function<void(bool)> set_healthy) {
+  if (configuration_.hooks.monitor_command.empty()) return;
+  monitor_task_.Spawn(MonitorHealth(std::move(set_healthy)));
+}
+
+void Hooks::HandleAddressChange(const std::string& address, bool is_held) {
+  platform::InterfaceAddress details{.prefix_length = 8};
+  details.interface_name = "lo";
+  const auto& addresses = configuration_.interface_addresses;
+  if (addresses.contains(address)) details = addresses.at(address);
+  QueueEvent({is_held ? "takeip" : "releaseip", details.interface_name, address,
+              std::to_string(details.prefix_length)});
+}
+
+void Hooks::HandleRecovery() {
+  if (!std::exchange(has_joined_, true)) QueueEvent({"startup"});
+  QueueEvent({"recovered"});
+}
+
+Task<> Hooks::MonitorHealth(Function<void(bool)> set_healthy) {
+  const Arguments arguments = {"monitor"};
+  while (true) {
+    const auto result = co_await RunHook(configuration_.hooks.monitor_command, arguments);
+    const bool was_healthy = !monitor_error_;
+    monitor_error_ = result ? std::nullopt : std::optional(result.error());
+    if (result.has_value() != was_healthy) {
+      if (result) {
+        environment_.logger.info("this node is healthy");
+      } else {
+        environment_.logger.warn("this node is unhealthy: {}", result.error());
+      }
+      QueueEvent({result ? "healthy" : "unhealthy"});
+      set_healthy(result.has_value());
+    }
+    co_await SleepFor(loop_, configuration_.hooks.monitor_interval);
+  }
+}
+
+void Hooks::QueueEvent(Arguments arguments) {
+  if (configuration_.hooks.event_command.empty()) return;
+  events_.push_back(std::move(arguments));
+  if (event_task_.IsEmpty()) event_task_.Spawn(RunQueuedEvents());
+}
+
+Task<> Hooks::RunQueuedEvents() {
+  for (; !events_.empty(); events_.pop_front()) {
+    const auto result = co_await RunHook(configuration_.hooks.event_command, events_.front());
+    if (result) continue;
+    environment_.counters.Increment("hooks.event_failures");
+    environment_.logger.warn("the hook for event={} failed: {}", events_.front().front(),
+                             result.error());
+  }
+}
+
+Task<Result<void, std::string>> Hooks::RunHook(Arguments command, const Arguments& arguments) {
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  return platform::RunChildProcess(
+      loop_, {.arguments = std::move(command), .timeout = configuration_.hooks.timeout});
+}
+
+}  // namespace godwit::daemon

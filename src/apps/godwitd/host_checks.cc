@@ -1,0 +1,136 @@
+#include "apps/godwitd/host_checks.h"
+
+#include <boost/algorithm/hex.hpp>
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include "inspection/report.h"
+#include "platform/certificates.h"
+#include "platform/system_error.h"
+
+namespace godwit::daemon {
+namespace {
+
+using inspection::MakeProblem;
+using inspection::Problem;
+
+constexpr std::chrono::days kMinCertificateLifetime{30};
+constexpr std::size_t kMinDescriptorLimit = 4096;
+constexpr std::size_t kMaxConnectionUsagePercent = 80;
+
+std::string GetName(std::span<const std::string_view> names, auto enumerator) {
+  return std::string(names[ToInteger(enumerator)]);
+}
+
+std::string DescribeNode(const Configuration& configuration, NodeId id) {
+  std::vector<std::string> addresses = {configuration.peer_endpoints.at(id).ToString(),
+                                        configuration.control_endpoints.at(id).ToString(),
+                                        configuration.client_endpoints.at(id).ToString()};
+  for (const auto& [address, home_node] : configuration.node.addresses.home_nodes) {
+    if (home_node == id) addresses.push_back(address);
+  }
+  return fmt::to_string(fmt::join(addresses, " "));
+}
+
+// Returns the settings that must be equal on all nodes.
+std::map<std::string, std::string> ListSharedSettings(const Configuration& configuration,
+                                                      identity::Cryptography& cryptography) {
+  // For values that can contain a password. It depends on the cluster secret too.
+  const auto compute_digest = [&](const auto& value) {
+    const std::string hash = cryptography.ComputeKeyedHash(fmt::format("doctor {}", value));
+    return "digest " + boost::algorithm::hex_lower(hash.substr(0, 4));
+  };
+  const node::Options& node = configuration.node;
+  std::error_code ignored_error;
+  std::map<std::string, std::string> settings = {
+      {"the program version", GODWIT_VERSION},
+      {"the list of [[nodes]]", fmt::to_string(fmt::join(node.membership.node_ids, ","))},
+      {"cluster.directory",
+       std::filesystem::weakly_canonical(node.membership.cluster_directory, ignored_error)},
+      {"cluster.secret_file", compute_digest("")},
+      {"records.migration", GetName(kMigrationModeNames, node.records.migration_mode)},
+      {"records.pindown_ms", fmt::to_string(node.records.pindown_time / 1ms)},
+      {"recovery.selection", GetName(kSelectionModeNames, node.recovery.selection_mode)},
+      {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""},
+      {"smb.signing", configuration.smb.requires_signing ? "required" : "optional"},
+      {"smb.encryption", configuration.smb.requires_encryption ? "required" : "optional"}};
+  for (const NodeId id : node.membership.node_ids) {
+    settings[fmt::format("the [[nodes]] entry of node {}", id)] = DescribeNode(configuration, id);
+  }
+  if (const platform::HostOptions& host = configuration.host; !host.fence_agent.empty()) {
+    settings["cluster.fence_agent"] = compute_digest(host.fence_agent);
+    settings["nodes.fence_parameters"] = compute_digest(host.fence_parameters);
+  }
+  return settings;
+}
+
+}  // namespace
+
+HostChecks::HostChecks(const Configuration& configuration, DescriptorBudget budget,
+                       identity::Cryptography& cryptography)
+    : configuration_(configuration),
+      budget_(budget),
+      shared_settings_(ListSharedSettings(configuration, cryptography)) {
+  for (const auto& [key, path] :
+       {std::pair("tls.certificate", configuration.tls.certificate),
+        std::pair("tls.ca_certificate", configuration.tls.ca_certificate)}) {
+    if (const auto info = platform::ReadCertificateInfo(path)) {
+      expiry_times_[key] = info->expiry_time;
+    }
+  }
+}
+
+proto::NodeDiagnosis HostChecks::DiagnoseHost(std::size_t connection_count) const {
+  proto::NodeDiagnosis diagnosis;
+  diagnosis.mutable_settings()->insert(shared_settings_.begin(), shared_settings_.end());
+  CheckFencing(diagnosis);
+  CheckCertificates(diagnosis);
+  CheckDescriptors(connection_count, diagnosis);
+  return diagnosis;
+}
+
+// The agent is not run: one that ignores its `action` would power a node off.
+void HostChecks::CheckFencing(proto::NodeDiagnosis& diagnosis) const {
+  const platform::HostOptions& host = configuration_.host;
+  if (!host.fence_agent.empty() && access(host.fence_agent.front().c_str(), X_OK) != 0) {
+    *diagnosis.add_problems() =
+        MakeProblem(Problem::FENCING, configuration_.node_id,
+                    fmt::format("cannot run the fence agent {:?}: {}", host.fence_agent.front(),
+                                platform::DescribeErrno()),
+                    "install it as an executable file, or correct cluster.fence_agent");
+  }
+  if (!host.is_kill_timer_enabled || host.host_id) {
+    *diagnosis.add_problems() =
+        MakeProblem(Problem::FENCING, configuration_.node_id,
+                    "the table [testing] in its configuration weakens fencing",
+                    "remove [testing], and restart the node");
+  }
+}
+
+void HostChecks::CheckCertificates(proto::NodeDiagnosis& diagnosis) const {
+  for (const auto& [key, expiry_time] : expiry_times_) {
+    if (expiry_time - std::chrono::system_clock::now() >= kMinCertificateLifetime) continue;
+    *diagnosis.add_problems() =
+        MakeProblem(Problem::CERTIFICATES, configuration_.node_id,
+                    fmt::format("{} is valid only until {:%FT%TZ}", key,
+                                fmt::gmtime(expiry_time.time_since_epoch() / 1s)),
+                    "install a new certificate, and restart the node");
+  }
+}
+
+void HostChecks::CheckDescriptors(std::size_t connection_count,
+                                  proto::NodeDiagnosis& diagnosis) const {
+  if (budget_.descriptor_limit >= kMinDescriptorLimit &&
+      connection_count * 100 <= budget_.connection_count * kMaxConnectionUsagePercent) {
+    return;
+  }
+  *diagnosis.add_problems() = MakeProblem(
+      Problem::DESCRIPTORS, configuration_.node_id,
+      fmt::format("the limit of {} open files allows {} client connections, of which {} are in use",
+                  budget_.descriptor_limit, budget_.connection_count, connection_count),
+      "raise the hard limit (LimitNOFILE, ulimit -Hn) to 100000 and restart the node, or add "
+      "nodes");
+}
+
+}  // namespace godwit::daemon

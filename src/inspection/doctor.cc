@@ -1,0 +1,196 @@
+#include "inspection/doctor.h"
+
+#include <algorithm>
+
+#include "membership/coherence_proof.h"
+
+namespace godwit::inspection {
+namespace {
+
+using cluster_log::Directory;
+using cluster_log::LogResult;
+using ValueMap = google::protobuf::Map<std::string, std::string>;
+
+constexpr Duration kMaxClockOffset = 1s;
+constexpr char kMountRemedy[] =
+    "mount the same storage at the same path on every node, with coherent caches";
+
+// A node whose value differs from the most common one.
+struct Mismatch {
+  std::string name;
+  NodeId node{};
+  std::string comparison;  // "is X, but Y on node N"
+};
+
+std::vector<Mismatch> FindMismatches(const Poll::Responses& responses,
+                                     const ValueMap& (proto::NodeDiagnosis::*get_values)() const) {
+  std::map<std::string, std::map<std::string, std::vector<NodeId>>> nodes_by_name_and_value;
+  for (const auto& [node, response] : responses) {
+    for (const auto& [name, value] : (response.diagnosis().*get_values)()) {
+      nodes_by_name_and_value[name][value].push_back(node);
+    }
+  }
+  std::vector<Mismatch> mismatches;
+  for (auto& [name, groups] : nodes_by_name_and_value) {
+    const auto get_size = [](const auto& group) { return group.second.size(); };
+    const auto majority = groups.extract(std::ranges::max_element(groups, {}, get_size));
+    for (const auto& [value, nodes] : groups) {
+      const std::string comparison = fmt::format("is {:?}, but {:?} on node {}", value,
+                                                 majority.key(), majority.mapped().front());
+      for (const NodeId node : nodes) mismatches.push_back({name, node, comparison});
+    }
+  }
+  return mismatches;
+}
+
+SystemResult<FileMetadata> ReadDirectoryMetadata(FileSystem& file_system, const std::string& path) {
+  return file_system.OpenRoot(path).and_then([&](Descriptor directory) {
+    return file_system.GetMetadata(*ScopedDescriptor(file_system, directory));
+  });
+}
+
+}  // namespace
+
+template <typename Job, typename Value>
+Task<Value> Doctor::RunProofJob(Job job) {
+  return context_.storage.Run([this, job = std::move(job)](FileSystem& file_system) {
+    return Directory::Open(file_system, cluster_directory_, cluster_log::kIncarnationDirectory)
+        .and_then(job);
+  });
+}
+
+Task<Report> Doctor::FindProblems() {
+  while (examination_) co_await completion_.Wait();
+  examination_.emplace(Examination{});
+  co_await CheckDiagnoses();
+  co_await CheckClocks();
+  co_await CheckCoherence();
+  Report report = std::move(examination_->report);
+  for (const NodeId node : examination_->silent_nodes) report.add_silent_node_ids(ToInteger(node));
+  examination_.reset();
+  completion_.NotifyAll();
+  co_return report;
+}
+
+Task<Poll::Responses> Doctor::AskMembers(Message request) {
+  Poll::Outcome outcome = co_await context_.AskMembers(std::move(request));
+  for (const Member member : outcome.silent_members) examination_->silent_nodes.insert(member.id);
+  co_return std::move(outcome.responses);
+}
+
+void Doctor::AddProblem(Problem::Check check, NodeId node, std::string description,
+                        std::string remedy) {
+  *examination_->report.add_problems() =
+      MakeProblem(check, node, std::move(description), std::move(remedy));
+}
+
+Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
+  proto::NodeDiagnosis diagnosis;
+  if (diagnose_host_) diagnosis = co_await diagnose_host_();
+  for (const proto::ShareEntry& share : co_await context_.identities.ListShares()) {
+    const auto metadata = co_await context_.storage.Run(
+        [&](FileSystem& file_system) { return ReadDirectoryMetadata(file_system, share.path()); });
+    if (metadata) {
+      (*diagnosis.mutable_share_inodes())[share.name()] = fmt::to_string(metadata->inode);
+      continue;
+    }
+    *diagnosis.add_problems() =
+        MakeProblem(Problem::STORAGE, context_.environment.self.id,
+                    fmt::format("cannot open {:?}, the directory of share {:?}: {}", share.path(),
+                                share.name(), std::make_error_code(metadata.error()).message()),
+                    "mount the storage, restore the directory, or remove the share");
+  }
+  co_return diagnosis;
+}
+
+Task<> Doctor::CheckDiagnoses() {
+  Message request;
+  request.set_diagnose(true);
+  const Poll::Responses responses = co_await AskMembers(std::move(request));
+  for (const auto& [node, response] : responses) {
+    examination_->report.mutable_problems()->MergeFrom(response.diagnosis().problems());
+  }
+  for (const Mismatch& mismatch : FindMismatches(responses, &proto::NodeDiagnosis::settings)) {
+    AddProblem(Problem::CONFIGURATION, mismatch.node, mismatch.name + " " + mismatch.comparison,
+               "make it equal on all nodes, and restart those that change");
+  }
+  // A record's key is an inode number, so such nodes would not enforce each other's locks.
+  for (const Mismatch& mismatch : FindMismatches(responses, &proto::NodeDiagnosis::share_inodes)) {
+    AddProblem(Problem::STORAGE, mismatch.node,
+               fmt::format("the inode number of share {:?} {}", mismatch.name, mismatch.comparison),
+               kMountRemedy);
+  }
+}
+
+void Doctor::HandleClockReading(NodeId node, WallTime reading) {
+  if (!examination_) return;
+  examination_->min_clock_offsets[node] = reading - context_.environment.scheduler.GetWallTime();
+}
+
+// A member reads its clock between the request and the response, so delay never looks like offset.
+Task<> Doctor::CheckClocks() {
+  Message request;
+  request.set_read_clock(true);
+  const WallTime request_time = context_.environment.scheduler.GetWallTime();
+  for (const auto& [node, response] : co_await AskMembers(std::move(request))) {
+    const Duration lead = examination_->min_clock_offsets[node];
+    const Duration lag = request_time - WallTime(Duration(response.wall_time()));
+    if (std::max(lead, lag) <= kMaxClockOffset) continue;
+    AddProblem(Problem::CLOCKS, node,
+               fmt::format("the clock is {:.1f} s {} that of node {}",
+                           ToMilliseconds(std::max(lead, lag)) / 1000,
+                           lead > lag ? "ahead of" : "behind", context_.GetNodeId()),
+               "synchronize both hosts with NTP; file times, logs and certificates depend on it");
+  }
+}
+
+// Repeats the proof that admitted this node, against every member.
+Task<> Doctor::CheckCoherence() {
+  const Member self = context_.environment.self;
+  std::map<Member, Descriptor> files;
+  for (const Member peer : std::vector(context_.poll.GetView().members)) {
+    const auto file = co_await RunProofJob([&](const Directory& directory) {
+      return membership::PrepareCoherenceProof(directory, self, peer);
+    });
+    if (!file) {
+      AddProblem(Problem::STORAGE, self.id, file.error().message, "repair the storage");
+      break;
+    }
+    files[peer] = *file;
+  }
+
+  Message request;
+  request.set_write_challenge(ToInteger(self.incarnation));
+  const Poll::Responses responses = co_await AskMembers(std::move(request));
+  for (const auto& [peer, file] : files) {
+    const auto incoherence = co_await RunProofJob([&](const Directory& directory) {
+      return membership::FindIncoherence(directory, self, peer, file);
+    });
+    co_await context_.storage.Run([&](FileSystem& file_system) { file_system.CloseFile(file); });
+    if (!responses.contains(peer.id)) continue;
+    if (const std::string& error = responses.at(peer.id).challenge_error(); !error.empty()) {
+      AddProblem(Problem::STORAGE, peer.id, error, "repair the storage");
+    } else if (!incoherence) {
+      AddProblem(Problem::STORAGE, self.id, incoherence.error().message, "repair the storage");
+    } else if (*incoherence) {
+      AddProblem(Problem::STORAGE, self.id, **incoherence, kMountRemedy);
+    }
+  }
+}
+
+Task<LogResult<>> Doctor::WriteChallenge(Member verifier) {
+  const auto file = co_await RunProofJob([&](const Directory& directory) {
+    return membership::WriteCoherenceChallenge(directory, verifier, context_.environment.self);
+  });
+  if (!file) co_return Fail(file.error());
+  if (*file) tasks_.Spawn(CloseAfterTimeout(**file));
+  co_return {};
+}
+
+// A close can flush the challenge, so it must follow the verifier's read.
+Task<> Doctor::CloseAfterTimeout(Descriptor file) {
+  co_await SleepFor(context_.environment.scheduler, 2 * kResponseTimeout);
+  co_await context_.storage.Run([&](FileSystem& file_system) { file_system.CloseFile(file); });
+}
+
+}  // namespace godwit::inspection

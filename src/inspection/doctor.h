@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "cluster_log/directory.h"
+#include "inspection/context.h"
+
+namespace godwit::inspection {
+
+// Checks what lies outside the state machines: the host and the configuration file.
+using HostDiagnoser = std::function<Task<proto::NodeDiagnosis>()>;
+
+// The checks of `godwit doctor`; see docs/monitoring.md.
+class Doctor {
+ public:
+  // `diagnose_host` can be null.
+  Doctor(Context& context, std::string cluster_directory, HostDiagnoser diagnose_host)
+      : context_(context),
+        cluster_directory_(std::move(cluster_directory)),
+        diagnose_host_(std::move(diagnose_host)),
+        completion_(context.environment.scheduler) {}
+
+  Task<Report> FindProblems();
+
+  // Must be called as soon as a member's answer to `read_clock` arrives.
+  void HandleClockReading(NodeId node, WallTime reading);
+
+  // A member's answers to `diagnose` and `write_challenge`.
+  Task<proto::NodeDiagnosis> DiagnoseNode();
+  Task<cluster_log::LogResult<>> WriteChallenge(Member verifier);
+
+ private:
+  // One run of FindProblems.
+  struct Examination {
+    Report report;
+    std::set<NodeId> silent_nodes;
+    std::map<NodeId, Duration> min_clock_offsets;
+  };
+
+  Task<Poll::Responses> AskMembers(Message request);
+  Task<> CheckDiagnoses();
+  Task<> CheckClocks();
+  Task<> CheckCoherence();
+  Task<> CloseAfterTimeout(Descriptor file);
+  void AddProblem(Problem::Check check, NodeId node, std::string description, std::string remedy);
+
+  template <typename Job, typename Value = std::invoke_result_t<Job, cluster_log::Directory&>>
+  Task<Value> RunProofJob(Job job);
+
+  Context& context_;
+  const std::string cluster_directory_;
+  HostDiagnoser diagnose_host_;
+  std::optional<Examination> examination_;  // One at a time, as they use the same file names.
+  WaitQueue completion_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::inspection

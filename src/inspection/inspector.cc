@@ -1,0 +1,165 @@
+#include "inspection/inspector.h"
+
+#include "files/names.h"
+#include "inspection/force_close.h"
+#include "inspection/node_report.h"
+#include "inspection/report_merge.h"
+
+namespace godwit::inspection {
+namespace {
+
+using persistent::FailRequest;
+using persistent::RequestResult;
+using proto::InspectRequest;
+
+constexpr std::uint32_t kMaxDurationMs = 10'000;
+
+RequestResult<> CheckRequest(const InspectRequest& request) {
+  if (!InspectRequest::Subject_IsValid(request.subject())) {
+    return FailRequest(Status::kNotSupported, "subject={} is unknown",
+                       ToInteger(request.subject()));
+  }
+  if (request.subject() == InspectRequest::RECORD && !request.has_file()) {
+    return FailRequest(Status::kInvalidParameter, "subject=RECORD requires a file");
+  }
+  if (request.duration_ms() > kMaxDurationMs ||
+      (request.subject() == InspectRequest::HOT_FILES && request.duration_ms() == 0)) {
+    return FailRequest(Status::kInvalidParameter, "duration_ms={} is invalid; expected 1 to {}",
+                       request.duration_ms(), kMaxDurationMs);
+  }
+  return {};
+}
+
+// Returns SHARE/PATH in the first share that contains the absolute `path`.
+std::string ConvertToSharePath(std::span<const proto::ShareEntry> shares, const std::string& path) {
+  for (const proto::ShareEntry& share : shares) {
+    if (files::IsAtOrBelow(path, share.path())) {
+      return share.name() + path.substr(share.path().size());
+    }
+  }
+  return path;
+}
+
+}  // namespace
+
+void Inspector::HandleMessage(NodeId sender, const Message& message) {
+  if (!message.has_response()) return tasks_.Spawn(ServeRequest(sender, message));
+  if (const std::int64_t wall_time = message.response().wall_time(); wall_time != 0) {
+    doctor_.HandleClockReading(sender, WallTime(Duration(wall_time)));
+  }
+  context_.poll.HandleResponse(sender, message);
+}
+
+Task<> Inspector::ServeRequest(NodeId sender, Message message) {
+  Message::Response response;
+  if (message.has_query()) {
+    *response.mutable_report() = co_await BuildNodeReport(context_, message.query());
+  } else if (message.has_force_close()) {
+    const auto status = co_await ForceCloseLocally(context_, message.force_close());
+    if (status) response.set_close_status(ToInteger(*status));
+  } else if (message.has_diagnose()) {
+    *response.mutable_diagnosis() = co_await doctor_.DiagnoseNode();
+  } else if (message.has_read_clock()) {
+    response.set_wall_time(context_.environment.scheduler.GetWallTime().time_since_epoch().count());
+  } else if (message.has_write_challenge()) {
+    const auto written =
+        co_await doctor_.WriteChallenge({sender, Incarnation{message.write_challenge()}});
+    if (!written) response.set_challenge_error(written.error().message);
+  }
+  context_.poll.SendResponse(sender, message.request_id(), std::move(response));
+}
+
+Task<sessions::AdminResult> Inspector::InspectCluster(const InspectRequest& request) {
+  auto query = co_await PrepareQuery(request);
+  if (!query) co_return Fail(query.error());
+  proto::AdminResponse response;
+  Report& report = *response.mutable_inspect();
+  if (request.subject() == InspectRequest::PROBLEMS) {
+    report = co_await doctor_.FindProblems();
+  } else {
+    report = co_await CollectReports(std::move(*query));
+  }
+  if (request.subject() == InspectRequest::RECORD && !report.has_record()) {
+    co_return FailRequest(Status::kRetry, "no record exists during a recovery");
+  }
+  co_return response;
+}
+
+Task<RequestResult<Message::Query>> Inspector::PrepareQuery(InspectRequest request) {
+  if (const auto checked = CheckRequest(request); !checked) co_return Fail(checked.error());
+  Message::Query query;
+  if (request.has_file()) {
+    const auto key = co_await FindFileKey(request.file());
+    if (!key) co_return Fail(sessions::AdminError{key.error()});
+    query.set_file_system_id(key->file_system_id);
+    query.set_inode(key->inode);
+  }
+  *query.mutable_request() = std::move(request);
+  co_return query;
+}
+
+// Uses the daemon's credentials: an administrator need not be on the share's access lists.
+Task<Result<records::RecordKey>> Inspector::FindFileKey(const InspectRequest::File& file) {
+  const auto share = co_await context_.identities.FindShare(file.share());
+  if (!share) co_return Fail(Status::kBadNetworkName);
+  const auto tree = co_await context_.files.ConnectTree({.root_path = share->path(),
+                                                         .file_system_id = share->file_system_id(),
+                                                         .is_read_only = true});
+  if (!tree) co_return Fail(tree.error());
+  const auto info = co_await context_.files.StatPath(**tree, file.path());
+  if (!info) co_return Fail(info.error());
+  co_return records::MakeFileKey(share->file_system_id(), info->inode);
+}
+
+Task<Report> Inspector::CollectReports(Message::Query query) {
+  const Duration timeout = kResponseTimeout + query.request().duration_ms() * 1ms;
+  Message message;
+  *message.mutable_query() = std::move(query);
+  Poll::Outcome outcome = co_await context_.AskMembers(std::move(message), timeout);
+
+  std::vector<Report> reports;
+  reports.reserve(outcome.responses.size());
+  for (auto& [node, response] : outcome.responses) {
+    reports.push_back(std::move(*response.mutable_report()));
+  }
+  Report report = MergeReports(reports);
+  for (const Member member : outcome.silent_members) {
+    report.add_silent_node_ids(ToInteger(member.id));
+  }
+  if (report.hot_files().empty()) co_return report;
+  const auto shares = co_await context_.identities.ListShares();
+  for (Report::HotFile& file : *report.mutable_hot_files()) {
+    file.set_path(ConvertToSharePath(shares, file.path()));
+  }
+  co_return report;
+}
+
+Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administrator,
+                                                  const proto::ForceCloseRequest& request) {
+  Message message;
+  *message.mutable_force_close()->mutable_request() = request;
+  message.mutable_force_close()->set_administrator(administrator.name);
+  const Poll::Outcome outcome = co_await context_.AskMembers(std::move(message));
+
+  proto::AdminResponse result;
+  for (const auto& [node, response] : outcome.responses) {
+    if (!response.has_close_status()) continue;
+    const Status status{response.close_status()};
+    if (status == Status::kSuccess) co_return result;
+    if (status == Status::kFileClosed || status == Status::kSessionLost) {
+      co_return FailRequest(Status::kRetry, "the session is moving to another node");
+    }
+    co_return FailRequest(Status::kUnexpectedIoError,
+                          "it is closed, but a storage operation failed: status={}",
+                          GetStatusName(status));
+  }
+  if (outcome.silent_members.empty()) {
+    co_return Fail(sessions::AdminError{Status::kObjectNameNotFound});
+  }
+  for (const Member member : outcome.silent_members) {
+    result.mutable_force_close()->add_silent_node_ids(ToInteger(member.id));
+  }
+  co_return result;
+}
+
+}  // namespace godwit::inspection

@@ -1,0 +1,135 @@
+#include "inspection/node_report.h"
+
+#include <algorithm>
+
+#include "files/activity_profiler.h"
+#include "inspection/report_merge.h"
+#include "inspection/session_report.h"
+
+namespace godwit::inspection {
+namespace {
+
+// Far more than the merged answer has, so that it includes files whose requests are spread evenly.
+constexpr int kMaxHotFileCount = 1000;
+
+// `endpoint` is "192.0.2.1:4455" or "[2001:db8::1]:4455".
+std::string_view GetHost(std::string_view endpoint) {
+  const std::string_view host = endpoint.substr(0, endpoint.rfind(':'));
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
+
+Report ReportAddresses(const Context& context) {
+  std::map<std::string_view, std::uint64_t> session_counts;
+  for (const sessions::SessionPointer& session : context.sessions.ListSessions()) {
+    ++session_counts[GetHost(session->GetAttachment().server_address)];
+  }
+  const auto own_addresses = context.addresses.ListAddresses(context.environment.self.id);
+  Report report;
+  for (const auto& [address, home_node] : context.addresses.GetHomeNodes()) {
+    Report::Address& entry = *report.add_addresses();
+    entry.set_address(address);
+    entry.set_home_node_id(ToInteger(home_node));
+    entry.set_session_count(session_counts[address]);
+    if (std::ranges::count(own_addresses, address) > 0) entry.set_node_id(context.GetNodeId());
+  }
+  return report;
+}
+
+Task<Report> ReportHotFiles(const Context& context, Duration duration) {
+  const auto profile = co_await context.files.GetProfiler().RecordProfile(duration);
+  Report report;
+  for (const auto& [key, activity] : profile) {
+    Report::HotFile& entry = *report.add_hot_files();
+    entry.set_file_system_id(key.file_system_id);
+    entry.set_inode(key.inode);
+    entry.set_path(activity.path);
+    entry.set_open_count(activity.open_count);
+    entry.set_lock_count(activity.lock_count);
+    entry.set_io_count(activity.io_count);
+    entry.add_node_ids(context.GetNodeId());
+  }
+  SelectHottestFiles(report, kMaxHotFileCount);
+  co_return report;
+}
+
+// The location master reports too, because no node has a record while it migrates.
+Report ReportRecord(const Context& context, const records::RecordKey& key) {
+  const records::Router& router = context.records.GetRouter();
+  Report report;
+  if (router.IsFrozen()) return report;
+  Report::Record& entry = *report.mutable_record();
+  entry.set_file_system_id(key.file_system_id);
+  entry.set_inode(key.inode);
+  entry.set_generation(ToInteger(router.GetGeneration()));
+  entry.set_location_master(ToInteger(router.GetLocationMaster(key)));
+  if (const auto* record = router.GetStore().Find(key)) {
+    entry.set_data_master(context.GetNodeId());
+    entry.set_sequence_number(ToInteger(record->sequence_number));
+  } else if (const auto* location = router.GetDirectory().Find(key)) {
+    entry.set_data_master(ToInteger(location->data_master));
+    entry.set_sequence_number(ToInteger(location->sequence_number));
+  }
+  return report;
+}
+
+void DescribeRecovery(const recovery::RecoverySummary& summary, Report::Recovery& entry) {
+  entry.set_generation(ToInteger(summary.view.generation));
+  entry.set_end_time(summary.end_time.time_since_epoch() / 1s);
+  entry.set_record_count(summary.record_count);
+  entry.set_frozen_us(summary.frozen_time / 1us);
+  for (const Duration step_time : summary.step_times) entry.add_step_us(step_time / 1us);
+}
+
+void DescribeCause(const cluster_log::View& previous_view, const cluster_log::View& view,
+                   Report::Recovery& entry) {
+  for (const Member member : previous_view.members) {
+    if (!view.HasMember(member)) entry.add_removed_node_ids(ToInteger(member.id));
+  }
+  for (const Member member : view.members) {
+    if (!previous_view.HasMember(member)) entry.add_added_node_ids(ToInteger(member.id));
+  }
+}
+
+Report ReportRecoveries(const Context& context) {
+  const auto& history = context.recovery.GetHistory();
+  const bool starts_at_join =
+      history.size() == context.environment.counters.GetCount("recovery.completed");
+  Report report;
+  for (std::size_t index = 0; index < history.size(); ++index) {
+    if (index == 0 && !starts_at_join) continue;  // Its cause is no longer known.
+    Report::Recovery& entry = *report.add_recoveries();
+    DescribeRecovery(history[index], entry);
+    if (index == 0) {
+      entry.add_added_node_ids(context.GetNodeId());
+    } else {
+      DescribeCause(history[index - 1].view, history[index].view, entry);
+    }
+  }
+  return report;
+}
+
+}  // namespace
+
+Task<Report> BuildNodeReport(Context& context, const Message::Query& query) {
+  using Request = proto::InspectRequest;
+  const Request& request = query.request();
+  const records::RecordKey key = records::MakeFileKey(query.file_system_id(), query.inode());
+  switch (request.subject()) {
+    case Request::SESSIONS:
+    case Request::HANDLES:
+      co_return co_await ReportSessions(context, request,
+                                        request.has_file() ? std::optional(key) : std::nullopt);
+    case Request::ADDRESSES:
+      co_return ReportAddresses(context);
+    case Request::HOT_FILES:
+      co_return co_await ReportHotFiles(context, request.duration_ms() * 1ms);
+    case Request::RECORD:
+      co_return ReportRecord(context, key);
+    case Request::RECOVERIES:
+      co_return ReportRecoveries(context);
+    default:
+      co_return {};
+  }
+}
+
+}  // namespace godwit::inspection

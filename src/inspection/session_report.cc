@@ -1,0 +1,165 @@
+#include "inspection/session_report.h"
+
+#include <algorithm>
+#include <map>
+
+#include "files/handle.h"
+#include "identity/names.h"
+
+namespace godwit::inspection {
+namespace {
+
+using sessions::HandleId;
+using sessions::Session;
+
+// The handles that one iteration of the event loop examines.
+constexpr std::size_t kSliceSize = 4096;
+
+class SessionSearch {
+ public:
+  SessionSearch(Context& context, const proto::InspectRequest& request,
+                std::optional<records::RecordKey> key)
+      : context_(context), request_(request), key_(key) {}
+
+  Task<Report> BuildPage() {
+    Report report;
+    std::size_t byte_count = 0;
+    for (const sessions::SessionPointer& session : context_.sessions.ListSessions()) {
+      if (!IsSelected(*session)) continue;
+      if (byte_count >= kPageByteCount) {
+        report.set_has_more(true);
+        break;
+      }
+      Report::Session entry;
+      if (request_.subject() == proto::InspectRequest::HANDLES) {
+        co_await AddHandles(*session, entry);
+        if (key_ && entry.handles().empty()) continue;
+      }
+      DescribeSession(*session, entry);
+      byte_count += entry.ByteSizeLong();
+      *report.add_sessions() = std::move(entry);
+    }
+    co_return report;
+  }
+
+ private:
+  using Waiters = std::multimap<locking::EntryId, records::WaiterClaim>;  // By handle.
+
+  bool IsSelected(const Session& session) const {
+    const std::uint64_t id = ToInteger(session.GetId());
+    return id > request_.start_after() &&
+           (!request_.has_session_id() || id == request_.session_id()) &&
+           (!request_.has_user() ||
+            identity::FoldName(session.GetUser().name) == identity::FoldName(request_.user()));
+  }
+
+  void DescribeSession(const Session& session, Report::Session& entry) const {
+    const sessions::Attachment& attachment = session.GetAttachment();
+    entry.set_id(ToInteger(session.GetId()));
+    entry.set_node_id(context_.GetNodeId());
+    entry.set_user(session.GetUser().name);
+    entry.set_client_address(attachment.client_address);
+    entry.set_server_address(attachment.server_address);
+    entry.set_is_connected(attachment.link != nullptr);
+    entry.set_age_seconds((context_.environment.scheduler.GetTime() - session.GetStartTime()) / 1s);
+    entry.set_handle_count(session.GetHandleCount());
+    entry.set_lock_count(session.GetLockCount());
+  }
+
+  Task<> AddHandles(const Session& session, Report::Session& entry) {
+    session_byte_count_ = 0;
+    for (const HandleId handle_id : session.ListHandleIds()) {
+      if (++examined_count_ % kSliceSize == 0) {
+        co_await SleepFor(context_.environment.scheduler, 1us);
+        waiters_.reset();
+      }
+      const files::Handle* handle = session.FindHandle(handle_id);
+      if (handle == nullptr || (key_ && GetFileKey(*handle) != *key_)) continue;
+      if (IsSessionFull() || !DescribeHandle(session, handle_id, *entry.add_handles())) {
+        entry.set_is_truncated(true);
+        break;
+      }
+    }
+    auto& handles = *entry.mutable_handles();
+    std::sort(handles.pointer_begin(), handles.pointer_end(),
+              [](const auto* left, const auto* right) { return left->id() < right->id(); });
+  }
+
+  // Returns false if it omits locks.
+  bool DescribeHandle(const Session& session, HandleId handle_id, Report::Handle& entry) {
+    const records::HandleClaim& claim = *session.FindHandle(handle_id)->claim;
+    entry.set_id(ToInteger(handle_id));
+    entry.set_path(GetHandlePath(session, handle_id));
+    entry.set_access(ToInteger(claim.open.mode.access));
+    entry.set_share_mode(ToInteger(claim.open.mode.share));
+    entry.set_age_seconds(context_.ages.GetAgeSeconds(claim.open.id));
+    session_byte_count_ += entry.ByteSizeLong();
+    return AddWaiters(claim, entry) && AddGrantedLocks(claim, entry);
+  }
+
+  bool AddWaiters(const records::HandleClaim& claim, Report::Handle& entry) {
+    if (claim.pending_request_count == 0) return true;
+    for (auto [next, end] = GetWaiters().equal_range(claim.open.id); next != end; ++next) {
+      const auto& [version, arrival_time] = next->second.ticket;
+      const std::uint64_t ticket[] = {ToInteger(version.generation),
+                                      ToInteger(version.sequence_number),
+                                      static_cast<std::uint64_t>(arrival_time.count())};
+      if (!AddLock(next->second.request.GetEntry(0), ticket, entry)) return false;
+    }
+    return true;
+  }
+
+  bool AddGrantedLocks(const records::HandleClaim& claim, Report::Handle& entry) {
+    std::vector<locking::RangeEntry> ranges;
+    if (claim.ranges) claim.ranges->AppendEntries(ranges);
+    return std::ranges::all_of(ranges, [&](const locking::RangeEntry& range) {
+      return IsReservation(range.lock.mode) || AddLock(range, {}, entry);
+    });
+  }
+
+  bool AddLock(const locking::RangeEntry& range, std::span<const std::uint64_t> ticket,
+               Report::Handle& entry) {
+    if (IsSessionFull()) return false;
+    Report::Lock& lock = *entry.add_locks();
+    lock.set_offset(range.lock.range.offset);
+    lock.set_length(range.lock.range.length);
+    lock.set_is_exclusive(range.lock.mode == locking::RangeMode::kExclusive);
+    lock.set_age_seconds(context_.ages.GetAgeSeconds(range.id));
+    lock.mutable_ticket()->Add(ticket.begin(), ticket.end());
+    session_byte_count_ += lock.ByteSizeLong() + 2;  // With its tag and length.
+    return true;
+  }
+
+  bool IsSessionFull() const { return session_byte_count_ >= kPageByteCount; }
+
+  const Waiters& GetWaiters() {
+    if (waiters_) return *waiters_;
+    waiters_.emplace();
+    for (const records::WaiterClaim& waiter : context_.records.GetRangeRequests().ListWaiters()) {
+      if (!key_ || waiter.key == *key_) waiters_->emplace(waiter.request.owner, waiter);
+    }
+    return *waiters_;
+  }
+
+  Context& context_;
+  const proto::InspectRequest& request_;
+  std::optional<records::RecordKey> key_;
+  std::optional<Waiters> waiters_;  // Valid during one slice.
+  std::size_t examined_count_ = 0;
+  std::size_t session_byte_count_ = 0;
+};
+
+}  // namespace
+
+Task<Report> ReportSessions(Context& context, const proto::InspectRequest& request,
+                            std::optional<records::RecordKey> key) {
+  if (key && context.records.GetClaims().Find(*key) == nullptr) co_return {};
+  co_return co_await SessionSearch(context, request, key).BuildPage();
+}
+
+std::string GetHandlePath(const Session& session, HandleId handle_id) {
+  const std::string path = session.GetHandleInfo(handle_id)->path;
+  return session.GetShareName(handle_id) + (path.empty() ? "" : "/") + path;
+}
+
+}  // namespace godwit::inspection

@@ -1,0 +1,126 @@
+"""Makes each check of `godwit doctor` fail."""
+
+import os
+import resource
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from administration.helpers import make_set_arguments, query_cli, write_script
+from local_cluster import get_program_path, wait_until
+
+
+def assert_only_problem(cluster, check, node_id, description):
+    (problem,) = query_cli(cluster, "--node", 0, "doctor", exit_code=10)["problems"]
+    assert (problem["check"], problem["node"]) == (check, node_id)
+    assert description in problem["description"]
+    assert problem["remedy"]
+
+
+@pytest.fixture
+def degraded_cluster(fresh_cluster):
+    """Node 2 is down."""
+    fresh_cluster.kill_node(2)
+    wait_until(lambda: fresh_cluster.get_node_status(2)["state"] == "down")
+    return fresh_cluster
+
+
+@pytest.fixture
+def start_daemon(degraded_cluster, exit_stack):
+    """A function that starts node 2 with the options of subprocess.Popen."""
+
+    def start_process(**options):
+        configuration = degraded_cluster.directory / "nodes/2/godwitd.toml"
+        process = exit_stack.enter_context(
+            subprocess.Popen([get_program_path("godwitd"), "--config", configuration], **options))
+        exit_stack.callback(process.kill)
+        wait_until(lambda: degraded_cluster.get_active_node_ids() == {0, 1, 2})
+
+    return start_process
+
+
+@pytest.fixture(scope="module")
+def faulty_environment(tmp_path_factory):
+    library = tmp_path_factory.mktemp("preload") / "faulty_host.so"
+    source = Path(__file__).with_name("faulty_host.c")
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return os.environ | {"LD_PRELOAD": str(library)}
+
+
+def test_new_cluster_passes(fresh_cluster):
+    directory = fresh_cluster.directory / "storage/cluster/incarnations"
+    names = set(os.listdir(directory))
+    lines = fresh_cluster.run_cli("doctor").stdout.splitlines()
+    assert [line.split() for line in lines] == [["ok", check] for check in (
+        "nodes", "storage", "fencing", "clocks", "certificates", "descriptors", "configuration")]
+    assert set(os.listdir(directory)) <= names
+
+
+def test_stopped_node(degraded_cluster):
+    assert_only_problem(degraded_cluster, "nodes", 2, '"down"')
+    output = degraded_cluster.run_cli("doctor", check=False).stdout
+    assert "FAIL  nodes" in output and "fix: start its daemon" in output
+
+
+def test_missing_share_directory(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.share_directory.rmdir()
+    assert_only_problem(cluster, "storage", 0, 'share "data": No such file')
+
+
+def test_incoherent_storage(degraded_cluster, start_daemon, faulty_environment):
+    start_daemon(env=faulty_environment | {"HIDE_CHALLENGE": "1"})
+    assert_only_problem(degraded_cluster, "storage", 0, "does not see the data that node 2 wrote")
+
+
+@pytest.mark.parametrize("offset, description", [("30", "s ahead of"), ("-30", "s behind")])
+def test_clock_offset(degraded_cluster, start_daemon, faulty_environment, offset, description):
+    start_daemon(env=faulty_environment | {"CLOCK_OFFSET_SECONDS": offset})
+    assert_only_problem(degraded_cluster, "clocks", 2, description)
+
+
+def test_missing_fence_agent(start_cluster, tmp_path):
+    agent = tmp_path / "agent"
+    cluster = start_cluster(node_count=1, arguments=make_set_arguments(
+        "cluster.fencing=command", f'cluster.fence_agent=["{agent}"]'))
+    assert_only_problem(cluster, "fencing", 0, f'"{agent}": No such file')
+    write_script(agent, "true")
+    cluster.run_cli("doctor")
+
+
+def test_disabled_kill_timer(start_cluster):
+    cluster = start_cluster(arguments=make_set_arguments("1:testing.kill_timer=false"))
+    assert_only_problem(cluster, "fencing", 1, "[testing]")
+
+
+def test_certificate_in_use_expires_soon(degraded_cluster, start_daemon):
+    directory = degraded_cluster.directory
+    certificate = directory / "nodes/2/node.pem"
+    original = certificate.read_bytes()
+    for command in (
+        "req -new -key nodes/2/node.key -subj /CN=node-2 -addext subjectAltName=DNS:godwit "
+        "-out csr",
+        "x509 -req -in csr -copy_extensions copy -days 10 -CA tls/ca.pem -CAkey tls/ca.key "
+        "-out nodes/2/node.pem",
+    ):
+        subprocess.run(["openssl", *command.split()], cwd=directory, check=True)
+    start_daemon()
+    certificate.write_bytes(original)
+    assert_only_problem(degraded_cluster, "certificates", 2, "tls.certificate is valid only until")
+
+
+def test_low_descriptor_limit(degraded_cluster, start_daemon):
+    start_daemon(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)))
+    assert_only_problem(degraded_cluster, "descriptors", 2, "1024 open files")
+
+
+def test_different_setting(start_cluster):
+    cluster = start_cluster(arguments=make_set_arguments("0:records.migration=sticky"))
+    assert_only_problem(cluster, "configuration", 0, 'records.migration is "sticky", but')
+
+
+def test_different_cluster_secret(degraded_cluster, start_daemon):
+    (degraded_cluster.directory / "nodes/2/cluster.secret").write_text("x" * 32)
+    start_daemon()
+    assert_only_problem(degraded_cluster, "configuration", 2, 'cluster.secret_file is "digest')

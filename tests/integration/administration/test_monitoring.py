@@ -1,0 +1,158 @@
+"""Metrics, the health endpoint, JSON logs and hooks."""
+
+import http.client
+import json
+import re
+import socket
+import subprocess
+import urllib.parse
+
+import pytest
+
+from administration.helpers import (
+    make_set_arguments, open_file, query_cli, read_log, write_script)
+from local_cluster import REPOSITORY_DIRECTORY, wait_until
+
+EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples/prometheus"
+
+
+@pytest.fixture
+def allocate_address(exit_stack):
+    """A function that reserves a loopback port for a listener that sets SO_REUSEADDR."""
+
+    def bind_socket():
+        reservation = exit_stack.enter_context(socket.socket())
+        reservation.bind(("127.0.0.1", 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+    return bind_socket
+
+
+def send_request(address, path, method="GET"):
+    """Returns the status code and the body; the code is None if nothing listens."""
+    connection = http.client.HTTPConnection(address, timeout=10)
+    try:
+        connection.request(method, path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+    except ConnectionRefusedError:
+        return None, ""
+    finally:
+        connection.close()
+
+
+def test_example_configuration_and_rules_are_valid():
+    subprocess.run(["promtool", "check", "config", "prometheus.yml"], cwd=EXAMPLE_DIRECTORY,
+                   check=True)
+
+
+def test_prometheus_scrapes_metrics_and_raises_an_alert(
+        start_cluster, connect, allocate_address, exit_stack, tmp_path):
+    targets = [allocate_address() for _ in range(3)]
+    cluster = start_cluster(arguments=make_set_arguments(
+        *(f"{node_id}:monitoring.address={target}" for node_id, target in enumerate(targets))))
+    session = connect(cluster, 1)
+    handles = [open_file(session, f"file{index}") for index in range(7)]
+    rules = EXAMPLE_DIRECTORY / "alerts.yml"
+    (tmp_path / "prometheus.yml").write_text(json.dumps({
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(rules)],
+        "scrape_configs": [{"job_name": "godwit", "static_configs": [{"targets": targets}]}]}))
+    address = allocate_address()
+    prometheus = exit_stack.enter_context(subprocess.Popen(
+        ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
+         f"--web.listen-address={address}"], cwd=tmp_path))
+    exit_stack.callback(prometheus.kill)
+
+    def query_values(expression):
+        path = "/api/v1/query?query=" + urllib.parse.quote(expression)
+        status, body = send_request(address, path)
+        samples = json.loads(body)["data"]["result"] if status == 200 else []
+        return [float(sample["value"][1]) for sample in samples]
+
+    wait_until(lambda: query_values("godwit_serving") == [1, 1, 1], timeout=60)
+    assert query_values("sum(godwit_handles)") == [len(handles)]
+    assert query_values("sum(godwit_files_creations_total)") == [len(handles)]
+    assert query_values("min(godwit_membership_view_total)") >= [1]
+    assert query_values('godwit_request_duration_seconds_count{operation="open"}') == [len(handles)]
+    (mean,) = query_values('godwit_request_duration_seconds_sum{operation="open"} / 7')
+    quantile = 'histogram_quantile(%d, godwit_request_duration_seconds_bucket{operation="open"})'
+    assert 0 < mean <= query_values(quantile % 1)[0] <= 2 * 7 * mean
+    for name in re.findall(r"godwit_\w+", rules.read_text()):
+        assert query_values(name), f"an alert rule uses the unknown metric {name}"
+    subprocess.run(["promtool", "check", "metrics"], input=send_request(targets[1], "/metrics")[1],
+                   text=True, check=True)
+    assert query_values('ALERTS{alertstate="firing"}') == []
+
+    cluster.kill_node(2)
+    alert = f'ALERTS{{alertname="GodwitNodeDown",instance="{targets[2]}"}}'
+    wait_until(lambda: query_values(alert))
+
+
+def test_http_server_has_only_two_paths(start_cluster, allocate_address):
+    address = allocate_address()
+    start_cluster(node_count=1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    assert send_request(address, "/health") == (200, "ok\n")
+    assert send_request(address, "/health", "HEAD") == (200, "")
+    assert send_request(address, "/godwitd.toml")[0] == 404
+    assert send_request(address, "/metrics", "PUT")[0] == 405
+    with pytest.raises(http.client.RemoteDisconnected):
+        send_request(address, "*")
+    assert send_request(address, "/metrics")[0] == 200
+
+
+def test_json_log_has_one_object_per_line(start_cluster, tmp_path):
+    hook = write_script(tmp_path / "event", r'''printf 'a "quote"\n\033[2J\377'; exit 3''')
+    cluster = start_cluster(node_count=1, arguments=make_set_arguments(
+        "log_format=json", f'hooks.event=["{hook}"]'))
+    wait_until(lambda: "status=3" in read_log(cluster, 0))
+    cluster.stop()
+    entries = [json.loads(line) for line in read_log(cluster, 0).splitlines()]
+    assert all(list(entry) == ["time", "level", "node", "message"] for entry in entries)
+    assert any(entry["level"] == "warning" and r'a \"quote\"\n' in entry["message"]
+               for entry in entries)
+
+
+def test_event_hook_follows_an_address(start_cluster, tmp_path):
+    log = tmp_path / "events"
+    log.touch()
+    hook = write_script(tmp_path / "event", f'echo "$@" >> {log}')
+    cluster = start_cluster(node_count=2, arguments=make_set_arguments(f'0:hooks.event=["{hook}"]'))
+    (address,) = wait_until(lambda: cluster.get_node_status(1)["public_addresses"])
+    wait_until(lambda: "startup\nrecovered\n" in log.read_text())
+    log.write_text("")
+
+    cluster.kill_node(1)
+    wait_until(lambda: {f"takeip lo {address} 8", "recovered"} <= set(log.read_text().split("\n")))
+    cluster.start_node(1)
+    wait_until(lambda: f"releaseip lo {address} 8\n" in log.read_text())
+
+
+@pytest.mark.parametrize("failure, message", [
+    ("echo link is down; exit 1", "link is down"), ("sleep 60", "timeout_ms=2000")])
+def test_unhealthy_node_hands_over_its_address_and_sessions(
+        start_cluster, connect, allocate_address, tmp_path, failure, message):
+    flag = tmp_path / "is_failing"
+    hook = write_script(tmp_path / "monitor", f"if [ -e {flag} ]; then {failure}; fi")
+    address = allocate_address()
+    cluster = start_cluster(arguments=make_set_arguments(
+        f'1:hooks.monitor=["{hook}"]', "hooks.monitor_interval_ms=100", "hooks.timeout_ms=2000",
+        f"1:monitoring.address={address}"))
+    handle = open_file(connect(cluster, 1), "a")
+    handle.lock(0, 1)
+
+    flag.touch()
+    wait_until(lambda: cluster.get_node_status(1)["state"] == "drained")
+    assert cluster.get_node_status(1)["public_addresses"] == []
+    assert send_request(address, "/health") == (503, "unhealthy\n")
+    assert query_cli(cluster, "who", "data/a")["locks"][0]["node"] != 1
+    (problem,) = query_cli(cluster, "doctor", exit_code=10)["problems"]
+    assert message in problem["description"]
+
+    flag.unlink()
+    wait_until(lambda: cluster.get_node_status(1)["public_addresses"])
+    wait_until(lambda: send_request(address, "/health") == (200, "ok\n"))
+    handle.unlock(0, 1)
+    cluster.run_cli("node", "drain", 1)
+    assert send_request(address, "/health") == (503, "drained\n")

@@ -75,11 +75,20 @@ std::string DescribeExitStatus(int status) {
                            : fmt::format("was terminated by signal={}", WTERMSIG(status));
 }
 
-std::string ReadOutputSuffix(int output) {
-  const off_t offset = std::max<off_t>(lseek(output, 0, SEEK_END) - kMaxReportedOutputSize, 0);
+std::string ReadOutputSuffix(int output, const std::vector<std::string>& secrets) {
   std::string text(kMaxReportedOutputSize, '\0');
+  // A secret can begin before the suffix.
+  for (const std::string& secret : secrets) text.append(secret.size(), '\0');
+  const off_t offset = std::max<off_t>(lseek(output, 0, SEEK_END) - std::ssize(text), 0);
   text.resize(std::max<ssize_t>(pread(output, text.data(), text.size(), offset), 0));
-  return text;
+  std::string masked = text;
+  for (const std::string& secret : secrets) {
+    for (auto index = text.find(secret); index != std::string::npos;
+         index = text.find(secret, index + 1)) {
+      masked.replace(index, secret.size(), secret.size(), '*');
+    }
+  }
+  return masked.substr(std::max<off_t>(std::ssize(masked) - kMaxReportedOutputSize, 0));
 }
 
 }  // namespace
@@ -115,7 +124,8 @@ Task<Result<void, std::string>> RunChildProcess(EventLoop& loop, ChildCommand co
       timeout_timer.IsPending()
           ? DescribeExitStatus(status)
           : fmt::format("was killed after timeout_ms={}", ToMilliseconds(command.timeout));
-  co_return Fail(fmt::format("{:?} {}; output={:?}", program, outcome, ReadOutputSuffix(*output)));
+  co_return Fail(fmt::format("{:?} {}; output={:?}", program, outcome,
+                             ReadOutputSuffix(*output, command.secrets)));
 }
 
 std::vector<char*> MakeArgumentVector(std::vector<std::string>& arguments) {

@@ -13,6 +13,7 @@ struct ChildCommand {
   std::vector<std::string> arguments;  // The first is the program's path. No shell is involved.
   std::string input;                   // Its standard input.
   Duration timeout{};                  // After which its process group is killed.
+  std::vector<std::string> secrets;    // Masked in the output. None is empty.
 };
 
 // Runs a program that inherits none of this process's descriptors, and completes when it has

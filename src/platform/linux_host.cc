@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "platform/child_process.h"
+#include "platform/secret_keys.h"
 #include "platform/system_error.h"
 
 namespace godwit::platform {
@@ -59,7 +60,10 @@ Task<> LinuxHost::FenceNode(NodeId target, FenceCompletion completion) {
   parameters.try_emplace("action", "off");
   parameters.try_emplace("nodename", fmt::format("{}", target));
   ChildCommand command{.arguments = options_.fence_agent, .timeout = options_.fence_agent_timeout};
-  for (const auto& [key, value] : parameters) command.input += fmt::format("{}={}\n", key, value);
+  for (const auto& [key, value] : parameters) {
+    command.input += fmt::format("{}={}\n", key, value);
+    if (IsSecretKey(key)) command.secrets.push_back(value);
+  }
   completion(co_await RunChildProcess(loop_, std::move(command)));
 }
 

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "platform/secret_keys.h"
 #include "platform/system_error.h"
 
 namespace godwit::platform {
@@ -15,11 +16,13 @@ namespace {
 
 constexpr std::int64_t kMaxMilliseconds = 3'600'000;
 
-std::string DescribeValue(const toml::node* node) {
+std::string DescribeValue(const toml::node* node, std::string_view key) {
   if (node == nullptr) return "missing";
   if (node->is_table()) return "a table";
   if (node->is_array()) return fmt::format("an array of size {}", node->as_array()->size());
   if (node->is_string()) return fmt::format("{:?}", node->as_string()->get());
+  // A secret that is a string is never invalid, but one without quotation marks is.
+  if (IsSecretKey(key)) return "not a string";
   return (std::ostringstream() << toml::node_view(node)).str();
 }
 
@@ -129,7 +132,7 @@ Endpoint Setting::GetEndpoint() const {
 void Setting::ReportError(std::string_view expected) const {
   if (!file_->invalid_keys_.insert(key_).second) return;
   file_->AddError(node_,
-                  fmt::format("{} is {}; expected {}", key_, DescribeValue(node_), expected));
+                  fmt::format("{} is {}; expected {}", key_, DescribeValue(node_, key_), expected));
 }
 
 const toml::table* Setting::GetTable() const {

@@ -75,3 +75,13 @@ The local supervisor restarted a node that refused to serve once a second, and `
 60 s before it showed the cause. A refusal at the first start now fails the command at once. Later ones
 are retried at intervals that double up to 32 s; giving up would keep the node down after its storage
 returns. Tests: `test_degraded_nodes.py`.
+
+## Found by using the product
+
+- A failing fence agent that printed its parameters put the fence password into the log and into
+  `godwit status`, and a configuration error printed an unquoted numeric password. Both are masked now.
+  Tests: `test_secrets.py`.
+- A share at the mount point of a second file system was served from the empty local directory when
+  that file system was not mounted. The share now records that it is a mount point. Recording its
+  root's inode number instead would refuse storage that was restored from a copy. Test:
+  `test_an_unmounted_share_is_not_served_from_the_local_disk`.

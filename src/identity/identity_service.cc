@@ -68,6 +68,14 @@ Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::
     access = std::max(GetShareAccess(*share, kEveryUser), ShareAccessRequest::READ);
   }
   if (access == ShareAccessRequest::NONE) co_return Fail(Status::kAccessDenied);
+  // Otherwise clients would save their files in the empty directory on this node's local disk.
+  if (share->is_mount_point() && !co_await dependencies_.storage.Run([&](FileSystem& file_system) {
+        return IsMountPoint(file_system, share->path());
+      })) {
+    dependencies_.environment.logger.warn("cannot serve share={:?}: path={:?} is not mounted",
+                                          share->name(), share->path());
+    co_return Fail(Status::kBadNetworkName);
+  }
   co_return ShareGrant{.path = share->path(),
                        .file_system_id = share->file_system_id(),
                        .is_read_only = access == ShareAccessRequest::READ,

@@ -107,6 +107,12 @@ RequestResult<> CheckFileSystemId(const Records& records, const proto::ShareEntr
 
 }  // namespace
 
+bool IsMountPoint(FileSystem& file_system, const std::string& path) {
+  const auto directory = GetMetadataWithoutLinks(file_system, path);
+  const auto parent = GetMetadataWithoutLinks(file_system, path.substr(0, path.rfind('/')) + "/.");
+  return directory && parent && directory->device != parent->device;
+}
+
 RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
                                                     const std::string& path,
                                                     const std::string& cluster_directory) {
@@ -125,7 +131,8 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
   if (metadata && metadata->type != FileType::kDirectory) {
     metadata = Fail(std::errc::not_a_directory);
   }
-  if (metadata) return ShareDirectory{std::move(normalized), metadata->gid};
+  if (metadata)
+    return ShareDirectory{normalized, metadata->gid, IsMountPoint(file_system, normalized)};
   return FailRequest(Status::kInvalidParameter,
                      "path={:?} is invalid: {}; expected an existing directory on the shared "
                      "storage, and no symbolic link in its path",
@@ -143,6 +150,7 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   share.set_path(directory.path);
   share.set_file_system_id(request.file_system_id());
   share.set_gid(directory.gid);
+  share.set_is_mount_point(directory.is_mount_point);
   RequestResult<> result = CheckFileSystemId(records, share);
   for (const std::string& user : request.read_list()) {
     if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);

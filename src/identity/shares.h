@@ -16,7 +16,11 @@ using Access = proto::ShareAccessRequest::Access;
 struct ShareDirectory {
   std::string path;  // Normalized.
   std::uint32_t gid = 0;
+  bool is_mount_point = false;
 };
+
+// Returns true if the absolute `path` is on another file system than its parent. Blocks.
+bool IsMountPoint(FileSystem& file_system, const std::string& path);
 
 // Verifies that `path` is a directory, is reached without a symbolic link, and neither contains
 // `cluster_directory` nor is inside it. Blocks.

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import subprocess
 import sys
 import uuid
 
@@ -76,3 +77,13 @@ def test_directory(shared_session):
     name = uuid.uuid4().hex
     shared_session.mkdir("data", name)
     return name
+
+
+@pytest.fixture
+def mount_point(tmp_path):
+    """The root of a file system of 16 MiB."""
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", tmp_path]).returncode:
+        pytest.skip("mounting a tmpfs needs root")
+    yield tmp_path
+    if tmp_path.is_mount():
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)

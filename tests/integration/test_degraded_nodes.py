@@ -1,10 +1,12 @@
 """Nodes that run but cannot serve: their storage is not mounted, or a peer link is stalled."""
 
+import subprocess
 import time
 import tomllib
 
 import pytest
 
+import godwit
 from local_cluster import wait_until
 from protocol.tcp_proxy import TcpProxy
 
@@ -18,6 +20,18 @@ def test_start_on_unmounted_storage_fails_at_once_and_names_the_path(start_clust
     with pytest.raises(AssertionError, match="(?s)node 0 exited.*storage/cluster.*mounted"):
         cluster.start_node(0)
     assert not list(storage.iterdir())
+
+
+def test_an_unmounted_share_is_not_served_from_the_local_disk(mount_point, start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "add", "second", mount_point, "--write=admin", "--file-system-id=1")
+    connect(cluster).mkdir("second", "before")
+    subprocess.run(["umount", "--lazy", mount_point], check=True)
+    with pytest.raises(godwit.NotFound):
+        connect(cluster).mkdir("second", "after")
+    assert not list(mount_point.iterdir())
+    log_path = cluster.directory / "nodes/0/godwitd.log"
+    wait_until(lambda: f'"{mount_point}" is not mounted' in log_path.read_text())
 
 
 def test_a_refusing_node_is_restarted_at_growing_intervals(start_cluster, connect):

@@ -2,7 +2,6 @@
 
 import multiprocessing
 import resource
-import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
@@ -13,15 +12,6 @@ from local_cluster import LocalCluster, run_program
 from protocol.raw_client import RawClient
 
 CLIENT_COUNT = 1250
-
-
-@pytest.fixture
-def small_directory(tmp_path):
-    """A file system of 16 MiB."""
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", tmp_path]).returncode:
-        pytest.skip("mounting a tmpfs needs root")
-    yield tmp_path
-    subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def test_logoff_saves_more_files_than_the_node_has_descriptors(start_cluster, connect):
@@ -40,8 +30,8 @@ def test_logoff_saves_more_files_than_the_node_has_descriptors(start_cluster, co
         assert (cluster.share_directory / f"new/{index}").read_text() == str(index)
 
 
-def test_full_storage_refuses_changes_and_costs_no_lock(small_directory, exit_stack, connect):
-    cluster = LocalCluster(small_directory / "cluster")
+def test_full_storage_refuses_changes_and_costs_no_lock(mount_point, exit_stack, connect):
+    cluster = LocalCluster(mount_point / "cluster")
     exit_stack.callback(cluster.stop)
     exit_stack.callback(cluster.print_logs)
     cluster.start()

@@ -30,6 +30,7 @@ set(GODWIT_MODULES
   files
   sessions
   inspection
+  handover
   node
   platform
   frontend

@@ -6,11 +6,11 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 import godwit.proto.client_pb2 as messages
-from godwit._config import Address, Config
+from godwit._config import Address, Config, parse_address
 from godwit._connection import Connection
 from godwit._errors import ConnectionFailed, Error, Retry, SessionLost, Status, make_error
 
@@ -32,6 +32,14 @@ class Attachment(NamedTuple):
     session: messages.SessionResponse
 
 
+class _Redirect(Retry):
+    """The node names the one at which the session starts or continues."""
+
+    def __init__(self, address: str) -> None:
+        super().__init__(f"redirected to {address}", Status.FILE_NOT_AVAILABLE)
+        self.address = parse_address(address)
+
+
 def shuffle_addresses(addresses: Collection[Address]) -> list[Address]:
     # SystemRandom leaves the application's seeded generator unchanged.
     return random.SystemRandom().sample(list(addresses), len(addresses))
@@ -49,11 +57,15 @@ def start_session(
         id=SETUP_REQUEST_ID, session_setup={"user": config.user, "password": config.password}
     )
     deadline = time.monotonic() + timeout
+    logon_timeout = min(timeout, _LOGON_TIMEOUT)
     while True:
         failures: dict[Address, Exception] = {}
         for address in addresses:
             try:
-                return _attach(config, address, request, min(timeout, _LOGON_TIMEOUT))
+                try:
+                    return _attach(config, address, request, logon_timeout)
+                except _Redirect as redirect:
+                    return _attach(config, redirect.address, request, logon_timeout)
             except (OSError, Retry) as error:
                 failures[address] = error
         if time.monotonic() >= deadline or (
@@ -78,6 +90,8 @@ def _attach(
         connection.send(_NEGOTIATE_PAYLOAD, request.SerializeToString())
         for operation in ("negotiate", request.WhichOneof("body")):
             response = connection.wait_for_response(timeout)
+            if response.HasField("session_moved"):
+                raise _Redirect(response.session_moved.address)
             if response.status != Status.SUCCESS:
                 detail = f"{operation} user={config.user!r} {response.error_message}"
                 raise make_error(response.status, detail.rstrip())
@@ -105,16 +119,17 @@ class Reconnection:
         self._report = report
         self._stop = threading.Event()
         self._first_failure = threading.Event()
+        self._session_address: Address | None = None  # From the latest redirect.
 
     def start_new_session(self, addresses: list[Address]) -> None:
         self._start_thread(lambda: self._log_on(addresses))
 
     def start_resume(self, address: Address, request: messages.Request) -> None:
         others = [other for other in self._config.get_all_addresses() if other != address]
-        self._start_thread(lambda: self._resume([address], request, delay=0))
-        self._start_thread(
-            lambda: self._resume(shuffle_addresses(others), request, _OTHER_ADDRESS_DELAY)
-        )
+        other_addresses = itertools.cycle(shuffle_addresses(others))
+        session_addresses = (self._session_address or address for _ in itertools.count())
+        self._start_thread(lambda: self._resume(session_addresses, request, delay=0))
+        self._start_thread(lambda: self._resume(other_addresses, request, _OTHER_ADDRESS_DELAY))
 
     def cancel(self) -> None:
         self._stop.set()
@@ -129,9 +144,11 @@ class Reconnection:
         except Error as error:
             self._report(self, error)
 
-    def _resume(self, addresses: list[Address], request: messages.Request, delay: float) -> None:
+    def _resume(
+        self, addresses: Iterator[Address], request: messages.Request, delay: float
+    ) -> None:
         self._first_failure.wait(delay)
-        for address in itertools.cycle(addresses):
+        for address in addresses:
             if self._stop.is_set():
                 return
             try:
@@ -140,6 +157,8 @@ class Reconnection:
                 self.loss_reporter = address
                 return self._report(self, error)
             except (OSError, Error) as error:
+                if isinstance(error, _Redirect):
+                    self._session_address = error.address
                 if time.monotonic() >= self.start_time + self._timeout:
                     message = f"cannot resume within timeout={self._timeout} s: {error}"
                     return self._report(self, ConnectionFailed(message))

@@ -3,11 +3,11 @@
 namespace godwit::addresses {
 
 AddressService::AddressService(Environment environment, Options options, Storage& storage,
-                               const membership::Lease& lease, Backend* backend,
+                               const membership::Lease& lease, Backend* backend, Clients& clients,
                                PeerSender<proto::AddressesMessage> send)
     : options_(std::move(options)),
       send_(std::move(send)),
-      holder_(environment, options_, lease, backend, send_),
+      holder_(environment, options_, lease, backend, clients, send_),
       assigner_(environment, options_, storage, send_) {}
 
 void AddressService::HandleView(const cluster_log::View& view) {
@@ -36,6 +36,15 @@ std::vector<std::string> AddressService::ListAddresses(NodeId node) const {
     if (holder.id == node) addresses.push_back(address);
   }
   return addresses;
+}
+
+Placements AddressService::PredictPlacements(const std::set<NodeId>& serving_nodes) const {
+  Placements placements;
+  for (const auto& [address, home] : options_.home_nodes) placements[address] = {home};
+  for (const auto& [address, holder] : holder_.GetAssignment()) {
+    if (placements.contains(address)) placements[address].holder = holder.id;
+  }
+  return PlanPlacements(std::move(placements), serving_nodes);
 }
 
 }  // namespace godwit::addresses

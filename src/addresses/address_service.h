@@ -11,19 +11,29 @@ namespace godwit::addresses {
 // Keeps each public address on one healthy node. Runs on the record loop.
 class AddressService {
  public:
-  // `backend` may be null if `options` has no address.
+  // `backend` may be null if `options` has no address. `clients` may still be under construction.
   AddressService(Environment environment, Options options, Storage& storage,
-                 const membership::Lease& lease, Backend* backend,
+                 const membership::Lease& lease, Backend* backend, Clients& clients,
                  PeerSender<proto::AddressesMessage> send);
 
   void HandleView(const cluster_log::View& view);
   // Call it after each extension of the lease, which extends the addresses' lifetimes.
-  void HandleLeaseRenewal() { holder_.HandleLeaseRenewal(); }
+  void HandleLeaseRenewal() { holder_.RequestPoll(); }
+  // Sessions move in recoveries, so an address may no longer be pinned.
+  void HandleThaw() { holder_.RequestPoll(); }
   void HandleMessage(NodeId sender, const proto::AddressesMessage& message);
 
   // Returns the addresses assigned to `node`, as far as this node knows.
   std::vector<std::string> ListAddresses(NodeId node) const;
   const std::map<std::string, NodeId>& GetHomeNodes() const { return options_.home_nodes; }
+
+  // Returns where the master will put the addresses unless some are pinned.
+  Placements PredictPlacements(const std::set<NodeId>& serving_nodes) const;
+
+  // Returns true if this node has done its part of every move that the current view requires.
+  bool IsIdle() const {
+    return options_.home_nodes.empty() || (holder_.IsIdle() && assigner_.IsIdle());
+  }
 
  private:
   const Options options_;

@@ -55,6 +55,19 @@ void Assigner::HandleReport(NodeId sender, const proto::AddressReport& report) {
   poll_timer_.Expire();
 }
 
+bool Assigner::IsIdle() const {
+  if (view_.recovery_master != environment_.self.id) return true;
+  const auto has_reported = [this](Member member) {
+    return FindCurrentReport(member.id) != nullptr;
+  };
+  const auto is_in_place = [this](const auto& entry) {
+    const std::optional<Member> holder = FindHolder(entry.first);
+    return holder && holder->id == entry.second.holder;
+  };
+  return is_state_current_ && std::ranges::all_of(view_.members, has_reported) &&
+         std::ranges::all_of(PlanMoves(), is_in_place);
+}
+
 Task<> Assigner::AssignAddresses() {
   while (view_.recovery_master == environment_.self.id) {
     if (environment_.scheduler.GetTime() >= cold_start_deadline_) awaited_nodes_.clear();
@@ -115,10 +128,9 @@ Task<> Assigner::AdoptState(cluster_log::LogResult<cluster_log::ClusterState> st
 }
 
 Placements Assigner::PlanMoves() const {
-  std::set<NodeId> eligible_nodes;
-  for (const Member member : view_.members) {
-    const auto report = reports_.find(member.id);
-    if (report == reports_.end() || report->second.is_eligible()) eligible_nodes.insert(member.id);
+  std::set<NodeId> eligible_nodes = view_.GetServingNodes();
+  for (const auto& [node, report] : reports_) {
+    if (!report.is_eligible()) eligible_nodes.erase(node);
   }
   Placements placements;
   for (const auto& [address, home] : options_.home_nodes) {

@@ -25,6 +25,9 @@ class Assigner {
   void HandleView(const cluster_log::View& view);
   void HandleReport(NodeId sender, const proto::AddressReport& report);
 
+  // Returns false while this node is the master and may have an address to move.
+  bool IsIdle() const;
+
  private:
   Task<> AssignAddresses();
   Task<> AdvanceMoves();

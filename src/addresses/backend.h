@@ -39,9 +39,6 @@ class Backend {
   virtual Task<> AnnounceAddress(const std::string& address,
                                  const TcpConnections& old_connections) = 0;
 
-  // Returns true while moving `address` could cost a client its session.
-  virtual bool IsInUse(const std::string& address) const = 0;
-
   // Returns the connections that the next holder must pass to AnnounceAddress.
   virtual TcpConnections ListConnections(const std::string& address) const = 0;
 };

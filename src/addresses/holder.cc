@@ -15,11 +15,12 @@ constexpr Duration kFirstAnnouncementInterval = 250ms;
 }  // namespace
 
 Holder::Holder(Environment environment, const Options& options, const membership::Lease& lease,
-               Backend* backend, PeerSender<proto::AddressesMessage>& send)
+               Backend* backend, Clients& clients, PeerSender<proto::AddressesMessage>& send)
     : environment_(environment),
       options_(options),
       lease_(lease),
       backend_(backend),
+      clients_(clients),
       send_(send),
       poll_timer_(environment.scheduler) {}
 
@@ -53,6 +54,13 @@ void Holder::HandleReleaseRequest(const proto::AddressReleaseRequest& request) {
   poll_timer_.Expire();
 }
 
+bool Holder::IsIdle() const {
+  return state_index_ >= ToInteger(view_.generation) && released_addresses_.empty() &&
+         std::ranges::all_of(assignment_, [this](const auto& entry) {
+           return ShouldHold(entry.first) == held_addresses_.contains(entry.first);
+         });
+}
+
 // The only caller of the backend's tasks and the only sender of reports, so a report never
 // describes a release that is still in progress.
 Task<> Holder::MaintainAddresses() {
@@ -74,7 +82,7 @@ Task<> Holder::MaintainAddresses() {
 Task<> Holder::ReleaseRequestedAddresses() {
   while (!requested_addresses_.empty()) {
     const std::string address = requested_addresses_.extract(requested_addresses_.begin()).value();
-    if (held_addresses_.contains(address) && backend_->IsInUse(address)) {
+    if (held_addresses_.contains(address) && !clients_.VacateAddress(address)) {
       environment_.counters.Increment("addresses.release_refused");
       continue;
     }
@@ -131,7 +139,7 @@ void Holder::SendReportIfChanged() {
   report.set_has_handled_release_request(has_release_request_ && requested_addresses_.empty());
   for (const std::string& address : released_addresses_) report.add_released_addresses(address);
   for (const auto& [address, held] : held_addresses_) {
-    if (backend_->IsInUse(address)) report.add_used_addresses(address);
+    if (clients_.IsPinned(address)) report.add_used_addresses(address);
   }
   std::string encoded = report.SerializeAsString();
   if (encoded == sent_report_) return;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "addresses/backend.h"
+#include "addresses/clients.h"
 #include "addresses/connection_lists.h"
 #include "addresses/options.h"
 #include "cluster_log/entry.h"
@@ -22,15 +23,17 @@ namespace godwit::addresses {
 class Holder {
  public:
   Holder(Environment environment, const Options& options, const membership::Lease& lease,
-         Backend* backend, PeerSender<proto::AddressesMessage>& send);
+         Backend* backend, Clients& clients, PeerSender<proto::AddressesMessage>& send);
 
   void HandleView(const cluster_log::View& view);
-  void HandleLeaseRenewal() { poll_timer_.Expire(); }
+  void RequestPoll() { poll_timer_.Expire(); }
   void HandleAssignment(const proto::AddressAssignment& message);
   void HandleReleaseRequest(const proto::AddressReleaseRequest& request);
   void HandleConnections(const proto::AddressConnections& update) { lists_.ApplyUpdate(update); }
 
   const cluster_log::AddressAssignment& GetAssignment() const { return assignment_; }
+  // Returns true once this node holds what an assignment of the current view gives it.
+  bool IsIdle() const;
 
  private:
   struct HeldAddress {
@@ -52,6 +55,7 @@ class Holder {
   const Options& options_;
   const membership::Lease& lease_;
   Backend* backend_;
+  Clients& clients_;
   PeerSender<proto::AddressesMessage>& send_;
   cluster_log::View view_;
 

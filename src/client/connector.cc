@@ -31,7 +31,9 @@ Connector::Connector(platform::EventLoop& loop, const Configuration& configurati
     options_.preferred_address = GetAddress(platform::GenerateRandomInteger() %
                                             (public_count > 0 ? public_count : GetAddressCount()));
   }
-  if (GetAddressCount() == 1) options_.can_use_other_addresses = false;
+  if (GetAddressCount() == 1 && GetAddress(0) == options_.preferred_address) {
+    options_.can_use_other_addresses = false;
+  }
   preferred_attempts_.StartAttempt();
   if (options_.can_use_other_addresses) other_attempts_.ScheduleAttempt(kOtherAddressDelay);
   timeout_timer_.Start(options_.timeout, [this] {
@@ -56,6 +58,15 @@ platform::Endpoint Connector::SelectOtherAddress() {
   const auto select_next = [this] { return GetAddress(next_address_index_++ % GetAddressCount()); };
   const platform::Endpoint address = select_next();
   return address == *options_.preferred_address ? select_next() : address;
+}
+
+bool Connector::FollowRedirect(const std::string& address) {
+  const auto endpoint = platform::Endpoint::Parse(address);
+  if (!endpoint || endpoint == options_.preferred_address) return false;
+  options_.preferred_address = endpoint;
+  // Two nodes with different views can briefly name each other.
+  preferred_attempts_.ScheduleAttempt(std::exchange(is_redirected_, true) ? kRetryDelay : 0s);
+  return true;
 }
 
 void Connector::SwitchToNewSession(AttemptSequence& refused_attempts) {
@@ -126,6 +137,8 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     if (response.id() != kSessionRequestId) return;
     connector_.handler_.HandleConnected(std::move(channel_), response.session());
   } else if (status == Status::kRetry || status == Status::kInsufficientResources) {
+    const bool is_redirected = connector_.FollowRedirect(response.session_moved().address());
+    if (is_redirected && IsPreferred()) return;
     // Asking again on the same connection saves the surviving nodes a TLS handshake.
     delay_timer_.Start(kRetryDelay, [this] { SendSessionRequest(); });
   } else if (status == Status::kSessionLost && !connector_.options_.resume_token.empty()) {

@@ -70,6 +70,8 @@ class Connector {
   std::size_t GetAddressCount() const;
   platform::Endpoint GetAddress(std::size_t index) const;
   platform::Endpoint SelectOtherAddress();
+  // Returns false if `address` is empty or already is the preferred one.
+  bool FollowRedirect(const std::string& address);
   void SwitchToNewSession(AttemptSequence& refused_attempts);
 
   platform::EventLoop& loop_;
@@ -78,6 +80,7 @@ class Connector {
   Handler& handler_;
   std::size_t next_address_index_;
   std::size_t protocol_error_count_ = 0;
+  bool is_redirected_ = false;
   std::string last_failure_ = "no answer";
   Timer timeout_timer_;
   AttemptSequence preferred_attempts_;

@@ -3,20 +3,27 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
 
 namespace godwit::cluster_log {
 
-// What an administrator, or a stop signal, has decided for a node.
+// What an administrator, a health check or a stop signal has decided for a node.
 enum class NodeMode : std::uint8_t {
   kEnabled,
+  kUnhealthy,       // As kDrained, until it is healthy or this incarnation leaves the view.
   kDrained,         // It hands its sessions and addresses over, and remains a member.
   kDrainedByForce,  // It also closes the sessions that cannot be handed over.
   kStopping,        // As kDrainedByForce, until this incarnation leaves the view.
   kBanned,          // It is evicted and not admitted.
   kRemoved,         // As kBanned, and it is not listed.
+};
+
+struct ModeChange {
+  NodeId id{};
+  NodeMode mode{};
 };
 
 // Omits the enabled nodes.
@@ -38,6 +45,14 @@ struct View {
     return entry == modes.end() ? NodeMode::kEnabled : entry->second;
   }
   bool IsExcluded(NodeId id) const { return GetMode(id) >= NodeMode::kBanned; }
+
+  // Returns the members that take sessions and addresses. If none is enabled, those with the first
+  // other mode do, so that a failure during maintenance is no outage.
+  std::set<NodeId> GetServingNodes() const {
+    std::map<NodeMode, std::set<NodeId>> nodes;
+    for (const Member member : members) nodes[GetMode(member.id)].insert(member.id);
+    return nodes.empty() ? std::set<NodeId>() : std::move(nodes.begin()->second);
+  }
 
   // A settled view starts a recovery; until then the members serve in the previous generation.
   bool IsSettled() const { return evicted.empty(); }

@@ -30,7 +30,7 @@ struct CachedDescriptor
 };
 
 // A node can have millions, so size matters. Once a handle is flushed and idle, it depends on this
-// node only through `tree` and `claim`.
+// node only through `tree` and `claim`. HandleTransfer copies the other fields.
 struct Handle : boost::intrusive::list_base_hook<> {
   TreePointer tree;
   records::HandleClaim* claim = nullptr;

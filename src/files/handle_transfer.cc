@@ -32,6 +32,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) con
   state.set_has_set_delete_pending(handle.has_set_delete_pending);
   state.set_is_modified(handle.is_modified);
   state.set_is_name_durable(handle.is_name_durable);
+  state.set_reads_stored_attributes(handle.reads_stored_attributes);
 }
 
 bool HandleTransfer::HasLinkState(const Handle& handle) const {
@@ -67,6 +68,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state
   handle.has_set_delete_pending = state.has_set_delete_pending();
   handle.is_modified = state.is_modified();
   handle.is_name_durable = state.is_name_durable();
+  handle.reads_stored_attributes = state.reads_stored_attributes();
   return handle;
 }
 

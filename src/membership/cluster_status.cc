@@ -20,6 +20,8 @@ std::string_view GetNodeStateName(NodeState state) {
       return "draining";
     case NodeState::kDrained:
       return "drained";
+    case NodeState::kUnhealthy:
+      return "unhealthy";
     case NodeState::kBanned:
       return "banned";
   }

@@ -19,11 +19,18 @@ enum class NodeState : std::uint8_t {
   kDown,
   kDraining,  // A member that is handing its sessions and addresses over.
   kDrained,
+  kUnhealthy,  // A member that drains itself because its health check fails.
   kBanned,
 };
 
 // Returns "active", "suspended" and so on.
 std::string_view GetNodeStateName(NodeState state);
+
+// What a node reports on its planned moves.
+struct MoveProgress {
+  Generation idle_generation{};  // In which it has no session or address to move; zero if none.
+  bool is_vacant = false;        // It has no session and no address.
+};
 
 struct NodeStatus {
   NodeId id{};

@@ -131,7 +131,8 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids,
   std::ranges::sort(view.evicted);
   if (round_.mode_change) view.modes[round_.mode_change->id] = round_.mode_change->mode;
   for (const Member member : context_.GetView().members) {
-    if (!view.HasMember(member) && view.GetMode(member.id) == NodeMode::kStopping) {
+    const NodeMode mode = view.GetMode(member.id);
+    if (!view.HasMember(member) && (mode == NodeMode::kStopping || mode == NodeMode::kUnhealthy)) {
       view.modes.erase(member.id);
     }
   }

@@ -12,10 +12,7 @@
 
 namespace godwit::membership {
 
-struct ModeChange {
-  NodeId id{};
-  cluster_log::NodeMode mode{};
-};
+using cluster_log::ModeChange;
 
 // Decides whether this node proposes the next view, and appends it. The winner is the master.
 class Election {

@@ -86,6 +86,17 @@ void Membership::ConfirmDeath(NodeId id, Function<void(Result<void, std::string>
   }(fencer_.ConfirmDeath(id), std::move(completion)));
 }
 
+void Membership::PublishOwnDeath(Callback completion) {
+  context_.is_stopped = true;
+  if (!registration_) return completion();
+  tasks_.Spawn([](const Context& context, Callback complete) -> Task<> {
+    const auto published = co_await context.RunIncarnationJob(
+        [&](const Directory& directory) { return PublishDeath(directory, context.self); });
+    if (!published) context.logger.warn("{}", published.error().message);
+    complete();
+  }(context_, std::move(completion)));
+}
+
 ClusterStatus Membership::GetStatus() const {
   return BuildClusterStatus(context_, detector_, admission_, BuildHeartbeat().heartbeat());
 }
@@ -255,7 +266,8 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   proto::MembershipMessage message;
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_has_lease(context_.HasLease());
-  heartbeat.set_has_pending_moves(idle_generation_ != context_.GetView().generation);
+  heartbeat.set_has_pending_moves(move_progress_.idle_generation != context_.GetView().generation);
+  heartbeat.set_is_vacant(move_progress_.is_vacant);
   const MemberHealth health = detector_.GetOwnHealth();
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
   for (const NodeId id : health.suspected_ids) heartbeat.add_suspected_node_ids(ToInteger(id));

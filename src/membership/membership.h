@@ -56,12 +56,16 @@ class Membership {
   // On another member than the master, the request can be lost, so the caller repeats it.
   void RequestNewView(Generation generation, std::optional<ModeChange> change = std::nullopt);
 
-  // Tells the peers in which generation this node has no session or address to move; zero if none.
-  void SetIdleGeneration(Generation generation) { idle_generation_ = generation; }
+  // Heartbeats carry it to the peers, for their GetStatus.
+  void SetMoveProgress(MoveProgress progress) { move_progress_ = progress; }
 
   // An administrator's statement that the evicted node `id` can no longer write. Completes when
   // that node's lease has ended and the statement is stored. Fails if the node is not evicted.
   void ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion);
+
+  // Stops, and stores proof of this incarnation's death. `completion` must exit the process.
+  // Requires: the node can no longer write to a share or answer a client.
+  void PublishOwnDeath(Callback completion);
 
   ClusterStatus GetStatus() const;
 
@@ -100,7 +104,7 @@ class Membership {
   std::optional<Registration> registration_;  // Until it is set, messages are dropped.
   Timer tick_timer_;
   Time next_heartbeat_time_;
-  Generation idle_generation_{};
+  MoveProgress move_progress_;
   Duration record_probe_time_{};  // On the running clock.
   bool is_record_probe_pending_ = false;
   ThrottledWarning warning_;

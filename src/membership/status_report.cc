@@ -20,8 +20,12 @@ NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::P
 void AddMoveState(const cluster_log::View& view, Generation generation,
                   const proto::Heartbeat& heartbeat, NodeStatus& node) {
   node.has_pending_moves = generation != view.generation || heartbeat.has_pending_moves();
-  if (node.state == NodeState::kActive && view.modes.contains(node.id)) {
-    node.state = node.has_pending_moves ? NodeState::kDraining : NodeState::kDrained;
+  if (node.state != NodeState::kActive || !view.modes.contains(node.id)) return;
+  if (view.GetMode(node.id) == cluster_log::NodeMode::kUnhealthy) {
+    node.state = NodeState::kUnhealthy;
+  } else {
+    const bool is_drained = heartbeat.is_vacant() && !node.has_pending_moves;
+    node.state = is_drained ? NodeState::kDrained : NodeState::kDraining;
   }
 }
 

@@ -25,6 +25,7 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_cluster_status()) co_return co_await cluster_.GetClusterStatus();
   if (request.has_confirm_dead())
     co_return co_await cluster_.ConfirmDeath(request.confirm_dead().node_id());
+  if (request.has_node_mode()) co_return co_await cluster_.SetNodeMode(request.node_mode());
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
   if (request.has_inspect()) co_return co_await inspector_->InspectCluster(request.inspect());
   if (request.has_force_close()) {

@@ -16,6 +16,44 @@ std::string FormatSmbAddress(const SmbEndpoints& smb,
   return fmt::format("{}:{}", is_ipv6 ? "[" + host + "]" : host, *smb.port);
 }
 
+Result<cluster_log::ModeChange, sessions::AdminError> PlanModeChange(
+    const membership::ClusterStatus& status, const proto::NodeModeRequest& request) {
+  using Request = proto::NodeModeRequest;
+  using enum cluster_log::NodeMode;
+  const auto fail = [&](std::string_view problem) {
+    return persistent::FailRequest(Status::kInvalidParameter, "node {} {}", request.node_id(),
+                                   problem);
+  };
+  const auto id = static_cast<NodeId>(std::min<std::size_t>(request.node_id(), kMaxNodeCount));
+  const cluster_log::View& view = status.view;
+  if (!view.modes.contains(id) &&
+      std::ranges::count(status.nodes, id, &membership::NodeStatus::id) == 0) {
+    return fail("is not in the configuration");
+  }
+  const auto change_to = [id](cluster_log::NodeMode mode) {
+    return cluster_log::ModeChange{id, mode};
+  };
+  if (request.mode() == Request::ENABLED) return change_to(kEnabled);
+
+  if (std::ranges::none_of(view.members, [&](Member member) {
+        return member.id != id && view.GetMode(member.id) == kEnabled;
+      })) {
+    return fail("must keep serving, because no other member is enabled");
+  }
+  switch (request.mode()) {
+    case Request::DRAINED:
+    case Request::DRAINED_BY_FORCE:
+      if (view.IsExcluded(id)) return change_to(view.GetMode(id));
+      return change_to(request.mode() == Request::DRAINED ? kDrained : kDrainedByForce);
+    case Request::BANNED:
+      return change_to(kBanned);
+    case Request::REMOVED:
+      return change_to(kRemoved);
+    default:
+      return fail(fmt::format("cannot have the unknown mode={}", ToInteger(request.mode())));
+  }
+}
+
 }  // namespace
 
 template <typename Value>
@@ -33,9 +71,13 @@ Task<Value> ClusterAdministration::CallControlLoop(Function<void(Function<void(V
   co_return std::move(*result);
 }
 
-Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
-  const auto status = co_await CallControlLoop<membership::ClusterStatus>(
+Task<membership::ClusterStatus> ClusterAdministration::GetMembershipStatus() {
+  return CallControlLoop<membership::ClusterStatus>(
       [this](auto return_value) { return_value(membership_.GetStatus()); });
+}
+
+Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
+  const membership::ClusterStatus status = co_await GetMembershipStatus();
   proto::AdminResponse response;
   proto::ClusterStatusResponse& body = *response.mutable_cluster_status();
   body.set_generation(ToInteger(status.view.generation));
@@ -46,6 +88,7 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     entry.set_pid(node.process_id);
     entry.set_state(std::string(GetNodeStateName(node.state)));
     entry.set_fencing_error(node.fencing_error);
+    entry.set_has_pending_moves(node.has_pending_moves);
     for (const std::string& address : addresses_.ListAddresses(node.id)) {
       entry.add_public_addresses(address);
     }
@@ -66,6 +109,21 @@ Task<sessions::AdminResult> ClusterAdministration::ConfirmDeath(std::uint32_t no
       });
   if (!result) co_return Fail(sessions::AdminError{.message = result.error()});
   co_return proto::AdminResponse();
+}
+
+Task<sessions::AdminResult> ClusterAdministration::SetNodeMode(
+    const proto::NodeModeRequest& request) {
+  constexpr Duration kPollInterval = 10ms;
+  while (true) {
+    const membership::ClusterStatus status = co_await GetMembershipStatus();
+    const auto change = PlanModeChange(status, request);
+    if (!change) co_return Fail(change.error());
+    if (status.view.GetMode(change->id) == change->mode) co_return proto::AdminResponse();
+    control_scheduler_.Post([this, change, generation = status.view.generation] {
+      membership_.RequestNewView(generation, *change);
+    });
+    co_await SleepFor(record_scheduler_, kPollInterval);
+  }
 }
 
 }  // namespace godwit::node

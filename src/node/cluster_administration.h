@@ -27,11 +27,15 @@ class ClusterAdministration {
 
   Task<sessions::AdminResult> GetClusterStatus();
   Task<sessions::AdminResult> ConfirmDeath(std::uint32_t node_id);
+  // Completes when a view has the mode; the moves follow.
+  Task<sessions::AdminResult> SetNodeMode(const proto::NodeModeRequest& request);
 
  private:
   // Runs `start` on the control loop, and returns the value that it passes to its argument.
   template <typename Value>
   Task<Value> CallControlLoop(Function<void(Function<void(Value)>)> start);
+
+  Task<membership::ClusterStatus> GetMembershipStatus();
 
   Scheduler& record_scheduler_;
   Scheduler& control_scheduler_;

@@ -25,6 +25,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                 CreateRecoveryHandlers(), options.recovery),
       addresses_(
           environment_, options.addresses, record_loop.storage, lease_, record_loop.address_backend,
+          handover_,
           dispatcher_.ConnectModule<proto::AddressesMessage>(PeerEnvelope::ADDRESSES, &addresses_)),
       databases_({.environment = environment_,
                   .storage = record_loop.storage,
@@ -48,12 +49,14 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = std::bind_front(
                      &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
-                 .is_frozen = [this] { return records_.IsFrozen(); }}),
+                 .is_frozen = [this] { return records_.IsFrozen(); },
+                 .locator = &handover_}),
       inspector_(
           {environment_, record_loop.storage, records_, recovery_, addresses_, identities_, files_,
            sessions_},
           dispatcher_.ConnectModule<inspection::Message>(PeerEnvelope::INSPECTION, &inspector_),
-          options.membership.cluster_directory, record_loop.diagnose_host) {
+          options.membership.cluster_directory, record_loop.diagnose_host),
+      handover_(CreateHandoverDependencies(), options.client_addresses) {
   control_loop_.environment.scheduler.Post([this] { membership_.Start(); });
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
 }
@@ -73,7 +76,7 @@ void Node::HandleView(const cluster_log::View& view) {
   files_.HandleView(view);
   inspector_.HandleView(view);
   sessions_.HandleView(view);
-  recovery_.ReportClaims();
+  handover_.HandleView(view);
   dispatcher_.DeliverHeldMessages();
 }
 
@@ -98,10 +101,28 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
   handlers.evict_member = std::bind_front(&Node::RequestEviction, this);
   handlers.on_thawed = [this, &control_scheduler](Generation generation) {
     thawed_generation_ = generation;
+    addresses_.HandleThaw();
+    handover_.HandleThaw();
+    sessions_.HandleThaw();
     control_scheduler.Post([=, this] { membership_.HandleRecoveryCompletion(generation); });
     if (handle_recovery_) environment_.scheduler.Post(handle_recovery_);
   };
   return handlers;
+}
+
+handover::HandoverService::Dependencies Node::CreateHandoverDependencies() {
+  Scheduler& control_scheduler = control_loop_.environment.scheduler;
+  handover::HandoverService::Dependencies dependencies{
+      environment_, sessions_, addresses_,
+      dispatcher_.ConnectModule<handover::Message>(PeerEnvelope::HANDOVER, &handover_)};
+  dependencies.request_new_view = [this, &control_scheduler](Generation generation, auto change) {
+    control_scheduler.Post([=, this] { membership_.RequestNewView(generation, change); });
+  };
+  dependencies.set_move_progress = [this, &control_scheduler](membership::MoveProgress progress) {
+    control_scheduler.Post([=, this] { membership_.SetMoveProgress(progress); });
+  };
+  dependencies.report_claims = [this] { recovery_.ReportClaims(); };
+  return dependencies;
 }
 
 Task<> Node::ApplyBootstrap(identity::Bootstrap bootstrap) {

@@ -5,6 +5,7 @@
 
 #include "addresses/address_service.h"
 #include "files/file_service.h"
+#include "handover/handover_service.h"
 #include "inspection/inspector.h"
 #include "membership/lease.h"
 #include "membership/membership.h"
@@ -24,6 +25,7 @@ struct Options {
   persistent::Options persistent;
   files::FileServiceOptions files;
   sessions::Limits sessions;
+  handover::ClientAddresses client_addresses;
   SmbEndpoints smb;
   std::optional<identity::Bootstrap> bootstrap;
 };
@@ -69,6 +71,10 @@ class Node {
   sessions::SessionManager& GetSessionManager() { return sessions_; }
   identity::IdentityService& GetIdentityService() { return identities_; }
 
+  // See HandoverService.
+  void SetHealthy(bool is_healthy) { handover_.SetHealthy(is_healthy); }
+  void PrepareToStop(Callback completion) { handover_.PrepareToStop(std::move(completion)); }
+
   // Returns true if a request would be served without waiting for admission, a recovery or the
   // lease.
   bool IsServing() const { return !records_.IsFrozen() && lease_.IsValid(); }
@@ -79,13 +85,15 @@ class Node {
   // The generation of the latest completed recovery; zero until the node has joined.
   Generation GetThawedGeneration() const { return thawed_generation_; }
 
-  // Unlike the other methods, it belongs to the control loop.
+  // Unlike the other methods, these belong to the control loop.
   void HandleConnectionLoss(NodeId peer) { membership_.HandleConnectionLoss(peer); }
+  void PublishOwnDeath(Callback completion) { membership_.PublishOwnDeath(std::move(completion)); }
 
  private:
   void HandleView(const cluster_log::View& view);
   membership::Listener CreateMembershipListener();
   recovery::Recovery::Handlers CreateRecoveryHandlers();
+  handover::HandoverService::Dependencies CreateHandoverDependencies();
   Task<> ApplyBootstrap(identity::Bootstrap bootstrap);
   void RequestEviction(Generation generation, NodeId member);
   void RefuseToServe(const std::string& reason);
@@ -108,6 +116,7 @@ class Node {
   AccessControl access_control_;
   sessions::SessionManager sessions_;
   inspection::Inspector inspector_;
+  handover::HandoverService handover_;
   TaskScope tasks_;
 };
 

@@ -40,7 +40,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   ~TcpConnection() override {
     if (is_destroyed_ != nullptr) *is_destroyed_ = true;
     if (state_ == State::kEstablished) SendFinalOutput();
-    CloseSocket(Kind::kOrderly);
+    CloseSocket();
   }
 
   void StartAccepted(UniqueDescriptor socket, const ConnectionOptions& options) {
@@ -103,7 +103,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   void Abort() override {
     if (socket_.IsOpen()) SetSocketOption(*socket_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1});
-    CloseSocket(Kind::kReset);
+    CloseSocket();
   }
 
   const Endpoint& GetLocalEndpoint() const override { return local_endpoint_; }
@@ -297,10 +297,8 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     return DescribeErrno(error == 0 ? ECONNRESET : error);
   }
 
-  void CloseSocket(Kind kind) {
-    if (usage_ != nullptr && usage_->connections.erase(this) > 0 && kind == Kind::kReset) {
-      usage_->last_reset_time = loop_.GetTime();
-    }
+  void CloseSocket() {
+    if (usage_ != nullptr) usage_->connections.erase(this);
     loop_.UnwatchDescriptor(*socket_);
     socket_ = {};
     state_ = State::kClosed;
@@ -308,7 +306,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   // The handler may destroy the connection, so the caller returns without touching it.
   void ReportClose(Kind kind, std::string message) {
-    CloseSocket(kind);
+    CloseSocket();
     handler_.HandleClosed({kind, std::move(message)});
   }
 

@@ -5,7 +5,6 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "base/time.h"
 #include "platform/connection.h"
 
 namespace godwit::platform {
@@ -16,7 +15,6 @@ class ConnectionRegistry {
  public:
   struct Usage {
     boost::unordered_flat_set<const Connection*> connections;
-    Time last_reset_time = Time::min();
   };
 
   Usage& GetUsage(const std::string& local_address) { return usages_[local_address]; }

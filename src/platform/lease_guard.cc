@@ -21,6 +21,6 @@ void LeaseGuard::BeginWrite() {
   }
 }
 
-bool LeaseGuard::IsValid() const { return ReadBootClock() < expiry_.load(); }
+bool LeaseGuard::IsValid() const { return !is_revoked_ && ReadBootClock() < expiry_.load(); }
 
 }  // namespace godwit::platform

@@ -12,6 +12,8 @@ namespace godwit::platform {
 class LeaseGuard {
  public:
   void ExtendTo(Time expiry);
+  // Ends the lease; ExtendTo no longer restores it.
+  void Revoke() { is_revoked_ = true; }
 
   // Blocks until the lease is valid, then returns `write()`.
   auto RunWrite(auto write) {
@@ -29,6 +31,7 @@ class LeaseGuard {
   bool IsValid() const;
 
   std::atomic<Time> expiry_ = Time::min();
+  std::atomic<bool> is_revoked_ = false;
   std::atomic<int> write_count_ = 0;
   std::mutex mutex_;
   std::condition_variable renewal_;

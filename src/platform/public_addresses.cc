@@ -6,9 +6,6 @@
 namespace godwit::platform {
 namespace {
 
-// Longer than a session can be resumed after a reset.
-constexpr Duration kUseAfterReset = 15s;
-
 // The kernel counts a lifetime in whole seconds. A new lease is just short of a whole number.
 constexpr Duration kLifetimeRounding = 100ms;
 
@@ -46,11 +43,6 @@ Task<> ListeningBackend::AnnounceAddress(const std::string& /*address*/,
 
 addresses::TcpConnections ListeningBackend::ListConnections(const std::string& /*address*/) const {
   return {};
-}
-
-bool ListeningBackend::IsInUse(const std::string& address) const {
-  const ConnectionRegistry::Usage& usage = registry_.GetUsage(address);
-  return !usage.connections.empty() || loop_.GetTime() < usage.last_reset_time + kUseAfterReset;
 }
 
 InterfaceBackend::InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry, Storage& storage,

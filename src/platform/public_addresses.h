@@ -33,7 +33,6 @@ class ListeningBackend : public addresses::Backend {
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
                          const addresses::TcpConnections& old_connections) override;
-  bool IsInUse(const std::string& address) const override;
   addresses::TcpConnections ListConnections(const std::string& address) const override;
 
  protected:

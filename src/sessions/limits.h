@@ -21,6 +21,8 @@ struct Limits {
 
   std::size_t max_replay_bytes = std::size_t{16} << 20;
   Duration resume_timeout = 10s;
+  // After a planned move. It equals the time in which TCP keepalive detects a vanished client.
+  Duration follow_timeout = 60s;
 };
 
 }  // namespace godwit::sessions

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "godwit/proto/handover.pb.h"
+
 namespace godwit::sessions {
 namespace {
 
@@ -42,6 +44,20 @@ std::vector<std::string_view> ReplayLog::GetResponses() const {
     responses.push_back(ReadResponse(offset));
   }
   return responses;
+}
+
+void ReplayLog::ExportState(proto::handover::ReplayLog& state) const {
+  state.set_last_request_id(last_request_id_);
+  state.set_discarded_count(discarded_count_);
+  state.set_last_evicted_sequence_number(last_evicted_sequence_number_);
+  for (const std::string_view response : GetResponses()) state.add_responses()->assign(response);
+}
+
+void ReplayLog::ImportState(const proto::handover::ReplayLog& state) {
+  last_request_id_ = state.last_request_id();
+  response_count_ = discarded_count_ = state.discarded_count();
+  last_evicted_sequence_number_ = state.last_evicted_sequence_number();
+  for (const std::string& response : state.responses()) RetainResponse(response);
 }
 
 std::string_view ReplayLog::ReadResponse(std::size_t& offset) const {

@@ -6,6 +6,10 @@
 #include <string_view>
 #include <vector>
 
+namespace godwit::proto::handover {
+class ReplayLog;
+}  // namespace godwit::proto::handover
+
 namespace godwit::sessions {
 
 // Applies a session's requests once across connections: it recognizes a repeated request ID, and
@@ -33,6 +37,10 @@ class ReplayLog {
 
   // Returns the retained responses in order. They are valid until the log changes.
   std::vector<std::string_view> GetResponses() const;
+
+  void ExportState(proto::handover::ReplayLog& state) const;
+  // Requires: the log is new.
+  void ImportState(const proto::handover::ReplayLog& state);
 
  private:
   using ResponseSize = std::uint32_t;

@@ -41,7 +41,7 @@ Session::Session(Context& context, SessionId id, User user, std::string resume_t
       resume_token_(std::move(resume_token)),
       replay_log_(context.limits.max_replay_bytes),
       request_budget_(context.limits),
-      waiter_removal_(context.environment.scheduler),
+      state_change_(context.environment.scheduler),
       operations_(context.environment.scheduler) {}
 
 Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
@@ -121,6 +121,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
 }
 
 Task<Status> Session::Close(HandleId handle_id) {
+  while (is_quiesced_) co_await state_change_.Wait();  // An administrator can call at any time.
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) co_return Status::kFileClosed;
   files::Handle& handle = *entry->second.handle;
@@ -135,6 +136,9 @@ Task<Status> Session::Close(HandleId handle_id) {
 Task<Result<Version>> Session::ChangeLocks(HandleId handle_id,
                                            std::span<const files::LockElement> elements,
                                            std::optional<WaitOptions> wait_options) {
+  if (wait_options && HasImportedRequest(wait_options->request_id)) {
+    return TakeOutcome(wait_options->request_id);
+  }
   const bool is_unlock =
       !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
   return is_unlock ? Unlock(handle_id, elements)
@@ -167,14 +171,32 @@ Task<Result<Version>> Session::Lock(HandleId handle_id,
       co_await context_.files.ChangeLocks(*entry->second.handle, elements, wait ? &*wait : nullptr);
   if (!version) AdjustLockCount(handle_id, -std::ssize(elements));
   if (wait_options) {
-    waiters_.erase(wait_options->request_id);
-    waiter_removal_.NotifyAll();
+    StoreOutcome(wait_options->request_id, version);
+    co_return co_await TakeOutcome(wait_options->request_id);
   }
-  const bool is_orphaned = version == Fail(Status::kCancelled) && !handles_.contains(handle_id);
-
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
-  if (is_orphaned) co_return Fail(Status::kRangeNotLocked);
   co_return version;
+}
+
+void Session::StoreOutcome(RequestId request_id, Result<Version> outcome) {
+  Waiter& waiter = waiters_.at(request_id);
+  const bool is_orphaned =
+      outcome == Fail(Status::kCancelled) && !handles_.contains(waiter.handle_id);
+  waiter.outcome = is_orphaned ? Fail(Status::kRangeNotLocked) : outcome;
+  waiter.wait = nullptr;
+  state_change_.NotifyAll();
+}
+
+Task<Result<Version>> Session::TakeOutcome(RequestId request_id) {
+  waiters_.at(request_id).has_request = true;
+  do {
+    while (is_quiesced_ || !waiters_.at(request_id).outcome) co_await state_change_.Wait();
+    if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
+  } while (is_quiesced_);
+  const Result<Version> outcome = *waiters_.at(request_id).outcome;
+  waiters_.erase(request_id);
+  state_change_.NotifyAll();
+  co_return outcome;
 }
 
 // Releases one range at a time, because the lock count depends on how many precede a failure.
@@ -202,9 +224,13 @@ void Session::AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference) {
 }
 
 void Session::CancelLock(RequestId request_id) {
-  if (const auto entry = waiters_.find(request_id); entry != waiters_.end()) {
-    entry->second.wait->Cancel();
-  }
+  const auto entry = waiters_.find(request_id);
+  if (entry != waiters_.end() && entry->second.wait != nullptr) entry->second.wait->Cancel();
+}
+
+bool Session::HasImportedRequest(RequestId request_id) const {
+  const auto entry = waiters_.find(request_id);
+  return entry != waiters_.end() && !entry->second.has_request;
 }
 
 std::vector<RequestId> Session::GetQueuedRequests() const {
@@ -256,8 +282,12 @@ Task<> Session::CancelOrphanedWaiters() {
   // Latest first: cancelling a waiter can grant those behind it.
   std::ranges::sort(request_ids, std::greater());
   for (const RequestId request_id : request_ids) CancelLock(request_id);
+  const auto is_in_progress = [this](RequestId request_id) {
+    const auto entry = waiters_.find(request_id);
+    return entry != waiters_.end() && (entry->second.has_request || !entry->second.outcome);
+  };
   for (const RequestId request_id : request_ids) {
-    while (waiters_.contains(request_id)) co_await waiter_removal_.Wait();
+    while (is_in_progress(request_id)) co_await state_change_.Wait();
   }
 }
 

@@ -12,6 +12,7 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/check.h"
 #include "effects/environment.h"
 #include "effects/wait_queue.h"
 #include "files/file_service.h"
@@ -48,6 +49,11 @@ class ClientLink {
 
   // Closes the connection, which the session no longer refers to.
   virtual void HandleDetached() = 0;
+
+  // Only a transferable session calls these two. While Session::IsQuiesced, no request may start.
+  virtual void HandleQuiescenceChange() {}
+  // The session, which no longer refers to this link, can be resumed at `server_address`.
+  virtual void HandleMoved(const std::string& /*server_address*/) {}
 };
 
 struct Attachment {
@@ -81,6 +87,22 @@ struct WaitOptions {
 // for each use of a tree; as in Windows, a handle keeps the access that it was opened with.
 class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
  public:
+  // Spans each request of a transferable session, until its response is sent and retained.
+  class RequestScope {
+   public:
+    explicit RequestScope(Session& session) : session_(session) {
+      GODWIT_CHECK(!session_.is_quiesced_, "a request started in a quiesced session");
+      ++session_.request_count_;
+      session_.previous_resume_tokens_.clear();
+    }
+    RequestScope(const RequestScope&) = delete;
+    RequestScope& operator=(const RequestScope&) = delete;
+    ~RequestScope() { --session_.request_count_; }
+
+   private:
+    Session& session_;
+  };
+
   Session(Context& context, SessionId id, User user, std::string resume_token);
 
   SessionId GetId() const { return id_; }
@@ -92,6 +114,11 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   RequestBudget& GetRequestBudget() { return request_budget_; }
   std::size_t GetHandleCount() const { return handles_.size(); }
   std::size_t GetLockCount() const { return lock_count_; }
+  NodeId GetHomeNode() const { return home_node_; }
+  bool HasEnded() const { return has_ended_; }  // Or has moved to another node.
+  bool IsQuiesced() const { return is_quiesced_; }
+  // Returns true from the session's import until its client's next request.
+  bool IsMoveUnconfirmed() const { return !previous_resume_tokens_.empty(); }
 
   // Fails with kInvalidParameter if `tree_id` refers to another share.
   Task<Status> ConnectTree(TreeId tree_id, std::string share);
@@ -109,6 +136,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   void CancelLock(RequestId request_id);
   // Returns the lock requests in progress whose `on_queued` has run.
   std::vector<RequestId> GetQueuedRequests() const;
+  // Returns true for a lock request that another node started. The client repeats it, and the front
+  // end passes it to ChangeLocks, which continues it.
+  bool HasImportedRequest(RequestId request_id) const;
 
   // These call any other method of FileService:
   //
@@ -150,6 +180,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
 
  private:
   friend class SessionManager;
+  friend class SessionTransfer;
 
   struct TreeEntry {
     std::string share;
@@ -164,9 +195,11 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   };
 
   struct Waiter {
-    records::LockWait* wait = nullptr;
+    records::LockWait* wait = nullptr;  // Null once there is an outcome.
     HandleId handle_id{};
     bool is_queued = false;
+    bool has_request = true;  // False from its import until the client repeats the request.
+    std::optional<Result<Version>> outcome;
   };
 
   template <typename Value>
@@ -184,6 +217,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   void AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference);
   Task<Result<Version>> Lock(HandleId handle_id, std::span<const files::LockElement> elements,
                              std::optional<WaitOptions> wait_options);
+  void StoreOutcome(RequestId request_id, Result<Version> outcome);
+  // Removes the waiter once it has an outcome that this node may send.
+  Task<Result<Version>> TakeOutcome(RequestId request_id);
   Task<Result<Version>> Unlock(HandleId handle_id, std::span<const files::LockElement> elements);
   // Ends the lock requests of the handles that are no longer in `handles_`.
   Task<> CancelOrphanedWaiters();
@@ -197,9 +233,13 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   User user_;
   Time start_time_ = context_.environment.scheduler.GetTime();
   std::string resume_token_;
+  std::vector<std::string> previous_resume_tokens_;  // Of other nodes, and still valid.
+  NodeId home_node_{};
   Attachment attachment_;
   Duration expiry_time_{};  // On the SessionManager's serving clock, while there is no link.
   bool has_ended_ = false;
+  bool is_quiesced_ = false;
+  std::size_t request_count_ = 0;
   ReplayLog replay_log_;
   RequestBudget request_budget_;
   boost::unordered_flat_map<TreeId, TreeEntry> trees_;
@@ -207,7 +247,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   boost::unordered_flat_map<RequestId, Waiter> waiters_;
   std::uint64_t last_handle_id_ = 0;
   std::size_t lock_count_ = 0;
-  WaitQueue waiter_removal_;
+  WaitQueue state_change_;              // Of a waiter, or of `is_quiesced_`.
   files::OperationTracker operations_;  // Those that can hold a handle outside `handles_`.
 };
 

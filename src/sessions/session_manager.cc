@@ -28,8 +28,17 @@ Task<Result<User>> SessionManager::Authenticate(std::string name, std::string pa
 }
 
 Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment) {
-  if (!IsServing()) return Fail(Status::kRetry);
-  const SessionId id = GenerateSessionId();
+  const Locator& locator = *dependencies_.locator;
+  if (!IsServing() || locator.FindSubstitute(attachment.server_address))
+    return Fail(Status::kRetry);
+  SessionPointer session = AddSession(GenerateSessionId(), std::move(user));
+  session->home_node_ = locator.GetHomeNode(attachment.server_address);
+  session->attachment_ = std::move(attachment);
+  context_.environment.counters.Increment("sessions.started");
+  return session;
+}
+
+SessionPointer SessionManager::AddSession(SessionId id, User user) {
   proto::ResumeToken token;
   token.set_session_id(ToInteger(id));
   token.set_secret(dependencies_.generate_random_bytes(kSecretSize));
@@ -38,9 +47,7 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   token.set_generation(ToInteger(view_.generation));
 
   SessionPointer session(new Session(context_, id, std::move(user), token.SerializeAsString()));
-  session->attachment_ = std::move(attachment);
   sessions_.emplace(id, session);
-  context_.environment.counters.Increment("sessions.started");
   return session;
 }
 
@@ -48,25 +55,59 @@ Task<Result<SessionPointer>> SessionManager::FindResumableSession(
     std::string resume_token, std::uint64_t acknowledged_sequence_number) {
   proto::ResumeToken token;
   if (!token.ParseFromString(resume_token)) co_return Fail(Status::kSessionLost);
-  const auto entry = sessions_.find(SessionId{token.session_id()});
-  if (entry == sessions_.end()) {
+  const SessionId id{token.session_id()};
+  SessionPointer session = co_await FindSettledSession(id);
+  if (!session) {
+    const Member self = context_.environment.self;
     const Member host{static_cast<NodeId>(token.node_id()), Incarnation{token.incarnation()}};
-    const bool may_exist =
-        host != context_.environment.self && MayBeAlive(host, Generation{token.generation()});
+    const std::optional<NodeId> new_host = dependencies_.locator->FindMovedSession(id);
+    const bool may_exist = new_host
+                               ? new_host != self.id
+                               : host != self && MayBeAlive(host, Generation{token.generation()});
     co_return Fail(may_exist ? Status::kRetry : Status::kSessionLost);
   }
 
-  SessionPointer session = entry->second;
-  if (!identity::AreEqualInConstantTime(resume_token, session->GetResumeToken())) {
+  const auto is_presented = [&](const std::string& valid_token) {
+    return identity::AreEqualInConstantTime(resume_token, valid_token);
+  };
+  if (!is_presented(session->resume_token_) &&
+      std::ranges::none_of(session->previous_resume_tokens_, is_presented)) {
     co_return Fail(Status::kSessionLost);
   }
-  co_await context_.lease.WaitUntilValid();
   if (!session->GetReplayLog().CanReplayAfter(acknowledged_sequence_number)) {
     context_.environment.counters.Increment("sessions.replay_overflows");
     std::ignore = co_await ForceCloseSession(session->GetId());
   }
   if (session->has_ended_) co_return Fail(Status::kSessionLost);
   co_return session;
+}
+
+Task<SessionPointer> SessionManager::FindSettledSession(SessionId id) {
+  while (true) {
+    const auto entry = sessions_.find(id);
+    if (entry == sessions_.end()) {
+      if (view_.members.empty() || !dependencies_.is_frozen()) co_return nullptr;
+      co_await thaw_.Wait();
+    } else if (const SessionPointer session = entry->second; session->is_quiesced_) {
+      co_await session->state_change_.Wait();
+    } else if (!context_.lease.IsValid()) {
+      co_await context_.lease.WaitUntilValid();
+    } else {
+      co_return session;
+    }
+  }
+}
+
+std::string SessionManager::GetRedirectForSetup(std::string_view server_address) const {
+  const std::optional<NodeId> node = dependencies_.locator->FindSubstitute(server_address);
+  return node ? dependencies_.locator->GetClientAddress(*node) : "";
+}
+
+std::string SessionManager::GetRedirectForResume(const std::string& resume_token) const {
+  proto::ResumeToken token;
+  token.ParseFromString(resume_token);
+  const auto node = dependencies_.locator->FindMovedSession(SessionId{token.session_id()});
+  return node ? dependencies_.locator->GetClientAddress(*node) : "";
 }
 
 void SessionManager::AttachSession(Session& session, Attachment attachment) {
@@ -77,9 +118,18 @@ void SessionManager::AttachSession(Session& session, Attachment attachment) {
 
 void SessionManager::DetachSession(Session& session) {
   session.attachment_.link = nullptr;
+  StartResumeTimeout(session, context_.limits.resume_timeout);
+}
+
+Duration SessionManager::GetResumeTimeoutAfterMove(const Session& session) const {
+  if (session.attachment_.link != nullptr) return context_.limits.follow_timeout;
+  return std::max(session.expiry_time_ - serving_time_, Duration{});
+}
+
+void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {
   // The clock's current interval began before now, and one in which a pause begins counts in full.
-  session.expiry_time_ = serving_time_ + 2 * kServingClockInterval + context_.limits.resume_timeout;
-  expiry_queue_.emplace_back(session.expiry_time_, session.GetId());
+  session.expiry_time_ = serving_time_ + 2 * kServingClockInterval + timeout;
+  expiry_queue_.emplace(session.expiry_time_, session.GetId());
   if (!serving_clock_timer_.IsPending()) AdvanceServingClock();
 }
 
@@ -89,7 +139,9 @@ void SessionManager::AbandonSession(Session& session) {
 }
 
 Task<Status> SessionManager::EndSession(SessionPointer session) {
-  if (sessions_.erase(session->GetId()) == 0) co_return Status::kSessionLost;
+  while (session->is_quiesced_) co_await session->state_change_.Wait();
+  if (session->has_ended_) co_return Status::kSessionLost;
+  sessions_.erase(session->GetId());
   context_.environment.counters.Increment("sessions.ended");
   const Status status = co_await session->ReleaseAll();
   session->attachment_.link = nullptr;
@@ -147,9 +199,9 @@ Task<> SessionManager::EndSessionInBackground(SessionPointer session) {
 // Counting intervals, instead of reading the clock, also excludes a pause of the process.
 void SessionManager::AdvanceServingClock() {
   if (IsServing() && !dependencies_.is_frozen()) serving_time_ += kServingClockInterval;
-  while (!expiry_queue_.empty() && expiry_queue_.front().first <= serving_time_) {
-    const auto entry = sessions_.find(expiry_queue_.front().second);
-    expiry_queue_.pop_front();
+  while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= serving_time_) {
+    const auto entry = sessions_.find(expiry_queue_.begin()->second);
+    expiry_queue_.erase(expiry_queue_.begin());
     if (entry == sessions_.end()) continue;
     Session& session = *entry->second;
     if (session.attachment_.link == nullptr && session.expiry_time_ <= serving_time_) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstddef>
-#include <deque>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -9,6 +9,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster_log/view.h"
+#include "sessions/locator.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -19,6 +20,7 @@ class SessionManager {
   struct Dependencies {
     Function<std::string(std::size_t size)> generate_random_bytes;  // Unpredictable in a daemon.
     Function<bool()> is_frozen;                                     // True during a recovery.
+    const Locator* locator = nullptr;  // Required; it may still be under construction.
   };
 
   SessionManager(const Context& context, Dependencies dependencies);
@@ -29,12 +31,13 @@ class SessionManager {
   // Is called after the recovery has seen `view`, so that a client which is told that its session
   // is lost cannot conflict with that session's handles.
   void HandleView(const cluster_log::View& view) { view_ = view; }
+  void HandleThaw() { thaw_.NotifyAll(); }
 
   // Checks a password. Fails with kLogonFailure, or with kRetry while the node is not serving.
   Task<Result<User>> Authenticate(std::string name, std::string password);
 
   // Starts a session for a user whom Authenticate or the front end has authenticated. Fails with
-  // kRetry while the node is not serving.
+  // kRetry while the node is not serving, or while it or the attachment's address is drained.
   Result<SessionPointer> CreateSession(User user, Attachment attachment);
 
   // Returns the session of `resume_token`, under a valid lease. Fails with kRetry if it may exist
@@ -42,6 +45,10 @@ class SessionManager {
   // after `acknowledged_sequence_number` is ended.
   Task<Result<SessionPointer>> FindResumableSession(std::string resume_token,
                                                     std::uint64_t acknowledged_sequence_number);
+
+  // These return the host:port at which a client that gets kRetry should continue, or "".
+  std::string GetRedirectForSetup(std::string_view server_address) const;
+  std::string GetRedirectForResume(const std::string& resume_token) const;
 
   // Moves `session` to a new connection, and closes its previous one.
   void AttachSession(Session& session, Attachment attachment);
@@ -64,11 +71,24 @@ class SessionManager {
   SessionPointer FindSession(SessionId id) const;
   std::size_t GetSessionCount() const { return sessions_.size(); }
 
+  // `visitor` must not start or end a session.
+  template <typename Visitor>
+  void VisitSessions(const Visitor& visitor) const {
+    for (const auto& [id, session] : sessions_) visitor(*session);
+  }
+
  private:
+  friend class SessionTransfer;
+
   bool IsServing() const;
   // Returns false if `host`, a member in `generation`, is known to have been declared dead.
   bool MayBeAlive(Member host, Generation generation) const;
   SessionId GenerateSessionId();
+  SessionPointer AddSession(SessionId id, User user);
+  // Waits while the session is being moved or may be arriving. Returns null if it is not here.
+  Task<SessionPointer> FindSettledSession(SessionId id);
+  void StartResumeTimeout(Session& session, Duration timeout);
+  Duration GetResumeTimeoutAfterMove(const Session& session) const;
   Task<> EndSessionInBackground(SessionPointer session);
   void AdvanceServingClock();
 
@@ -78,8 +98,9 @@ class SessionManager {
   boost::unordered_flat_map<SessionId, SessionPointer> sessions_;
   // Advances only while a client could resume, and a session awaits that.
   Duration serving_time_{};
-  std::deque<std::pair<Duration, SessionId>> expiry_queue_;
+  std::multimap<Duration, SessionId> expiry_queue_;
   Timer serving_clock_timer_;
+  WaitQueue thaw_{context_.environment.scheduler};
   TaskScope tasks_;
 };
 

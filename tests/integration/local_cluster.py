@@ -91,6 +91,12 @@ class LocalCluster:
         for pid in [self._get_pid(node_id) for node_id in node_ids]:
             os.kill(pid, signal.SIGKILL)
 
+    def terminate_node(self, node_id):
+        """Sends SIGTERM, and returns when the process has exited."""
+        pid = self._get_pid(node_id)
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not Path(f"/proc/{pid}").exists(), 20, "the process to exit")
+
     def pause_node(self, node_id):
         self._paused_pids[node_id] = self._get_pid(node_id)
         os.kill(self._paused_pids[node_id], signal.SIGSTOP)

@@ -86,7 +86,7 @@ def start_with_fence_agent(start_cluster, script):
     return start_cluster(arguments=[f"--set={setting}" for setting in settings])
 
 
-def test_address_fails_over_and_returns_only_when_unused(address_cluster, connect_to_address):
+def test_address_fails_over_and_returns_with_its_sessions(address_cluster, connect_to_address):
     cluster = address_cluster
     session = connect_to_address(cluster, home=2)
     assert session.node_id == 2
@@ -103,12 +103,9 @@ def test_address_fails_over_and_returns_only_when_unused(address_cluster, connec
     with cluster.connect(2) as direct_session, pytest.raises(godwit.SharingViolation):
         assert direct_session.node_id == 2
         open_exclusively(direct_session)
-    time.sleep(1)
-    assert find_holder(cluster, home=2) == survivor
-    handle.write(0, b"still open")
-
-    session.close()
     wait_until(lambda: find_holder(cluster, home=2) == 2)
+    handle.write(0, b"still open")
+    assert session.node_id == 2
     assert connect_to_address(cluster, home=2).node_id == 2
     if isinstance(cluster, NamespaceCluster):
         assert get_public_endpoint(cluster, 2)[0] not in cluster.list_interface_addresses(survivor)

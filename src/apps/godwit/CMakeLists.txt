@@ -19,6 +19,7 @@ godwit_add_executable(godwit
     local_file.cc
     lock_commands.cc
     main.cc
+    maintenance_commands.cc
     node_commands.cc
     output.cc
     process.cc

@@ -33,4 +33,10 @@ Result<proto::ClusterStatusResponse, Error> QueryClusterStatus(
   return first_result->map([](const auto& response) { return response.cluster_status(); });
 }
 
+std::string GetNodeState(const proto::ClusterStatusResponse& status, std::uint32_t node_id) {
+  const auto node =
+      std::ranges::find(status.nodes(), node_id, &proto::ClusterStatusResponse::Node::id);
+  return node == status.nodes().end() ? "removed" : node->state();
+}
+
 }  // namespace godwit::cli

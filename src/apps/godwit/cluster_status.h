@@ -13,4 +13,9 @@ namespace godwit::cli {
 Result<proto::ClusterStatusResponse, Error> QueryClusterStatus(
     const client::Configuration& configuration, std::optional<NodeId> node, Duration timeout);
 
+// Returns "removed" for a node that is not listed.
+std::string GetNodeState(const proto::ClusterStatusResponse& status, std::uint32_t node_id);
+
+inline bool IsExcluded(std::string_view state) { return state == "banned" || state == "removed"; }
+
 }  // namespace godwit::cli

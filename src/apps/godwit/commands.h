@@ -9,6 +9,7 @@ void AddFileCommands(Command root);
 void AddTransferCommands(Command root);
 void AddLockCommands(Command root);
 void AddNodeCommands(Command root);
+void AddMaintenanceCommands(Command node);
 void AddClusterCommands(Command root);
 void AddUserCommands(Command root);
 void AddIdMapCommands(Command root);

@@ -1,5 +1,6 @@
 #include "apps/godwitd/daemon.h"
 
+#include <csignal>
 #include <thread>
 
 #include "apps/godwitd/instrumentation.h"
@@ -19,6 +20,8 @@
 
 namespace godwit::daemon {
 namespace {
+
+constexpr Duration kStopTimeout = 30s;
 
 // Shares and the cluster directory are compared by path. If `path` cannot be resolved, its first
 // use reports the cause.
@@ -41,6 +44,9 @@ node::Options GetNodeOptions(const Configuration& configuration, const NodeCrede
     }
   }
   options.membership.cluster_directory = ResolveSymbolicLinks(options.membership.cluster_directory);
+  for (const auto& [id, endpoint] : configuration.client_endpoints) {
+    options.client_addresses[id] = endpoint.ToString();
+  }
   return options;
 }
 
@@ -120,8 +126,11 @@ class Daemon {
     if (smb_port_) StartServer(smb_server_, *smb_port_);
     log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
                           self_.incarnation);
-    std::jthread signal_thread([this] { ExitOnStopSignal(); });
-    std::jthread record_thread([this] { record_.events.Run(); });
+    std::jthread signal_thread([this] { HandleSignals(); });
+    std::jthread record_thread([this] {
+      record_.events.Run();
+      LeaveCluster();
+    });
     pthread_setname_np(signal_thread.native_handle(), "signal");
     pthread_setname_np(record_thread.native_handle(), "record");
     control_.events.Run();
@@ -157,8 +166,28 @@ class Daemon {
     if (!result) host_.ExitProcess(result.error());
   }
 
-  void ExitOnStopSignal() {
-    log_.GetLogger().info("stopping: signal={}", WaitForStopSignal());
+  void HandleSignals() {
+    const int signal_number = WaitForSignal();
+    log_.GetLogger().info("stopping: signal=SIG{}", sigabbrev_np(signal_number));
+    if (signal_number == SIGTERM) {
+      // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
+      kill(getpid(), SIGTERM);
+      record_.events.Post([this] { node_.PrepareToStop([this] { record_.events.Stop(); }); });
+      WaitForInterrupt(kStopTimeout);
+      log_.GetLogger().warn("the handover is incomplete, so the remaining sessions are lost");
+    }
+    ExitNormally();
+  }
+
+  // Proves this incarnation's death in advance, so that peers on other hosts neither wait for its
+  // lease nor fence its host. Requires: the record loop has stopped.
+  void LeaveCluster() {
+    lease_guard_.Revoke();
+    while (lease_guard_.HasWriteInFlight()) std::this_thread::sleep_for(1ms);
+    control_.events.Post([this] { node_.PublishOwnDeath([this] { ExitNormally(); }); });
+  }
+
+  [[noreturn]] void ExitNormally() {
     log_.DrainQueue();
     _exit(EXIT_SUCCESS);
   }

@@ -8,6 +8,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include "platform/clock.h"
+
 namespace godwit::daemon {
 namespace {
 
@@ -65,11 +67,19 @@ void ConfigureProcess() {
   mallopt(M_TRIM_THRESHOLD, 16 << 20);
 }
 
-std::string WaitForStopSignal() {
+int WaitForSignal() {
   const sigset_t signals = GetStopSignals();
   int signal_number = 0;
   sigwait(&signals, &signal_number);
-  return signal_number == SIGINT ? "SIGINT" : "SIGTERM";
+  return signal_number;
+}
+
+void WaitForInterrupt(Duration timeout) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  const timespec relative_timeout = platform::ToTimespec(timeout);
+  TEMP_FAILURE_RETRY(sigtimedwait(&signals, nullptr, &relative_timeout));
 }
 
 }  // namespace godwit::daemon

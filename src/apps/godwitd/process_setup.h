@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace godwit::daemon {
 
@@ -27,7 +28,10 @@ std::size_t RaiseDescriptorLimit();
 // Sets the signal handling, umask and allocator options. Requires: the process has one thread.
 void ConfigureProcess();
 
-// Blocks until SIGINT or SIGTERM arrives, and returns its name. Requires: ConfigureProcess ran.
-std::string WaitForStopSignal();
+// Blocks until SIGINT or SIGTERM arrives, and returns it. Requires: ConfigureProcess ran.
+int WaitForSignal();
+
+// Blocks until SIGINT arrives or `timeout` has passed. Other signals stay pending.
+void WaitForInterrupt(Duration timeout);
 
 }  // namespace godwit::daemon

@@ -15,6 +15,7 @@ namespace {
 // A request for one range is larger only if it is padded.
 constexpr std::size_t kMaxLockRequestSize = 128;
 constexpr std::size_t kMaxLoggedNameSize = 64;
+constexpr Duration kMoveNoticeTimeout = 50ms;
 
 // After a failure the request has no body, but still has its ID if that preceded the error. This
 // way a path that is not UTF-8 gets an answer.
@@ -42,6 +43,11 @@ LatencyHistogram& GetLatencyHistogram(ServerContext& server, const proto::Reques
   return *histogram;
 }
 
+// Tells the client where to continue, unless `address` is empty.
+void SetRedirect(const std::string& address, proto::Response& response) {
+  if (!address.empty()) response.mutable_session_moved()->set_address(address);
+}
+
 }  // namespace
 
 ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
@@ -62,6 +68,7 @@ void ClientConnection::Reset() {
 }
 
 void ClientConnection::HandleFrame(std::string_view payload) {
+  if (has_session_moved_) return;
   is_resume_unconfirmed_ = false;
   server_.requests.Spawn(session_ ? ServeSessionRequest(payload) : ServeSetupRequest(payload));
 }
@@ -84,9 +91,22 @@ void ClientConnection::HandleDetached() {
   Reset();
 }
 
+// Requests are discarded for a moment first: closing with unread input would reset the connection,
+// which can lose the notice.
+void ClientConnection::HandleMoved(const std::string& server_address) {
+  if (server_address.empty()) return HandleDetached();
+  session_ = nullptr;
+  has_session_moved_ = true;
+  authentication_timer_.Start(kMoveNoticeTimeout, [this] { Close(); });
+  proto::Response notice;
+  SetRedirect(server_address, notice);
+  SendResponse(notice.SerializeAsString(), {});
+}
+
 Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   const ClientConnectionPointer self(this);
   const sessions::SessionPointer session = session_;
+  const sessions::Session::RequestScope request_scope(*session);
   Exchange exchange;
   const proto::Request& request = exchange.GetRequest();
   const bool is_well_formed = DecodeRequest(payload, exchange);
@@ -95,7 +115,8 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   sessions::ReplayLog& replay_log = session->GetReplayLog();
   replay_log.AcknowledgeResponses(request.acknowledged_sequence_number());
   const bool is_retained = !IsIdempotent(request);
-  if (!replay_log.RegisterRequest(request.id()) && is_retained) {
+  if (!replay_log.RegisterRequest(request.id()) && is_retained &&
+      !session->HasImportedRequest(sessions::RequestId{request.id()})) {
     server_.sessions.GetEnvironment().counters.Increment("native.repeated_requests");
     co_return;
   }
@@ -167,6 +188,9 @@ Status ClientConnection::NegotiateVersion(Exchange& exchange) {
 Task<Status> ClientConnection::StartSession(Exchange& exchange) {
   const proto::SessionSetupRequest& request = exchange.GetRequest().session_setup();
   sessions::Attachment attachment = MakeAttachment();
+  SetRedirect(server_.sessions.GetRedirectForSetup(attachment.server_address),
+              exchange.GetResponse());
+  if (exchange.GetResponse().has_session_moved()) co_return Status::kRetry;
   auto user = co_await server_.sessions.Authenticate(request.user(), request.password());
   if (!user && user.error() == Status::kLogonFailure) {
     server_.sessions.GetEnvironment().logger.info("logon failed: user={:?} client={}",
@@ -183,8 +207,12 @@ Task<Status> ClientConnection::StartSession(Exchange& exchange) {
 
 Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
   const proto::Request& request = exchange.GetRequest();
-  auto session = co_await server_.sessions.FindResumableSession(
-      request.session_resume().resume_token(), request.acknowledged_sequence_number());
+  const std::string& token = request.session_resume().resume_token();
+  auto session =
+      co_await server_.sessions.FindResumableSession(token, request.acknowledged_sequence_number());
+  if (session == Fail(Status::kRetry)) {
+    SetRedirect(server_.sessions.GetRedirectForResume(token), exchange.GetResponse());
+  }
   if (!session) co_return session.error();
   if (!transport_) co_return Status::kSessionLost;
   server_.sessions.AttachSession(**session, MakeAttachment());
@@ -245,7 +273,7 @@ void ClientConnection::UpdateFlowControl() {
   const std::size_t max_unsent_bytes =
       session_ ? server_.limits.max_unsent_bytes : server_.limits.max_unauthenticated_frame_size;
   if (is_changing_session_ || transport_->GetUnsentByteCount() > max_unsent_bytes ||
-      (session_ && session_->GetRequestBudget().IsExhausted())) {
+      (session_ && (session_->IsQuiesced() || session_->GetRequestBudget().IsExhausted()))) {
     transport_->PauseReading();
   } else {
     transport_->ResumeReading();

@@ -49,6 +49,8 @@ class ClientConnection final
   void HandleClosed(const platform::CloseReason& reason) override;
   void SendResponse(std::string_view head, std::string_view tail) override;
   void HandleDetached() override;
+  void HandleQuiescenceChange() override { UpdateFlowControl(); }
+  void HandleMoved(const std::string& server_address) override;
 
   // Both use `payload` only until their first suspension.
   Task<> ServeSessionRequest(std::string_view payload);
@@ -75,6 +77,7 @@ class ClientConnection final
   sessions::SessionPointer session_;
   Timer authentication_timer_;
   bool is_negotiated_ = false;
+  bool has_session_moved_ = false;
   bool is_changing_session_ = false;    // No other request starts meanwhile.
   bool is_resume_unconfirmed_ = false;  // The client has sent nothing since its resume.
 };

@@ -40,11 +40,6 @@ Task<> AddressBackend::AnnounceAddress(const std::string& /*address*/,
   return SleepForCallLatency();
 }
 
-// Simulated clients connect to nodes, not to addresses, so this only exercises both outcomes.
-bool AddressBackend::IsInUse(const std::string& /*address*/) const {
-  return cluster_.GetSimulation().GetRandom().DrawBool(0.3);
-}
-
 Task<> AddressBackend::SleepForCallLatency() {
   return SleepFor(process_.GetEventLoop(),
                   cluster_.GetSimulation().GetRandom().DrawDuration({}, 5ms));

@@ -21,7 +21,6 @@ class AddressBackend final : public addresses::Backend {
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
                          const addresses::TcpConnections& old_connections) override;
-  bool IsInUse(const std::string& address) const override;
   addresses::TcpConnections ListConnections(const std::string& /*address*/) const override {
     return {};
   }

@@ -16,14 +16,14 @@ constexpr char kDirectory[] = "/shared/cluster";
 constexpr int kNodeCount = 3;
 
 // One incarnation, with a backend that records what it holds.
-struct TestNode final : Backend {
+struct TestNode final : Backend, Clients {
   TestNode(simulation::Simulation& simulation, simulation::PeerBus<proto::AddressesMessage>& bus,
            const std::deque<TestNode>& all_nodes, NodeId id, Options options)
       : nodes(all_nodes),
         process(simulation, id),
         lease(process.GetEventLoop()),
         service(process.GetEnvironment(), std::move(options), process.GetStorage(), lease, this,
-                bus.CreateSender(process)) {
+                *this, bus.CreateSender(process)) {
     bus.Attach(process, service);
     RenewLease();
   }
@@ -48,7 +48,7 @@ struct TestNode final : Backend {
     co_return {};
   }
   Task<> ReleaseAddress(const std::string& address) override {
-    EXPECT_FALSE(IsInUse(address));
+    EXPECT_FALSE(IsPinned(address));
     is_releasing = true;
     co_await SleepFor(process.GetEventLoop(), 20ms);
     is_releasing = false;
@@ -58,9 +58,10 @@ struct TestNode final : Backend {
     tickled[address] = old;
     co_return;
   }
-  bool IsInUse(const std::string& address) const override { return connections.contains(address); }
+  bool IsPinned(const std::string& address) const override { return connections.contains(address); }
+  bool VacateAddress(const std::string& address) override { return !IsPinned(address); }
   TcpConnections ListConnections(const std::string& address) const override {
-    return IsInUse(address) ? connections.at(address) : TcpConnections{};
+    return IsPinned(address) ? connections.at(address) : TcpConnections{};
   }
 
   const std::deque<TestNode>& nodes;

@@ -51,6 +51,15 @@ struct FakeLink : ClientLink {
 };
 
 // A session manager with small limits on node 0, and one session that has connected kTree.
+struct FakeLocator final : Locator {
+  NodeId GetHomeNode(std::string_view /*server_address*/) const override { return {}; }
+  std::optional<NodeId> FindSubstitute(std::string_view /*server_address*/) const override {
+    return std::nullopt;
+  }
+  std::optional<NodeId> FindMovedSession(SessionId /*id*/) const override { return std::nullopt; }
+  std::string GetClientAddress(NodeId /*node*/) const override { return {}; }
+};
+
 class SessionFixture : public files::FileClusterTest {
  protected:
   SessionFixture() {
@@ -66,7 +75,8 @@ class SessionFixture : public files::FileClusterTest {
                   for (char& byte : bytes) byte = static_cast<char>(random());
                   return bytes;
                 },
-            .is_frozen = [this] { return is_frozen; }};
+            .is_frozen = [this] { return is_frozen; },
+            .locator = &locator};
   }
 
   SessionPointer StartSession() {
@@ -112,6 +122,7 @@ class SessionFixture : public files::FileClusterTest {
       first.service,
       policy,
       {.max_tree_count = 2, .max_handle_count = 2000, .max_lock_count = 4, .max_waiter_count = 2}};
+  FakeLocator locator;
   SessionManager manager{context, MakeDependencies()};
   SessionPointer session;
 };

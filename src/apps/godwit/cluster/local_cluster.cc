@@ -133,7 +133,7 @@ std::string ReadLogTail(const Path& path) {
   return "\n" + tail.substr(is_truncated ? tail.find('\n') + 1 : 0);
 }
 
-// Starts a set of nodes, and waits until each reports all of them active.
+// Starts a set of nodes, and waits until each reports all of them started.
 class NodeStarter {
  public:
   NodeStarter(const ClusterLayout& layout, std::vector<NodeId> ids)
@@ -157,7 +157,8 @@ class NodeStarter {
       // Repeated, because the supervisor of a node that was just killed may still be exiting.
       if (auto started = StartMissingSupervisors(); !started) return started;
       const auto status = QueryClusterStatus(configuration, id, kQueryTimeout);
-      if (status && AreAllActive(*status) && DoOtherNodesAgree(configuration, *status)) return {};
+      if (status && AreAllStarted(*status) && DoOtherNodesAgree(configuration, *status)) return {};
+      if (!status && IsNodeExcluded(configuration, id)) return {};
       if (platform::ReadBootClock() > deadline) {
         return FailWithLog(
             id, fmt::format("is not ready after {} s ({})", kStartTimeout / 1s,
@@ -184,11 +185,16 @@ class NodeStarter {
     return {};
   }
 
-  bool AreAllActive(const proto::ClusterStatusResponse& status) const {
-    return std::ssize(ids_) == std::ranges::count_if(status.nodes(), [&](const auto& node) {
-             return node.state() == "active" &&
-                    std::ranges::binary_search(ids_, static_cast<NodeId>(node.id()));
-           });
+  bool AreAllStarted(const proto::ClusterStatusResponse& status) const {
+    return std::ranges::all_of(ids_, [&](NodeId id) {
+      const std::string state = GetNodeState(status, ToInteger(id));
+      return state == "active" || state == "drained" || state == "unhealthy" || IsExcluded(state);
+    });
+  }
+
+  static bool IsNodeExcluded(const client::Configuration& configuration, NodeId id) {
+    const auto status = QueryClusterStatus(configuration, std::nullopt, kQueryTimeout);
+    return status && IsExcluded(GetNodeState(*status, ToInteger(id)));
   }
 
   // They learn of a new member from its next heartbeat. One that does not answer is ignored.
@@ -198,7 +204,7 @@ class NodeStarter {
       const auto id = static_cast<NodeId>(node.id());
       if (node.state() != "active" || std::ranges::binary_search(ids_, id)) return true;
       const auto other_status = QueryClusterStatus(configuration, id, kQueryTimeout);
-      return !other_status || AreAllActive(*other_status);
+      return !other_status || AreAllStarted(*other_status);
     });
   }
 

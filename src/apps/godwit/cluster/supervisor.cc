@@ -19,7 +19,7 @@ namespace {
 
 using platform::UniqueDescriptor;
 
-constexpr Duration kStopTimeout = 2s;       // From SIGTERM to SIGKILL.
+constexpr Duration kStopTimeout = 2s;       // From SIGINT to SIGKILL.
 constexpr Duration kMinStartInterval = 1s;  // Limits the load of a node that fails at once.
 // A node that refuses to serve, as over a damaged log, can cause a recovery at each start. The
 // cause can also pass, as when the storage is mounted, so the interval doubles up to this.
@@ -34,7 +34,7 @@ int WaitForSignal(std::initializer_list<int> signals, Duration timeout) {
 }
 
 void StopNode(pid_t node) {
-  kill(node, SIGTERM);
+  kill(node, SIGINT);  // SIGTERM would hand sessions to nodes that are stopping too.
   kill(node, SIGCONT);
   WaitForSignal({SIGCHLD}, kStopTimeout);
   kill(node, SIGKILL);  // The PID is not reused before waitpid.

@@ -1,0 +1,110 @@
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "apps/godwit/admin_requests.h"
+#include "apps/godwit/cluster_status.h"
+#include "apps/godwit/commands.h"
+#include "platform/clock.h"
+
+namespace godwit::cli {
+namespace {
+
+using Request = proto::NodeModeRequest;
+using NodeStatus = proto::ClusterStatusResponse::Node;
+
+constexpr Duration kPollInterval = 20ms;
+
+struct Arguments {
+  std::uint32_t node_id = 0;
+  bool is_forced = false;
+};
+
+// Returns what keeps the change of the node `id` to `mode` from being complete, or "".
+std::string DescribePendingWork(const proto::ClusterStatusResponse& status, std::uint32_t id,
+                                Request::Mode mode) {
+  const auto moving = std::ranges::find_if(status.nodes(), &NodeStatus::has_pending_moves);
+  if (moving != status.nodes().end()) {
+    return fmt::format("node {} is still moving sessions or addresses; see its log", moving->id());
+  }
+  const std::string state = GetNodeState(status, id);
+  if (state == "draining" && mode == Request::DRAINED) {
+    return fmt::format(
+        "node {} has SMB sessions, which cannot be handed over; it keeps draining, and --force "
+        "closes them",
+        id);
+  }
+  bool is_complete = IsExcluded(state) || state == "down" || state == "drained";
+  if (mode == Request::ENABLED) is_complete = state == "down" || state == "active";
+  if (mode == Request::BANNED || mode == Request::REMOVED) is_complete = IsExcluded(state);
+  return is_complete ? "" : fmt::format("node {} is in the state {:?}", id, state);
+}
+
+CommandTask ChangeMode(Context& context, std::uint32_t id, Request::Mode mode) {
+  proto::AdminRequest request;
+  request.mutable_node_mode()->set_node_id(id);
+  request.mutable_node_mode()->set_mode(mode);
+  if (auto changed = co_await SendChange(context, request); !changed) co_return changed;
+
+  request.mutable_cluster_status();
+  const Time deadline = platform::ReadBootClock() + context.timeout;
+  while (true) {
+    const auto response = co_await context.session.SendAdminRequest(request);
+    if (!response) co_return Fail(response.error());
+    const std::string work = DescribePendingWork(response->cluster_status(), id, mode);
+    if (work.empty()) co_return {};
+    if (platform::ReadBootClock() >= deadline) {
+      co_return FailLocally(
+          fmt::format("after --timeout {:g}, {}", ToMilliseconds(context.timeout) / 1000, work));
+    }
+    co_await SleepFor(context.session.GetLoop(), kPollInterval);
+  }
+}
+
+CommandTask EnableNode(Context& context, const Arguments& arguments) {
+  return ChangeMode(context, arguments.node_id, Request::ENABLED);
+}
+
+CommandTask DrainNode(Context& context, const Arguments& arguments) {
+  return ChangeMode(context, arguments.node_id,
+                    arguments.is_forced ? Request::DRAINED_BY_FORCE : Request::DRAINED);
+}
+
+template <Request::Mode Mode>
+CommandTask ExcludeNode(Context& context, const Arguments& arguments) {
+  const CommandResult drained = co_await DrainNode(context, arguments);
+  if (!drained && !arguments.is_forced) co_return drained;
+  co_return co_await ChangeMode(context, arguments.node_id, Mode);
+}
+
+Arguments& DefineCommand(Command command, CommandTask (*run)(Context&, const Arguments&)) {
+  Arguments& arguments = command.SetAction(run);
+  command.AddRequired("ID", arguments.node_id, "The node");
+  return arguments;
+}
+
+void DefineDrainingCommand(Command command, CommandTask (*run)(Context&, const Arguments&)) {
+  command.AddFlag("--force", DefineCommand(command, run).is_forced,
+                  "Close the sessions that cannot be handed over, such as those of SMB clients");
+}
+
+}  // namespace
+
+void AddMaintenanceCommands(Command node) {
+  DefineDrainingCommand(
+      node.AddCommand("drain", "Move a node's sessions and public addresses to other nodes",
+                      "godwit node drain 2\ngodwit --timeout 600 node drain 2"),
+      DrainNode);
+  DefineCommand(
+      node.AddCommand("enable", "Undo drain, ban or remove; the sessions and addresses return",
+                      "godwit node enable 2"),
+      EnableNode);
+  DefineDrainingCommand(
+      node.AddCommand("ban", "Drain a node, then keep it out of the cluster", "godwit node ban 2"),
+      ExcludeNode<Request::BANNED>);
+  DefineDrainingCommand(
+      node.AddCommand("remove", "Ban a node and omit it from the status", "godwit node remove 2"),
+      ExcludeNode<Request::REMOVED>);
+}
+
+}  // namespace godwit::cli

@@ -1,0 +1,213 @@
+#include "handover/handover_service.h"
+
+#include <algorithm>
+
+namespace godwit::handover {
+namespace {
+
+using cluster_log::NodeMode;
+using sessions::Session;
+using sessions::SessionPointer;
+
+constexpr Duration kBusyPollInterval = 20ms;
+constexpr Duration kIdlePollInterval = 1s;
+constexpr Duration kRetryDelay = 500ms;  // The sessions are served meanwhile.
+
+}  // namespace
+
+HandoverService::HandoverService(Dependencies dependencies, ClientAddresses client_addresses)
+    : dependencies_(std::move(dependencies)),
+      context_{dependencies_.environment, std::ref(dependencies_.send),
+               sessions::SessionTransfer(dependencies_.sessions), std::move(client_addresses)},
+      placement_(context_, dependencies_.addresses),
+      source_(context_,
+              [this] { dependencies_.request_new_view(context_.view.generation, std::nullopt); }),
+      destination_(context_),
+      poll_timer_(context_.scheduler) {}
+
+void HandoverService::HandleView(const cluster_log::View& view) {
+  context_.view = view;
+  placement_.HandleView();
+  if (!view.IsSettled()) return;
+  context_.freeze_generation = view.generation;
+  context_.is_frozen = true;
+  has_reported_claims_ = false;
+  moved_sessions_.clear();
+  destination_.HandleFreeze();
+  source_.HandleFreeze();
+  ReportClaimsIfDecided();
+}
+
+void HandoverService::HandleThaw() {
+  context_.is_frozen = false;
+  destination_.HandleThaw();
+  source_.HandleThaw();
+  if (tasks_.IsEmpty()) tasks_.Spawn(RunMoves());
+  poll_timer_.Expire();
+}
+
+void HandoverService::HandleMessage(NodeId sender, const Message& message) {
+  if (message.has_moved_sessions()) {
+    if (Generation{message.generation()} != context_.freeze_generation) return;
+    for (const std::uint64_t id : message.moved_sessions().ids()) {
+      moved_sessions_[sessions::SessionId{id}] = sender;
+    }
+  } else if (message.has_prepared() || message.has_is_imported()) {
+    source_.HandleMessage(sender, message);
+  } else {
+    destination_.HandleMessage(sender, message);
+  }
+  ReportClaimsIfDecided();
+}
+
+// The announcement precedes this node's report, so every member has it before it thaws.
+void HandoverService::ReportClaimsIfDecided() {
+  if (has_reported_claims_ || source_.IsUndecided() || destination_.IsUndecided()) return;
+  has_reported_claims_ = true;
+  Message message;
+  dependencies_.sessions.VisitSessions([&](const Session& session) {
+    if (!session.IsMoveUnconfirmed()) return;
+    message.mutable_moved_sessions()->add_ids(ToInteger(session.GetId()));
+  });
+  if (message.has_moved_sessions()) {
+    for (const Member member : context_.view.members) {
+      context_.SendMessage(member.id, /*transfer_id=*/0, message);
+    }
+  }
+  dependencies_.report_claims();
+}
+
+void HandoverService::SetHealthy(bool is_healthy) {
+  is_healthy_ = is_healthy;
+  poll_timer_.Expire();
+}
+
+void HandoverService::PrepareToStop(Callback completion) {
+  const bool has_joined = context_.view.HasMember(context_.self);
+  if (!has_joined) return completion();
+  is_stopping_ = true;
+  stop_completion_ = std::move(completion);
+  poll_timer_.Expire();
+}
+
+bool HandoverService::IsPinned(const std::string& address) const {
+  const bool is_leaving = placement_.IsLeaving(address);
+  bool is_pinned = false;
+  dependencies_.sessions.VisitSessions([&](const Session& session) {
+    const sessions::Attachment& attachment = session.GetAttachment();
+    is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
+                              GetHost(attachment.server_address) == address);
+  });
+  return is_pinned;
+}
+
+bool HandoverService::VacateAddress(const std::string& address) {
+  if (IsPinned(address)) return false;
+  placement_.MarkLeaving(address);
+  poll_timer_.Expire();
+  if (IsPinned(address)) return false;
+  placement_.ClearLeaving(address);
+  return true;
+}
+
+NodeId HandoverService::GetHomeNode(std::string_view server_address) const {
+  return placement_.GetHomeNode(server_address);
+}
+
+std::optional<NodeId> HandoverService::FindSubstitute(std::string_view server_address) const {
+  return placement_.FindDestination(GetHomeNode(server_address), server_address,
+                                    context_.scheduler.GetTime().time_since_epoch() / 1us);
+}
+
+std::optional<NodeId> HandoverService::FindMovedSession(sessions::SessionId id) const {
+  const auto entry = moved_sessions_.find(id);
+  return entry == moved_sessions_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::string HandoverService::GetClientAddress(NodeId node) const {
+  return context_.GetClientAddress(node);
+}
+
+Task<> HandoverService::RunMoves() {
+  bool is_idle = false;
+  while (true) {
+    co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
+    is_idle = context_.is_frozen || !context_.view.IsSettled();  // A thaw will follow.
+    if (is_idle) continue;
+    RequestOwnMode();
+    if (IsForced()) {
+      for (const SessionPointer& session : dependencies_.sessions.ListSessions()) {
+        if (!session->GetAttachment().is_transferable) tasks_.Spawn(CloseSession(session));
+      }
+    }
+    Moves moves = PlanMoves();
+    is_idle = ReportProgress(!moves.empty());
+    if (!moves.empty() && !co_await ExecuteMoves(std::move(moves))) {
+      co_await SleepFor(context_.scheduler, kRetryDelay);
+    }
+  }
+}
+
+Moves HandoverService::PlanMoves() const {
+  Moves moves;
+  dependencies_.sessions.VisitSessions([&](Session& session) {
+    const sessions::Attachment& attachment = session.GetAttachment();
+    if (!attachment.is_transferable) return;
+    const auto destination = placement_.FindDestination(
+        session.GetHomeNode(), attachment.server_address, ToInteger(session.GetId()));
+    if (destination) moves[*destination].emplace_back(&session);
+  });
+  return moves;
+}
+
+Task<bool> HandoverService::ExecuteMoves(Moves moves) {
+  for (const SessionPointer& session : co_await source_.MoveSessions(moves)) {
+    context_.logger.warn(
+        "cannot hand over the session of user={:?} client={}: its destination cannot open a share",
+        session->GetUser().name, session->GetAttachment().client_address);
+    if (IsForced()) tasks_.Spawn(CloseSession(session));
+  }
+  co_return std::ranges::all_of(moves, [](const auto& entry) {
+    return std::ranges::all_of(entry.second, &Session::HasEnded);
+  });
+}
+
+bool HandoverService::IsForced() const {
+  return !placement_.IsServing() &&
+         (is_stopping_ || context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce);
+}
+
+Task<> HandoverService::CloseSession(SessionPointer session) {
+  context_.logger.warn("closing a session that cannot be handed over: user={:?} client={}",
+                       session->GetUser().name, session->GetAttachment().client_address);
+  context_.counters.Increment("handover.closed_sessions");
+  ++closing_session_count_;
+  std::ignore = co_await dependencies_.sessions.ForceCloseSession(session->GetId());
+  --closing_session_count_;
+}
+
+// A mode that an administrator has set takes precedence.
+void HandoverService::RequestOwnMode() {
+  const NodeMode mode = context_.view.GetMode(context_.self.id);
+  if (mode != NodeMode::kEnabled && mode != NodeMode::kUnhealthy) return;
+  NodeMode own_mode = is_healthy_ ? NodeMode::kEnabled : NodeMode::kUnhealthy;
+  if (is_stopping_) own_mode = NodeMode::kStopping;
+  if (own_mode == mode) return;
+  dependencies_.request_new_view(context_.view.generation, {{context_.self.id, own_mode}});
+}
+
+bool HandoverService::ReportProgress(bool has_sessions_to_move) {
+  const bool is_idle =
+      !has_sessions_to_move && !placement_.HasLeavingAddress() && dependencies_.addresses.IsIdle();
+  const bool is_vacant = dependencies_.sessions.GetSessionCount() + closing_session_count_ == 0 &&
+                         dependencies_.addresses.ListAddresses(context_.self.id).empty();
+  dependencies_.set_move_progress({is_idle ? context_.view.generation : Generation{}, is_vacant});
+
+  const bool has_mode = context_.view.GetMode(context_.self.id) >= NodeMode::kDrained;
+  if (stop_completion_ && has_mode && (is_vacant || placement_.IsServing())) {
+    std::exchange(stop_completion_, nullptr)();
+  }
+  return is_idle && !stop_completion_ && (is_vacant || placement_.IsServing());
+}
+
+}  // namespace godwit::handover

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "handover/destination.h"
+#include "handover/placement.h"
+#include "handover/source.h"
+#include "membership/cluster_status.h"
+
+namespace godwit::handover {
+
+// Carries out planned moves, so that a drain, a stop or the move of a public address costs no
+// session. Runs on the record loop.
+class HandoverService final : public addresses::Clients, public sessions::Locator {
+ public:
+  struct Dependencies {
+    Environment environment;
+    sessions::SessionManager& sessions;
+    const addresses::AddressService& addresses;
+    PeerSender<Message> send;
+    // These two call the methods of Membership, and the last that of Recovery.
+    Function<void(Generation, std::optional<cluster_log::ModeChange>)> request_new_view;
+    Function<void(membership::MoveProgress)> set_move_progress;
+    Callback report_claims;
+  };
+
+  HandoverService(Dependencies dependencies, ClientAddresses client_addresses);
+
+  // Requires: the recovery and the AddressService have handled `view`.
+  void HandleView(const cluster_log::View& view);
+  void HandleThaw();
+  void HandleMessage(NodeId sender, const Message& message);
+
+  // An unhealthy node drains itself, unless no member is enabled and healthy.
+  void SetHealthy(bool is_healthy);
+
+  // Drains this incarnation by force. `completion` runs once it has no session and no address, or
+  // once no other member could take them.
+  void PrepareToStop(Callback completion);
+
+  bool IsPinned(const std::string& address) const override;
+  bool VacateAddress(const std::string& address) override;
+
+  NodeId GetHomeNode(std::string_view server_address) const override;
+  std::optional<NodeId> FindSubstitute(std::string_view server_address) const override;
+  std::optional<NodeId> FindMovedSession(sessions::SessionId id) const override;
+  std::string GetClientAddress(NodeId node) const override;
+
+ private:
+  Task<> RunMoves();
+  Moves PlanMoves() const;
+  // Returns true if every session has moved.
+  Task<bool> ExecuteMoves(Moves moves);
+  bool IsForced() const;
+  Task<> CloseSession(sessions::SessionPointer session);
+  void RequestOwnMode();
+  // Returns true if nothing remains to be done in this generation.
+  bool ReportProgress(bool has_sessions_to_move);
+  void ReportClaimsIfDecided();
+
+  Dependencies dependencies_;
+  Context context_;
+  Placement placement_;
+  Source source_;
+  Destination destination_;
+  bool has_reported_claims_ = true;
+  boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // Since the freeze.
+  bool is_healthy_ = true;
+  bool is_stopping_ = false;
+  Callback stop_completion_;
+  std::size_t closing_session_count_ = 0;
+  membership::PollTimer poll_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::handover

@@ -1,0 +1,224 @@
+#include "sessions/session_transfer.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "records/codec.h"
+
+namespace godwit::sessions {
+namespace {
+
+namespace wire = proto::handover;
+
+constexpr int kMaxHandlesPerPart = 4096;
+// Makes the first use of an imported tree check the user's access.
+constexpr std::uint64_t kUnknownPolicyVersion = std::numeric_limits<std::uint64_t>::max();
+
+void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& message) {
+  message.set_root_path(options.root_path);
+  message.set_file_system_id(options.file_system_id);
+  message.set_is_read_only(options.is_read_only);
+  if (!options.credentials) return;
+  message.mutable_credentials()->set_uid(options.credentials->uid);
+  message.mutable_credentials()->set_gid(options.credentials->gid);
+}
+
+files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message) {
+  files::TreeOptions options{message.root_path(), message.file_system_id(), message.is_read_only()};
+  if (message.has_credentials()) {
+    options.credentials = {message.credentials().uid(), message.credentials().gid()};
+  }
+  return options;
+}
+
+void EncodeOutcome(const Result<Version>& outcome, wire::LockOutcome& message) {
+  if (outcome) {
+    records::Encode(*outcome, *message.mutable_version());
+  } else {
+    message.set_status(ToInteger(outcome.error()));
+  }
+}
+
+Result<Version> DecodeOutcome(const wire::LockOutcome& message) {
+  if (!message.has_version()) return Fail(Status{message.status()});
+  return records::Decode(message.version());
+}
+
+}  // namespace
+
+void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
+  session.is_quiesced_ = is_quiesced;
+  session.state_change_.NotifyAll();
+  if (ClientLink* link = session.attachment_.link) link->HandleQuiescenceChange();
+}
+
+bool SessionTransfer::PrepareExport(Session& session) {
+  std::size_t waiting_request_count = 0;
+  for (const auto& [request_id, waiter] : session.waiters_) {
+    const bool is_handle_closing = !waiter.outcome && !session.handles_.contains(waiter.handle_id);
+    if (is_handle_closing) return false;
+    waiting_request_count += waiter.has_request ? 1 : 0;
+  }
+  if (session.request_count_ > waiting_request_count) return false;
+  bool is_prepared = true;
+  for (const auto& [id, entry] : session.handles_) {
+    is_prepared &= handles_.PrepareExport(*entry.handle);
+  }
+  return is_prepared;
+}
+
+std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session) const {
+  wire::Session state;
+  std::vector<files::TreeOptions> known_options;
+  const auto get_options_index = [&](const files::TreeOptions& options) {
+    const auto index = std::ranges::find(known_options, options) - known_options.begin();
+    if (index == std::ssize(known_options)) {
+      EncodeTreeOptions(known_options.emplace_back(options), *state.add_tree_options());
+    }
+    return static_cast<std::uint32_t>(index);
+  };
+
+  std::vector<wire::Session> parts;
+  for (const auto& [id, entry] : session.handles_) {
+    if (state.handles_size() == kMaxHandlesPerPart) {
+      parts.emplace_back().mutable_handles()->Swap(state.mutable_handles());
+    }
+    wire::Handle& handle = *state.add_handles();
+    handle.set_id(ToInteger(id));
+    handle.set_tree_id(ToInteger(entry.tree_id));
+    handle.set_options_index(
+        get_options_index(files::HandleTransfer::GetTreeOptions(*entry.handle)));
+    handles_.ExportHandle(*entry.handle, handle);
+  }
+  for (const auto& [id, entry] : session.trees_) {
+    wire::Session::Tree& tree = *state.add_trees();
+    tree.set_id(ToInteger(id));
+    tree.set_share(entry.share);
+    tree.set_options_index(get_options_index(entry.tree->options));
+  }
+  for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
+  state.add_resume_tokens(session.resume_token_);
+  state.set_user_name(session.user_.name);
+  state.set_user_sid(session.user_.sid);
+  state.set_client_address(session.attachment_.client_address);
+  state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
+  state.set_home_node_id(ToInteger(session.home_node_));
+  state.set_last_handle_id(session.last_handle_id_);
+  session.replay_log_.ExportState(*state.mutable_replay_log());
+  parts.push_back(std::move(state));
+  for (wire::Session& part : parts) part.set_id(ToInteger(session.id_));
+  return parts;
+}
+
+void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& update) const {
+  update.set_id(ToInteger(session.id_));
+  boost::unordered_flat_set<HandleId> waiting_handle_ids;
+  for (const auto& [request_id, waiter] : session.waiters_) {
+    wire::Waiter& state = *update.add_waiters();
+    state.set_request_id(ToInteger(request_id));
+    state.set_handle_id(ToInteger(waiter.handle_id));
+    waiting_handle_ids.insert(waiter.handle_id);
+    if (const auto outcome = waiter.outcome ? waiter.outcome : waiter.wait->GetOutcome()) {
+      EncodeOutcome(*outcome, *state.mutable_outcome());
+    } else {
+      handles_.ExportWaiter(*waiter.wait, *state.mutable_queued());
+    }
+  }
+  std::sort(
+      update.mutable_waiters()->begin(), update.mutable_waiters()->end(),
+      [](const auto& left, const auto& right) { return left.request_id() < right.request_id(); });
+  for (const auto& [id, entry] : session.handles_) {
+    if (!waiting_handle_ids.contains(id) && !handles_.HasLinkState(*entry.handle)) continue;
+    wire::SessionUpdate::HandleClaim& claim = *update.add_claims();
+    claim.set_handle_id(ToInteger(id));
+    handles_.ExportClaim(*entry.handle, *claim.mutable_claim());
+  }
+}
+
+void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
+  for (const auto& [id, entry] : session.handles_) handles_.DiscardHandle(*entry.handle);
+  session.handles_.clear();
+  session.trees_.clear();
+  session.has_ended_ = true;
+  // Without a link, the waiters that the discard ends send no response.
+  ClientLink* const link = std::exchange(session.attachment_.link, nullptr);
+  SetQuiesced(session, false);
+  manager_.sessions_.erase(session.id_);
+  if (link != nullptr) link->HandleMoved(new_server_address);
+}
+
+Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session state) {
+  SessionCopy copy{.state = std::move(state)};
+  for (const wire::TreeOptions& options : copy.state.tree_options()) {
+    auto tree = co_await manager_.context_.files.ConnectTree(DecodeTreeOptions(options));
+    if (!tree) co_return std::nullopt;
+    copy.trees.push_back(std::move(*tree));
+  }
+  co_return copy;
+}
+
+bool SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& update) const {
+  boost::unordered_flat_map<std::uint64_t, const wire::Claim*> claims;
+  for (const auto& entry : update.claims()) claims.emplace(entry.handle_id(), &entry.claim());
+  for (wire::Handle& handle : *copy.state.mutable_handles()) {
+    if (const auto claim = claims.find(handle.id()); claim != claims.end()) {
+      *handle.mutable_claim() = *claim->second;
+    }
+    if (!handles_.CanImportHandle(*copy.trees.at(handle.options_index()), handle)) return false;
+  }
+  return true;
+}
+
+SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
+                                              const wire::SessionUpdate& update) {
+  const wire::Session& state = copy.state;
+  SessionPointer session =
+      manager_.AddSession(SessionId{state.id()}, {state.user_name(), state.user_sid()});
+  session->is_quiesced_ = true;
+  session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
+  session->attachment_.client_address = state.client_address();
+  session->home_node_ = static_cast<NodeId>(state.home_node_id());
+  session->last_handle_id_ = state.last_handle_id();
+  session->replay_log_.ImportState(state.replay_log());
+  for (const wire::Session::Tree& tree : state.trees()) {
+    session->trees_[TreeId{tree.id()}] = {tree.share(), copy.trees.at(tree.options_index()),
+                                          kUnknownPolicyVersion};
+  }
+  session->handles_.reserve(state.handles_size());
+  for (const wire::Handle& handle : state.handles()) {
+    const HandleId id{handle.id()};
+    session->handles_[id] = {&handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
+                             TreeId{handle.tree_id()}};
+    session->AdjustLockCount(id, handle.claim().ranges_size());
+  }
+  for (const wire::Waiter& waiter : update.waiters()) {
+    manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
+  }
+  manager_.StartResumeTimeout(*session, Duration(state.resume_timeout()));
+  return session;
+}
+
+Task<> SessionTransfer::ContinueWaiter(SessionPointer session, const wire::Waiter& state) {
+  const RequestId request_id{state.request_id()};
+  const HandleId handle_id{state.handle_id()};
+  Session::Waiter& waiter =
+      session->waiters_[request_id] = {.handle_id = handle_id, .has_request = false};
+  Counters& counters = manager_.context_.environment.counters;
+  if (state.has_outcome()) {
+    counters.Increment("sessions.imported_lock_outcomes");
+    waiter.outcome = DecodeOutcome(state.outcome());
+    co_return;
+  }
+  counters.Increment("sessions.imported_waiters");
+  records::LockWait wait(std::nullopt, [&] { session->waiters_.at(request_id).is_queued = true; });
+  waiter.wait = &wait;
+  session->AdjustLockCount(handle_id, 1);
+  const auto outcome =
+      co_await handles_.ImportWaiter(*session->handles_.at(handle_id).handle, state.queued(), wait);
+  if (!outcome) session->AdjustLockCount(handle_id, -1);
+  session->StoreOutcome(request_id, outcome);
+}
+
+}  // namespace godwit::sessions

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "files/handle_transfer.h"
+#include "sessions/session_manager.h"
+
+namespace godwit::sessions {
+
+// Another node's session, ready to be imported. It holds no claim, so destroying it is an abort.
+struct SessionCopy {
+  proto::handover::Session state;
+  std::vector<files::TreePointer> trees;  // For each of `state.tree_options`.
+};
+
+// Moves sessions out of and into one node. src/handover decides when.
+class SessionTransfer {
+ public:
+  explicit SessionTransfer(SessionManager& manager)
+      : manager_(manager), handles_(manager.context_.files) {}
+
+  // The source's steps, in order.
+
+  // A quiesced session starts no request, answers no lock request that waited, and does not end.
+  void SetQuiesced(Session& session, bool is_quiesced);
+  // Returns true once the quiesced session's requests have ended or wait for a lock, and its writes
+  // are durable.
+  bool PrepareExport(Session& session);
+  // Returns the state in parts of bounded size.
+  std::vector<proto::handover::Session> ExportSession(const Session& session) const;
+  // These two require that this node is frozen and has not reported its claims.
+  void ExportUpdate(const Session& session, proto::handover::SessionUpdate& update) const;
+  void DiscardSession(Session& session, const std::string& new_server_address);
+
+  // The destination's steps, in order.
+
+  // Returns nullopt if this node cannot open one of the session's shares.
+  Task<std::optional<SessionCopy>> PrepareImport(proto::handover::Session state);
+  // Returns false if the session cannot be imported now.
+  bool ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update) const;
+  // Returns the session, quiesced. Requires: this node is frozen and has not reported its claims.
+  SessionPointer ImportSession(const SessionCopy& copy,
+                               const proto::handover::SessionUpdate& update);
+
+ private:
+  // Uses `state` until its first suspension.
+  Task<> ContinueWaiter(SessionPointer session, const proto::handover::Waiter& state);
+
+  SessionManager& manager_;
+  files::HandleTransfer handles_;
+};
+
+}  // namespace godwit::sessions

@@ -1,0 +1,33 @@
+import contextlib
+
+import pytest
+
+from smb.raw_client import RawClient, Status
+from smb.samba_programs import get_credentials, get_smb_address
+
+
+@pytest.fixture
+def connect_socket(exit_stack):
+    """A function (cluster, node_id=0) that returns a RawClient that has sent nothing."""
+    return lambda cluster, node_id=0: exit_stack.enter_context(
+        contextlib.closing(RawClient(get_smb_address(cluster, node_id)))
+    )
+
+
+@pytest.fixture
+def connect_smb(connect_socket):
+    """Like `connect_socket`, but the administrator has connected to the share `data`."""
+
+    def connect(cluster, node_id=0, **options):
+        client = connect_socket(cluster, node_id)
+        assert client.log_on(*get_credentials(cluster), **options) == Status.SUCCESS
+        assert client.connect_tree() == Status.SUCCESS
+        return client
+
+    return connect
+
+
+@pytest.fixture
+def path(test_directory):
+    """The path of a file that does not exist yet in the shared cluster."""
+    return f"{test_directory}/file"

@@ -1,0 +1,175 @@
+"""A minimal SMB 2.1 client, for what smbclient cannot send: locks and invalid messages."""
+
+import enum
+import hmac
+import os
+import socket
+import struct
+from collections import namedtuple
+
+from Cryptodome.Hash import MD4
+
+HEADER = struct.Struct("<4sHHIHHIIQIIQ16s")
+ASYNC, SIGNED = 0x2, 0x8
+SHARED, EXCLUSIVE, UNLOCK, FAIL_IMMEDIATELY = 0x1, 0x2, 0x4, 0x10
+ACCESS_BITS = {"r": 0x1, "w": 0x2, "d": 0x10000, "m": 0x100, "p": 0x40000, "*": 0x2000000}
+SHARE_BITS = {"r": 0x1, "w": 0x2, "d": 0x4}
+EMPTY_BODY = struct.pack("<H2x", 4)
+
+Command = enum.IntEnum(
+    "Command",
+    "NEGOTIATE SESSION_SETUP LOGOFF TREE_CONNECT TREE_DISCONNECT CREATE CLOSE FLUSH READ WRITE "
+    "LOCK IOCTL CANCEL ECHO QUERY_DIRECTORY CHANGE_NOTIFY QUERY_INFO SET_INFO",
+    start=0,
+)
+Response = namedtuple("Response", "status flags message_id tree_id session_id body")
+
+
+class Status(enum.IntEnum):
+    SUCCESS = 0
+    PENDING = 0x103
+    NO_MORE_FILES = 0x80000006
+    INVALID_PARAMETER = 0xC000000D
+    MORE_PROCESSING_REQUIRED = 0xC0000016
+    ACCESS_DENIED = 0xC0000022
+    OBJECT_NAME_INVALID = 0xC0000033
+    OBJECT_PATH_SYNTAX_BAD = 0xC000003B
+    SHARING_VIOLATION = 0xC0000043
+    FILE_LOCK_CONFLICT = 0xC0000054
+    LOCK_NOT_GRANTED = 0xC0000055
+    DELETE_PENDING = 0xC0000056
+    LOGON_FAILURE = 0xC000006D
+    NOT_SUPPORTED = 0xC00000BB
+    CANCELLED = 0xC0000120
+    FILE_CLOSED = 0xC0000128
+    USER_SESSION_DELETED = 0xC0000203
+
+
+def encode_text(text):
+    return text.encode("utf-16-le", "surrogatepass")
+
+
+def encode_create(path, access="rw", share="rwd", disposition=3, attributes=0):
+    name = encode_text(path.replace("/", "\\"))
+    masks = sum(map(ACCESS_BITS.get, access)), attributes, sum(map(SHARE_BITS.get, share))
+    return struct.pack("<H22xIIII4xHH8x", 57, *masks, disposition, 120, len(name)) + name
+
+
+def encode_lock(file_id, offset, length, flags):
+    return struct.pack("<HH4x16sQQI4x", 48, 1, file_id, offset, length, flags)
+
+
+def encode_write(file_id, offset, data):
+    return struct.pack("<HHIQ16s16x", 49, 112, len(data), offset, file_id) + data
+
+
+def encode_ntlm_response(user, nt_response):
+    fields, payload = b"", b""
+    for value in (b"", nt_response, b"", encode_text(user), b"", b""):
+        fields += struct.pack("<HHI", len(value), len(value), 64 + len(payload))
+        payload += value
+    return b"NTLMSSP\0\3\0\0\0" + fields + struct.pack("<I", 0x201) + payload
+
+
+class RawClient:
+    """One connection. It signs, and verifies signatures, while `session_key` is set."""
+
+    def __init__(self, address):
+        host, port = address.rsplit(":", 1)
+        self.socket = socket.create_connection((host, int(port)), timeout=30)
+        self._input = self.socket.makefile("rb")
+        self.message_id = self.session_id = self.tree_id = 0
+        self.session_key = None
+
+    def close(self):
+        self._input.close()
+        self.socket.close()
+
+    def encode_request(self, command, body, next_command=0, message_id=None):
+        if message_id is None:
+            message_id = self.message_id
+            self.message_id += 1
+        flags = SIGNED if self.session_key else 0
+        message = HEADER.pack(b"\xfeSMB", 64, 1, 0, command, 16, flags, next_command, message_id, 0,
+                              self.tree_id, self.session_id, b"") + body
+        return self._sign_message(message) if self.session_key else message
+
+    def send_frame(self, payload):
+        self.socket.sendall(struct.pack(">I", len(payload)) + payload)
+
+    def receive_response(self):
+        """Raises ConnectionResetError if the server has closed the connection."""
+        if not (prefix := self._input.read(4)):
+            raise ConnectionResetError
+        message = self._input.read(int.from_bytes(prefix, "big"))
+        status, _, _, flags, _, message_id, _, *ids, _ = HEADER.unpack_from(message)[3:]
+        if self.session_key and status == Status.SUCCESS:
+            assert message == self._sign_message(message)
+        return Response(Status(status), flags, message_id, *ids, message[HEADER.size:])
+
+    def execute_request(self, command, body):
+        self.send_frame(self.encode_request(command, body))
+        return self.receive_response()
+
+    def negotiate_dialect(self, dialect=0x210):
+        return self.execute_request(Command.NEGOTIATE, struct.pack("<HHH30xH", 36, 1, 1, dialect))
+
+    def send_token(self, token, previous_session_id=0):
+        body = struct.pack("<H10xHHQ", 25, 88, len(token), previous_session_id) + token
+        return self.execute_request(Command.SESSION_SETUP, body)
+
+    def request_challenge(self):
+        response = self.send_token(b"NTLMSSP\0" + struct.pack("<II16x", 1, 0x201))
+        assert response.status == Status.MORE_PROCESSING_REQUIRED
+        self.session_id = response.session_id
+        return response.body[32:40]
+
+    def log_on(self, user="", password="", previous_session_id=0):
+        """Uses NTLMv2, or logs on anonymously without `user`."""
+        assert self.negotiate_dialect().status == Status.SUCCESS
+        key = hmac.digest(MD4.new(encode_text(password)).digest(), encode_text(user.upper()), "md5")
+        client_challenge = b"\1\1" + bytes(14) + os.urandom(8) + bytes(8)
+        proof = hmac.digest(key, self.request_challenge() + client_challenge, "md5")
+        token = encode_ntlm_response(user, proof + client_challenge if user else b"")
+        status = self.send_token(token, previous_session_id).status
+        self.session_key = hmac.digest(key, proof, "md5") if user else None
+        return status
+
+    def connect_tree(self, share="data"):
+        path = encode_text(rf"\\server\{share}")
+        body = struct.pack("<H2xHH", 9, 72, len(path)) + path
+        response = self.execute_request(Command.TREE_CONNECT, body)
+        self.tree_id = response.tree_id
+        return response.status
+
+    def try_open(self, *arguments, **options):
+        return self.execute_request(Command.CREATE, encode_create(*arguments, **options)).status
+
+    def open_file(self, *arguments, **options):
+        response = self.execute_request(Command.CREATE, encode_create(*arguments, **options))
+        assert response.status == Status.SUCCESS
+        return response.body[64:80]
+
+    def close_file(self, file_id):
+        return self.execute_request(Command.CLOSE, struct.pack("<H6x16s", 24, file_id)).status
+
+    def lock_range(self, file_id, offset=0, length=10, flags=EXCLUSIVE | FAIL_IMMEDIATELY):
+        body = encode_lock(file_id, offset, length, flags)
+        return self.execute_request(Command.LOCK, body).status
+
+    def write_data(self, file_id, offset, data):
+        return self.execute_request(Command.WRITE, encode_write(file_id, offset, data)).status
+
+    def query_info(self, file_id, info_class, info_type=1, parts=0):
+        body = struct.pack("<HBBI8xI4x16s", 41, info_type, info_class, 4096, parts, file_id)
+        response = self.execute_request(Command.QUERY_INFO, body)
+        assert response.status == Status.SUCCESS
+        return response.body[8:]
+
+    def set_info(self, file_id, info_class, value, info_type=1, parts=0):
+        body = struct.pack("<HBBIH2xI", 33, info_type, info_class, len(value), 96, parts)
+        return self.execute_request(Command.SET_INFO, body + file_id + value).status
+
+    def _sign_message(self, message):
+        head, body = message[:48], message[64:]
+        return head + hmac.digest(self.session_key, head + bytes(16) + body, "sha256")[:16] + body

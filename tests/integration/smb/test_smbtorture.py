@@ -1,0 +1,28 @@
+"""Compares smbtorture's results with smbtorture.tsv, and that file with docs/smb.md."""
+
+import csv
+import re
+from pathlib import Path
+
+import pytest
+
+from local_cluster import REPOSITORY_DIRECTORY
+from smb.samba_programs import run_samba_program
+
+with Path(__file__).with_name("smbtorture.tsv").open() as table:
+    ROWS = list(csv.DictReader(table, delimiter="\t"))
+
+
+@pytest.mark.parametrize("suite", sorted({row["suite"] for row in ROWS}))
+def test_suite_has_the_expected_results(fresh_cluster, tmp_path, suite):
+    arguments = [f"--basedir={tmp_path}", "--option=clustering=yes", suite]
+    output = run_samba_program("smbtorture", fresh_cluster, *arguments).stdout
+    matches = re.findall(r"^(success|failure|error|skip): (.+?)(?: \[)?$", output, re.MULTILINE)
+    expected = {row["test"]: row["result"] for row in ROWS if row["suite"] == suite}
+    assert {name: result for result, name in matches} == expected, output
+
+
+def test_each_failure_is_documented():
+    manual = (REPOSITORY_DIRECTORY / "docs" / "smb.md").read_text()
+    failures = [f"{row['suite']}.{row['test']}" for row in ROWS if row["result"] != "success"]
+    assert [name for name in failures if f"`{name}`" not in manual] == []

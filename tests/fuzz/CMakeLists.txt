@@ -5,3 +5,6 @@ godwit_add_fuzzer(path SOURCES path_fuzzer.cc DEPENDS godwit::files)
 godwit_add_fuzzer(request
   SOURCES request_fuzzer.cc ../unit/files/file_cluster.cc
   DEPENDS godwit::native_frontend godwit::recovery godwit::simulation GTest::gmock)
+godwit_add_fuzzer(smb
+  SOURCES ../unit/files/file_cluster.cc smb_fuzzer.cc
+  DEPENDS godwit::recovery godwit::simulation godwit::smb_frontend GTest::gmock)

@@ -9,14 +9,16 @@
 namespace godwit::frontend::smb {
 namespace {
 
-using namespace std::string_literals;  // NOLINT(google-build-using-namespace)
+using std::string_literals::operator""s;
 
 // Keeps the last frame.
 class FakeTransport final : public platform::Connection {
  public:
   explicit FakeTransport(std::string& frame) : frame_(frame) {}
 
-  char* AllocateFrame(std::size_t payload_size) override { return frame_.assign(payload_size, '\0').data(); }
+  char* AllocateFrame(std::size_t payload_size) override {
+    return frame_.assign(payload_size, '\0').data();
+  }
   std::size_t GetUnsentByteCount() const override { return 0; }
   void PauseReading() override {}
   void ResumeReading() override {}
@@ -36,15 +38,16 @@ class Harness final : public sessions::SessionFixture {
   explicit Harness(FuzzedDataProvider& input) : input_(input) {}
 
   void TestBody() override {
-    simulation.GetVolume().SetCapacity(1 << 20);
+    volume.SetCapacity(1 << 20);
     LogOn(input_.ConsumeIntegralInRange(0, 3));
     while (input_.remaining_bytes() > 0 && connection_->IsOpen()) {
-      SendFrame(input_.ConsumeIntegralInRange(0, 15) == 15 ? input_.ConsumeRandomLengthString() : GenerateCompound());
+      SendFrame(input_.ConsumeIntegralInRange(0, 15) == 15 ? input_.ConsumeRandomLengthString()
+                                                           : GenerateCompound());
       // A short delay leaves requests in progress when the next frame arrives.
       simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 100us, 0us}));
     }
     connection_->Reset();
-    simulation.RunFor(10s);
+    simulation.RunFor(std::chrono::seconds(10));
     GODWIT_CHECK(server_.requests.IsEmpty(), "a request outlived its connection");
     GODWIT_CHECK(first.service.GetHandleCount() == 0, "a handle outlived its connection");
   }
@@ -52,34 +55,45 @@ class Harness final : public sessions::SessionFixture {
  private:
   void LogOn(int step_count) {
     if (step_count < 1) return;
-    Execute(Command::kNegotiate, NegotiateRequest{.dialect_count = 1}, "\x10\x02");
+    SendRequest(Command::kNegotiate, NegotiateRequest{.dialect_count = 1}, "\x10\x02");
     if (step_count < 2) return;
     SendNtlmMessage('\1');
     session_id_ = ReadStructure<Header>(response_)->session_id;
     if (step_count < 3) return;
     SendNtlmMessage('\3');
-    Execute(Command::kTreeConnect, TreeConnectRequest{.path = {kPayloadOffset<TreeConnectRequest>, 2}}, "s\0"s);
+    SendRequest(Command::kTreeConnect,
+                TreeConnectRequest{.path = {kPayloadOffset<TreeConnectRequest>, 2}}, "s\0"s);
     // Handles 1 and 2 are one file, and handle 3 is the root.
     for (const std::string& path : {"f\0"s, "f\0"s, ""s}) {
-      Execute(Command::kCreate, CreateRequest{.access = 0x1F01FF, .share_access = 7, .disposition = 3,
-                            .path = {kPayloadOffset<CreateRequest>, ToLe16(path.size())}}, path);
+      SendRequest(Command::kCreate,
+                  CreateRequest{.access = 0x1F01FF,
+                                .share_access = 7,
+                                .disposition = 3,
+                                .path = {kPayloadOffset<CreateRequest>, ToLe16(path.size())}},
+                  path);
       GODWIT_CHECK(ReadStructure<Header>(response_)->status == 0, "the initial CREATE failed");
     }
   }
 
   void SendNtlmMessage(char type) {
     const std::string token = "NTLMSSP\0"s + type + std::string(55, '\0');
-    Execute(Command::kSessionSetup,
-            SessionSetupRequest{.token = {kPayloadOffset<SessionSetupRequest>, ToLe16(token.size())}}, token);
+    SendRequest(
+        Command::kSessionSetup,
+        SessionSetupRequest{.token = {kPayloadOffset<SessionSetupRequest>, ToLe16(token.size())}},
+        token);
   }
 
-  void Execute(Command command, const WireStructure auto& body, std::string_view payload) {
+  void SendRequest(Command command, const WireStructure auto& body, std::string_view payload) {
     SendFrame(std::string(GetBytes(CreateHeader(command))).append(GetBytes(body)).append(payload));
     simulation.RunFor(100ms);
   }
 
   Header CreateHeader(Command command) {
-    return {.command = ToInteger(command), .credit_count = 64, .message_id = message_id_++, .tree_id = 1, .session_id = session_id_};
+    return {.command = ToInteger(command),
+            .credit_count = 64,
+            .message_id = message_id_++,
+            .tree_id = 1,
+            .session_id = session_id_};
   }
 
   std::string GenerateCompound() {
@@ -120,24 +134,52 @@ class Harness final : public sessions::SessionFixture {
   std::string GenerateFixedPart(Command command, std::uint16_t size) {
     switch (command) {
       using enum Command;
-      case kNegotiate: return MutateRequest(NegotiateRequest{.dialect_count = 1, .context_offset = 104, .context_count = 1});
-      case kSessionSetup: return MutateRequest(SessionSetupRequest{.token = {kPayloadOffset<SessionSetupRequest>, size}});
-      case kTreeConnect: return MutateRequest(TreeConnectRequest{.path = {kPayloadOffset<TreeConnectRequest>, size}});
-      case kCreate: return MutateRequest(CreateRequest{.access = 3, .share_access = 7, .disposition = 3,
-          .path = {kPayloadOffset<CreateRequest>, size}, .contexts = {kPayloadOffset<CreateRequest>, 0}});
-      case kClose: return MutateRequest(CloseRequest{});
-      case kFlush: return MutateRequest(FlushRequest{});
-      case kRead: return MutateRequest(ReadRequest{.length = size});
-      case kWrite: return MutateRequest(WriteRequest{.data = {kPayloadOffset<WriteRequest>, size}});
-      case kLock: return MutateRequest(LockRequest{.element_count = 1}) + MutateRequest(LockRequestElement{0, 1, files::LockElement::kExclusive});
-      case kIoctl: return MutateRequest(IoctlRequest{.input = {kPayloadOffset<IoctlRequest>, size}, .flags = 1});
-      case kQueryDirectory: return MutateRequest(QueryDirectoryRequest{.info_class = 1,
-          .pattern = {kPayloadOffset<QueryDirectoryRequest>, size}, .max_output_size = 512});
-      case kChangeNotify: return MutateRequest(ChangeNotifyRequest{});
-      case kQueryInfo: return MutateRequest(QueryInfoRequest{.info_type = InfoType::kFile, .max_output_size = 512});
-      case kSetInfo: return MutateRequest(SetInfoRequest{.info_type = InfoType::kFile, .input_size = size,
-          .input_offset = kPayloadOffset<SetInfoRequest>, .additional_information = 4});
-      default: return MutateRequest(EmptyBody{});
+      case kNegotiate:
+        return MutateRequest(
+            NegotiateRequest{.dialect_count = 1, .context_offset = 104, .context_count = 1});
+      case kSessionSetup:
+        return MutateRequest(
+            SessionSetupRequest{.token = {kPayloadOffset<SessionSetupRequest>, size}});
+      case kTreeConnect:
+        return MutateRequest(
+            TreeConnectRequest{.path = {kPayloadOffset<TreeConnectRequest>, size}});
+      case kCreate:
+        return MutateRequest(CreateRequest{.access = 3,
+                                           .share_access = 7,
+                                           .disposition = 3,
+                                           .path = {kPayloadOffset<CreateRequest>, size},
+                                           .contexts = {kPayloadOffset<CreateRequest>, 0}});
+      case kClose:
+        return MutateRequest(CloseRequest{});
+      case kFlush:
+        return MutateRequest(FlushRequest{});
+      case kRead:
+        return MutateRequest(ReadRequest{.length = size});
+      case kWrite:
+        return MutateRequest(WriteRequest{.data = {kPayloadOffset<WriteRequest>, size}});
+      case kLock:
+        return MutateRequest(LockRequest{.element_count = 1}) +
+               MutateRequest(LockRequestElement{0, 1, files::LockElement::kExclusive});
+      case kIoctl:
+        return MutateRequest(
+            IoctlRequest{.input = {kPayloadOffset<IoctlRequest>, size}, .flags = 1});
+      case kQueryDirectory:
+        return MutateRequest(
+            QueryDirectoryRequest{.info_class = 1,
+                                  .pattern = {kPayloadOffset<QueryDirectoryRequest>, size},
+                                  .max_output_size = 512});
+      case kChangeNotify:
+        return MutateRequest(ChangeNotifyRequest{});
+      case kQueryInfo:
+        return MutateRequest(
+            QueryInfoRequest{.info_type = InfoType::kFile, .max_output_size = 512});
+      case kSetInfo:
+        return MutateRequest(SetInfoRequest{.info_type = InfoType::kFile,
+                                            .input_size = size,
+                                            .input_offset = kPayloadOffset<SetInfoRequest>,
+                                            .additional_information = 4});
+      default:
+        return MutateRequest(EmptyBody{});
     }
   }
 
@@ -153,10 +195,11 @@ class Harness final : public sessions::SessionFixture {
   std::uint64_t session_id_ = 0;
   platform::Connection::Handler* handler_ = nullptr;
   ServerContext server_{manager, FindCredential};
-  ClientConnectionPointer connection_{new ClientConnection(server_, ConnectionId{}, [this](auto& handler) {
-    handler_ = &handler;
-    return std::make_unique<FakeTransport>(response_);
-  })};
+  ClientConnectionPointer connection_{
+      new ClientConnection(server_, ConnectionId{}, [this](auto& handler) {
+        handler_ = &handler;
+        return std::make_unique<FakeTransport>(response_);
+      })};
 };
 
 }  // namespace

@@ -180,7 +180,6 @@ class Compound {
       header.credit_count = connection_.GetCreditWindow().GrantCredits(request.header.credit_count);
     }
     StoreStructure(response, 0, header);
-    // An interim response has the GMAC nonce of the final one, so it must not be signed.
     if (!is_interim && !encrypting_session_) SignResponse(request.header, header, response);
   }
 

@@ -21,16 +21,7 @@ struct MacDefinition {
 
 // Indexed by SigningAlgorithm.
 constexpr MacDefinition kMacDefinitions[] = {{"HMAC", OSSL_MAC_PARAM_DIGEST, "SHA256"},
-                                             {"CMAC", OSSL_MAC_PARAM_CIPHER, "AES-128-CBC"},
-                                             {"GMAC", OSSL_MAC_PARAM_CIPHER, "AES-128-GCM"}};
-
-struct GmacNonce {
-  static constexpr std::uint32_t kResponse = 0x1;
-  static constexpr std::uint32_t kCancel = 0x2;
-
-  Le64 message_id;
-  Le32 flags;
-};
+                                             {"CMAC", OSSL_MAC_PARAM_CIPHER, "AES-128-CBC"}};
 
 void CheckSuccess(int result) {
   GODWIT_CHECK(result == 1, "OpenSSL failed: {}", platform::TakeOpenSslError());
@@ -51,8 +42,7 @@ void RunCipher(EVP_CIPHER_CTX* state, const TransformHeader& header, std::string
 
 }  // namespace
 
-MessageSigner::MessageSigner(SigningAlgorithm algorithm, std::string_view key)
-    : algorithm_(algorithm) {
+MessageSigner::MessageSigner(SigningAlgorithm algorithm, std::string_view key) {
   const MacDefinition& definition = kMacDefinitions[ToInteger(algorithm)];
   const platform::OpenSslPointer<EVP_MAC, EVP_MAC_free> mac(
       EVP_MAC_fetch(nullptr, definition.name, nullptr));
@@ -75,13 +65,7 @@ bool MessageSigner::VerifyMessage(std::string_view message) {
 Signature MessageSigner::ComputeSignature(std::string_view message) {
   Header header = ReadStructure<Header>(message).value();
   header.signature = {};
-  GmacNonce nonce{.message_id = header.message_id};
-  if (header.HasFlag(Header::kResponse)) nonce.flags |= GmacNonce::kResponse;
-  if (header.GetCommand() == Command::kCancel) nonce.flags |= GmacNonce::kCancel;
-  const OSSL_PARAM gmac_parameters[] = {
-      OSSL_PARAM_construct_octet_string(OSSL_MAC_PARAM_IV, &nonce, sizeof(nonce)), OSSL_PARAM_END};
-  CheckSuccess(EVP_MAC_init(state_.get(), nullptr, 0,
-                            algorithm_ == SigningAlgorithm::kAesGmac ? gmac_parameters : nullptr));
+  CheckSuccess(EVP_MAC_init(state_.get(), nullptr, 0, nullptr));
   for (const std::string_view part : {GetBytes(header), message.substr(sizeof(Header))}) {
     CheckSuccess(EVP_MAC_update(state_.get(), ToUnsigned(part.data()), part.size()));
   }

@@ -14,7 +14,7 @@
 namespace godwit::frontend::smb {
 
 // The values of both appear in negotiate contexts.
-enum class SigningAlgorithm : std::uint16_t { kHmacSha256, kAesCmac, kAesGmac };
+enum class SigningAlgorithm : std::uint16_t { kHmacSha256, kAesCmac };
 enum class CipherAlgorithm : std::uint16_t { kNone = 0, kAes128Gcm = 2, kAes256Gcm = 4 };
 
 // A `message` begins with a Header and includes its padding.
@@ -28,7 +28,6 @@ class MessageSigner {
  private:
   Signature ComputeSignature(std::string_view message);
 
-  SigningAlgorithm algorithm_;
   platform::OpenSslPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> state_;
 };
 

@@ -160,9 +160,10 @@ Result<Negotiation::ContextList> Negotiation::AcceptContexts(const NegotiateRequ
                            Selection{.algorithm = ToInteger(cipher_algorithm_)});
   }
   if (!signing_algorithms.empty()) {
+    // CMAC is slower, because it encrypts one block at a time.
     using enum SigningAlgorithm;
     signing_algorithm_ =
-        SelectValue(signing_algorithms, {kAesGmac, kAesCmac, kHmacSha256}).value_or(kAesCmac);
+        SelectValue(signing_algorithms, {kHmacSha256, kAesCmac}).value_or(kAesCmac);
     contexts.AppendContext(ContextType::kSigning,
                            Selection{.algorithm = ToInteger(signing_algorithm_)});
   }

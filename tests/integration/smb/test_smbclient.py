@@ -13,7 +13,6 @@ PROTOCOL_ARGUMENTS = {
     "3.0": ["-m", "SMB3_00"],
     "3.0.2": ["-m", "SMB3_02"],
     "multi-protocol": ["--option=client min protocol=NT1"],
-    "gmac": [SIGNING + "AES-128-GMAC"],
     "cmac": [SIGNING + "AES-128-CMAC"],
     "hmac": [SIGNING + "HMAC-SHA256"],
     "aes-128-gcm": ["--client-protection=encrypt", CIPHER + "AES-128-GCM"],

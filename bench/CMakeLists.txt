@@ -38,3 +38,10 @@ godwit_add_executable(godwit-bench
     workloads/persistent.cc
     workloads/replay.cc
   DEPENDS godwit::bench godwit::client)
+
+# scripts/compare-samba builds it; the default target does not.
+godwit_add_executable(godwit-smb-load
+  SOURCES smb/guest_client.cc smb/load_main.cc
+  DEPENDS godwit::bench godwit::smb_frontend CLI11::CLI11)
+set_target_properties(godwit-smb-load PROPERTIES EXCLUDE_FROM_ALL ON)
+add_dependencies(unit_tests godwit-smb-load)

@@ -1,0 +1,180 @@
+// godwit-smb-load: a closed-loop load generator for any SMB server; see docs/smb-comparison.md.
+
+#include <barrier>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include <CLI/CLI.hpp>
+
+#include "bench/history/report.h"
+#include "bench/smb/guest_client.h"
+
+namespace godwit::bench {
+namespace {
+
+constexpr double kZipfExponent = 0.99;
+constexpr std::size_t kFilesPerDirectory = 1000;
+constexpr Duration kWarmUpDuration = 2s;
+
+struct LoadOptions {
+  std::string workload;
+  std::vector<platform::Endpoint> servers;
+  std::string share = "data";
+  std::size_t client_count = 1;
+  std::size_t thread_count = 8;
+  std::size_t file_count = 100'000;
+  int duration_seconds = 10;
+};
+
+// The clients of one thread.
+class Worker {
+ public:
+  Worker(const LoadOptions& options, std::size_t index)
+      : options_(options),
+        index_(index),
+        zipf_distribution_(options.file_count, 0.5, static_cast<double>(options.file_count) + 0.5,
+                           [](double rank) { return std::pow(rank, -kZipfExponent); }) {}
+
+  void RunWorkload(std::barrier<>& barrier) {
+    for (std::size_t index = index_; index < options_.client_count;
+         index += options_.thread_count) {
+      clients_.emplace_back(loop_, options_.servers[index % options_.servers.size()]);
+    }
+    RunTasks(1, [this](std::size_t) -> Task<> {
+      for (GuestClient& client : clients_) co_await client.ConnectShare(options_.share);
+    });
+    if (options_.workload == "hot-lock") {
+      RunTasks(1, [this](std::size_t) -> Task<> {
+        for (GuestClient& client : clients_)
+          hot_file_ids_.push_back(co_await client.OpenFile("hot"));
+      });
+    }
+    barrier.arrive_and_wait();
+    start_time_ = loop_.GetTime() + kWarmUpDuration;
+    end_time_ = start_time_ + std::chrono::seconds(options_.duration_seconds);
+    RunTasks(clients_.size(), std::bind_front(&Worker::RunClient, this));
+    // Closing earlier would delay the last requests of other threads.
+    barrier.arrive_and_wait();
+    RunTasks(1, [this](std::size_t) -> Task<> {
+      for (std::size_t index = 0; index < hot_file_ids_.size(); ++index)
+        co_await clients_[index].CloseFile(hot_file_ids_[index]);
+    });
+  }
+
+  std::size_t GetResponseCount() const { return response_count_; }
+  // Includes the requests that were answered after the end, so that starvation is visible.
+  const std::vector<Duration>& GetLatencies() const { return latencies_; }
+
+ private:
+  void RunTasks(std::size_t count, Function<Task<>(std::size_t index)> create_task) {
+    std::size_t running_count = count;
+    const auto run_task = [&](std::size_t index) -> Task<> {
+      co_await create_task(index);
+      if (--running_count == 0) loop_.Stop();
+    };
+    TaskScope tasks;
+    for (std::size_t index = 0; index < count; ++index) tasks.Spawn(run_task(index));
+    loop_.Run();
+  }
+
+  Task<> RunClient(std::size_t local_index) {
+    GuestClient& client = clients_[local_index];
+    const std::size_t client_index = index_ + local_index * options_.thread_count;
+    client.SetObserver([this](Time send_time, Time receive_time) {
+      if (receive_time < start_time_ || send_time >= end_time_) return;
+      latencies_.push_back(receive_time - send_time);
+      if (receive_time < end_time_) ++response_count_;
+    });
+    const bool opens_files = hot_file_ids_.empty();
+    const bool locks_ranges = options_.workload != "hot-open";
+    while (loop_.GetTime() < end_time_) {
+      const smb::FileId file_id = opens_files ? co_await client.OpenFile(ChoosePath(client_index))
+                                              : hot_file_ids_[local_index];
+      if (locks_ranges) {
+        co_await client.LockByte(file_id, client_index);
+        co_await client.UnlockByte(file_id, client_index);
+      }
+      if (opens_files) co_await client.CloseFile(file_id);
+    }
+  }
+
+  std::string ChoosePath(std::size_t client_index) {
+    if (options_.workload == "hot-open") return "hot";
+    const std::size_t private_file_count = options_.file_count / options_.client_count;
+    const std::size_t number =
+        options_.workload == "zipf"
+            ? zipf_distribution_(random_)
+            : random_() % private_file_count * options_.client_count + client_index;
+    return fmt::format("d{}\\f{}", number / kFilesPerDirectory, number);
+  }
+
+  const LoadOptions& options_;
+  std::size_t index_;
+  std::mt19937_64 random_{std::random_device()()};
+  std::discrete_distribution<std::size_t> zipf_distribution_;
+  platform::EventLoop loop_;
+  std::deque<GuestClient> clients_;
+  std::vector<smb::FileId> hot_file_ids_;
+  Time start_time_;
+  Time end_time_;
+  std::size_t response_count_ = 0;
+  std::vector<Duration> latencies_;
+};
+
+boost::json::object MeasureLoad(const LoadOptions& options) {
+  std::deque<Worker> workers;
+  std::barrier barrier(static_cast<std::ptrdiff_t>(options.thread_count));
+  std::vector<std::jthread> threads(options.thread_count);
+  for (std::size_t index = 0; index < options.thread_count; ++index) {
+    threads[index] = std::jthread(&Worker::RunWorkload, &workers.emplace_back(options, index),
+                                  std::ref(barrier));
+  }
+  threads.clear();
+
+  std::size_t response_count = 0;
+  std::vector<Duration> latencies;
+  for (const Worker& worker : workers) {
+    response_count += worker.GetResponseCount();
+    std::ranges::copy(worker.GetLatencies(), std::back_inserter(latencies));
+  }
+  return {{"requests_per_second", static_cast<double>(response_count) / options.duration_seconds},
+          {"latency_ms", SummarizeDurations(std::move(latencies))}};
+}
+
+int RunProgram(int argument_count, char** arguments) {
+  LoadOptions options;
+  CLI::App program("Measures an SMB server's request rate with guest sessions");
+  program.option_defaults()->always_capture_default();
+  program.add_option("WORKLOAD", options.workload)
+      ->required()
+      ->check(CLI::IsMember({"hot-lock", "hot-open", "zipf", "private"}));
+  const auto parse_servers = [&](const std::vector<std::string>& addresses) {
+    for (const std::string& address : addresses) {
+      const auto endpoint = platform::Endpoint::Parse(address);
+      if (!endpoint) throw CLI::ValidationError(address, "expected IP_ADDRESS:PORT");
+      options.servers.push_back(*endpoint);
+    }
+  };
+  program.add_option_function<std::vector<std::string>>("SERVER", parse_servers, "IP_ADDRESS:PORT")
+      ->required();
+  program.add_option("--share", options.share, "Has the files `hot` and d<N / 1000>/f<N>");
+  program.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
+  program.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
+  program.add_option("--files", options.file_count, "The limit of N")->check(CLI::PositiveNumber);
+  program.add_option("--duration", options.duration_seconds, "In seconds")
+      ->check(CLI::PositiveNumber);
+  program.callback([&] {
+    if (options.file_count < options.client_count)
+      throw CLI::ValidationError("--files", "expected at least the value of --clients");
+  });
+  CLI11_PARSE(program, argument_count, arguments);
+  options.thread_count = std::min(options.thread_count, options.client_count);
+  fmt::print("{}\n", FormatAsJson(MeasureLoad(options)));
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace godwit::bench
+
+int main(int argc, char** argv) { return godwit::bench::RunProgram(argc, argv); }

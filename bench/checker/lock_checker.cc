@@ -199,15 +199,18 @@ class LockChecker {
     for (const Request& request : requests_) {
       const Operation& operation = GetOperation(request);
       if (request.event.is_ambiguous || !IsAcquisition(operation) || operation.IsError()) continue;
-      const auto add_hold = [&](Timestamp start, HoldKinds kinds) {
-        holds.push_back({{start, GetCertainEnd(request)},
+      const auto add_hold = [&](Timestamp start, Timestamp max_end, HoldKinds kinds) {
+        holds.push_back({{start, std::min(GetCertainEnd(request), max_end)},
                          GetHoldRange(operation),
                          request.event.operation,
                          kinds});
       };
       const HoldKinds kinds = GetGrantedKinds(operation);
-      if (operation.IsSuccess()) add_hold(operation.end_time, kinds);
-      if (operation.was_queued) add_hold(operation.answer_time, ToWaiterKinds(kinds));
+      if (operation.IsSuccess()) add_hold(operation.end_time, Timestamp::max(), kinds);
+      if (!operation.was_queued) continue;
+      // A waiter whose timeout expires during an outage is repeated without its position.
+      add_hold(operation.answer_time, operation.send_time + GetMinWaitTime(operation),
+               ToWaiterKinds(kinds));
     }
     return holds;
   }

@@ -74,6 +74,8 @@ std::string_view GetStatusName(Status status) {
       return "FILE_NOT_AVAILABLE";
     case Status::kCompareFailed:
       return "COMPARE_FAILED";
+    case Status::kOtherLinkConflict:
+      return "OTHER_LINK_CONFLICT";
   }
   return "UNKNOWN";
 }

@@ -45,6 +45,8 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kSessionLost = 0xC0000203,    // USER_SESSION_DELETED: the outcome is unknown.
   kRetry = 0xC0000467,          // FILE_NOT_AVAILABLE: not applied; the request can be repeated.
   kCompareFailed = 0xE0000001,  // A transaction's comparison; customer-defined code.
+  // Never sent to clients: a share mode conflicts only with opens through other names of the file.
+  kOtherLinkConflict = 0xE0000100,
 };
 
 // Returns the NTSTATUS name without its STATUS_ prefix, or "UNKNOWN".

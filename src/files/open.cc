@@ -243,18 +243,21 @@ class OpenAttempt {
   Task<Result<OpenResult>> CompleteOpen(records::OpenGrant grant, Access granted_access,
                                         CreateAction action) {
     Handle& handle = context_.handles.AddHandle(tree_, location_, *grant.claim);
-    const Status status = co_await RestoreDescriptors(
-        action == CreateAction::kCreated ? OpenMode::kReadWrite : GetOpenMode(granted_access));
+    const OpenMode mode =
+        action == CreateAction::kCreated ? OpenMode::kReadWrite : GetOpenMode(granted_access);
+    const Status status = co_await RestoreDescriptors(mode);
     // A file keeps the lock until its marker is cleared, which would undo another handle's change
     // of the read-only attribute. A directory has no such attribute, and is synced first.
     if (IsDirectory(*location_.metadata)) name_lock_ = {};
-    Result<FileInfo> info = Fail(status);
-    if (status == Status::kSuccess) {
-      info = co_await context_.storage.Run([&](FileSystem& file_system) {
-        return PrepareFile(file_system, action).and_then([&](const FileMetadata& metadata) {
-          return ApplyDosAttributes(file_system, action, ToFileInfo(metadata));
-        });
+    const auto prepare_file = [&](FileSystem& file_system) {
+      return PrepareFile(file_system, action).and_then([&](const FileMetadata& metadata) {
+        return ApplyDosAttributes(file_system, action, ToFileInfo(metadata));
       });
+    };
+    Result<FileInfo> info = Fail(status);
+    if (status == Status::kSuccess) info = co_await context_.storage.Run(prepare_file);
+    if (!info && info.error() == Status::kRetry && co_await FollowRename(handle, mode)) {
+      info = co_await context_.storage.Run(prepare_file);
     }
     if (!info) {
       name_lock_ = {};
@@ -275,6 +278,19 @@ class OpenAttempt {
       co_await context_.locks.ReduceAccess(*grant.claim, access);
     }
     co_return OpenResult{&handle, action, grant.version, *info};
+  }
+
+  // An open that was granted before a rename follows the file, because its share mode may already
+  // have caused a refusal. Returns false if its link was not renamed, or no longer exists.
+  Task<bool> FollowRename(const Handle& handle, OpenMode mode) {
+    const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
+    if (link == nullptr || link->names.empty()) co_return false;
+    location_.descriptor = {};  // The permit covers one location.
+    location_.parent.descriptor = {};
+    auto location = co_await context_.locator.FindLink(handle, mode);
+    follows_rename_ = location.has_value();
+    if (location) location_ = std::move(*location);
+    co_return follows_rename_;
   }
 
   Result<FileInfo> ApplyDosAttributes(FileSystem& file_system, CreateAction action,
@@ -298,7 +314,10 @@ class OpenAttempt {
       if (!cleared) return Fail(ToStatus(cleared));
       return *location_.metadata;
     }
-    auto metadata = VerifyName(file_system, location_);
+    const auto to_status = [](std::errc error) { return ToStatus(error); };
+    auto metadata = follows_rename_
+                        ? file_system.GetMetadata(*location_.descriptor).map_error(to_status)
+                        : VerifyName(file_system, location_);
     if (!metadata || action == CreateAction::kOpened) return metadata;
 
     const Descriptor file = *location_.descriptor;
@@ -312,8 +331,7 @@ class OpenAttempt {
     if (truncated && options_.is_created_read_only) {
       truncated = file_system.SetMode(file, metadata->mode & ~kOwnerWriteBit);
     }
-    return truncated.and_then([&] { return file_system.GetMetadata(file); })
-        .map_error([](std::errc error) { return ToStatus(error); });
+    return truncated.and_then([&] { return file_system.GetMetadata(file); }).map_error(to_status);
   }
 
   SystemResult<> ClearCreationMarker(FileSystem& file_system) {
@@ -332,6 +350,7 @@ class OpenAttempt {
   DescriptorBudget::Permit permit_;
   Location location_;
   records::ScopedLock name_lock_;
+  bool follows_rename_ = false;
 };
 
 }  // namespace
@@ -351,6 +370,14 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   Result<OpenResult> result;
   for (int attempt_count = 1;; ++attempt_count) {
     result = co_await OpenAttempt(*this, context, tree, *normalized_path, options).Run();
+    if (!result && result.error() == Status::kOtherLinkConflict) {
+      // Unless the other name is a hard link, its open looked it up before a rename and will fail.
+      co_await context.barriers.DrainOperations();
+      result = co_await OpenAttempt(*this, context, tree, *normalized_path, options).Run();
+      if (!result && result.error() == Status::kOtherLinkConflict) {
+        result = Fail(Status::kSharingViolation);
+      }
+    }
     if (result || result.error() != Status::kRetry || attempt_count == kMaxAttemptCount) break;
     co_await DelayNextAttempt(context, attempt_count);
   }

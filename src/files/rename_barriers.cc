@@ -66,6 +66,8 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
     response.set_is_in_use(is_in_use_(request.check_use()));
     // A close in progress has no handle any more, but may still unlink a path.
     tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
+  } else if (request.has_drain()) {
+    tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
   } else if (request.has_lower_barrier()) {
     barriers_.erase({*member, request.lower_barrier()});
     barrier_removal_.NotifyAll();
@@ -93,6 +95,13 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
     if (response.is_in_use()) co_return Fail(Status::kAccessDenied);
   }
   co_return barrier;
+}
+
+Task<> RenameBarriers::DrainOperations() {
+  proto::FilesMessage request;
+  request.set_drain(true);
+  co_await poll_.AskMembers(std::move(request));
+  environment_.counters.Increment("files.drains");
 }
 
 Task<> RenameBarriers::JoinCluster() {

@@ -46,6 +46,9 @@ class RenameBarriers {
   // Requires: the caller holds no Operation and no name lock.
   Task<Result<records::ScopedLock>> RaiseBarrier(std::string directory);
 
+  // Waits for the operations that are in progress on any node. Requires the same.
+  Task<> DrainOperations();
+
  private:
   using BarrierKey = std::pair<Member, std::uint64_t>;
 

@@ -19,9 +19,12 @@ bool HasName(const LinkState& link, NameHash name) {
 Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) const {
   if (replacing_count_ > 0) return Status::kRetry;
   if (state == OpenState::kReplacing && HasActiveOpen(std::nullopt)) return Status::kAccessDenied;
-  const LinkState* link = FindLink(ResolveLink(name));
+  const LinkId link_id = ResolveLink(name);
+  const LinkState* link = FindLink(link_id);
   if (link != nullptr && link->is_delete_pending) return Status::kDeletePending;
-  return HasShareConflict(mode) ? Status::kSharingViolation : Status::kSuccess;
+  if (!HasShareConflict(mode)) return Status::kSuccess;
+  return HasShareConflictOnLink(mode, link_id) ? Status::kSharingViolation
+                                               : Status::kOtherLinkConflict;
 }
 
 Result<LinkId> OpenTable::Open(EntryId id, NameHash name, ShareMode mode, OpenState state,
@@ -128,6 +131,15 @@ bool OpenTable::HasShareConflict(ShareMode mode) const {
     if (!HasAny(mode.share, kAccessClasses[index]) && counts_[index].access_count > 0) return true;
   }
   return false;
+}
+
+bool OpenTable::HasShareConflictOnLink(ShareMode mode, LinkId link) const {
+  return std::ranges::any_of(opens_, [&](const auto& open) {
+    const ShareMode other = open.second.mode;
+    return open.second.link == link && other.access != Access::kNone &&
+           ((mode.access & other.share) != mode.access ||
+            (other.access & mode.share) != other.access);
+  });
 }
 
 void OpenTable::AddToCounts(const Handle& handle, int amount) {

@@ -79,6 +79,7 @@ class OpenTable {
   };
 
   bool HasShareConflict(ShareMode mode) const;
+  bool HasShareConflictOnLink(ShareMode mode, LinkId link) const;
   void AddToCounts(const Handle& handle, int amount);
   Handle& GetHandle(EntryId id);
   const LinkState* FindLink(LinkId link) const;

@@ -41,12 +41,18 @@ void RangeTable::Release(const RangeEntry& entry, std::vector<Resolution>& resol
 }
 
 bool RangeTable::Cancel(EntryId id, std::vector<Resolution>& resolutions) {
-  const auto waiter =
-      std::ranges::find(waiters_, id, [](const Waiter& entry) { return entry.request.id; });
+  const auto waiter = FindWaiter(id);
   if (waiter == waiters_.end()) return false;
   waiters_.erase(waiter);
   ResolveWaiters(resolutions);
   return true;
+}
+
+void RangeTable::Expire(EntryId id, std::vector<Resolution>& resolutions) {
+  const auto waiter = FindWaiter(id);
+  if (waiter == waiters_.end()) return;
+  waiter->request.is_blocking = false;
+  ResolveWaiters(resolutions);
 }
 
 void RangeTable::Restore(const RangeEntry& entry) {
@@ -61,6 +67,10 @@ std::vector<RangeRequest> RangeTable::GetWaiters() const {
   requests.reserve(waiters_.size());
   for (const Waiter& waiter : waiters_) requests.push_back(waiter.request);
   return requests;
+}
+
+RangeTable::Queue::iterator RangeTable::FindWaiter(EntryId id) {
+  return std::ranges::find(waiters_, id, [](const Waiter& entry) { return entry.request.id; });
 }
 
 RangeOutcome RangeTable::TryGrant(Waiter& waiter, Queue::const_iterator position) {

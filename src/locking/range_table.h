@@ -53,6 +53,9 @@ class RangeTable {
   // Removes a waiter. Returns false if `id` is not waiting.
   bool Cancel(EntryId id, std::vector<Resolution>& resolutions);
 
+  // Makes the waiter `id`, if present, non-blocking: it is refused unless it is only delayed.
+  void Expire(EntryId id, std::vector<Resolution>& resolutions);
+
   // Adds a range that was granted elsewhere. Aborts if it conflicts with another handle's.
   void Restore(const RangeEntry& entry);
 
@@ -69,6 +72,7 @@ class RangeTable {
   };
   using Queue = std::list<Waiter>;
 
+  Queue::iterator FindWaiter(EntryId id);
   // Grants the request if it can, given the waiters before `position`.
   RangeOutcome TryGrant(Waiter& waiter, Queue::const_iterator position);
   Obstacle FindObstacle(const RangeRequest& request, Queue::const_iterator position) const;

@@ -133,10 +133,9 @@ void RangeRequests::HandleFreeze() {
       Submit(request);
     } else if (request.cancel_status) {
       // The data master may have applied the cancel and served later requests, so the waiter must
-      // not return to its position. A ticket from a recovery is no evidence of a conflict.
-      const bool lacks_cause = request.cancel_status == Status::kLockNotGranted &&
-                               request.ticket->version.sequence_number == kAfterAllSequenceNumbers;
-      Complete(request, Fail(lacks_cause ? Status::kRetry : *request.cancel_status));
+      // not return to its position. Only a data master can tell whether a timeout has a cause.
+      const bool has_expired = request.cancel_status == Status::kLockNotGranted;
+      Complete(request, Fail(has_expired ? Status::kRetry : *request.cancel_status));
     }
   }
 }
@@ -224,6 +223,11 @@ void RangeRequests::StartCancel(Request& request, Status status) {
 // If the waiter was granted first, its resolution is on its way.
 void RangeRequests::SubmitCancel(const Request& request) {
   wire::Operation operation;
+  if (request.cancel_status == Status::kLockNotGranted) {
+    operation.set_expire(ToInteger(request.ranges.id));
+    router_.Submit(request.handle.file->key, std::move(operation));
+    return;
+  }
   operation.set_cancel(ToInteger(request.ranges.id));
   router_.Submit(request.handle.file->key, std::move(operation),
                  [this, id = request.ranges.id](const wire::OperationResult& result) {

@@ -96,6 +96,9 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
       if (record.table.GetRanges().Cancel(EntryId{operation.cancel()}, resolutions))
         status = Status::kCancelled;
       break;
+    case wire::Operation::kExpire:
+      record.table.GetRanges().Expire(EntryId{operation.expire()}, resolutions);
+      break;
     case wire::Operation::KIND_NOT_SET:
       GODWIT_CHECK(false, "the operation has no known kind");
   }

@@ -16,8 +16,9 @@ bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
     case Status::kSessionLost:  // ComputeEndBounds checks the sessions that were established.
       return operation.kind != OperationKind::kConnect ||
              std::ranges::any_of(faults, is_concurrent);
-    case Status::kRetry:  // A queued request would lose its position.
-      return operation.queue_time == kNever;
+    case Status::kRetry:  // A queued request keeps its position until its timeout.
+      return operation.queue_time == kNever ||
+             operation.receive_time >= GetEarliestTimeout(operation);
     case Status::kCancelled:
       return operation.should_cancel;
     case Status::kDiskFull:

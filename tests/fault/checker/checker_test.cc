@@ -132,6 +132,14 @@ TEST_F(CheckerTest, SessionLossNeedsFaultOnItsNode) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
 }
 
+TEST_F(CheckerTest, UnconfirmedLogOffReleasesNothingBeforeItIsSent) {
+  AddLock(0, 10, 11);
+  AddOperation(0, 30, 31, {.kind = kLogOff}, Status::kSessionLost);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddLock(1, 20, 21);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));
+}
+
 TEST_F(CheckerTest, LockOfFailedNodeIsReleasedWithinFifteenSeconds) {
   AddLock(0, 10, 11);
   FailFirstNode(1000);

@@ -35,6 +35,11 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
     end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time));
     if (is_client_failure) break;
   }
+  if (last.kind == OperationKind::kLogOff) {
+    // A client that reconnects while it awaits the answer finds the session ended, as it requested.
+    end.earliest = std::min(end.earliest, last.send_time);
+    end.latest = GetDeadline(faults, last.send_time);
+  }
   if (end.earliest != kNever) return end;
   report.AddViolation("session_lost_without_fault", last);
   return {answered.send_time, kNever};

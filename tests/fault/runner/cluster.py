@@ -6,6 +6,7 @@ import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 from .injector import create_control
 from .programs import PROGRAM_DIRECTORY, run_command, start_process, wait_until
@@ -51,6 +52,11 @@ class Node:
 
     def send_signal(self, signal_number):
         self._process.send_signal(signal_number)
+
+    def pause_process(self):
+        self.send_signal(signal.SIGSTOP)
+        status_path = Path(f"/proc/{self._process.pid}/status")
+        wait_until(lambda: "(stopped)" in status_path.read_text(), "the pause")
 
     def kill_process(self):
         process = self._process

@@ -96,6 +96,21 @@ TEST_P(SemanticsTest, UnlockAndCloseWaitForAWriteInFlight) {
   EXPECT_EQ(reader.Read(), "new");
 }
 
+TEST_F(FileClusterTest, WriteInProgressDoesNotMakeLockTimeOut) {
+  OpenFile writer = first.Open("file", "w");
+  OpenFile locker = second.Open("file", "r");
+  const auto stall = StallCalls(0, FileOperation::kWrite);
+  Future write(first.service.Write(writer.handle, 0, "new"));
+  RunUntilIdle();
+  const LockElement element{{0, 3}, kShared};
+  records::LockWait wait(1ms, nullptr);
+  Future lock(second.service.ChangeLocks(locker.handle, {&element, 1}, &wait));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(lock.GetResult()), kSuccess);
+}
+
 class DescriptorCacheTest : public FileClusterTest {
  protected:
   DescriptorCacheTest() : FileClusterTest({.max_idle_descriptor_count = 2}) {}

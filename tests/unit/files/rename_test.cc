@@ -147,5 +147,50 @@ TEST_F(FileClusterTest, DirectoryRenameWaitsUntilAnEvictedNodeIsDeclaredDead) {
   EXPECT_EQ(rename.GetResult(), kSuccess);
 }
 
+// An open of "file" on node 0 that denies write access, and that a rename overtakes.
+class OvertakenOpenTest : public FileClusterTest {
+ protected:
+  // An open reads the file's metadata once before its grant and once after it.
+  auto StallMetadataCalls(int unstalled_count) {
+    return simulation.StallStorage([=, count = 0](const FileCall& call) mutable {
+      return call.caller.id == NodeId{0} && call.operation == FileOperation::kGetMetadata &&
+             call.path == "/share/file" && ++count > unstalled_count;
+    });
+  }
+
+  Task<Result<OpenResult>> StartOpen() { return first.StartOpen("file", MakeOptions("r", "rd")); }
+};
+
+TEST_F(OvertakenOpenTest, OpenThatHasCausedRefusalFollowsTheFile) {
+  const auto stall = StallMetadataCalls(1);
+  Future open(StartOpen());
+  RunUntilIdle();
+  EXPECT_EQ(second.TryOpen("file", MakeOptions("w")), kSharingViolation);
+  EXPECT_EQ(second.Rename("file", "moved"), kSuccess);
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  ASSERT_EQ(GetStatus(open.GetResult()), kSuccess);
+  EXPECT_EQ(first.service.GetHandleInfo(*open.GetResult()->handle).path, "moved");
+}
+
+TEST_F(OvertakenOpenTest, OpenThatIsGrantedAfterTheRenameCausesNoRefusal) {
+  const auto lookup_stall = StallMetadataCalls(0);
+  Future stale_open(StartOpen());
+  RunUntilIdle();
+  EXPECT_EQ(second.Rename("file", "moved"), kSuccess);
+  const auto verification_stall = simulation.StallStorage([this](const FileCall& call) {
+    return call.caller.id == NodeId{0} && first.service.GetHandleCount() > 0;
+  });
+  simulation.EndStall(lookup_stall);
+  RunUntilIdle();
+  ASSERT_EQ(first.service.GetHandleCount(), 1);
+  Future open(second.StartOpen("moved", MakeOptions("w")));
+  RunUntilIdle();
+  simulation.EndStall(verification_stall);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(stale_open.GetResult()), kObjectNameNotFound);
+  EXPECT_EQ(GetStatus(open.GetResult()), kSuccess);
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -40,9 +40,12 @@ TEST_F(OpenTableTest, ChecksEveryPairOfShareModes) {
       const bool has_conflict =
           held / 8 != 0 && requested / 8 != 0 &&
           ((held / 8 & ~(requested % 8)) | (requested / 8 & ~(held % 8))) != 0;
+      EXPECT_EQ(
+          Check(kName, {static_cast<Access>(requested / 8), static_cast<Access>(requested % 8)}),
+          has_conflict ? Status::kSharingViolation : Status::kSuccess);
       EXPECT_EQ(Check(kOtherName,
                       {static_cast<Access>(requested / 8), static_cast<Access>(requested % 8)}),
-                has_conflict ? Status::kSharingViolation : Status::kSuccess)
+                has_conflict ? Status::kOtherLinkConflict : Status::kSuccess)
           << "held=" << held << " requested=" << requested;
     }
     EXPECT_EQ(table.Close(id), std::nullopt);

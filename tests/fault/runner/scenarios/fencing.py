@@ -13,8 +13,7 @@ def pause_with_write_in_flight(node):
     node.control.stalled_data_write_count = 0
     node.control.are_data_writes_stalled = True
     wait_until(lambda: node.control.stalled_data_write_count > 0, "a write")
-    node.send_signal(signal.SIGSTOP)
-    time.sleep(0.1)
+    node.pause_process()
     node.control.are_data_writes_stalled = False
 
 

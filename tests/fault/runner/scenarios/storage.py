@@ -51,8 +51,7 @@ def restart_with_old_disk(experiment):
     """A node returns with an earlier image of its local state."""
     for node in experiment.iterate_victims():
         image_directory = node.directory / "image"
-        node.send_signal(signal.SIGSTOP)
-        time.sleep(0.05)
+        node.pause_process()
         shutil.copytree(node.state_directory, image_directory)
         node.send_signal(signal.SIGCONT)
         time.sleep(2)

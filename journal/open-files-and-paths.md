@@ -42,8 +42,8 @@ declared dead, and a joiner opens nothing until every member has sent its barrie
 The check visits all of a node's handles. An index by directory would cost memory per handle, and
 would have to follow renames made by other nodes; directory renames are rare.
 
-## Known imprecision
+## Opens that race with a rename
 
 An open that looked up a name just before a rename holds its share mode on the renamed file until
-its verification fails. Another request can be refused in that interval, by a handle that no client
-ever receives. Nothing is granted wrongly.
+its verification fails. At first, another request could be refused in that interval;
+[fault-test-findings.md](fault-test-findings.md) has the fix.

@@ -35,7 +35,7 @@ bool IsOutdatedPathError(std::errc error) {
 
 }  // namespace
 
-Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, OpenMode mode) {
+Task<Result<Location>> LinkLocator::FindLink(const Handle& handle, OpenMode mode) {
   // A new name reaches this node before the rename takes effect, so a search that a rename has
   // defeated finds a new version afterwards.
   Version version;
@@ -45,7 +45,12 @@ Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, OpenMode mo
     auto location = co_await SearchPaths(handle, GetCandidatePaths(handle, link), mode);
     if (location || location.error() != Status::kObjectNameNotFound) co_return location;
   } while (version != GetVersion(locks_.FindLinkState(*handle.claim)));
+  co_return Fail(Status::kObjectNameNotFound);
+}
 
+Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, OpenMode mode) {
+  auto location = co_await FindLink(handle, mode);
+  if (location || location.error() != Status::kObjectNameNotFound) co_return location;
   environment_.counters.Increment("files.missing_open_files");
   environment_.logger.warn("open file path={:?} was removed or replaced directly on the storage",
                            GetCandidatePaths(handle, locks_.FindLinkState(*handle.claim)).front());

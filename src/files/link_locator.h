@@ -20,6 +20,9 @@ class LinkLocator {
   // cluster has removed, renamed or replaced the file.
   Task<Result<Location>> LocateLink(const Handle& handle, OpenMode mode);
 
+  // The same for a link that may have been deleted, which gives kObjectNameNotFound.
+  Task<Result<Location>> FindLink(const Handle& handle, OpenMode mode);
+
   // Returns the first of `paths` that refers to the handle's file, or fails with
   // kObjectNameNotFound. Does not use the handle's claim.
   Task<Result<Location>> SearchPaths(const Handle& handle, std::vector<std::string> paths,

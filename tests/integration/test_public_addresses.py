@@ -1,6 +1,7 @@
 """Takeover and failback of public addresses, and fencing, as real clients see them."""
 
 import socket
+import ssl
 import sys
 import time
 import tomllib
@@ -10,6 +11,7 @@ import pytest
 
 from local_cluster import wait_until
 from namespace_cluster import NamespaceCluster
+from protocol.raw_client import TREE_ID, RawClient
 
 SUBNETS = {"ipv4": "192.0.2.{}/24", "ipv6": "2001:db8::{}/64"}
 
@@ -73,6 +75,11 @@ def is_listening(endpoint):
 
 def open_exclusively(session):
     return session.open("data", "file", access="rw", share_mode="", disposition="open_if")
+
+
+def make_lock_request(handle_id, offset):
+    lock_range = {"offset": offset, "length": 10, "is_exclusive": True}
+    return {"handle_id": handle_id, "ranges": [lock_range]}
 
 
 def start_with_fence_agent(start_cluster, script):
@@ -140,11 +147,22 @@ def test_resumed_node_does_not_disturb_client_that_relocked(
         script.write_text(kill_statement if fencing == "killing_agent" else "")
     session = connect_to_address(cluster, home=2)
     old_handle = open_exclusively(session)
+    # Unlike the library, this client keeps its connection, and so sees what the resumed node does.
+    raw_client = RawClient(cluster, 2).log_on()
+    handle_id = raw_client.open_file("ranges").open.handle_id
+    raw_client.call(lock=make_lock_request(handle_id, offset=0))
     cluster.pause_node(2)
+    raw_client.send_request(write={"handle_id": handle_id}, data=b"old")
+    raw_client.send_request(lock=make_lock_request(handle_id, offset=10))
+    raw_client.send_request(open={"tree_id": TREE_ID, "path": "late", "disposition": "CREATE"})
     with pytest.raises(godwit.SessionLost):
         old_handle.write(0, b"old")
     handle = open_exclusively(session)
+    assert session.node_id == find_holder(cluster, home=2) != 2
     handle.write(0, b"new")
+    range_holder = session.open("data", "ranges", access="rw", share_mode="rw")
+    range_holder.lock(0, 20)
+    range_holder.write(0, b"new")
 
     has_resumed = cluster.resume_node(2)
     if fencing == "ineffective_agent":
@@ -152,12 +170,17 @@ def test_resumed_node_does_not_disturb_client_that_relocked(
     else:
         cluster.start_node(2)
     wait_until(lambda: get_nodes(cluster)[2].state == "active")
-    assert handle.read(0, 3) == b"new"
+    assert handle.read(0, 3) == range_holder.read(0, 3) == b"new"
+    assert not (cluster.share_directory / "late").exists()
+    with pytest.raises((ConnectionError, ssl.SSLEOFError)):
+        raw_client.receive_response()
     other_session = connect(cluster, 2)
     with pytest.raises(godwit.SharingViolation):
         open_exclusively(other_session)
     handle.close()
     assert open_exclusively(other_session).read(0, 3) == b"new"
+    range_holder.close()
+    other_session.open("data", "ranges", access="rw", share_mode="").lock(0, 20)
 
 
 def test_failing_agent_keeps_address_until_administrator_confirms_death(

@@ -30,8 +30,8 @@ insert_defect(recovery/rebuild.cc
 insert_defect(persistent/coordinator.cc
   "Message prepare;"
   [[if (HasDefect("early-acknowledgement")) {
-      for (const auto& [origin, message] : group.acknowledgements) {
-        context_.SendMessage(origin, Message(message));
+      for (auto& [origin, message] : std::exchange(group.acknowledgements, {})) {
+        context_.SendMessage(origin, std::move(message));
       }
     }]])
 

@@ -71,7 +71,7 @@ class Experiment:
         return self.random.choice([node for node in self.nodes if node not in excluded_nodes])
 
     def iterate_victims(self, round_count=1):
-        """Yields the recovery master and then another node, and lets the cluster settle after each."""
+        """Yields the recovery master and then another node; the cluster settles after each."""
         for _ in range(round_count):
             yield self.cluster.get_master()
             self.wait_until_settled()

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import json
+import math
 import sys
 import time
 from collections.abc import Callable
@@ -41,6 +42,7 @@ class Scenario:
     fencing: str = "process"
     settings: tuple[str, ...] = ()
     prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
+    max_lost_session_count: float = math.inf  # For faults that leave the choice of victims open.
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
 
@@ -127,5 +129,7 @@ def run_scenario(scenario, directory, seed, settings):
     for rule, entry in violations.items():
         problems += [f"{rule} ({entry['count']}): {example}" for example in entry["examples"]]
     problems += [f"no {name}" for name in REQUIRED_ANSWERS if name not in report["answer_counts"]]
+    if report["lost_session_count"] > scenario.max_lost_session_count:
+        problems.append(f"expected lost_session_count <= {scenario.max_lost_session_count}")
     fields = ("operation_count", "queued_lock_count", "lost_session_count", "max_latency_ms")
     return " ".join(f"{field}={report[field]}" for field in fields), problems

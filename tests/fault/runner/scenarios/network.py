@@ -61,6 +61,7 @@ def disconnect_two_nodes(experiment):
     node_count=24,
     fencing="storage",
     load_size=LoadSize(session_count=72, think_time_ms=100),
+    max_lost_session_count=36,
 )
 def split_cluster_evenly(experiment):
     """The cluster splits into two random halves."""

@@ -22,6 +22,16 @@ def kill_all_nodes_but_one(experiment):
     experiment.wait_until_settled()
 
 
+@register_scenario(
+    "contention",
+    node_count=4,
+    load_size=LoadSize(session_count=140, object_count=12, think_time_ms=0),
+)
+def saturate_cluster(experiment):
+    """Clients without think time race for the same objects; no session may end."""
+    time.sleep(20)
+
+
 @register_scenario("random", node_count=6, load_size=LoadSize(session_count=60, think_time_ms=10))
 def inject_overlapping_faults(experiment):
     """For 40 s, nodes fail without time to recover in between. Two nodes are spared."""

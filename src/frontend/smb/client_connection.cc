@@ -7,6 +7,8 @@ namespace godwit::frontend::smb {
 namespace {
 
 constexpr std::size_t kMaxFrameSize = std::size_t{2} * kMaxPayloadSize;
+// Enough to overlap storage with the network. More buffers only cost cache misses and page faults.
+constexpr sessions::Limits kFrameLimits{.max_request_bytes = std::size_t{3} * kMaxPayloadSize};
 
 }  // namespace
 
@@ -21,7 +23,7 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                   .is_transferable = false},
       authentication_timer_(server.environment.scheduler),
       negotiation_(server.options),
-      budget_(server.sessions.GetLimits()) {
+      budget_(kFrameLimits) {
   server_.unauthenticated_ids.insert(id_);
   transport_->SetMaxFrameSize(server_.options.max_unauthenticated_frame_size);
   authentication_timer_.Start(server_.options.authentication_timeout, [this] {

@@ -91,7 +91,10 @@ class Compound {
   }
 
  private:
-  std::size_t GetCost() const { return std::max(input_.size(), credit_charge_ * kBytesPerCredit); }
+  // The budget's request count bounds the memory of each frame's first credit.
+  std::size_t GetCost() const {
+    return std::max(input_.size(), (credit_charge_ - 1) * kBytesPerCredit);
+  }
 
   bool DecryptFrame(std::string_view frame) {
     const auto header = ReadStructure<TransformHeader>(frame);

@@ -18,7 +18,7 @@ struct Options {
   // Both apply until a user has logged on, or a guest has connected to a share.
   Duration authentication_timeout = 20s;
   std::size_t max_unauthenticated_frame_size = std::size_t{16} << 10;
-  std::size_t max_unsent_bytes = std::size_t{4} << 20;  // Reading stops beyond it.
+  std::size_t max_unsent_bytes = std::size_t{1} << 20;  // Reading stops beyond it.
 };
 
 }  // namespace godwit::frontend::smb

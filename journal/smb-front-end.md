@@ -1,0 +1,49 @@
+# The SMB front end
+
+The numbers here come from a 32-core host with a load average of 140 to 210. They selected between
+options, and are not results. CPU times and fault counts are more reliable than the rates.
+
+## Buffers in progress
+
+`smbclient get` was slower than with Samba (210 against 281 MiB/s). A profile showed page faults: the
+client keeps 16 MiB of reads in progress, the native limits admitted all of it, and glibc returned
+the freed buffers to the kernel. Signed transfers of 1 GiB, three runs each:
+
+| In progress, unsent | Get: page faults | Get: server CPU, s | Get, MiB/s | Put, MiB/s |
+|---|---|---|---|---|
+| 16 MiB, 4 MiB | 311,952 / 367,644 / 294,813 | 3.31 / 2.97 / 2.48 | 215 / 252 / 283 | 358 / 420 / 405 |
+| 3 MiB, 1 MiB (chosen) | 1,217 / 7,368 / 4,263 | 1.89 / 1.59 / 1.84 | 418 / 469 / 434 | 449 / 388 / 324 |
+
+The two limits were changed together. Storage with a high latency gets three concurrent 1 MiB
+operations per connection; that cost was not measured.
+
+## Signing and encryption
+
+`openssl speed` on 1 MiB gave 0.90 GB/s for AES-CMAC, 1.45 GB/s for HMAC-SHA256 (with SHA
+instructions) and 3.20 GB/s for AES-128-GCM. The server therefore prefers HMAC-SHA256. AES-GMAC was
+implemented first, on the assumption that `smbclient` was using it. A test that forced it showed that
+Debian's build does not offer it. An unverified algorithm that newer Windows versions would select
+could fail every one of their logons, so it was removed.
+
+Encryption is cheaper than signing, so speed is not why it is optional: requiring it refuses guests
+and every dialect before 3.1.1.
+
+After a logoff the server has no key. An unsigned `USER_SESSION_DELETED` made `smbtorture` report
+`ACCESS_DENIED`; it accepts a response that repeats the request's signature.
+
+## Attributes
+
+| Option | Result |
+|---|---|
+| Map hidden, system and archive to execute bits | Not tried: it changes what POSIX programs see, and has no room for a creation time |
+| Read an extended attribute in every open | Not tried: one more system call for native clients, which have no such attributes |
+| Read it for the handles that ask, and write it only when it differs from the defaults | Chosen |
+
+A write must set the archive attribute, also through the native protocol. Instead of a check in each
+write, the stored value has the modification time at which it was stored.
+
+## Security descriptors
+
+With `NOT_SUPPORTED` for every descriptor, seven of nine `delete-on-close-perms` tests failed. Accepting
+and dropping descriptors would tell a user that a file is protected when it is not. Mapping them to
+permission bits, and refusing what those cannot express, leaves two failures.

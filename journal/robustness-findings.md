@@ -85,3 +85,12 @@ returns. Tests: `test_degraded_nodes.py`.
   that file system was not mounted. The share now records that it is a mount point. Recording its
   root's inode number instead would refuse storage that was restored from a copy. Test:
   `test_an_unmounted_share_is_not_served_from_the_local_disk`.
+
+## Fuzzers and sanitizers
+
+The first runs found no defect: 400,000 inputs for `frame`, 2.5 million for `log`, 1.1 million for
+`path` and 113,000 for `request`, each from an empty corpus. Neither ASan with UBSan nor TSan reported
+anything.
+
+Under TSan, `RandomFaultTest` had grown to 10 GB after 200 s. TSan did not know of the simulator's
+fibers, so they shared one shadow call stack. With the switches announced it used 0.7 GB after 127 s.

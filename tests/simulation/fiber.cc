@@ -6,6 +6,10 @@
 
 // Boost's entry frame outlives the last announced switch, so it cannot be on a fake stack.
 extern "C" const char* __asan_default_options() { return "detect_stack_use_after_return=0"; }
+#elif __has_feature(thread_sanitizer)
+#include <utility>
+
+#include <sanitizer/tsan_interface.h>
 #endif
 
 namespace godwit::simulation {
@@ -44,12 +48,26 @@ Fiber::Fiber(Callback body)
 Fiber::~Fiber() {
 #if __has_feature(address_sanitizer)
   if (other_context_) __lsan_ignore_object(stack_memory_.release());
+#elif __has_feature(thread_sanitizer)
+  if (other_tsan_fiber_ != nullptr) __tsan_destroy_fiber(other_tsan_fiber_);
 #endif
 }
 
 void Fiber::SwitchContext() {
   AnnounceSwitch();
+#if __has_feature(thread_sanitizer)
+  // Otherwise all fibers share one shadow call stack, whose recorded states fill the memory.
+  void* const own_fiber = __tsan_get_current_fiber();
+  if (other_tsan_fiber_ == nullptr) other_tsan_fiber_ = __tsan_create_fiber(0);
+  __tsan_switch_to_fiber(std::exchange(other_tsan_fiber_, own_fiber), 0);
+#endif
   other_context_ = std::move(other_context_).resume();
+#if __has_feature(thread_sanitizer)
+  if (!other_context_) {  // The body has returned.
+    other_tsan_fiber_ = __tsan_get_current_fiber();
+    __tsan_switch_to_fiber(own_fiber, 0);
+  }
+#endif
   CompleteSwitch();
 }
 

@@ -35,6 +35,7 @@ class Fiber {
   void CompleteSwitch();
 
   Callback body_;
+  [[maybe_unused]] void* other_tsan_fiber_ = nullptr;
   std::unique_ptr<char[]> stack_memory_;
   Stack other_stack_;
   union {

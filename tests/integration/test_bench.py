@@ -118,6 +118,7 @@ def test_recovery_verifies_every_record(fresh_cluster, fault, duration):
     assert report["waiter_counts"]["granted"] == report["waiter_counts"]["sent"]
     assert report["fault_to_first_grant_ms"] > (2000 if fault == "pause" else 0)
     assert report["reconnected_client_count"] == 10
+    assert [recovery["removed_nodes"] for recovery in report["recoveries"]] == [[1]]
     assert fresh_cluster.get_active_node_ids() == {0, 2}
 
 

@@ -15,7 +15,7 @@ using inspection::Problem;
 
 // A node that the other checks could not examine fails this one.
 void CheckNodes(const proto::ClusterStatusResponse& status, Report& report) {
-  constexpr std::string_view kExaminedStates[] = {"active", "draining", "drained"};
+  constexpr std::string_view kExaminedStates[] = {"active", "draining", "drained", "unhealthy"};
   for (const auto& node : status.nodes()) {
     const auto add_problem = [&](std::string description, std::string remedy) {
       *report.add_problems() = MakeProblem(Problem::NODES, static_cast<NodeId>(node.id()),
@@ -27,7 +27,9 @@ void CheckNodes(const proto::ClusterStatusResponse& status, Report& report) {
           fmt::format("power it off, then run `godwit node confirm-dead {}`", node.id()));
     } else if (std::ranges::count(kExaminedStates, node.state()) == 0) {
       add_problem(fmt::format("its state is {:?}", node.state()),
-                  "start its daemon; if it does not join, its log names the cause");
+                  node.state() == "banned"
+                      ? "run `godwit node unban`, or `godwit node remove`"
+                      : "start its daemon; if it does not join, its log names the cause");
     } else if (std::ranges::count(report.silent_node_ids(), node.id()) > 0) {
       add_problem("it did not answer", "check its load, its storage mounts and its peer_address");
     }

@@ -35,7 +35,8 @@ Monitoring::Monitoring(const Sources& sources)
       server_(std::bind_front(&Monitoring::ServePath, this)) {}
 
 Result<void, std::string> Monitoring::Start() {
-  sources_.record_loop.Post([this] { hooks_.StartMonitor([](bool) {}); });
+  sources_.record_loop.Post(
+      [this] { hooks_.StartMonitor(std::bind_front(&node::Node::SetHealthy, &sources_.node)); });
   const auto& endpoint = sources_.configuration.monitoring_endpoint;
   if (!endpoint) return {};
   return server_.Listen(*endpoint).map_error(
@@ -111,7 +112,10 @@ void Monitoring::AddGauges(MetricSet& metrics) const {
 
 std::string_view Monitoring::GetHealthState() const {
   if (hooks_.GetMonitorError()) return "unhealthy";
-  return sources_.node.IsServing() ? kHealthyState : "not serving";
+  if (!sources_.node.IsServing()) return "not serving";
+  const bool takes_sessions =
+      sources_.node.GetView().GetServingNodes().contains(sources_.record.self.id);
+  return takes_sessions ? kHealthyState : "drained";
 }
 
 }  // namespace godwit::daemon

@@ -7,15 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from administration.helpers import make_set_arguments, query_cli, write_script
+from administration.helpers import make_set_arguments, query_cli, select_fields, write_script
 from local_cluster import get_program_path, wait_until
 
 
 def assert_only_problem(cluster, check, node_id, description):
-    (problem,) = query_cli(cluster, "--node", 0, "doctor", exit_code=10)["problems"]
-    assert (problem["check"], problem["node"]) == (check, node_id)
-    assert description in problem["description"]
-    assert problem["remedy"]
+    problems = query_cli(cluster, "--node", 0, "doctor", exit_code=10)["problems"]
+    assert select_fields(problems, "check", "node") == [(check, node_id)], str(problems)
+    assert description in problems[0]["description"]
+    assert problems[0]["remedy"]
 
 
 @pytest.fixture

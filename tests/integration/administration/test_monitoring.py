@@ -143,10 +143,11 @@ def test_unhealthy_node_hands_over_its_address_and_sessions(
     handle.lock(0, 1)
 
     flag.touch()
-    wait_until(lambda: cluster.get_node_status(1)["state"] == "drained")
-    assert cluster.get_node_status(1)["public_addresses"] == []
+    wait_until(lambda: cluster.get_node_status(1)["state"] == "unhealthy")
+    wait_until(lambda: cluster.get_node_status(1)["public_addresses"] == [])
     assert send_request(address, "/health") == (503, "unhealthy\n")
-    assert query_cli(cluster, "who", "data/a")["locks"][0]["node"] != 1
+    wait_until(
+        lambda: any(lock["node"] != 1 for lock in query_cli(cluster, "who", "data/a")["locks"]))
     (problem,) = query_cli(cluster, "doctor", exit_code=10)["problems"]
     assert message in problem["description"]
 

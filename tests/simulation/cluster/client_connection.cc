@@ -7,6 +7,7 @@ namespace {
 
 constexpr double kBreakProbability = 0.003;
 constexpr Duration kLossPollInterval = 500ms;
+constexpr Duration kFollowInterval = 50ms;
 constexpr Duration kResumeTimeout = 10s;
 // A healthy cluster releases the grants of an ended session within this time.
 constexpr Duration kReleaseTime = 2s;
@@ -17,7 +18,8 @@ ClientConnection::ClientConnection(Cluster& cluster, Daemon& daemon, Scheduler& 
                                    int index)
     : cluster_(cluster),
       simulation_(cluster.GetSimulation()),
-      daemon_(daemon),
+      client_scheduler_(client_scheduler),
+      daemon_(&daemon),
       index_(index),
       history_{.member = daemon.GetProcess().GetMember()},
       change_(client_scheduler),
@@ -26,14 +28,14 @@ ClientConnection::ClientConnection(Cluster& cluster, Daemon& daemon, Scheduler& 
 }
 
 bool ClientConnection::IsLost() const {
-  return history_.end_time != kNever || !daemon_.GetProcess().IsRunning();
+  return history_.end_time != kNever || (!daemon_->GetProcess().IsRunning() && !MayHaveMoved());
 }
 
 Task<proto::Response> ClientConnection::Call(proto::Request request, Acquisition* acquisition) {
   const std::uint64_t id = next_request_id_++;
   request.set_id(id);
-  PendingCall& call = calls_[id] = {.acquisition = acquisition};
-  if (!IsLost()) PostTask(ServeRequest(std::move(request), acquisition));
+  PendingCall& call = calls_[id] = {std::move(request), acquisition};
+  if (!IsLost()) PostTask(StartCalls());
   if (Random& random = simulation_.GetRandom(); can_fail_ && random.DrawBool(kBreakProbability)) {
     simulation_.Schedule(random.DrawDuration({}, cluster_.GetScenario().max_network_latency),
                          [this] { BreakConnection(); });
@@ -52,22 +54,26 @@ void ClientConnection::Close() {
 
 void ClientConnection::RecordHealthyPeriod(Duration start_time) {
   const Duration now = simulation_.GetTime();
-  if (now - std::max(start_time, history_.end_time) >= release_delay_ + kReleaseTime) {
+  // The new node does not know of a close during the move.
+  const Duration delay = GetNewHosts().empty()
+                             ? release_delay_
+                             : cluster_.GetScenario().node_options.sessions.follow_timeout;
+  if (now - std::max(start_time, history_.end_time) >= delay + kReleaseTime) {
     history_.release_time = std::min(history_.release_time, now);
   }
 }
 
 void ClientConnection::RecordNodeFailure() {
-  const DaemonHistory& node = daemon_.GetHistory();
+  const DaemonHistory& node = daemon_->GetHistory();
   history_.end_time = std::min({history_.end_time, node.stop_time, node.death_time});
-  history_.death_generation = node.death_generation;
+  if (GetNewHosts().empty()) history_.death_generation = node.death_generation;
 }
 
 // Only interim responses take this path.
 void ClientConnection::SendResponse(std::string_view head, std::string_view /*tail*/) {
   proto::Response response;
   response.ParseFromArray(head.data(), static_cast<int>(head.size()));
-  cluster_.GetLogger().debug("session {} at node {}: response {} PENDING", index_, daemon_.GetId(),
+  cluster_.GetLogger().debug("session {} at node {}: response {} PENDING", index_, daemon_->GetId(),
                              response.id());
   if (const auto call = calls_.find(response.id()); call != calls_.end()) {
     RecordAnswer(*call->second.acquisition, Status::kPending);
@@ -78,9 +84,16 @@ void ClientConnection::HandleDetached() {
   cluster_.ReportViolation(fmt::format("a node closed a connection: session={}", index_));
 }
 
+void ClientConnection::HandleMoved(const std::string& /*server_address*/) {
+  cluster_.RecordEvent("client.session_moved", daemon_->GetId());
+  server_tasks_.Spawn(FollowSession(
+      simulation_.GetRandom().DrawOneOf<Duration>({1ms, 1ms, 300ms, kResumeTimeout})));
+}
+
 // The connection outlives an eviction, so that a node that resumes can be caught answering.
 void ClientConnection::PollLoss() {
   if (IsLost()) return change_.NotifyAll();
+  if (!daemon_->GetProcess().IsRunning()) server_tasks_.Spawn(FollowSession({}));
   loss_timer_.Start(kLossPollInterval, [this] { PollLoss(); });
 }
 
@@ -88,15 +101,15 @@ void ClientConnection::BreakConnection() {
   if (!session_ || IsLost() || is_detached_) return;
   Random& random = simulation_.GetRandom();
   if (random.DrawBool(0.5)) {
-    cluster_.RecordEvent("client.disconnect", daemon_.GetId());
+    cluster_.RecordEvent("client.disconnect", daemon_->GetId());
     Close();
   } else if (random.DrawBool(0.8)) {
-    cluster_.RecordEvent("client.reset_and_resume", daemon_.GetId());
+    cluster_.RecordEvent("client.reset_and_resume", daemon_->GetId());
     is_detached_ = true;
     PostTask(
         DetachSession(random.DrawOneOf<Duration>({1ms, 1ms, 300ms, 300ms, kResumeTimeout - 1ms})));
   } else {
-    cluster_.RecordEvent("client.reset_without_resume", daemon_.GetId());
+    cluster_.RecordEvent("client.reset_without_resume", daemon_->GetId());
     PostTask(DetachSession(std::nullopt));
     MarkAbandoned(kResumeTimeout);
   }
@@ -104,25 +117,40 @@ void ClientConnection::BreakConnection() {
 
 void ClientConnection::MarkAbandoned(Duration release_delay) {
   if (history_.end_time != kNever) return;
-  cluster_.GetLogger().debug("session {} at node {}: abandoned", index_, daemon_.GetId());
+  cluster_.GetLogger().debug("session {} at node {}: abandoned", index_, daemon_->GetId());
   history_.end_time = simulation_.GetTime();
   release_delay_ = release_delay;
   change_.NotifyAll();
 }
 
 void ClientConnection::PostTask(Task<> task) {
-  daemon_.GetProcess().GetEventLoop().Post(
-      [this, posted = std::move(task)]() mutable { server_tasks_.Spawn(std::move(posted)); });
+  // A task for a node that the session has left is dropped, like input on the old connection.
+  daemon_->GetProcess().GetEventLoop().Post(
+      [this, daemon = daemon_, posted = std::move(task)]() mutable {
+        if (daemon == daemon_) server_tasks_.Spawn(std::move(posted));
+      });
+}
+
+Task<> ClientConnection::StartCalls() {
+  if (is_following_ || (session_ && (session_->IsQuiesced() || session_->HasEnded()))) co_return;
+  for (auto& [id, call] : calls_) {
+    if (std::exchange(call.is_started, true)) continue;
+    server_tasks_.Spawn(ServeRequest(call.request, call.acquisition));
+  }
 }
 
 Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acquisition) {
   spdlog::logger& logger = cluster_.GetLogger();
   const bool is_verbose = logger.should_log(spdlog::level::debug);
   if (is_verbose)
-    logger.debug("session {} at node {}: {}", index_, daemon_.GetId(), request.ShortDebugString());
-  if (acquisition != nullptr) {
+    logger.debug("session {} at node {}: {}", index_, daemon_->GetId(), request.ShortDebugString());
+  Daemon& daemon = *daemon_;
+  const sessions::SessionPointer session = session_;
+  std::optional<sessions::Session::RequestScope> request_scope;
+  if (session) request_scope.emplace(*session);
+  if (acquisition != nullptr && acquisition->request_time == kNever) {
     acquisition->request_time = simulation_.GetTime();
-    acquisition->request_generation = daemon_.GetNode().GetThawedGeneration();
+    acquisition->request_generation = daemon_->GetNode().GetThawedGeneration();
   }
 
   frontend::native::Exchange exchange;
@@ -135,18 +163,20 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
   } else {
     status = co_await frontend::native::ExecuteRequest(*session_, exchange);
   }
-  if (!daemon_.GetProcess().IsRunning()) co_return;
+  const bool has_moved =
+      session_ && session && session->HasEnded() && (session != session_ || MayHaveMoved());
+  if (!daemon.GetProcess().IsRunning() || has_moved) co_return;
 
   proto::Response& response = exchange.GetResponse();
   response.set_data(std::string(exchange.GetResponseData()));
   if (is_verbose)
-    logger.debug("session {} at node {}: response {} {} {}", index_, daemon_.GetId(), request.id(),
+    logger.debug("session {} at node {}: response {} {} {}", index_, daemon_->GetId(), request.id(),
                  GetStatusName(status), response.ShortDebugString());
   response.set_status(ToInteger(status));
   simulation_.GetEventQueue().AddToTrace(response.status());
   cluster_.CountAnswer(status);
   // The answer to a cancel request is constant, so it states nothing about the cluster.
-  if (status != Status::kRetry && !request.has_cancel() && daemon_.GetHistory().death_generation) {
+  if (status != Status::kRetry && !request.has_cancel() && daemon_->GetHistory().death_generation) {
     cluster_.ReportViolation(fmt::format(
         "a node answered after it was declared dead: session={} request={}", index_, request.id()));
   }
@@ -159,9 +189,16 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
 Task<Status> ClientConnection::StartSession(const proto::SessionSetupRequest& request) {
   const auto user = co_await GetSessionManager().Authenticate(request.user(), request.password());
   if (!user) co_return user.error();
-  const auto session = GetSessionManager().CreateSession(*user, {.link = this});
+  sessions::Attachment attachment{.link = this};
+  for (const auto& [address, home] : cluster_.GetScenario().node_options.addresses.home_nodes) {
+    if (daemon_->GetAddressBackend().IsHolding(address) && simulation_.GetRandom().DrawBool(0.7)) {
+      attachment.server_address = address + ":4455";
+    }
+  }
+  const auto session = GetSessionManager().CreateSession(*user, std::move(attachment));
   if (!session) co_return session.error();
   session_ = *session;
+  session_id_ = session_->GetId();
   co_return Status::kSuccess;
 }
 
@@ -173,13 +210,15 @@ Task<> ClientConnection::AbandonSession() {
 Task<> ClientConnection::DetachSession(std::optional<Duration> resume_delay) {
   if (session_) GetSessionManager().DetachSession(*session_);
   if (!resume_delay) co_return;
-  co_await SleepFor(daemon_.GetProcess().GetEventLoop(), *resume_delay);
+  co_await SleepFor(daemon_->GetProcess().GetEventLoop(), *resume_delay);
   // A logoff that was already under way clears session_.
   if (session_) {
     const auto session =
         co_await GetSessionManager().FindResumableSession(session_->GetResumeToken(), 0);
-    if (session) {
+    if (session == session_) {
       GetSessionManager().AttachSession(**session, {.link = this});
+    } else if (MayHaveMoved()) {
+      co_return server_tasks_.Spawn(FollowSession({}));
     } else if (session_ && !IsLost()) {
       cluster_.ReportViolation(
           fmt::format("a session expired before its resume timeout: session={}", index_));
@@ -187,6 +226,80 @@ Task<> ClientConnection::DetachSession(std::optional<Duration> resume_delay) {
   }
   is_detached_ = false;
   change_.NotifyAll();
+  co_await StartCalls();
+}
+
+std::span<Daemon* const> ClientConnection::GetNewHosts() const {
+  return std::span(cluster_.GetSessionImporters(session_id_)).subspan(known_host_count_);
+}
+
+bool ClientConnection::MayHaveMoved() const {
+  return session_ && (session_->IsQuiesced() || (session_->HasEnded() && !GetNewHosts().empty()));
+}
+
+Task<> ClientConnection::FollowSession(Duration delay) {
+  if (std::exchange(is_following_, true)) co_return;
+  is_detached_ = true;
+  const sessions::SessionPointer old_session = session_;
+  co_await SleepFor(client_scheduler_, delay);
+  while (session_ == old_session && !IsLost()) {
+    if (const auto daemons = cluster_.GetRunningDaemons(); !daemons.empty()) {
+      Daemon& daemon = *simulation_.GetRandom().DrawElement(daemons);
+      daemon.GetProcess().GetEventLoop().Post([this, &daemon] {
+        if (is_following_) server_tasks_.Spawn(ResumeMovedSession(daemon));
+      });
+    }
+    co_await SleepFor(client_scheduler_, kFollowInterval);
+  }
+}
+
+Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
+  const sessions::SessionPointer old_session = session_;
+  sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
+  const auto session = co_await manager.FindResumableSession(old_session->GetResumeToken(), 0);
+  if (session_ != old_session || IsLost() || session == Fail(Status::kRetry) ||
+      !daemon.GetProcess().IsRunning()) {
+    co_return;
+  }
+  change_.NotifyAll();
+  if (!session) co_return RecordLossDuringMove(daemon);
+
+  cluster_.RecordEvent(old_session->HasEnded() ? "client.followed" : "client.outlived_source",
+                       daemon.GetId());
+  daemon_ = &daemon;
+  session_ = *session;
+  known_host_count_ = cluster_.GetSessionImporters(session_id_).size();
+  is_following_ = is_detached_ = false;
+  manager.AttachSession(*session_, {.link = this});
+  for (const sessions::RequestId id : session_->GetQueuedRequests()) {
+    Acquisition& waiter = *calls_.at(ToInteger(id)).acquisition;
+    if (waiter.queued_time == kNever) RecordAnswer(waiter, Status::kPending);
+  }
+  for (auto& [id, call] : calls_) {
+    if (call.response) continue;
+    if (std::exchange(call.is_started, false) &&
+        !session_->HasImportedRequest(sessions::RequestId{id})) {
+      cluster_.ReportViolation(
+          fmt::format("a move lost a request: session={} request={}", index_, id));
+    }
+  }
+  co_await StartCalls();
+}
+
+// The session held its grants until a node that had it failed, and `reporter` has released them.
+void ClientConnection::RecordLossDuringMove(Daemon& reporter) {
+  cluster_.RecordEvent("client.lost_during_move", reporter.GetId());
+  std::vector<Daemon*> hosts(GetNewHosts().begin(), GetNewHosts().end());
+  if (!session_->HasEnded()) hosts.push_back(daemon_);
+  for (Daemon* host : hosts) {
+    history_.end_time =
+        std::min({history_.end_time, host->GetHistory().stop_time, host->GetHistory().death_time});
+  }
+  history_.death_generation = reporter.GetNode().GetThawedGeneration();
+  if (history_.end_time == kNever) {
+    cluster_.ReportViolation(fmt::format("a move lost a session: session={}", index_));
+    MarkAbandoned({});
+  }
 }
 
 // Once the client has abandoned the session, its requests count as pending until the release.
@@ -195,7 +308,7 @@ void ClientConnection::RecordAnswer(Acquisition& acquisition, Status status) {
   if (acquisition.queued_time == kNever) {
     // A thaw sends interim answers before the node reports its new generation.
     simulation_.Schedule({}, [this, &acquisition] {
-      acquisition.answer_generation = daemon_.GetNode().GetThawedGeneration();
+      acquisition.answer_generation = daemon_->GetNode().GetThawedGeneration();
     });
   }
   (status == Status::kPending ? acquisition.queued_time : acquisition.answer_time) =

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "godwit/proto/client.pb.h"
 #include "sessions/session_manager.h"
@@ -11,7 +12,8 @@ namespace godwit::simulation {
 
 // Replaces the socket between one client and one node. Requests run through the native front
 // end's operations on the node's record loop. With failures enabled, it closes at random, or
-// resets and then resumes or abandons the session, also while requests are in progress.
+// resets and then resumes or abandons the session, also while requests are in progress. It follows
+// a planned move as the client libraries do.
 class ClientConnection final : sessions::ClientLink {
  public:
   ClientConnection(Cluster& cluster, Daemon& daemon, Scheduler& client_scheduler, int index);
@@ -34,36 +36,52 @@ class ClientConnection final : sessions::ClientLink {
 
  private:
   struct PendingCall {
+    proto::Request request;
     Acquisition* acquisition = nullptr;
+    bool is_started = false;
     std::optional<proto::Response> response;
   };
 
   void SendResponse(std::string_view head, std::string_view tail) override;
   void HandleDetached() override;
+  void HandleQuiescenceChange() override { PostTask(StartCalls()); }
+  void HandleMoved(const std::string& server_address) override;
 
   void PollLoss();
   void BreakConnection();
   void MarkAbandoned(Duration release_delay);
   // Starts `task` on the node's record loop.
   void PostTask(Task<> task);
-  sessions::SessionManager& GetSessionManager() { return daemon_.GetNode().GetSessionManager(); }
+  sessions::SessionManager& GetSessionManager() { return daemon_->GetNode().GetSessionManager(); }
 
+  Task<> StartCalls();
   Task<> ServeRequest(proto::Request request, Acquisition* acquisition);
   Task<Status> StartSession(const proto::SessionSetupRequest& request);
   Task<> AbandonSession();
   Task<> DetachSession(std::optional<Duration> resume_delay);
+  // Returns the nodes that have imported the session since the client last reached it.
+  std::span<Daemon* const> GetNewHosts() const;
+  bool MayHaveMoved() const;
+  // Asks nodes in random order, until one resumes the session or reports its loss.
+  Task<> FollowSession(Duration delay);
+  Task<> ResumeMovedSession(Daemon& daemon);
+  void RecordLossDuringMove(Daemon& reporter);
   void RecordAnswer(Acquisition& acquisition, Status status);
 
   Cluster& cluster_;
   Simulation& simulation_;
-  Daemon& daemon_;
+  Scheduler& client_scheduler_;
+  Daemon* daemon_;
   int index_;
   SessionHistory history_;
   sessions::SessionPointer session_;
+  sessions::SessionId session_id_{};
+  std::size_t known_host_count_ = 0;  // Of Cluster::GetSessionImporters.
   std::map<std::uint64_t, PendingCall> calls_;
   std::uint64_t next_request_id_ = 1;
   bool can_fail_ = false;
   bool is_detached_ = false;
+  bool is_following_ = false;
   Duration release_delay_{};  // How long the node may keep the abandoned session.
   WaitQueue change_;
   Timer loss_timer_;

@@ -108,6 +108,7 @@ void Cluster::StartDaemon(NodeId node) {
   for (const Loop loop : {Loop::kRecord, Loop::kControl}) {
     daemon.GetProcess().GetCounters(loop).SetObserver([this, &daemon](std::string_view name) {
       if (name != "node.message_sent") logger_.trace("counter {}: node={}", name, daemon.GetId());
+      if (name == "handover.imported") RecordImports(daemon);
       if (hooks_.handle_counter) hooks_.handle_counter(daemon, name);
     });
     daemon.GetProcess().GetStorage(loop).SetCallObserver([this, &daemon](const FileCall& call) {
@@ -129,6 +130,14 @@ std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
     }
   }
   return hooks_.inject_error ? hooks_.inject_error(call) : std::nullopt;
+}
+
+void Cluster::RecordImports(Daemon& daemon) {
+  daemon.GetNode().GetSessionManager().VisitSessions([&](const sessions::Session& session) {
+    if (session.IsQuiesced() && session.IsMoveUnconfirmed()) {
+      importers_[session.GetId()].push_back(&daemon);
+    }
+  });
 }
 
 void Cluster::ReadViews() {

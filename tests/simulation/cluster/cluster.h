@@ -39,6 +39,9 @@ class Cluster {
   std::deque<Daemon>& GetDaemons() { return daemons_; }
   std::vector<Daemon*> GetRunningDaemons();
 
+  // Returns the incarnations that have imported the session, in order.
+  const std::vector<Daemon*>& GetSessionImporters(sessions::SessionId id) { return importers_[id]; }
+
   // Returns true if every node serves in the generation of the log's latest view.
   bool IsHealthy();
 
@@ -72,6 +75,7 @@ class Cluster {
   void StartDaemon(NodeId node);
   std::optional<FileFault> HandleFileCall(const FileCall& call);
   void ReadViews();
+  void RecordImports(Daemon& daemon);
 
   Simulation& simulation_;
   Scenario scenario_;
@@ -86,6 +90,7 @@ class Cluster {
   Generation generation_{};
   Duration fence_agent_repair_time_{};
   std::map<NodeId, Host> hosts_;
+  std::map<sessions::SessionId, std::vector<Daemon*>> importers_;
   std::deque<Daemon> daemons_;
 };
 

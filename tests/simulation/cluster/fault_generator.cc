@@ -30,6 +30,10 @@ constexpr std::array kRequestTriggers = {"records.migrated",
                                          "persistent.batch_applied",
                                          "persistent.group_applied"};
 
+constexpr std::array kHandoverTriggers = {"handover.quiesced", "handover.copied",
+                                          "handover.prepared", "handover.committed",
+                                          "handover.imported", "handover.completed"};
+
 // Returns the links of a symmetric, one-way or partial partition.
 std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, NodeId victim) {
   std::vector<NodeId> side{victim};
@@ -56,14 +60,16 @@ std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, N
 FaultGenerator::FaultGenerator(Cluster& cluster)
     : cluster_(cluster), simulation_(cluster.GetSimulation()), random_(simulation_.GetRandom()) {
   std::vector<Injector> injectors = {
-      &FaultGenerator::KillProcess,       &FaultGenerator::KillAllOthers,
-      &FaultGenerator::PowerOffHost,      &FaultGenerator::PowerOffAll,
-      &FaultGenerator::PauseBriefly,      &FaultGenerator::PauseBeyondLease,
-      &FaultGenerator::HangEventLoop,     &FaultGenerator::PartitionNetwork,
-      &FaultGenerator::PartitionNetwork,  &FaultGenerator::HoldMessages,
-      &FaultGenerator::FailLogCalls,      &FaultGenerator::StepWallClock,
-      &FaultGenerator::ReplaceLocalDisk,  &FaultGenerator::FillLocalDisk,
-      &FaultGenerator::ArmCounterTrigger, &FaultGenerator::ArmCounterTrigger};
+      &FaultGenerator::KillProcess,        &FaultGenerator::KillAllOthers,
+      &FaultGenerator::PowerOffHost,       &FaultGenerator::PowerOffAll,
+      &FaultGenerator::PauseBriefly,       &FaultGenerator::PauseBeyondLease,
+      &FaultGenerator::HangEventLoop,      &FaultGenerator::PartitionNetwork,
+      &FaultGenerator::PartitionNetwork,   &FaultGenerator::HoldMessages,
+      &FaultGenerator::FailLogCalls,       &FaultGenerator::StepWallClock,
+      &FaultGenerator::ReplaceLocalDisk,   &FaultGenerator::FillLocalDisk,
+      &FaultGenerator::ArmCounterTrigger,  &FaultGenerator::ArmCounterTrigger,
+      &FaultGenerator::DrainNode,          &FaultGenerator::StopGracefully,
+      &FaultGenerator::ArmHandoverTrigger, &FaultGenerator::ArmHandoverTrigger};
   if (!cluster_.GetScenario().is_fence_agent_inert) {
     injectors.insert(injectors.end(),
                      {&FaultGenerator::StallNodeStorage, &FaultGenerator::StallAllStorage,
@@ -128,7 +134,10 @@ void FaultGenerator::HandleCounter(Daemon& daemon, std::string_view counter) {
   const Injector injector =
       random_.DrawOneOf({&FaultGenerator::KillProcess, &FaultGenerator::PowerOffHost,
                          &FaultGenerator::PauseBriefly, &FaultGenerator::PauseBeyondLease});
-  (this->*injector)(daemon);
+  const bool fails_peer =
+      std::exchange(is_trigger_victim_a_peer_, false) && daemon.GetProcess().IsRunning();
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  (this->*injector)(fails_peer ? *random_.DrawElement(daemons) : daemon);
 }
 
 void FaultGenerator::HandleCallStart(Daemon& daemon, const FileCall& call) {
@@ -290,6 +299,31 @@ void FaultGenerator::FailFenceAgent(Daemon& victim) {
   AddFault("fault.fence_agent_failure", kTolerated, victim, duration).can_block_recovery = true;
   cluster_.FailFenceAgentFor(duration);
   PauseBeyondLease(victim);
+}
+
+// It is not added to the history, because it excuses nothing.
+void FaultGenerator::DrainNode(Daemon& victim) {
+  cluster_.RecordEvent("fault.drain", victim.GetId());
+  const auto set_healthy = [&victim](bool is_healthy) {
+    victim.GetProcess().GetEventLoop().Post(
+        [&victim, is_healthy] { victim.GetNode().SetHealthy(is_healthy); });
+  };
+  set_healthy(false);
+  simulation_.Schedule(std::min(random_.DrawDuration({}, 4s), end_time_ - simulation_.GetTime()),
+                       std::bind_front(set_healthy, true));
+}
+
+void FaultGenerator::StopGracefully(Daemon& victim) {
+  cluster_.RecordEvent("fault.graceful_stop", victim.GetId());
+  victim.GetProcess().GetEventLoop().Post([this, &victim] {
+    victim.GetNode().PrepareToStop([this, &victim] { KillProcess(victim); });
+  });
+}
+
+void FaultGenerator::ArmHandoverTrigger(Daemon& victim) {
+  trigger_counter_ = random_.DrawElement(kHandoverTriggers);
+  is_trigger_victim_a_peer_ = random_.DrawBool(0.5);
+  DrainNode(victim);
 }
 
 void FaultGenerator::ArmCounterTrigger(Daemon& victim) {

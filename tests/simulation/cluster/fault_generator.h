@@ -48,6 +48,9 @@ class FaultGenerator {
   void FillLocalDisk(Daemon& victim);
   void StepWallClock(Daemon& victim);
   void FailFenceAgent(Daemon& victim);
+  void DrainNode(Daemon& victim);
+  void StopGracefully(Daemon& victim);
+  void ArmHandoverTrigger(Daemon& victim);
   void ArmCounterTrigger(Daemon& victim);
   void ArmWriteTrigger(Daemon& victim);
 
@@ -58,6 +61,7 @@ class FaultGenerator {
   std::vector<Fault> faults_;
   Duration end_time_{};
   std::string_view trigger_counter_;                // The next node to increment it fails.
+  bool is_trigger_victim_a_peer_ = false;           // Another node fails instead.
   std::optional<FileOperation> trigger_operation_;  // The next node to start it is paused.
   std::map<NodeId, Duration> log_error_end_times_;
   std::map<NodeId, MemoryReplica> old_replicas_;

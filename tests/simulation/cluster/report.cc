@@ -8,6 +8,9 @@ namespace {
 constexpr std::string_view kRequiredCounters[] = {
     "addresses.release",
     "addresses.release_refused",
+    "client.followed",
+    "client.lost_during_move",
+    "client.outlived_source",
     "fault.link_error",
     "fault.pause_after_lease_check",
     "fault.single_survivor",
@@ -17,6 +20,9 @@ constexpr std::string_view kRequiredCounters[] = {
     "files.descriptor_revocations",
     "files.directory_updates",
     "files.retries",
+    "handover.aborted",
+    "handover.deferred",
+    "handover.reverted",
     "host.dead_node_resumed",
     "host.kill_timer_expiry",
     "membership.fence_agent_failure",
@@ -51,6 +57,8 @@ constexpr std::string_view kRequiredCounters[] = {
     "recovery.abandoned",
     "recovery.stalled",
     "sessions.expired",
+    "sessions.imported_lock_outcomes",
+    "sessions.imported_waiters",
     "sessions.opens_after_disconnect",
     "sessions.resumed",
 };

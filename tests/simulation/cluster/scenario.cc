@@ -22,6 +22,8 @@ node::Options DrawNodeOptions(Random& random) {
     }
   }
 
+  options.sessions.follow_timeout = 20s;
+
   using enum records::MigrationMode;
   options.records.migration_mode = random.DrawOneOf({kAlways, kSticky, kAdaptive, kAdaptive});
   options.records.pindown_time = random.DrawOneOf({1ms, 50ms});

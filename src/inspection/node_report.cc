@@ -54,7 +54,7 @@ Task<Report> ReportHotFiles(const Context& context, Duration duration) {
 
 // The location master reports too, because no node has a record while it migrates.
 Report ReportRecord(const Context& context, const records::RecordKey& key) {
-  const records::Router& router = context.records.GetRouter();
+  records::Router& router = context.records.GetRouter();
   Report report;
   if (router.IsFrozen()) return report;
   Report::Record& entry = *report.mutable_record();

@@ -57,6 +57,8 @@ class ClaimTable {
  public:
   explicit ClaimTable(NodeId self) : self_(self) {}
 
+  NodeId GetNodeId() const { return self_; }
+
   // Returns the first of `count` consecutive IDs.
   locking::EntryId AllocateIds(std::size_t count);
   locking::EntryId GetNextId() const;
@@ -69,7 +71,13 @@ class ClaimTable {
 
   template <typename Visitor>
   void VisitFiles(const Visitor& visitor) const {
-    for (const auto& [key, file] : files_) visitor(*file);
+    // Each file is a cache miss, which would dominate a recovery if they did not overlap.
+    constexpr std::size_t kPrefetchDistance = 16;
+    auto upcoming = std::next(files_.begin(), std::min(files_.size(), kPrefetchDistance));
+    for (const auto& [key, file] : files_) {
+      if (upcoming != files_.end()) __builtin_prefetch((upcoming++)->second.get());
+      visitor(*file);
+    }
   }
 
  private:

@@ -22,8 +22,8 @@ struct Options {
   std::uint32_t dominance_threshold = 32;
   // A node sheds pinned records while its load exceeds a requester's by more than this.
   std::uint32_t load_imbalance_threshold = 200;
-  // Empty records that a data master keeps, so that a reopen takes no message.
-  std::size_t empty_record_capacity = 8192;
+  // Recently used records that a data master keeps even if empty, so that a reopen is local.
+  std::size_t recent_record_capacity = 8192;
   std::size_t location_cache_capacity = 65536;
 };
 

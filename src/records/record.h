@@ -21,7 +21,7 @@ struct Record {
   locking::LockTable table;
   SequenceNumber sequence_number{};
   std::unique_ptr<RecordUsage> usage;  // Null until the record is pinned.
-  bool is_vacuum_candidate = false;
+  bool is_recent = false;              // Awaits a visit by RecordStore::Vacuum.
 
   void IncrementSequenceNumber() {
     sequence_number = SequenceNumber{ToInteger(sequence_number) + 1};

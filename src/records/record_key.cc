@@ -1,7 +1,6 @@
 #include "records/record_key.h"
 
 #include <bit>
-#include <type_traits>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -9,9 +8,9 @@
 namespace godwit::records {
 
 std::size_t hash_value(const RecordKey& key) {
-  static_assert(std::has_unique_object_representations_v<RecordKey>);
   static_assert(std::endian::native == std::endian::little);
-  return XXH3_64bits(&key, sizeof key);
+  const std::uint64_t seed = std::uint64_t{key.file_system_id} << 32 | key.name_hash;
+  return XXH3_64bits_withSeed(&key.inode, sizeof key.inode, seed);
 }
 
 }  // namespace godwit::records

@@ -11,9 +11,9 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       clock_(environment.scheduler),
       outbox_(environment.scheduler, std::bind_front(&RecordManager::SendMessage, this)),
       policy_(environment, options),
-      router_(environment, options, outbox_, policy_,
-              std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
       claims_(environment.self.id),
+      router_(environment, options, claims_, outbox_, policy_,
+              std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
       ranges_(environment, router_, claims_, clock_),
       links_(environment, claims_, outbox_),
       lock_service_(router_, claims_, ranges_, links_) {}

@@ -47,8 +47,8 @@ class RecordManager {
   ClusterClock clock_;
   Outbox outbox_;
   MigrationPolicy policy_;
-  Router router_;
   ClaimTable claims_;
+  Router router_;
   RangeRequests ranges_;
   LinkPropagator links_;
   LockService lock_service_;

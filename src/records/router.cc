@@ -23,21 +23,21 @@ Location DecodeLocation(const wire::RecordLocation& message) {
 
 }  // namespace
 
-Router::Router(Environment environment, const Options& options, Outbox& outbox,
-               MigrationPolicy& policy, ResolutionHandler resolution_handler)
+Router::Router(Environment environment, const Options& options, const ClaimTable& claims,
+               Outbox& outbox, MigrationPolicy& policy, ResolutionHandler resolution_handler)
     : environment_(environment),
       options_(options),
       outbox_(outbox),
       policy_(policy),
       resolution_handler_(std::move(resolution_handler)),
       location_cache_(options.location_cache_capacity),
-      store_(options.empty_record_capacity),
+      store_(claims, options.recent_record_capacity),
       vacuum_timer_(environment.scheduler) {}
 
 void Router::Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler) {
   PendingOperation pending{std::move(operation), std::move(handler)};
   if (Record* record = is_frozen_ ? nullptr : store_.Find(key)) {
-    ExecuteLocally(key, *record, pending);
+    ExecuteLocally(*record, pending);
     return;
   }
   const auto [queue, is_new] = queues_.try_emplace(key);
@@ -105,14 +105,8 @@ void Router::Freeze(Generation generation, std::span<const Member> members) {
   });
 }
 
-void Router::RestoreClaims(const RecordKey& key, const locking::TableContents& contents) {
-  Record& record = store_.FindOrCreate(key);
-  record.table.ImportContents(contents);
-  store_.MarkIfEmpty(key, record);
-}
-
 void Router::RestoreWaiter(const RecordKey& key, locking::RangeRequest request) {
-  Record& record = store_.FindOrCreate(key);
+  Record& record = *store_.Find(key);
   const locking::EntryId id = request.id;
   record.IncrementSequenceNumber();
   if (record.table.GetRanges().Acquire(std::move(request)) == locking::RangeOutcome::kGranted) {
@@ -184,18 +178,18 @@ void Router::HandleRecord(const wire::BatchReply& reply) {
   queues_.erase(key);
   location_cache_.Erase(key);
 
-  Record& record = store_.FindOrCreate(key);
+  Record& record = store_.Create(key);
   record.sequence_number = SequenceNumber{reply.sequence_number()};
   record.table.ImportContents(Decode(reply.record()));
-  for (PendingOperation& pending : queue.operations) ExecuteLocally(key, record, pending);
+  for (PendingOperation& pending : queue.operations) ExecuteLocally(record, pending);
 
   if (reply.is_contended() && options_.migration_mode == MigrationMode::kSticky) StartPindown(key);
   for (const wire::BatchRequest& request : queue.early_requests) HandleRequest(request);
 }
 
-void Router::ExecuteLocally(const RecordKey& key, Record& record, PendingOperation& pending) {
+void Router::ExecuteLocally(Record& record, PendingOperation& pending) {
   policy_.CountLocalOperation(record);
-  const wire::OperationResult result = Apply(key, record, pending.operation);
+  const wire::OperationResult result = Apply(record, pending.operation);
   if (pending.handler) pending.handler(result);
 }
 
@@ -258,7 +252,7 @@ void Router::ServeRequest(const RecordKey& key, Record& record, const wire::Batc
   wire::BatchReply reply;
   Encode(key, *reply.mutable_key());
   for (const wire::Operation& operation : request.operations()) {
-    *reply.add_results() = Apply(key, record, operation);
+    *reply.add_results() = Apply(record, operation);
   }
   *outbox_.GetMessage(static_cast<NodeId>(request.requester())).add_replies() = std::move(reply);
   environment_.counters.Increment("records.forwarded_operations", request.operations_size());
@@ -302,15 +296,13 @@ void Router::StartPindown(const RecordKey& key) {
   });
 }
 
-wire::OperationResult Router::Apply(const RecordKey& key, Record& record,
-                                    const wire::Operation& operation) {
+wire::OperationResult Router::Apply(Record& record, const wire::Operation& operation) {
   std::vector<locking::Resolution> resolutions;
   wire::OperationResult result = ApplyOperation(record, generation_, operation, resolutions);
   for (const locking::Resolution& resolution : resolutions) {
     record.IncrementSequenceNumber();
     SendResolution(resolution, record.sequence_number);
   }
-  store_.MarkIfEmpty(key, record);
   if (store_.NeedsVacuum() && !vacuum_timer_.IsPending())
     vacuum_timer_.Start({}, [this] { Vacuum(); });
   return result;

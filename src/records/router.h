@@ -29,8 +29,8 @@ class Router {
   // Receives the outcome of a waiter of this node. It can overtake the waiter's own result.
   using ResolutionHandler = Function<void(locking::Resolution, Version)>;
 
-  Router(Environment environment, const Options& options, Outbox& outbox, MigrationPolicy& policy,
-         ResolutionHandler resolution_handler);
+  Router(Environment environment, const Options& options, const ClaimTable& claims, Outbox& outbox,
+         MigrationPolicy& policy, ResolutionHandler resolution_handler);
 
   // Operations on one key are applied in submission order. `handler` can be null.
   void Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler = nullptr);
@@ -46,14 +46,14 @@ class Router {
   void Freeze(Generation generation, std::span<const Member> members);
   void Thaw();
 
-  // Between Freeze and Thaw, these rebuild the state. RestoreWaiter is called last, in queue order.
+  // Between Freeze and Thaw, these and the store rebuild the state. RestoreWaiter is called last,
+  // in queue order.
   void RestoreDirectoryEntry(const RecordKey& key, NodeId data_master) {
     directory_.Restore(key, data_master);
   }
   void RestoreLocation(const RecordKey& key, NodeId data_master) {
     location_cache_.Store(key, data_master);
   }
-  void RestoreClaims(const RecordKey& key, const locking::TableContents& contents);
   void RestoreWaiter(const RecordKey& key, locking::RangeRequest request);
 
   bool IsFrozen() const { return is_frozen_; }
@@ -64,7 +64,7 @@ class Router {
   NodeId GetLocationMaster(const RecordKey& key) const {
     return location_map_.GetLocationMaster(key);
   }
-  const RecordStore& GetStore() const { return store_; }
+  RecordStore& GetStore() { return store_; }
   const LocationDirectory& GetDirectory() const { return directory_; }
 
  private:
@@ -92,7 +92,7 @@ class Router {
   void SendBatch(const RecordKey& key);
   void HandleResults(NodeId data_master, const wire::BatchReply& reply);
   void HandleRecord(const wire::BatchReply& reply);
-  void ExecuteLocally(const RecordKey& key, Record& record, PendingOperation& pending);
+  void ExecuteLocally(Record& record, PendingOperation& pending);
 
   // Location master.
   void HandleRequest(const wire::BatchRequest& request);
@@ -104,8 +104,7 @@ class Router {
   void ServeRequest(const RecordKey& key, Record& record, const wire::BatchRequest& request);
   void MigrateRecord(const RecordKey& key, Record& record, const wire::BatchRequest& request);
   void StartPindown(const RecordKey& key);
-  wire::OperationResult Apply(const RecordKey& key, Record& record,
-                              const wire::Operation& operation);
+  wire::OperationResult Apply(Record& record, const wire::Operation& operation);
   void SendResolution(locking::Resolution resolution, SequenceNumber sequence_number);
   void Vacuum();
 

@@ -40,8 +40,9 @@ void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
   VisitAssignments(message.directory_entries(), [&](const RecordKey& key, NodeId data_master) {
     router_.RestoreDirectoryEntry(key, data_master);
   });
-  VisitAssignments(message.assignments(),
-                   [&](const RecordKey& key, NodeId data_master) { SendClaims(key, data_master); });
+  VisitAssignments(message.assignments(), [&](const RecordKey& key, NodeId data_master) {
+    HandleAssignment(key, data_master);
+  });
   for (const wire::FileClaims& claims : message.claims())
     MergeClaims(Decode(claims.key()), Decode(claims.contents()));
   for (const auto& notice : message.link_notices())
@@ -54,6 +55,8 @@ void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
 }
 
 void Rebuild::SendReports() {
+  // A selector gets about as many keys as an average member reports.
+  candidate_indexes_.reserve(records_.GetClaims().GetFileCount());
   records_.GetClaims().VisitFiles([&](const records::FileClaims& file) {
     const NodeId selector =
         central_selector_ ? *central_selector_ : router_.GetLocationMaster(file.key);
@@ -65,22 +68,27 @@ void Rebuild::SendReports() {
 }
 
 void Rebuild::HandleReport(NodeId claimant, const wire::Report& report) {
+  std::vector<std::uint32_t>& indexes = reported_indexes_[claimant];
   for (int index = 0; index < report.generations_size(); ++index) {
     const Candidate candidate{
+        GetKey(report.keys(), index),
         {Generation{report.generations(index)}, SequenceNumber{report.sequence_numbers(index)}},
         claimant};
-    Candidate& best =
-        best_candidates_.try_emplace(GetKey(report.keys(), index), candidate).first->second;
-    if (best.version < candidate.version) best = candidate;
+    const auto [entry, is_new] =
+        candidate_indexes_.try_emplace(candidate.key, best_candidates_.size());
+    indexes.push_back(entry->second);
+    if (is_new) {
+      best_candidates_.push_back(candidate);
+    } else if (best_candidates_[entry->second].version < candidate.version) {
+      best_candidates_[entry->second] = candidate;
+    }
   }
-  reported_keys_.emplace_back(claimant, report.keys());
 }
 
 void Rebuild::SendAssignments() {
-  for (const auto& [claimant, keys] : reported_keys_) {
-    for (int index = 0; index < keys.inodes_size(); ++index) {
-      const RecordKey key = GetKey(keys, index);
-      const NodeId data_master = best_candidates_.at(key).node;
+  for (const auto& [claimant, indexes] : reported_indexes_) {
+    for (const std::uint32_t index : indexes) {
+      const auto& [key, version, data_master] = best_candidates_[index];
       AddAssignment(key, data_master, *exchange_.AddItems(claimant).mutable_assignments());
       if (data_master != claimant) continue;
       if (const NodeId location_master = router_.GetLocationMaster(key); location_master == self_) {
@@ -93,28 +101,28 @@ void Rebuild::SendAssignments() {
   }
 }
 
-void Rebuild::SendClaims(const RecordKey& key, NodeId data_master) {
-  // A claim can be released after its report. The directory still expects the record to exist.
-  if (const records::FileClaims* file = records_.GetClaims().Find(key)) {
-    file->ExportContents(exported_claims_);
-  } else {
-    exported_claims_ = {};
-  }
+void Rebuild::HandleAssignment(const RecordKey& key, NodeId data_master) {
   if (data_master == self_) {
-    MergeClaims(key, exported_claims_);
+    router_.GetStore().AddImplied(key);
     return;
   }
+  const records::FileClaims* file = records_.GetClaims().Find(key);
+  if (file == nullptr) return;  // Released since its report.
   remote_data_masters_.emplace(key, data_master);
   router_.RestoreLocation(key, data_master);
+  file->ExportContents(exported_claims_);
   const std::size_t entry_count = exported_claims_.opens.size() + exported_claims_.ranges.size();
   wire::FileClaims& claims = *exchange_.AddItems(data_master, entry_count).add_claims();
   Encode(key, *claims.mutable_key());
   Encode(exported_claims_, *claims.mutable_contents());
 }
 
+// Another node's claims can arrive before this node's own assignment.
 void Rebuild::MergeClaims(const RecordKey& key, const locking::TableContents& contents) {
-  router_.RestoreClaims(key, contents);
-  if (!contents.links.empty()) keys_with_links_.insert(key);
+  router_.GetStore().AddImplied(key);
+  locking::LockTable& table = router_.GetStore().Find(key)->table;
+  table.ImportContents(contents);
+  if (!table.GetOpens().GetLinkStates().empty()) keys_with_links_.insert(key);
 }
 
 void Rebuild::SendWaitersAndLinks() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -41,12 +43,13 @@ class Rebuild {
 
  private:
   struct Candidate {
+    records::RecordKey key;
     Version version;
     NodeId node{};
   };
 
   void HandleReport(NodeId claimant, const wire::Report& report);
-  void SendClaims(const records::RecordKey& key, NodeId data_master);
+  void HandleAssignment(const records::RecordKey& key, NodeId data_master);
   void MergeClaims(const records::RecordKey& key, const locking::TableContents& contents);
 
   NodeId self_;
@@ -56,8 +59,9 @@ class Rebuild {
   Exchange& exchange_;
 
   // As a selector.
-  std::vector<std::pair<NodeId, wire::KeyList>> reported_keys_;
-  boost::unordered_flat_map<records::RecordKey, Candidate> best_candidates_;
+  std::deque<Candidate> best_candidates_;  // One per key.
+  boost::unordered_flat_map<records::RecordKey, std::uint32_t> candidate_indexes_;
+  std::map<NodeId, std::vector<std::uint32_t>> reported_indexes_;  // By claimant.
 
   // As a claimant.
   boost::unordered_flat_map<records::RecordKey, NodeId> remote_data_masters_;

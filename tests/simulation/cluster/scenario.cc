@@ -37,7 +37,7 @@ node::Options DrawNodeOptions(Random& random) {
   };
   shrink_limit(options.records.dominance_threshold);
   shrink_limit(options.records.load_imbalance_threshold);
-  shrink_limit(options.records.empty_record_capacity);
+  shrink_limit(options.records.recent_record_capacity);
   shrink_limit(options.records.location_cache_capacity);
   shrink_limit(options.recovery.chunk_size);
   shrink_limit(options.files.max_idle_descriptor_count);

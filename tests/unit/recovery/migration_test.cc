@@ -67,7 +67,7 @@ TEST_F(MigrationTest, RequestThatOvertakesTheRecordRunsAfterTheRequestersOperati
 }
 
 TEST_F(MigrationTest, RequestThatRacesWithVacuumGetsAHigherVersion) {
-  StartCluster({.migration_mode = kAlways, .empty_record_capacity = 0});
+  StartCluster({.migration_mode = kAlways, .recent_record_capacity = 0});
   const Handle handle = Open(0);
   HoldLink(0, kLocationMaster);
   Close(handle);

@@ -111,7 +111,7 @@ class RecordClusterInEveryMode
 
  protected:
   void SetUp() override {
-    StartCluster({.migration_mode = std::get<0>(GetParam()), .empty_record_capacity = 0},
+    StartCluster({.migration_mode = std::get<0>(GetParam()), .recent_record_capacity = 0},
                  {.selection_mode = std::get<1>(GetParam()), .chunk_size = 1});
   }
 };

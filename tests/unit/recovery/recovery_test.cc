@@ -32,6 +32,16 @@ TEST_P(RecoveryTest, KeepsAnOpenMadeBetweenTwoRecoveriesWithoutMigration) {
   EXPECT_EQ(Probe(1), Status::kSharingViolation);
 }
 
+TEST_P(RecoveryTest, ImpliedRecordKeepsItsOpensAndItsVersion) {
+  const Handle first = Open(0);
+  const Handle second = Open(0);
+  EXPECT_GT(second.version, first.version);
+  Close(first);
+  RunUntilIdle();
+  EXPECT_EQ(Probe(1), Status::kSharingViolation);
+  EXPECT_GT(Open(1).version, second.version);
+}
+
 TEST_P(RecoveryTest, ClosedFileStaysClosedWhenVacuumIsInterrupted) {
   const Handle handle = Open(1, kDenyAll);
   HoldLink(1, kLocationMaster);

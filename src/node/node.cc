@@ -107,6 +107,9 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
     control_scheduler.Post([=, this] { membership_.HandleRecoveryCompletion(generation); });
     if (handle_recovery_) environment_.scheduler.Post(handle_recovery_);
   };
+  handlers.request_new_view = [this, &control_scheduler](Generation generation) {
+    control_scheduler.Post([=, this] { membership_.RequestNewView(generation, std::nullopt); });
+  };
   return handlers;
 }
 

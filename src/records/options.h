@@ -7,12 +7,14 @@
 
 namespace godwit::records {
 
-// What a data master does with another node's operations. journal/migration-policy.md compares them.
+// What a data master does with another node's operations. journal/migration-policy.md compares
+// them.
 enum class MigrationMode : std::uint8_t {
   // Sends the record, as CTDB does. It hands a single contended lock over in fewer hops, but a file
   // that many nodes use at once bounces. Off for that reason; turn it on to compare.
   kAlways,
-  // The same, but a node keeps a contended record for `pindown_time`, as with CTDB's sticky records.
+  // The same, but a node keeps a contended record for `pindown_time`, as with CTDB's sticky
+  // records.
   // It gains little over kAlways; turn it on to compare.
   kSticky,
   // Executes them itself while several nodes have the file open.

@@ -3,16 +3,16 @@
 namespace godwit::recovery {
 
 Exchange::Exchange(const cluster_log::View& view, PeerSender<wire::RecoveryMessage>& sender,
-                   const records::ClusterClock& clock, std::size_t chunk_size)
+                   const records::ClusterClock& clock, const Options& options)
     : generation_(view.generation),
       sender_(sender),
       clock_(clock),
-      chunk_size_(chunk_size),
+      options_(options),
       peers_(ToInteger(view.members.back().id) + 1) {}
 
 wire::RecoveryMessage& Exchange::AddItems(NodeId recipient, std::size_t item_count) {
   Peer& peer = peers_[ToInteger(recipient)];
-  if (peer.item_count >= chunk_size_) SendChunk(recipient);
+  if (peer.item_count >= options_.chunk_size) SendChunk(recipient);
   peer.item_count += item_count;
   return peer.message;
 }
@@ -26,6 +26,7 @@ void Exchange::SendChunk(NodeId recipient) {
   Peer& peer = peers_[ToInteger(recipient)];
   peer.message.set_generation(ToInteger(generation_));
   peer.message.set_clock(clock_.GetTime().count());
+  peer.message.set_is_centralized(IsCentralized());
   peer.item_count = 0;
   sender_(recipient, std::exchange(peer.message, {}));
 }

@@ -6,6 +6,7 @@
 #include "effects/transport.h"
 #include "godwit/proto/recovery.pb.h"
 #include "records/cluster_clock.h"
+#include "recovery/options.h"
 
 namespace godwit::recovery {
 
@@ -16,13 +17,15 @@ namespace wire = proto::recovery;
 class Exchange {
  public:
   Exchange(const cluster_log::View& view, PeerSender<wire::RecoveryMessage>& sender,
-           const records::ClusterClock& clock, std::size_t chunk_size);
+           const records::ClusterClock& clock, const Options& options);
 
   // Returns the message to which the caller adds `item_count` items.
   wire::RecoveryMessage& AddItems(NodeId recipient, std::size_t item_count = 1);
 
   // Sends the remaining items for `recipient`, with the mark.
   void CompleteStep(NodeId recipient);
+
+  bool IsCentralized() const { return options_.selection_mode == SelectionMode::kCentralized; }
 
   void CountMark(NodeId sender) { ++peers_[ToInteger(sender)].received_mark_count; }
   int GetMarkCount(NodeId sender) const { return peers_[ToInteger(sender)].received_mark_count; }
@@ -39,7 +42,7 @@ class Exchange {
   Generation generation_;
   PeerSender<wire::RecoveryMessage>& sender_;
   const records::ClusterClock& clock_;
-  std::size_t chunk_size_;
+  Options options_;
   std::vector<Peer> peers_;  // By node ID.
 };
 

@@ -17,12 +17,9 @@ constexpr std::array<std::string_view, kStepCount> kStepCounters = {
 struct Recovery::Attempt {
   Attempt(Recovery& recovery, const cluster_log::View& view)
       : summary{.view = view},
-        exchange(view, recovery.sender_, recovery.records_.GetClock(),
-                 recovery.options_.chunk_size),
+        exchange(view, recovery.sender_, recovery.records_.GetClock(), recovery.options_),
         rebuild(recovery.environment_.self.id,
-                recovery.options_.selection_mode == SelectionMode::kCentralized
-                    ? std::optional(view.recovery_master)
-                    : std::nullopt,
+                exchange.IsCentralized() ? std::optional(view.recovery_master) : std::nullopt,
                 recovery.records_, exchange),
         step_start_time(recovery.environment_.scheduler.GetTime()) {}
 
@@ -68,12 +65,24 @@ void Recovery::ReportClaims() {
 
 void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message) {
   if (!attempt_ || Generation{message.generation()} != attempt_->summary.view.generation) return;
+  if (message.is_centralized() != attempt_->exchange.IsCentralized())
+    return HandleModeMismatch(sender);
   if (progress_timer_.IsPending()) RestartProgressTimer();
   records_.GetClock().ObserveTime(Duration(message.clock()));
   attempt_->rebuild.HandleItems(sender, message);
   if (!message.is_step_complete()) return;
   attempt_->exchange.CountMark(sender);
   if (GetAwaitedMembers().empty()) FinishStep();
+}
+
+// Members with different selectors for a key would give it two data masters. This attempt stalls,
+// and in the next one all members use the default mode.
+void Recovery::HandleModeMismatch(NodeId sender) {
+  if (options_.selection_mode != SelectionMode::kCentralized) return;
+  environment_.logger.warn("ignoring recovery.selection=centralized, which node {} does not have",
+                           sender);
+  options_.selection_mode = SelectionMode::kDistributed;
+  handlers_.request_new_view(attempt_->summary.view.generation);
 }
 
 bool Recovery::IsRecoveryMaster() const {

@@ -39,6 +39,8 @@ class Recovery {
     // Asks membership to evict a member that stalls the recovery of this recovery master.
     Function<void(Generation, NodeId)> evict_member;
     Function<void(Generation)> on_thawed;
+    // Asks membership for a view with the same members.
+    Function<void(Generation)> request_new_view;
   };
 
   Recovery(Environment environment, records::RecordManager& records,
@@ -68,6 +70,7 @@ class Recovery {
   void FinishStep();
   void FinishRecovery();
   void RestartProgressTimer();
+  void HandleModeMismatch(NodeId sender);
 
   Environment environment_;
   records::RecordManager& records_;

@@ -10,16 +10,16 @@ RecordCluster::Node::Node(RecordCluster& cluster, NodeId id)
           process.GetEnvironment(), records, cluster.recovery_bus_.CreateSender(process),
           {.evict_member = [&cluster](Generation,
                                       NodeId node) { cluster.eviction_requests.push_back(node); },
-           .on_thawed = [](Generation) {}},
-          cluster.recovery_options_) {
+           .on_thawed = [](Generation) {},
+           .request_new_view = [&cluster](Generation) { ++cluster.view_request_count; }},
+          cluster.recovery_options) {
   cluster.record_bus_.Attach(process, records);
   cluster.recovery_bus_.Attach(process, recovery);
 }
 
-void RecordCluster::StartCluster(const records::Options& record_options,
-                                 const Options& recovery_options) {
+void RecordCluster::StartCluster(const records::Options& record_options, const Options& options) {
   record_options_ = record_options;
-  recovery_options_ = recovery_options;
+  recovery_options = options;
   record_bus_.SetObserver([this](NodeId, NodeId, const auto&) { ++record_message_count; });
   for (int node = 0; node < kNodeCount; ++node) StartNode(node);
   Recover();

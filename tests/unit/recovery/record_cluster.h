@@ -46,7 +46,7 @@ class RecordCluster : public testing::Test {
   static constexpr int kNodeCount = 5;
   static constexpr int kLocationMaster = 4;
 
-  void StartCluster(const records::Options& record_options, const Options& recovery_options = {});
+  void StartCluster(const records::Options& record_options, const Options& options = {});
   void StartNode(int node);
   void CrashNode(int node) { nodes_[node]->process.Crash(); }
   // Gives all running nodes a view of themselves, with the lowest as recovery master.
@@ -76,6 +76,8 @@ class RecordCluster : public testing::Test {
   records::RecordKey key;
   int record_message_count = 0;
   int unlink_count = 0;
+  int view_request_count = 0;
+  Options recovery_options;  // For the next StartNode.
   std::vector<NodeId> eviction_requests;
 
  private:
@@ -90,7 +92,6 @@ class RecordCluster : public testing::Test {
   simulation::PeerBus<records::wire::RecordMessage> record_bus_{simulation};
   simulation::PeerBus<wire::RecoveryMessage> recovery_bus_{simulation};
   records::Options record_options_;
-  Options recovery_options_;
   cluster_log::View view_;
   std::deque<Node> incarnations_;
   std::array<Node*, kNodeCount> nodes_{};

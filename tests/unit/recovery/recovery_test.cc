@@ -122,6 +122,22 @@ TEST_P(RecoveryTest, RecoveryMasterEvictsOnlyTheStalledMember) {
   EXPECT_THAT(eviction_requests, testing::ElementsAre(NodeId{3}));
 }
 
+TEST_P(RecoveryTest, MembersWithDifferentSelectionModesAgreeBeforeTheyThaw) {
+  ASSERT_TRUE(TryLock(Open(1)));
+  const Handle other = Open(2);
+  CrashNode(3);
+  const bool is_centralized = recovery_options.selection_mode == SelectionMode::kCentralized;
+  recovery_options.selection_mode =
+      is_centralized ? SelectionMode::kDistributed : SelectionMode::kCentralized;
+  StartNode(3);
+  StartRecovery();
+  RunUntilIdle();
+  EXPECT_TRUE(GetRecords(1).IsFrozen());
+  EXPECT_GT(view_request_count, 0);
+  Recover();
+  EXPECT_FALSE(TryLock(other));
+}
+
 TEST_P(RecoveryTest, ReservationAndNameLockSurvive) {
   const Handle writer = Open(1);
   const Handle locker = Open(2);

@@ -108,7 +108,8 @@ class FileSystem {
   virtual SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
                                                 std::string_view value) = 0;
 
-  // Returns the byte count, which is below `buffer.size()` only at the end of the file.
+  // Returns the byte count, which is below `buffer.size()` only at the end of the file. The read
+  // sees every WriteFile and TruncateFile that has returned on any host.
   virtual SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
                                              std::span<char> buffer) = 0;
   // Writes all of `data`. After an error, any prefix may have been written.

@@ -53,7 +53,7 @@ LogResult<std::optional<Descriptor>> WriteCoherenceChallenge(const Directory& di
 LogResult<std::optional<std::string>> FindIncoherence(const Directory& directory, Member joiner,
                                                       Member master, Descriptor file) {
   const ProofNames names = GetProofNames(joiner, master);
-  // No stat or lookup precedes this read: either could refresh the cache.
+  // As for a client's read, no lookup precedes this one: it could refresh the cache.
   std::string content(kMasterContent.size(), '\0');
   const auto size = directory.AddContext(directory.GetFileSystem().ReadFile(file, 0, content),
                                          "read", names.written);

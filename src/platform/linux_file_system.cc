@@ -110,6 +110,23 @@ SystemResult<std::vector<DirectoryEntry>> ReadDirectoryEntries(int directory,
   return entries;
 }
 
+// A network file system can answer a read from the size that it saw when the file was opened.
+// See journal/separate-hosts.md.
+SystemResult<> RevalidateFile(Descriptor file) {
+  struct statx status{};
+  return CheckResult(
+      statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status));
+}
+
+// Returns like pwrite. A network file system can keep written data on this host until a descriptor
+// of the file is closed. Unlike a sync, closing a duplicate waits for no disk on coherent storage.
+ssize_t WriteAndPublish(Descriptor file, std::uint64_t offset, std::string_view data) {
+  const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
+  if (duplicate < 0) return -1;
+  const ssize_t size = pwrite(duplicate, data.data(), data.size(), offset);
+  return close(duplicate) == 0 ? size : -1;
+}
+
 // fchmod and futimens reject an O_PATH descriptor; its name under /proc works with every kind.
 std::string GetProcPath(Descriptor file) {
   return fmt::format("/proc/self/fd/{}", ToInteger(file));
@@ -231,6 +248,8 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
                                      std::span<char> buffer) override {
+    if (const auto revalidated = RevalidateFile(file); !revalidated)
+      return Fail(revalidated.error());
     std::size_t total_size = 0;
     while (total_size < buffer.size()) {
       const ssize_t size = pread(ToInteger(file), buffer.data() + total_size,
@@ -244,8 +263,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override {
     while (!data.empty()) {
-      const ssize_t size =
-          RunWrite([&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
+      const ssize_t size = RunWrite([&] { return WriteAndPublish(file, offset, data); });
       if (size < 0) return FailWithErrno();
       data.remove_prefix(size);
       offset += size;
@@ -304,7 +322,7 @@ class LinuxFileSystem final : public FileSystem {
   }
 
  private:
-  // `write` makes one system call and nothing else.
+  // `write` makes one modification, and does not block before it.
   long RunWrite(auto write) {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
   }

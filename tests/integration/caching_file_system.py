@@ -1,0 +1,76 @@
+"""Usage: caching_file_system.py BACKING_DIRECTORY MOUNT_POINT
+
+A FUSE file system in which each open file has the caches that a host has on a network file system:
+it keeps written data until a close or sync, and its size until the attributes are read again.
+"""
+
+import dataclasses
+import os
+import sys
+
+import fusepy
+
+
+@dataclasses.dataclass
+class FileCache:
+    path: str
+    size: int
+    writes: list = dataclasses.field(default_factory=list)
+
+
+class CachingFileSystem(fusepy.Operations):
+    def __init__(self, backing_directory):
+        self._backing_directory = backing_directory
+        self._caches = {}
+
+    def __call__(self, operation, path, *arguments):
+        return super().__call__(operation, self._backing_directory + path, *arguments)
+
+    def getattr(self, path, descriptor=None):
+        status = os.lstat(path)
+        for cache in self._caches.values():
+            if cache.path == path:
+                cache.size = status.st_size
+        fields = "ino mode nlink uid gid size atime mtime ctime".split()
+        return {f"st_{field}": getattr(status, f"st_{field}") for field in fields}
+
+    def readdir(self, path, descriptor):
+        return os.listdir(path)
+
+    def open(self, path, flags):
+        descriptor = os.open(path, flags)
+        self._caches[descriptor] = FileCache(path, os.fstat(descriptor).st_size)
+        return descriptor
+
+    def read(self, path, length, offset, descriptor):
+        remaining_length = max(self._caches[descriptor].size - offset, 0)
+        return os.pread(descriptor, min(length, remaining_length), offset)
+
+    def write(self, path, data, offset, descriptor):
+        self._caches[descriptor].writes.append((data, offset))
+        return len(data)
+
+    def flush(self, path, descriptor):
+        writes = self._caches[descriptor].writes
+        while writes:
+            os.pwrite(descriptor, *writes.pop(0))
+
+    def fsync(self, path, is_data_only, descriptor):
+        self.flush(path, descriptor)
+
+    def release(self, path, descriptor):
+        del self._caches[descriptor]
+        os.close(descriptor)
+
+
+if __name__ == "__main__":
+    fusepy.FUSE(
+        CachingFileSystem(sys.argv[1]),
+        sys.argv[2],
+        foreground=True,
+        nothreads=True,
+        allow_other=True,
+        use_ino=True,
+        direct_io=True,
+        attr_timeout=60,
+    )

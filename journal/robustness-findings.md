@@ -93,4 +93,8 @@ The first runs found no defect: 400,000 inputs for `frame`, 2.5 million for `log
 anything.
 
 Under TSan, `RandomFaultTest` had grown to 10 GB after 200 s. TSan did not know of the simulator's
-fibers, so they shared one shadow call stack. With the switches announced it used 0.7 GB after 127 s.
+fibers, so they shared one shadow call stack. With the switches announced it passes in 147 s and 0.8 GB.
+
+One integration test failed under TSan, in 4 of 6 runs: files were still open after `godwit-bench hold`
+had exited. It looked like an early logoff, but SIGTERM had interrupted the program's wait for its
+workers. With that wait repeated after `EINTR`, 8 of 8 runs pass.

@@ -52,7 +52,7 @@ void RunWorkers(std::size_t worker_count, absl::FunctionRef<void(std::size_t)> f
       _exit(0);
     }
   }
-  for (int status = 0; wait(&status) > 0;) {
+  for (int status = 0; TEMP_FAILURE_RETRY(wait(&status)) > 0;) {
     if (WIFSIGNALED(status)) {
       ExitWithError(fmt::format("a worker was ended by signal {}", WTERMSIG(status)));
     }

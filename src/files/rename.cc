@@ -274,7 +274,12 @@ Task<Status> AddName(Context& context, Handle& handle, NamingRequest request) {
 
   const HandleTable::Call call(context.handles, handle);
   for (int attempt_count = 1;; ++attempt_count) {
-    const Status status = co_await NamingAttempt(context, handle, request).Run();
+    Status status = co_await NamingAttempt(context, handle, request).Run();
+    if (status == Status::kOtherLinkConflict) {  // See FileService::Open.
+      co_await context.barriers.DrainOperations();
+      status = co_await NamingAttempt(context, handle, request).Run();
+      if (status == Status::kOtherLinkConflict) status = Status::kAccessDenied;
+    }
     if (status != Status::kRetry || attempt_count == kMaxAttemptCount) co_return status;
     co_await DelayNextAttempt(context, attempt_count);
   }

@@ -18,8 +18,10 @@ bool HasName(const LinkState& link, NameHash name) {
 
 Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) const {
   if (replacing_count_ > 0) return Status::kRetry;
-  if (state == OpenState::kReplacing && HasActiveOpen(std::nullopt)) return Status::kAccessDenied;
   const LinkId link_id = ResolveLink(name);
+  if (state == OpenState::kReplacing && HasActiveOpen(std::nullopt)) {
+    return HasActiveOpen(link_id) ? Status::kAccessDenied : Status::kOtherLinkConflict;
+  }
   const LinkState* link = FindLink(link_id);
   if (link != nullptr && link->is_delete_pending) return Status::kDeletePending;
   if (!HasShareConflict(mode)) return Status::kSuccess;

@@ -10,6 +10,7 @@ namespace {
 struct SessionSummary {
   const Operation* last_answered = nullptr;
   const Operation* last_sent = nullptr;
+  bool can_move = false;
 };
 
 // A client library may repeat a commit in a new session, so its answer proves nothing.
@@ -29,7 +30,10 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   EndBounds end;
   for (const Fault& fault : faults) {
     const bool is_client_failure = fault.clients.contains(process_name);
-    if (!is_client_failure && !fault.nodes.contains(answered.node)) continue;
+    // A moving session can end with a node that its client has not reached yet.
+    const bool is_node_failure =
+        session.can_move ? !fault.nodes.empty() : fault.nodes.contains(answered.node);
+    if (!is_client_failure && !is_node_failure) continue;
     if (!fault.AffectsInterval(answered.send_time, loss_time)) continue;
     end.earliest = std::min(end.earliest, std::max(fault.start_time, answered.send_time));
     end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time));
@@ -72,6 +76,7 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
   for (const Operation& operation : operations) {
     SessionSummary& session = sessions[operation.connect_index];
     session.last_sent = &operation;
+    session.can_move |= operation.can_move;
     if (ProvesSessionExists(operation)) session.last_answered = &operation;
     if (!operation.MayHaveEffect()) continue;
     if (operation.kind == OperationKind::kClose) {

@@ -20,8 +20,11 @@ insert_defect(membership/fencer.cc
   [[if (HasDefect("no-fencing-wait")) return true;]])
 
 insert_defect(recovery/rebuild.cc
-  "if (data_master == self_) {"
-  [[if (HasDefect("dropped-claim") && key.inode % 4 == 0) exported_claims_.ranges.clear();]])
+  "file->ExportContents(exported_claims_);"
+  [[if (HasDefect("dropped-claim")) {
+      file->ExportContents(exported_claims_);
+      exported_claims_.ranges.clear();
+    } else]])
 
 insert_defect(recovery/rebuild.cc
   "for (records::WaiterClaim& waiter : waiters_)"
@@ -34,5 +37,9 @@ insert_defect(persistent/coordinator.cc
         context_.SendMessage(origin, std::move(message));
       }
     }]])
+
+insert_defect(persistent/submitter.cc
+  "GODWIT_CHECK(entry,"
+  [[if (HasDefect("early-acknowledgement") && !entry) continue;]])
 
 file(WRITE ${OUTPUT} "#include \"fault/daemon/defects.h\"\n#line 1 \"${SOURCE}\"\n${text}")

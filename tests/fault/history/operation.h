@@ -106,7 +106,8 @@ struct Operation {
   Time receive_time = kNever;
   Status status = Status::kPending;  // Until the final answer.
   NodeId node{};                     // The session's node at the time of the answer.
-  Version fencing_token;             // kLock; zero if the protocol has none.
+  bool can_move = false;  // kConnect: it names no node, so failback can move the session.
+  Version fencing_token;  // kLock; zero if the protocol has none.
 };
 
 std::string_view GetKindName(OperationKind kind);

@@ -69,7 +69,7 @@ Task<> WorkloadClient::StartSession(std::optional<NodeId> node) {
   // The previous session must not be destroyed inside the delivery of its last answer.
   co_await SleepFor(context_.scheduler, 1ms);
   session_.emplace(context_, node);
-  co_await session_->SendRequest({.kind = kConnect});
+  co_await session_->SendRequest({.kind = kConnect, .can_move = !node});
 }
 
 Task<> WorkloadClient::AcquireLongLivedHandles() {

@@ -10,6 +10,8 @@ from .programs import PROGRAM_DIRECTORY, run_command, start_process, wait_until
 
 # Longer than P3's deadline, so that the checker can judge whatever blocks a client.
 STOP_TIMEOUT = 30.0
+# Clients share this host's cores with the nodes, which a thousand busy processes would starve.
+MAX_STARTING_PROCESS_COUNT = 40
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,6 +45,7 @@ class Load:
         run_command(*self._command, "prepare")
         for index in range(self.size.process_count):
             self.start_client(index)
+            self.wait_until_ready(MAX_STARTING_PROCESS_COUNT)
         self.wait_until_ready()
 
     def start_client(self, index, command_prefix=()):
@@ -56,11 +59,12 @@ class Load:
         self.clients.append(client)
         return client
 
-    def wait_until_ready(self):
+    def wait_until_ready(self, max_starting_count=0):
+        expected_count = len(self.clients) - max_starting_count
         wait_until(
-            lambda: self._log_path.read_text().count("ready\n") == len(self.clients),
+            lambda: self._log_path.read_text().count("ready\n") >= expected_count,
             "the clients to open their files",
-            timeout=STOP_TIMEOUT + self.size.session_count / 200,
+            timeout=STOP_TIMEOUT,
         )
 
     def stop(self, timeout=STOP_TIMEOUT):

@@ -159,6 +159,10 @@ class OvertakenOpenTest : public FileClusterTest {
   }
 
   Task<Result<OpenResult>> StartOpen() { return first.StartOpen("file", MakeOptions("r", "rd")); }
+
+  // Starts `request` while an open that was granted after the rename to "moved" verifies its name.
+  template <typename Value>
+  Value RunDuringStaleGrant(Task<Value> request);
 };
 
 TEST_F(OvertakenOpenTest, OpenThatHasCausedRefusalFollowsTheFile) {
@@ -173,7 +177,8 @@ TEST_F(OvertakenOpenTest, OpenThatHasCausedRefusalFollowsTheFile) {
   EXPECT_EQ(first.service.GetHandleInfo(*open.GetResult()->handle).path, "moved");
 }
 
-TEST_F(OvertakenOpenTest, OpenThatIsGrantedAfterTheRenameCausesNoRefusal) {
+template <typename Value>
+Value OvertakenOpenTest::RunDuringStaleGrant(Task<Value> request) {
   const auto lookup_stall = StallMetadataCalls(0);
   Future stale_open(StartOpen());
   RunUntilIdle();
@@ -183,13 +188,23 @@ TEST_F(OvertakenOpenTest, OpenThatIsGrantedAfterTheRenameCausesNoRefusal) {
   });
   simulation.EndStall(lookup_stall);
   RunUntilIdle();
-  ASSERT_EQ(first.service.GetHandleCount(), 1);
-  Future open(second.StartOpen("moved", MakeOptions("w")));
+  EXPECT_EQ(first.service.GetHandleCount(), 1);
+  Future answer(std::move(request));
   RunUntilIdle();
   simulation.EndStall(verification_stall);
   RunUntilIdle();
   EXPECT_EQ(GetStatus(stale_open.GetResult()), kObjectNameNotFound);
-  EXPECT_EQ(GetStatus(open.GetResult()), kSuccess);
+  return answer.GetResult();
+}
+
+TEST_F(OvertakenOpenTest, GrantAfterTheRenameRefusesNoOpen) {
+  EXPECT_EQ(GetStatus(RunDuringStaleGrant(second.StartOpen("moved", MakeOptions("w")))), kSuccess);
+}
+
+TEST_F(OvertakenOpenTest, GrantAfterTheRenameRefusesNoReplacement) {
+  ASSERT_EQ(second.Create("new"), kSuccess);
+  EXPECT_EQ(RunDuringStaleGrant(second.StartRename("new", "moved", /*can_replace=*/true)),
+            kSuccess);
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-from . import clients, fencing, network, processes, recovery, scale, storage  # noqa: F401
+from . import clients, fencing, handover, network, processes, recovery, scale, storage  # noqa: F401

@@ -15,12 +15,6 @@ def pause_node(node, duration):
 
 @register_scenario("kill", is_quick=True)
 @register_scenario("kill-remote", fencing="kill")
-@register_scenario(
-    "defect-dropped-claim",
-    is_quick=True,
-    defect="dropped-claim",
-    expected_rule="conflicting_grants",
-)
 def kill_nodes(experiment):
     """A node is killed, and stays down until it is declared dead."""
     for node in experiment.iterate_victims():

@@ -106,6 +106,12 @@ def kill_node_in_migration(experiment):
     defect="reordered-waiters",
     expected_rule="waiter_overtaken",
 )
+@register_scenario(
+    "defect-dropped-claim",
+    is_quick=True,
+    defect="dropped-claim",
+    expected_rule="conflicting_grants",
+)
 def kill_data_masters_with_waiters(experiment):
     """Each node is killed while the contended records hold other nodes' grants and waiters.
 

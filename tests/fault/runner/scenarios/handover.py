@@ -1,0 +1,54 @@
+"""Planned moves of sessions, and failures during them."""
+
+import signal
+import time
+
+from ..programs import wait_until
+from ..scenario import register_scenario
+from .recovery import wait_for_event
+
+
+@register_scenario("drain", is_quick=True)
+def drain_nodes(experiment):
+    """A node is drained and enabled again, which must cost no session."""
+    for node in experiment.iterate_victims():
+        observer = experiment.choose_node(node)
+        experiment.cluster.run_cli(observer, "node", "drain", node.id)
+        time.sleep(1)
+        experiment.cluster.run_cli(observer, "node", "enable", node.id)
+
+
+@register_scenario("rolling-restart")
+def terminate_nodes(experiment):
+    """Each node in turn gets SIGTERM and restarts, which must cost no session."""
+    for node in experiment.nodes:
+        pid = node.get_pid()
+        node.send_signal(signal.SIGTERM)
+        wait_until(lambda: node.get_pid() != pid, "the exit")
+        experiment.wait_until_settled()
+
+
+def kill_during_drain(experiment, source, victim, step):
+    observer = experiment.choose_node(source, victim)
+    with experiment.record_fault("handover", [source]), experiment.fail_nodes(step, [victim]):
+        victim.control.signal_at_event(signal.SIGKILL, f"handover.{step}")
+        experiment.cluster.run_cli(observer, "node", "drain", source.id, check=False)
+        wait_for_event(victim)
+    experiment.cluster.run_cli(observer, "node", "enable", source.id)
+    experiment.wait_until_settled()
+
+
+@register_scenario("handover-source-killed")
+def kill_handover_source(experiment):
+    """A draining node is killed in each step of the handover."""
+    for step in ("quiesced", "copied", "committed", "completed"):
+        source = experiment.choose_node()
+        kill_during_drain(experiment, source, source, step)
+
+
+@register_scenario("handover-destination-killed")
+def kill_handover_destination(experiment):
+    """A node that receives sessions is killed in each step of the handover."""
+    for step in ("prepared", "imported"):
+        # Of equally loaded nodes, the first takes over the address and its sessions.
+        kill_during_drain(experiment, experiment.nodes[2], experiment.nodes[0], step)

@@ -115,6 +115,8 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
  private:
   enum class State : std::uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };
 
+  bool IsAwaitingHandshake() const { return tls_ && handshake_step_count_ == 0; }
+
   void HandleEvents(std::uint32_t events) override {
     const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
     if (state_ == State::kConnecting) {
@@ -122,6 +124,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       state_ = State::kHandshaking;
       loop_.ScheduleBackgroundWork(*this);
       return UpdateEventMask();
+    }
+    // Clients time out and connect again, so a backlog of abandoned handshakes would never shrink.
+    if ((events & EPOLLRDHUP) != 0 && IsAwaitingHandshake()) {
+      return ReportClose(has_failed ? Kind::kReset : Kind::kOrderly,
+                         "closed by the peer before the TLS handshake");
     }
     if ((events & EPOLLOUT) != 0) {
       is_send_blocked_ = false;
@@ -287,6 +294,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     std::uint32_t mask = EPOLLERR;
     if (state_ == State::kConnecting || is_send_blocked_) mask |= EPOLLOUT;
     if (state_ != State::kConnecting && !is_input_masked_) mask |= EPOLLIN;
+    if (IsAwaitingHandshake()) mask |= EPOLLRDHUP;
     if (std::exchange(event_mask_, mask) != mask) loop_.WatchDescriptor(*socket_, mask, *this);
   }
 

@@ -3,6 +3,7 @@
 import os
 import random
 import socket
+import ssl
 import struct
 import time
 from pathlib import Path
@@ -142,3 +143,18 @@ def test_client_that_does_not_read_uses_bounded_memory(cluster, connect_raw, pat
     connect_raw().log_on().call(echo={})
     assert get_resident_bytes(pid) - initial_bytes < 200 * MIB
     assert {client.receive_response().id for _ in request_ids} == request_ids
+
+
+def test_abandoned_connection_costs_no_handshake(fresh_cluster):
+    client_hello = ssl.MemoryBIO()
+    tls = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), client_hello, False, "godwit")
+    with pytest.raises(ssl.SSLWantReadError):
+        tls.do_handshake()
+    fresh_cluster.pause_node(0)
+    time.sleep(0.5)  # The signal stops the threads asynchronously.
+    with socket.create_connection(get_node_address(fresh_cluster, 0), timeout=30) as connection:
+        connection.sendall(client_hello.read())
+        connection.shutdown(socket.SHUT_WR)
+        fresh_cluster.resume_node(0)
+        with pytest.raises(ConnectionResetError):
+            connection.recv(1)

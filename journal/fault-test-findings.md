@@ -1,0 +1,55 @@
+# What the fault tests found
+
+The recorder and the checker were written from the promises and the user documentation, before
+their author read any lock, record or benchmark-checker code. No scenario produced a conflicting
+grant, a lost update or lost data. All figures are from a heavily shared host.
+
+## Design
+
+Every write increments the count that its client read, so the history itself orders the writes, and
+each rule is a prefix-maximum query; a general linearizability search would be exponential. Share
+modes and ranges are both bit masks of properties, so one index serves both. Histories are shared
+file mappings, which survive a client's SIGKILL without a system call per request. Defects are
+inserted into copies of source files at build time, so the product has no switch for them.
+
+## Defects in the product
+
+**A lock timed out behind a write.** About a dozen of the first 50 scenarios had a 3 ms wait that was
+refused with no conflicting lock. It had only been delayed by another handle's I/O reservation, but
+a timeout was sent as a cancel. A timeout now makes the waiter non-blocking, so the data master
+refuses it only if a lock or a waiter blocks it. If a recovery interrupts that, the client gets the
+retryable error. Test: `WriteInProgressDoesNotMakeLockTimeOut`.
+
+**An open that lost a race with a rename caused a sharing violation**, in 2 of 50 scenarios.
+Confirming every open at its data master would add a record operation to each; draining all nodes
+in every rename would make each save wait for a silent node. The fix costs only in the race:
+
+- An open that was granted on the renamed link succeeds, and follows the file.
+- An open that is granted later is on another link. A request that conflicts only with other links
+  waits for the opens in progress on all nodes, and tries once more. A true conflict between hard
+  links pays for that round too. A second rename within that round could still produce the refusal.
+
+The first version followed any link that had been renamed. Simulator seed 120 showed that it could
+open a file that was then also deleted, so the link must be found on the storage. Tests:
+`OvertakenOpenTest`.
+
+**A delayed non-blocking lock refused a later one** and was then refused itself (`partition-inbound`).
+It had been fixed separately by the time of the diagnosis.
+
+**A logon storm did not end.** The first `thousand-processes` run started 30,000 sessions in 12 s, on
+cores that the nodes shared with the clients and with compilers. Record loops starved for over 2 s,
+the cluster shrank to one node, and two minutes later it had not recovered, with about 200,000
+sockets open. Reading the code gave one cause: a node did not notice that a client had closed a
+connection whose handshake was still queued, so it polled that socket in every iteration and then
+computed the handshake for nobody. It now drops such a connection at once. Test:
+`test_abandoned_connection_costs_no_handshake`. The runner also starts at most 40 client processes
+at a time, because the evictions of starved nodes are correct and were not the scenario's subject.
+The storm was not repeated, so it is not known whether the fix alone ends it.
+
+## Mistakes in the tests
+
+- The checker reported a logoff that got `USER_SESSION_DELETED` as a lost session. The logoff had
+  waited over 2 s for a paused data master, and the client's resume found the session ended, as it had
+  asked. The session's grants now count as held until the logoff was sent, as for an answered one.
+- The defect "no fencing wait" went undetected once. The runner released the stalled write 0.1 s after
+  sending SIGSTOP, without checking that the node had stopped. It now waits for that.

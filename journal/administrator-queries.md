@@ -12,3 +12,8 @@ bytes each, and queries are rare. So the rule was: a query may be slow, and a re
 | HTTP | prometheus-cpp's `Exposer`, which has no second kind of endpoint, and whose histograms take a mutex | Its serializer, with CivetWeb directly. The loops keep plain integers, and a scrape copies them on their own threads |
 | Fence agent check | Run it with `action=monitor` | Only check that it is executable: a site's own agent may ignore the action and power a node off |
 | Address hooks | Synchronous, as in CTDB | Queued notifications, so that a script cannot extend a failover |
+
+Two wrong guesses made `doctor` report healthy clusters. It compared `cluster.directory` as written,
+which differs when the path is relative to each node's file. And it took every state but `active` as
+a failure, although a new member is `joining` until its first heartbeat arrives. It now compares
+resolved paths, and passes a node that has answered every check.

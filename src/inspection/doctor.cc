@@ -62,11 +62,17 @@ Task<Value> Doctor::RunProofJob(Job job) {
 Task<Report> Doctor::FindProblems() {
   while (examination_) co_await completion_.Wait();
   examination_.emplace(Examination{});
+  for (const Member member : context_.poll.GetView().members) {
+    examination_->examined_nodes.insert(member.id);
+  }
   co_await CheckDiagnoses();
   co_await CheckClocks();
   co_await CheckCoherence();
   Report report = std::move(examination_->report);
   for (const NodeId node : examination_->silent_nodes) report.add_silent_node_ids(ToInteger(node));
+  for (const NodeId node : examination_->examined_nodes) {
+    report.add_examined_node_ids(ToInteger(node));
+  }
   examination_.reset();
   completion_.NotifyAll();
   co_return report;
@@ -75,6 +81,8 @@ Task<Report> Doctor::FindProblems() {
 Task<Poll::Responses> Doctor::AskMembers(Message request) {
   Poll::Outcome outcome = co_await context_.AskMembers(std::move(request));
   for (const Member member : outcome.silent_members) examination_->silent_nodes.insert(member.id);
+  std::erase_if(examination_->examined_nodes,
+                [&](NodeId node) { return !outcome.responses.contains(node); });
   co_return std::move(outcome.responses);
 }
 

@@ -36,6 +36,7 @@ class Doctor {
   struct Examination {
     Report report;
     std::set<NodeId> silent_nodes;
+    std::set<NodeId> examined_nodes;
     std::map<NodeId, Duration> min_clock_offsets;
   };
 

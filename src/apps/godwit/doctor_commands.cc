@@ -15,7 +15,6 @@ using inspection::Problem;
 
 // A node that the other checks could not examine fails this one.
 void CheckNodes(const proto::ClusterStatusResponse& status, Report& report) {
-  constexpr std::string_view kExaminedStates[] = {"active", "draining", "drained", "unhealthy"};
   for (const auto& node : status.nodes()) {
     const auto add_problem = [&](std::string description, std::string remedy) {
       *report.add_problems() = MakeProblem(Problem::NODES, static_cast<NodeId>(node.id()),
@@ -25,13 +24,15 @@ void CheckNodes(const proto::ClusterStatusResponse& status, Report& report) {
       add_problem(
           fmt::format("it keeps its locks, because fencing fails: {}", node.fencing_error()),
           fmt::format("power it off, then run `godwit node confirm-dead {}`", node.id()));
-    } else if (std::ranges::count(kExaminedStates, node.state()) == 0) {
-      add_problem(fmt::format("its state is {:?}", node.state()),
-                  node.state() == "banned"
-                      ? "run `godwit node unban`, or `godwit node remove`"
-                      : "start its daemon; if it does not join, its log names the cause");
+    } else if (node.state() == "banned") {
+      add_problem("it is banned", "run `godwit node unban`, or `godwit node remove`");
+    } else if (node.state() == "unreachable") {
+      add_problem("its heartbeats are missing", "check its host and its control_address");
     } else if (std::ranges::count(report.silent_node_ids(), node.id()) > 0) {
       add_problem("it did not answer", "check its load, its storage mounts and its peer_address");
+    } else if (std::ranges::count(report.examined_node_ids(), node.id()) == 0) {
+      add_problem(fmt::format("it was not a member; its state is {:?}", node.state()),
+                  "start its daemon; if it does not join, its log names the cause");
     }
   }
 }

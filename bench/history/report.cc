@@ -52,16 +52,16 @@ boost::json::object SummarizeRequests(const Measurement& measurement) {
   std::map<Status, std::size_t> counts_by_status;
   std::vector<Duration> send_delays;
   std::size_t error_count = 0;
-  Timestamp end_time = measurement.interval.start + Duration(1);
+  // A lock that is still queued at the end does not extend a timed run: the cluster has answered.
+  const bool is_timed = measurement.interval.end != Timestamp::max();
+  Timestamp end_time =
+      is_timed ? measurement.interval.end : measurement.interval.start + Duration(1);
   for (const Operation& request : measurement.GetRequests()) {
     latencies_by_kind[request.kind].push_back(GetLatency(request));
     send_delays.push_back(request.send_time - request.scheduled_time);
     ++counts_by_status[request.status];
     error_count += request.IsError();
-    end_time = std::max(end_time, request.end_time);
-  }
-  if (measurement.interval.end != Timestamp::max()) {
-    end_time = std::max(end_time, measurement.interval.end);
+    end_time = std::max(end_time, is_timed ? request.answer_time : request.end_time);
   }
 
   const std::size_t request_count = send_delays.size();

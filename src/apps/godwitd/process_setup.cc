@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <csignal>
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <malloc.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "platform/clock.h"
 
@@ -28,6 +30,13 @@ sigset_t GetStopSignals() {
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
   return signals;
+}
+
+// Once a process has several threads, each doubling of its descriptor table waits for an RCU grace
+// period, which blocks every open and accept for many milliseconds.
+void PreallocateDescriptorTable() {
+  const int size = std::min<int>(getdtablesize(), kMaxUsedDescriptorCount);
+  close(fcntl(STDERR_FILENO, F_DUPFD, size - 1));
 }
 
 }  // namespace
@@ -62,6 +71,7 @@ void ConfigureProcess() {
   signal(SIGPIPE, SIG_IGN);
   signal(SIGXFSZ, SIG_IGN);
   umask(0);
+  PreallocateDescriptorTable();
   // By default glibc returns large buffers to the kernel, and each frame faults them in again.
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 16 << 20);

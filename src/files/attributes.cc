@@ -50,7 +50,7 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
   if (!pin) co_return Fail(pin.error());
   const Descriptor file = *(*pin)->descriptor;
   const bool reads_stored_attributes = handle.reads_stored_attributes;
-  const auto info = co_await context_->storage.Run([&](FileSystem& file_system) {
+  const auto info = co_await context_->storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
     auto result = file_system.GetMetadata(file).map(ToFileInfo);
     if (result && reads_stored_attributes)
       result = AddStoredAttributes(file_system, file, "", *result);

@@ -12,6 +12,10 @@ constexpr Duration kChangeLogTimeout = 50ms;
 // Bounds the time for which a logged change can mask one that bypassed the cluster.
 constexpr Duration kMaxExtendedScanAge = 10s;
 
+// A directory's size estimates the length of its first scan, on file systems that report one.
+constexpr std::uint64_t kMaxShortScanByteCount = 32 << 10;
+constexpr std::size_t kMaxShortScanEntryCount = 1536;
+
 // Returns a time after which a storage clock that showed `timestamp` shows a later one. Its
 // trailing zeros bound the storage's resolution, and a kernel's coarse clock ticks at least every
 // 10 ms. Both are doubled for margin.
@@ -127,7 +131,11 @@ Task<Status> DirectoryCache::Refresh(Entry& entry, const Directory& directory, P
       .change_time = entry.observed_change_time,
       .start_time = now,
       .refresh_index = refresh_index};
-  auto names = co_await storage_.Run([&](FileSystem& file_system) {
+  const bool is_small =
+      directory.metadata.size <= kMaxShortScanByteCount &&
+      (!entry.scan.names || entry.scan.names->GetSize() <= kMaxShortScanEntryCount);
+  const JobLength length = is_small ? JobLength::kShort : JobLength::kLong;
+  auto names = co_await storage_.Run(length, [&](FileSystem& file_system) {
     return ScanDirectory(file_system, *directory.descriptor, scan.is_sorted);
   });
   // A directory that was removed is empty, although it cannot be read.

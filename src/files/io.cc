@@ -13,6 +13,7 @@ using locking::RangeMode;
 
 constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
 constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
+constexpr std::uint64_t kMaxShortTransferSize = 64 << 10;
 
 // Runs `transfer(file_system, descriptor)`, which returns a byte count, while no conflicting lock
 // can be granted on the range of `reservation`.
@@ -41,8 +42,10 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
 
   const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
+  const JobLength length =
+      range.length <= kMaxShortTransferSize ? JobLength::kShort : JobLength::kLong;
   const SystemResult<std::size_t> byte_count = co_await context.storage.Run(
-      [&](FileSystem& file_system) { return transfer(file_system, *(*pin)->descriptor); });
+      length, [&](FileSystem& file_system) { return transfer(file_system, *(*pin)->descriptor); });
   if (is_write) MarkWritten(**pin);
   if (!byte_count) co_return Fail(ToStatus(byte_count));
   if (*byte_count == 0) co_return Fail(Status::kEndOfFile);

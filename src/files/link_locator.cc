@@ -64,9 +64,10 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
     while (closer_.IsCongested()) co_await closer_.WaitForBatch();
     Location location{.path = std::move(path),
                       .parent = {.file_system_id = handle.tree->options.file_system_id}};
-    const SystemResult<> opened = co_await storage_.Run([&](FileSystem& file_system) {
-      return OpenLocation(file_system, closer_, mode, location);
-    });
+    const SystemResult<> opened =
+        co_await storage_.Run(JobLength::kShort, [&](FileSystem& file_system) {
+          return OpenLocation(file_system, closer_, mode, location);
+        });
     if (opened && GetIdentity(*location.metadata) == handle.identity) co_return location;
     if (!opened && !IsOutdatedPathError(opened.error())) co_return Fail(ToStatus(opened));
   }

@@ -8,6 +8,8 @@
 namespace godwit::files {
 namespace {
 
+constexpr std::size_t kMaxShortListingSize = 64;  // Each entry takes a system call.
+
 struct StoredEntry {
   std::string name;
   FileType type;
@@ -77,9 +79,11 @@ Task<Result<ListPage>> ReadPage(Context& context, const Tree& tree, const Direct
       directory, /*can_be_outdated=*/options.cursor.starts_with(page.cursor_prefix));
   if (!names) co_return Fail(names.error());
 
+  const JobLength length =
+      (*names)->GetSize() <= kMaxShortListingSize ? JobLength::kShort : JobLength::kLong;
   NameCursor cursor(**names, options.cursor.substr(prefix_size), options.pattern);
   while (!cursor.IsAtEnd() && page.entries.size() < options.max_entry_count) {
-    auto entries = co_await context.storage.Run([&](FileSystem& file_system) {
+    auto entries = co_await context.storage.Run(length, [&](FileSystem& file_system) {
       file_system.SetCredentials(tree.options.credentials);
       return cursor.ReadEntries(file_system, *directory.descriptor,
                                 options.max_entry_count - page.entries.size(),
@@ -111,6 +115,7 @@ Task<Result<ListPage>> FileService::List(Handle& directory, ListOptions options)
   const auto pin = co_await context_->descriptors.AcquireDescriptor(directory, /*has_permit=*/true);
   if (!pin) co_return Fail(pin.error());
   const auto metadata = co_await context_->storage.Run(
+      JobLength::kShort,
       [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
   if (!metadata) co_return Fail(ToStatus(metadata));
 

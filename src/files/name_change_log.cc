@@ -20,20 +20,21 @@ Task<SystemResult<>> NameChangeLog::ApplyChange(std::vector<Change> changes,
                                                 Function<SystemResult<>(FileSystem&)> job) {
   const OperationTracker::Scope scope(operations_);
   std::vector<Entry> entries(changes.size());
-  const SystemResult<> result = co_await storage_.Run([&](FileSystem& file_system) {
-    // An unknown time makes the interval empty, so that it accounts for no change time.
-    using Limits = std::numeric_limits<std::int64_t>;
-    for (std::size_t index = 0; index < changes.size(); ++index) {
-      entries[index].change.set_old_change_time(
-          ReadChangeTime(file_system, *changes[index].directory).value_or(Limits::max()));
-    }
-    const SystemResult<> job_result = job(file_system);
-    for (std::size_t index = 0; index < changes.size(); ++index) {
-      entries[index].change.set_new_change_time(
-          ReadChangeTime(file_system, *changes[index].directory).value_or(Limits::min()));
-    }
-    return job_result;
-  });
+  const SystemResult<> result =
+      co_await storage_.Run(JobLength::kShort, [&](FileSystem& file_system) {
+        // An unknown time makes the interval empty, so that it accounts for no change time.
+        using Limits = std::numeric_limits<std::int64_t>;
+        for (std::size_t index = 0; index < changes.size(); ++index) {
+          entries[index].change.set_old_change_time(
+              ReadChangeTime(file_system, *changes[index].directory).value_or(Limits::max()));
+        }
+        const SystemResult<> job_result = job(file_system);
+        for (std::size_t index = 0; index < changes.size(); ++index) {
+          entries[index].change.set_new_change_time(
+              ReadChangeTime(file_system, *changes[index].directory).value_or(Limits::min()));
+        }
+        return job_result;
+      });
 
   for (std::size_t index = 0; index < changes.size(); ++index) {
     entries[index].directory = changes[index].directory->GetKey();

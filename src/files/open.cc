@@ -172,10 +172,11 @@ class OpenAttempt {
   Task<Status> VerifyRefusal(Status refusal) {
     const Status status = co_await RestoreDescriptors(std::nullopt);
     if (status != Status::kSuccess) co_return status;
-    co_return co_await context_.storage.Run([this, refusal](FileSystem& file_system) {
-      const auto metadata = VerifyName(file_system, location_);
-      return metadata ? refusal : metadata.error();
-    });
+    co_return co_await context_.storage.Run(
+        JobLength::kShort, [this, refusal](FileSystem& file_system) {
+          const auto metadata = VerifyName(file_system, location_);
+          return metadata ? refusal : metadata.error();
+        });
   }
 
   Task<Result<OpenResult>> OpenNewFile() {
@@ -249,13 +250,17 @@ class OpenAttempt {
     // A file keeps the lock until its marker is cleared, which would undo another handle's change
     // of the read-only attribute. A directory has no such attribute, and is synced first.
     if (IsDirectory(*location_.metadata)) name_lock_ = {};
+    // A truncation frees blocks, and a new directory is synced.
+    const bool is_short = action == CreateAction::kOpened ||
+                          (action == CreateAction::kCreated && !handle.is_directory);
+    const JobLength length = is_short ? JobLength::kShort : JobLength::kLong;
     const auto prepare_file = [&](FileSystem& file_system) {
       return PrepareFile(file_system, action).and_then([&](const FileMetadata& metadata) {
         return ApplyDosAttributes(file_system, action, ToFileInfo(metadata));
       });
     };
     Result<FileInfo> info = Fail(status);
-    if (status == Status::kSuccess) info = co_await context_.storage.Run(prepare_file);
+    if (status == Status::kSuccess) info = co_await context_.storage.Run(length, prepare_file);
     if (!info && info.error() == Status::kRetry && co_await FollowRename(handle, mode)) {
       info = co_await context_.storage.Run(prepare_file);
     }

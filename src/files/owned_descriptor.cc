@@ -3,7 +3,7 @@
 namespace godwit::files {
 namespace {
 
-constexpr std::size_t kBatchSize = 128;
+constexpr std::size_t kBatchSize = 32;
 constexpr Duration kMaxDelay = 10ms;
 
 }  // namespace
@@ -29,7 +29,7 @@ void DescriptorCloser::ExpediteBatch() {
 void DescriptorCloser::SubmitBatch() {
   is_batch_due_ = false;
   const std::size_t count = batch_.size();
-  storage_.Submit(
+  storage_.SubmitShort(
       [batch = std::exchange(batch_, {})](FileSystem& file_system) {
         for (const Descriptor descriptor : batch) file_system.CloseFile(descriptor);
       },

@@ -154,8 +154,8 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
   for (int lookup_count = 0; lookup_count < kMaxLookupCount; ++lookup_count) {
     while (closer_.IsCongested()) co_await closer_.WaitForBatch();
     ExactLookup lookup(closer_, tree, path, options);
-    const auto outcome =
-        co_await storage_.Run([&](FileSystem& file_system) { return lookup.RunJob(file_system); });
+    const auto outcome = co_await storage_.Run(
+        JobLength::kShort, [&](FileSystem& file_system) { return lookup.RunJob(file_system); });
     if (!outcome) co_return Fail(ToStatus(outcome));
     Location& location = lookup.GetLocation();
 

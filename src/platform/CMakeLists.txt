@@ -1,15 +1,15 @@
 # What a client needs as well.
 godwit_add_library(network
-  SOURCES certificates.cc connection.cc endpoint.cc event_loop.cc listener.cc random.cc socket.cc
-          tls_context.cc tls_session.cc
+  SOURCES certificates.cc connection.cc endpoint.cc event_loop.cc listener.cc
+          random.cc socket.cc tls_context.cc tls_session.cc
   DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)
 
 godwit_add_library(settings SOURCES setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)
 
 godwit_add_library(platform
-  SOURCES async_log.cc child_process.cc kill_timer.cc lease_guard.cc linux_file_system.cc
-          linux_host.cc peer_mesh.cc tcp_datagram_transport.cc tcp_reliable_transport.cc
-          thread_pool_storage.cc
+  SOURCES async_log.cc child_process.cc inline_storage.cc kill_timer.cc lease_guard.cc
+          linux_file_system.cc linux_host.cc peer_mesh.cc tcp_datagram_transport.cc
+          tcp_reliable_transport.cc thread_pool_storage.cc
   DEPENDS godwit::membership godwit::network godwit::transport_proto Boost::json)
 
 godwit_add_library(public_addresses

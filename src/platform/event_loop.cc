@@ -33,19 +33,23 @@ EventLoop::EventLoop()
 }
 
 void EventLoop::Run() {
+  while (RunIteration()) {
+  }
+}
+
+bool EventLoop::RunIteration() {
   const EventLoop* const outer_loop = std::exchange(current_loop, this);
   TakeRemoteCallbacks();
-  while (!std::exchange(is_stopping_, false)) {
-    WaitForEvents();
-    const Time iteration_start = GetTime();
-    DispatchEvents();
-    RunExpiredTimers();
-    TakeRemoteCallbacks();
-    RunPostedCallbacks();
-    RunFlushes();
-    RunBackgroundWork(iteration_start);
-  }
+  WaitForEvents();
+  const Time iteration_start = GetTime();
+  DispatchEvents();
+  RunExpiredTimers();
+  TakeRemoteCallbacks();
+  RunPostedCallbacks();
+  RunFlushes();
+  RunBackgroundWork(iteration_start);
   current_loop = outer_loop;
+  return !std::exchange(is_stopping_, false);
 }
 
 void EventLoop::Stop() {

@@ -16,7 +16,7 @@
 
 namespace godwit::platform {
 
-// A Scheduler over epoll, run by one thread. One iteration handles the ready descriptors, the
+// A Scheduler over epoll, run by one thread at a time. One iteration handles the ready descriptors, the
 // expired timers, the posted callbacks and then the flushes, so that all output that an iteration
 // produces for one connection leaves in one system call.
 //
@@ -51,6 +51,8 @@ class EventLoop final : public Scheduler {
 
   // Runs the loop on the calling thread until Stop is called. It can be run again afterwards.
   void Run();
+  // Waits for work and runs one iteration. Returns false if the loop was stopped.
+  bool RunIteration();
   // The current or next Run returns once the callbacks posted so far have run.
   void Stop();
 

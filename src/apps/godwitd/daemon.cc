@@ -10,6 +10,7 @@
 #include "frontend/smb/server.h"
 #include "node/node.h"
 #include "platform/async_log.h"
+#include "platform/inline_storage.h"
 #include "platform/openssl_cryptography.h"
 #include "platform/public_addresses.h"
 #include "platform/random.h"
@@ -57,6 +58,7 @@ frontend::smb::Options GetSmbOptions(const Configuration& configuration, Descrip
 }
 
 // An event loop and what belongs to it.
+template <typename StorageType>
 struct Loop {
   Loop(Member self, spdlog::logger& logger, platform::LeaseGuard* lease_guard,
        std::size_t max_job_count)
@@ -65,7 +67,7 @@ struct Loop {
   platform::EventLoop events;
   Counters counters;
   Environment environment;
-  platform::ThreadPoolStorage storage;
+  StorageType storage;
 };
 
 // Connects the node's state machines to the platform. It is never destroyed: a node must survive a
@@ -128,11 +130,11 @@ class Daemon {
                           self_.incarnation);
     std::jthread signal_thread([this] { HandleSignals(); });
     std::jthread record_thread([this] {
-      record_.events.Run();
+      pthread_setname_np(pthread_self(), "record");  // The threads of the loop inherit it.
+      record_.storage.RunLoop();
       LeaveCluster();
     });
     pthread_setname_np(signal_thread.native_handle(), "signal");
-    pthread_setname_np(record_thread.native_handle(), "record");
     control_.events.Run();
     host_.ExitProcess("the control loop stopped");
   }
@@ -195,8 +197,8 @@ class Daemon {
   const Member self_;
   platform::AsyncLog log_;
   platform::LeaseGuard lease_guard_;
-  Loop control_;
-  Loop record_;
+  Loop<platform::ThreadPoolStorage> control_;
+  Loop<platform::InlineStorage> record_;
   platform::LinuxHost host_;
   platform::TcpDatagramTransport datagram_transport_;
   platform::TcpReliableTransport reliable_transport_;

@@ -1,8 +1,10 @@
 godwit_add_test(network
-  SOURCES certificates_test.cc connection_test.cc endpoint_test.cc event_loop_test.cc
+  SOURCES certificates_test.cc connection_test.cc endpoint_test.cc
+          event_loop_test.cc
   DEPENDS godwit::network)
 godwit_add_test(platform
-  SOURCES file_system_test.cc linux_host_test.cc thread_pool_storage_test.cc transport_test.cc
+  SOURCES file_system_test.cc inline_storage_test.cc linux_host_test.cc thread_pool_storage_test.cc
+          transport_test.cc
   DEPENDS godwit::platform godwit::simulation)
 
 godwit_add_test(sqlite_replica

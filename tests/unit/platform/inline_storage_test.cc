@@ -1,0 +1,103 @@
+#include "platform/inline_storage.h"
+
+#include <future>
+#include <thread>
+
+#include <gtest/gtest.h>
+
+namespace godwit::platform {
+namespace {
+
+class InlineStorageTest : public testing::Test {
+ protected:
+  void RunOnLoop(auto make_task) {
+    const auto run_and_stop = [&]() -> Task<> {
+      co_await make_task();
+      loop.Stop();
+    };
+    loop.Post([&] { tasks.Spawn(run_and_stop()); });
+    storage.RunLoop();
+  }
+
+  // Runs a job that takes `duration`, and returns true if it had the submitter's thread.
+  Task<bool> ProbeIsInline(JobLength length, Duration duration = 0s) {
+    return storage.Run(length, [duration, loop_thread = gettid()](FileSystem&) {
+      std::this_thread::sleep_for(duration);
+      return gettid() == loop_thread;
+    });
+  }
+
+  Task<> WaitUntil(auto condition) {
+    while (!condition()) co_await SleepFor(loop, 1ms);
+  }
+
+  EventLoop loop;
+  InlineStorage storage{loop, nullptr};
+  TaskScope tasks;
+};
+
+TEST_F(InlineStorageTest, RunsOnlyShortJobsOnTheThreadOfTheLoop) {
+  RunOnLoop([&]() -> Task<> {
+    EXPECT_TRUE(co_await ProbeIsInline(JobLength::kShort));
+    EXPECT_FALSE(co_await ProbeIsInline(JobLength::kLong));
+  });
+}
+
+TEST_F(InlineStorageTest, BlockedJobsBlockNeitherTimersNorOtherJobs) {
+  constexpr int kBlockedJobCount = 100;
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  int completion_count = 0;
+  RunOnLoop([&]() -> Task<> {
+    for (int index = 0; index < kBlockedJobCount; ++index) {
+      storage.SubmitShort([released](FileSystem&) { released.wait(); },
+                          [&] { ++completion_count; });
+    }
+    co_await storage.Run(JobLength::kShort, [](FileSystem&) {});
+    co_await SleepFor(loop, 1ms);
+    EXPECT_EQ(completion_count, 0);
+    release.set_value();
+    co_await WaitUntil([&] { return completion_count == kBlockedJobCount; });
+  });
+}
+
+TEST_F(InlineStorageTest, UsesThePoolOnlyWhileTheStorageIsSlow) {
+  RunOnLoop([&]() -> Task<> {
+    for (int index = 0; index < 50; ++index) co_await ProbeIsInline(JobLength::kShort, 500us);
+    EXPECT_FALSE(co_await ProbeIsInline(JobLength::kShort));
+    for (int index = 0; index < 1000; ++index) co_await ProbeIsInline(JobLength::kShort);
+    EXPECT_TRUE(co_await ProbeIsInline(JobLength::kShort));
+  });
+}
+
+TEST_F(InlineStorageTest, CompletesEveryJobOnceWhenItRacesWithTheWatchdog) {
+  constexpr int kJobCount = 20'000;
+  int run_count = 0;
+  int completion_count = 0;
+  RunOnLoop([&]() -> Task<> {
+    for (int index = 0; index < kJobCount; ++index) {
+      co_await storage.Run(JobLength::kShort, [&](FileSystem&) {
+        ++run_count;
+        if (index % 100 != 0) return;
+        std::this_thread::sleep_for(2 * InlineStorage::kWatchdogTimeout * index / kJobCount);
+      });
+      ++completion_count;
+    }
+  });
+  EXPECT_EQ(run_count, kJobCount);
+  EXPECT_EQ(completion_count, kJobCount);
+}
+
+TEST_F(InlineStorageTest, EveryJobStartsWithTheCredentialsOfTheDaemon) {
+  RunOnLoop([&]() -> Task<> {
+    for (int index = 0; index < 10; ++index) {
+      co_await storage.Run(JobLength::kShort, [](FileSystem& file_system) {
+        EXPECT_EQ(file_system.GetUserId(), geteuid());
+        file_system.SetCredentials(Credentials{1234, 1234});
+      });
+    }
+  });
+}
+
+}  // namespace
+}  // namespace godwit::platform

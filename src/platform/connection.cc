@@ -184,8 +184,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   void ReceiveInput() {
     // Input is read only after the earlier input was processed, which bounds input_.
     if (is_delivery_pending_ || (state_ == State::kHandshaking && !input_.IsEmpty())) return;
-    const std::span<char> buffer = GetReceiveBuffer();
-    const ssize_t size = recv(*socket_, buffer.data(), buffer.size(), 0);
+    // The rest of a large plaintext frame is received in the space reserved for it.
+    const std::span<char> reserved = input_.ReserveBytes(0);
+    const bool is_in_place = !tls_ && reserved.size() >= kChunkSize;
+    const std::span<char> buffer = is_in_place ? reserved : GetReceiveBuffer();
+    const ssize_t size = recv(*socket_, buffer.data(), std::min(buffer.size(), kChunkSize), 0);
     if (size < 0) {
       if (errno != EAGAIN) ReportClose(Kind::kReset, DescribeErrno());
       return;
@@ -198,7 +201,9 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       return loop_.ScheduleBackgroundWork(
           *this, handshake_step_count_ == 1 ? QueueEnd::kFront : QueueEnd::kBack);
     }
-    if (!tls_) {
+    if (is_in_place) {
+      input_.CommitBytes(size);
+    } else if (!tls_) {
       input_.AppendBytes(bytes);
     } else if (!DecryptInput(bytes)) {
       return;

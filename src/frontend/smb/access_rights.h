@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "files/types.h"
+
 namespace godwit::frontend::smb::rights {
 
 inline constexpr std::uint32_t kSystemSecurity = 0x01000000;
@@ -19,5 +21,16 @@ inline constexpr std::uint32_t kFileAll = 0x001F01FF;
 inline constexpr std::uint32_t kFileExecute = 0x001200A0;
 inline constexpr std::uint32_t kFileWrite = 0x00120116;
 inline constexpr std::uint32_t kFileRead = 0x00120089;
+
+inline files::AccessMask MapGenericRights(std::uint32_t access) {
+  constexpr std::pair<std::uint32_t, std::uint32_t> kMappings[] = {{kGenericAll, kFileAll},
+                                                                   {kGenericExecute, kFileExecute},
+                                                                   {kGenericWrite, kFileWrite},
+                                                                   {kGenericRead, kFileRead}};
+  for (const auto& [generic_right, file_rights] : kMappings) {
+    if ((access & generic_right) != 0) access |= file_rights;
+  }
+  return files::AccessMask{access & kFileAll};
+}
 
 }  // namespace godwit::frontend::smb::rights

@@ -36,18 +36,6 @@ Status CheckContexts(std::string_view contexts) {
   return Status::kSuccess;
 }
 
-files::AccessMask MapGenericRights(std::uint32_t access) {
-  constexpr std::pair<std::uint32_t, std::uint32_t> kMappings[] = {
-      {rights::kGenericAll, rights::kFileAll},
-      {rights::kGenericExecute, rights::kFileExecute},
-      {rights::kGenericWrite, rights::kFileWrite},
-      {rights::kGenericRead, rights::kFileRead}};
-  for (const auto& [generic_right, file_rights] : kMappings) {
-    if ((access & generic_right) != 0) access |= file_rights;
-  }
-  return files::AccessMask{access & rights::kFileAll};
-}
-
 Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
   const auto has_option = [&](std::uint32_t option) { return (request.options & option) != 0; };
   const bool is_directory = has_option(CreateRequest::kDirectory);
@@ -65,7 +53,7 @@ Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
   if ((request.access & rights::kSystemSecurity) != 0) return Fail(kPrivilegeNotHeld);
 
   files::OpenOptions options{
-      .access = MapGenericRights(request.access),
+      .access = rights::MapGenericRights(request.access),
       .share = static_cast<locking::Access>(request.share_access.value()),
       .disposition = static_cast<files::Disposition>(request.disposition.value()),
       .is_delete_on_close = has_option(CreateRequest::kDeleteOnClose),

@@ -108,7 +108,7 @@ Result<std::uint32_t> DecodeDacl(std::string_view descriptor, std::size_t offset
         (entry->flags & AceHeader::kInheritOnly) != 0) {
       return Fail(Status::kNotSupported);
     }
-    const std::uint32_t bits = ToPermissionBits(files::AccessMask{entry->access.value()});
+    const std::uint32_t bits = ToPermissionBits(rights::MapGenericRights(entry->access));
     mode |= bits << kGroupShift | (is_everyone ? bits : 0);
   }
   return file.is_directory ? mode : mode & (0666 | file.mode);  // No file becomes executable.

@@ -59,6 +59,10 @@ def encode_lock(file_id, offset, length, flags):
     return struct.pack("<HH4x16sQQI4x", 48, 1, file_id, offset, length, flags)
 
 
+def encode_read(file_id, length):
+    return struct.pack("<H2xI8x16s17x", 49, length, file_id)
+
+
 def encode_write(file_id, offset, data):
     return struct.pack("<HHIQ16s16x", 49, 112, len(data), offset, file_id) + data
 

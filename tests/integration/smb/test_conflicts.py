@@ -8,7 +8,7 @@ import pytest
 
 from local_cluster import LOCK_RELEASE_TIMEOUT, wait_until
 from smb.raw_client import (
-    EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock, encode_write
+    EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock, encode_read, encode_write
 )
 
 
@@ -63,7 +63,7 @@ def test_increments_under_a_blocking_lock_are_not_lost(cluster, connect_smb, pat
         for _ in range(100):
             if client.lock_range(file_id, flags=EXCLUSIVE) != Status.SUCCESS:
                 assert client.receive_response().status == Status.SUCCESS
-            read = client.execute_request(Command.READ, struct.pack("<H2xI8x16s17x", 49, 4, file_id))
+            read = client.execute_request(Command.READ, encode_read(file_id, 4))
             value = struct.pack("<I", struct.unpack("<I", read.body[16:])[0] + 1)
             assert client.write_data(file_id, 0, value) == Status.SUCCESS
             assert client.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS

@@ -4,7 +4,9 @@ import struct
 
 import pytest
 
-from smb.raw_client import EMPTY_BODY, Command, Status, encode_create, encode_lock, encode_write
+from smb.raw_client import (
+    EMPTY_BODY, Command, Status, encode_create, encode_lock, encode_read, encode_write
+)
 
 
 def encode_echo(client, **options):
@@ -34,9 +36,7 @@ INVALID_BODIES = {
     "disposition": (Command.CREATE, lambda file_id: encode_create("name", disposition=257)),
     "truncated data": (Command.WRITE, lambda file_id: encode_write(file_id, 0, b"data")[:-1]),
     "truncated lock": (Command.LOCK, lambda file_id: encode_lock(file_id, 0, 1, 0x12)[:-8]),
-    "read beyond its credits": (
-        Command.READ, lambda file_id: struct.pack("<H2xI8x16s17x", 49, 65537, file_id)
-    ),
+    "read beyond its credits": (Command.READ, lambda file_id: encode_read(file_id, 65537)),
 }
 
 

@@ -1,0 +1,21 @@
+"""SMB sessions cannot be handed over."""
+
+import pytest
+
+from smb.raw_client import Status
+from smb.samba_programs import get_smb_address, run_smbclient
+
+
+def test_drain_waits_for_a_session_unless_it_is_forced(fresh_cluster, connect_smb):
+    address = get_smb_address(fresh_cluster, 1)
+    client, other_client = connect_smb(fresh_cluster, 1), connect_smb(fresh_cluster, 0)
+    file_id = client.open_file("file", "rw", "")
+    result = fresh_cluster.run_cli("--timeout", 2, "node", "drain", 1, check=False)
+    assert result.returncode != 0 and "--force" in result.stderr
+    assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
+
+    fresh_cluster.run_cli("node", "drain", 1, "--force")
+    with pytest.raises(ConnectionError):
+        client.receive_response()
+    assert other_client.try_open("file") == Status.SUCCESS
+    assert "blocks available" in run_smbclient(fresh_cluster, "ls", address=address)

@@ -18,8 +18,8 @@ template <typename Object, auto Free>
 using OpenSslPointer = std::unique_ptr<Object, OpenSslDeleter<Free>>;
 
 inline unsigned char* ToUnsigned(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
-inline const unsigned char* ToUnsigned(const char* bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes);
+inline const unsigned char* ToUnsigned(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
 // Returns the root cause in this thread's OpenSSL error queue, and empties the queue.

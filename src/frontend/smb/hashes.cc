@@ -34,7 +34,7 @@ std::string ComputeSha512(std::string_view data) { return ComputeDigest(EVP_sha5
 
 std::string ComputeHmacMd5(std::string_view key, std::string_view data) {
   std::string digest(EVP_MD_get_size(EVP_md5()), '\0');
-  GODWIT_CHECK(HMAC(EVP_md5(), key.data(), static_cast<int>(key.size()), ToUnsigned(data.data()),
+  GODWIT_CHECK(HMAC(EVP_md5(), key.data(), static_cast<int>(key.size()), ToUnsigned(data),
                     data.size(), ToUnsigned(digest.data()), nullptr) != nullptr,
                "HMAC failed: {}", TakeOpenSslError());
   return digest;
@@ -42,9 +42,9 @@ std::string ComputeHmacMd5(std::string_view key, std::string_view data) {
 
 std::string ApplyRc4(std::string_view key, std::string_view data) {
   RC4_KEY state;
-  RC4_set_key(&state, static_cast<int>(key.size()), ToUnsigned(key.data()));
+  RC4_set_key(&state, static_cast<int>(key.size()), ToUnsigned(key));
   std::string output(data.size(), '\0');
-  RC4(&state, data.size(), ToUnsigned(data.data()), ToUnsigned(output.data()));
+  RC4(&state, data.size(), ToUnsigned(data), ToUnsigned(output.data()));
   return output;
 }
 

@@ -32,11 +32,11 @@ void RunCipher(EVP_CIPHER_CTX* state, const TransformHeader& header, std::string
                char* output) {
   // The associated data begins with the nonce.
   const std::string_view associated = GetBytes(header).substr(offsetof(TransformHeader, nonce));
-  const unsigned char* const nonce = ToUnsigned(&associated.front());
+  const unsigned char* const nonce = ToUnsigned(associated);
   int size = 0;
   CheckSuccess(EVP_CipherInit_ex2(state, nullptr, nullptr, nonce, /*enc=*/-1, nullptr));
   CheckSuccess(EVP_CipherUpdate(state, nullptr, &size, nonce, static_cast<int>(associated.size())));
-  CheckSuccess(EVP_CipherUpdate(state, ToUnsigned(output), &size, ToUnsigned(input.data()),
+  CheckSuccess(EVP_CipherUpdate(state, ToUnsigned(output), &size, ToUnsigned(input),
                                 static_cast<int>(input.size())));
 }
 
@@ -50,7 +50,7 @@ MessageSigner::MessageSigner(SigningAlgorithm algorithm, std::string_view key) {
   std::string value = definition.parameter_value;
   const OSSL_PARAM parameters[] = {
       OSSL_PARAM_construct_utf8_string(definition.parameter_name, value.data(), 0), OSSL_PARAM_END};
-  CheckSuccess(EVP_MAC_init(state_.get(), ToUnsigned(key.data()), key.size(), parameters));
+  CheckSuccess(EVP_MAC_init(state_.get(), ToUnsigned(key), key.size(), parameters));
 }
 
 void MessageSigner::SignMessage(std::span<char> message) {
@@ -67,7 +67,7 @@ Signature MessageSigner::ComputeSignature(std::string_view message) {
   header.signature = {};
   CheckSuccess(EVP_MAC_init(state_.get(), nullptr, 0, nullptr));
   for (const std::string_view part : {GetBytes(header), message.substr(sizeof(Header))}) {
-    CheckSuccess(EVP_MAC_update(state_.get(), ToUnsigned(part.data()), part.size()));
+    CheckSuccess(EVP_MAC_update(state_.get(), ToUnsigned(part), part.size()));
   }
   std::array<char, EVP_MAX_MD_SIZE> mac{};
   std::size_t size = 0;
@@ -79,10 +79,8 @@ MessageCipher::MessageCipher(std::uint64_t session_id, std::string_view encrypti
                              std::string_view decryption_key)
     : session_id_(session_id) {
   const EVP_CIPHER* cipher = encryption_key.size() == 16 ? EVP_aes_128_gcm() : EVP_aes_256_gcm();
-  CheckSuccess(
-      EVP_EncryptInit(encryption_.get(), cipher, ToUnsigned(&encryption_key.front()), nullptr));
-  CheckSuccess(
-      EVP_DecryptInit(decryption_.get(), cipher, ToUnsigned(&decryption_key.front()), nullptr));
+  CheckSuccess(EVP_EncryptInit(encryption_.get(), cipher, ToUnsigned(encryption_key), nullptr));
+  CheckSuccess(EVP_DecryptInit(decryption_.get(), cipher, ToUnsigned(decryption_key), nullptr));
 }
 
 void MessageCipher::EncryptFrame(std::string_view plaintext, char* frame) {

@@ -80,7 +80,7 @@ std::unique_ptr<Value, ValueDeleter> CreateValue(const ASN1_ITEM* type) {
 
 template <typename Value>
 std::unique_ptr<Value, ValueDeleter> DecodeValue(const ASN1_ITEM* type, std::string_view bytes) {
-  const unsigned char* input = platform::ToUnsigned(std::to_address(bytes.begin()));
+  const unsigned char* input = platform::ToUnsigned(bytes);
   ASN1_VALUE* const value = ASN1_item_d2i(nullptr, &input, std::ssize(bytes), type);
   ERR_clear_error();
   return {reinterpret_cast<Value*>(value), {type}};

@@ -24,6 +24,16 @@ proto::AddressesMessage EncodeAssignment(const cluster_log::ClusterState& state)
   return message;
 }
 
+// An append whose sync failed is visible. If a power loss of the storage removed it after holders
+// had acted on it, its addresses would be assigned again without a release.
+cluster_log::LogResult<cluster_log::ClusterState> ReadDurableState(ClusterLog log) {
+  auto state = log.ReadState();
+  if (!state) return state;
+  // Membership has synced each view that it reports, and a failover should not wait for it again.
+  if (state->index == ToInteger(state->view.generation)) return state;
+  return log.SyncEntries().map([&] { return std::move(*state); });
+}
+
 }  // namespace
 
 Assigner::Assigner(Environment environment, const Options& options, Storage& storage,
@@ -75,7 +85,7 @@ Task<> Assigner::AssignAddresses() {
       co_await AdvanceMoves();
     } else {
       co_await AdoptState(co_await storage_.Run([this](FileSystem& file_system) {
-        return ClusterLog(file_system, options_.cluster_directory).ReadState();
+        return ReadDurableState(ClusterLog(file_system, options_.cluster_directory));
       }));
     }
     co_await poll_timer_.WaitFor(kPollInterval);

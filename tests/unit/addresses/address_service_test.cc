@@ -216,6 +216,18 @@ TEST_F(RunningAddressServiceTest, SuspendedNodeTakesNoAddress) {
   EXPECT_EQ(GetHoldersAfter(500ms), "abe|cdf|");
 }
 
+TEST_F(RunningAddressServiceTest, AssignmentIsDurableBeforeAnyNodeActsOnIt) {
+  CrashNode(2);
+  simulation_.GetVolume().SetFaultInjector([](const simulation::FileCall& call) {
+    const bool is_log_sync =
+        call.operation == simulation::FileOperation::kSync && call.path.ends_with("/log");
+    return is_log_sync ? std::optional(simulation::FileFault{}) : std::nullopt;
+  });
+  EXPECT_EQ(GetHoldersAfter(5s), "ab|cd|");
+  simulation_.GetVolume().SetFaultInjector(nullptr);
+  EXPECT_EQ(GetHoldersAfter(2s), "abe|cdf|");
+}
+
 // TestNode checks throughout that no address has two holders, and that none in use is released.
 TEST_F(RunningAddressServiceTest, ConvergesAfterFailuresAtRandomStepsOfMoves) {
   simulation::Random& random = simulation_.GetRandom();

@@ -64,17 +64,20 @@ Duration GetCertainWaitEnd(const Acquisition& waiter) {
   return std::min({end, waiter.cancel_time, expiry});
 }
 
-// A lock request without a timeout waits only behind I/O, and is then granted unless a recovery
-// restarts it. A read or write can wait behind such a request, whose grant then refuses it.
-bool CanWaitBeforeRefusal(const Acquisition& entry) {
-  return entry.timeout != Duration::zero() || IsTransfer(entry) ||
-         (IsLock(entry) && entry.answer_generation > entry.request_generation);
+// A request without a timeout can be delayed behind I/O and then refused: a lock request if a
+// recovery restarts it, a read or write by the grant of a delayed lock. Meanwhile it can make a
+// later waiter time out, but it never justifies an immediate refusal.
+bool CanRefusedRequestAffect(const Acquisition& refused, const Acquisition& request) {
+  if (refused.timeout != Duration::zero()) return true;
+  const bool is_restarted =
+      IsLock(refused) && refused.answer_generation > refused.request_generation;
+  return request.timeout != Duration::zero() && (is_restarted || IsTransfer(refused));
 }
 
 // Returns true if `other` may have been granted or waiting at some time during `request`.
 bool IsPossiblyPresent(const Acquisition& other, const Acquisition& request) {
   if (other.request_time > request.answer_time) return false;
-  if (IsRefused(other) && !CanWaitBeforeRefusal(other)) return false;
+  if (IsRefused(other) && !CanRefusedRequestAffect(other, request)) return false;
   const SessionHistory& session = *other.session;
   if (session.death_generation && request.request_generation >= session.death_generation)
     return false;

@@ -70,6 +70,18 @@ TEST_F(LockHistoryTest, DetectsRefusalCausedByDeadNode) {
   ExpectViolation("refusal without a cause");
 }
 
+TEST_F(LockHistoryTest, DetectsImmediateRefusalCausedByRefusedRequest) {
+  AddRequest(kExclusiveLock, 0s).offset = 1;
+  Acquisition& restarted = AddRequest(kExclusiveLock, 2s, Status::kLockNotGranted);
+  restarted.length = 2;
+  restarted.answer_generation = Generation{1};
+  Acquisition& refusal = AddRequest(kExclusiveLock, 2s, Status::kLockNotGranted);
+  refusal.timeout = 1s;
+  ExpectValid();
+  refusal.timeout = 0s;
+  ExpectViolation("refusal without a cause");
+}
+
 TEST_F(LockHistoryTest, DetectsEarlyTimeout) {
   AddRequest(kExclusiveLock, 0s);
   Acquisition& refusal = AddRequest(kExclusiveLock, 2s, Status::kLockNotGranted);

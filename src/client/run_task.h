@@ -13,12 +13,13 @@ namespace godwit::client {
 template <typename Value>
 Value RunTask(platform::EventLoop& loop, Task<Value> task) {
   std::optional<Value> result;
-  const auto store_result = [&]() -> Task<> {
-    result.emplace(co_await task);
+  // The task is a parameter because GCC 12 tries to copy an awaitable that a lambda has captured.
+  const auto store_result = [&](Task<Value> awaited_task) -> Task<> {
+    result.emplace(co_await awaited_task);
     loop.Stop();
   };
   TaskScope scope;
-  scope.Spawn(store_result());
+  scope.Spawn(store_result(std::move(task)));
   loop.Run();
   return std::move(*result);
 }

@@ -1,0 +1,12 @@
+# find_package(godwit) defines the target godwit::client.
+include(CMakeFindDependencyMacro)
+find_dependency(absl)
+find_dependency(Boost 1.81)
+find_dependency(fmt)
+find_dependency(OpenSSL 3)
+find_dependency(Protobuf)
+find_dependency(spdlog)
+find_dependency(Threads)
+find_dependency(tl-expected)
+find_dependency(tomlplusplus)
+include(${CMAKE_CURRENT_LIST_DIR}/godwit-targets.cmake)

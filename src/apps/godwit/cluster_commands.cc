@@ -80,7 +80,7 @@ CommandResult CreateCluster(const Arguments& arguments) {
         "1. Create {1}/cluster and {1}/data on the shared storage.\n"
         "2. Copy the files of {0}/nodes/ID to /etc/godwit on each host.\n"
         "3. On one host, run: godwitd --config /etc/godwit/godwitd.toml --create-cluster\n"
-        "4. On each host, run under a supervisor: godwitd --config /etc/godwit/godwitd.toml\n"
+        "4. On each host, run: systemctl enable --now godwitd\n"
         "5. Check with: godwit --config {0}/client.toml status\n",
         EscapeText(arguments.directory), EscapeText(arguments.storage_directory));
   });

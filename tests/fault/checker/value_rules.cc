@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -111,21 +112,21 @@ void CheckValues(const CheckContext& context, std::span<const OperationIndex> in
 
   // By handle: the answer time of its next flush or close, or kNever if that failed.
   boost::unordered_flat_map<OperationIndex, Time> sync_times;
-  for (auto index = indices.rbegin(); index != indices.rend(); ++index) {
-    const Operation& operation = operations[*index];
+  for (const OperationIndex index : std::views::reverse(indices)) {
+    const Operation& operation = operations[index];
     Time save_time = operation.IsSuccessful() ? operation.receive_time : kNever;
     if (!operation.MayHaveEffect()) continue;
     if (operation.kind == OperationKind::kFlush || operation.kind == OperationKind::kClose) {
       sync_times[operation.open_index] = save_time;
     } else if (operation.kind == OperationKind::kGet && operation.IsSuccessful()) {
-      get_register(operation).AddDatabaseRead(*index);
+      get_register(operation).AddDatabaseRead(index);
     } else if (IsWrite(operation)) {
       if (operation.kind == OperationKind::kWrite &&
           !operations[operation.open_index].is_write_through) {
         save_time =
             std::max(save_time, sync_times.try_emplace(operation.open_index, kNever).first->second);
       }
-      get_register(operation).AddWrite(*index, save_time);
+      get_register(operation).AddWrite(index, save_time);
     }
   }
   for (auto& [slot, checker] : registers) checker.BuildIndex();

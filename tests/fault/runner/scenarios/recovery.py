@@ -3,8 +3,12 @@
 import signal
 import time
 
+from ..load import LoadSize
 from ..programs import wait_until
 from ..scenario import register_scenario
+
+# At any time, some clients hold ranges of each counter file and others wait.
+QUEUING_LOAD = LoadSize(session_count=42, object_count=2, think_time_ms=5)
 
 RECOVERY_EVENTS = [f"recovery.{step}" for step in ("freeze", "select", "merge", "queue", "thaw")]
 
@@ -81,7 +85,7 @@ def kill_joining_node(experiment):
 )
 def kill_master_in_transaction(experiment):
     """The master is killed after each step of a persistent transaction."""
-    for step in ("prepared", "appended", "applied"):
+    for step in ("prepared", "appended", "applied") * 3:
         master = experiment.cluster.get_master()
         fail_at_event(experiment, master, signal.SIGKILL, f"persistent.group_{step}")
 
@@ -97,18 +101,21 @@ def kill_node_in_migration(experiment):
     "pinned-data-master-killed",
     is_quick=True,
     node_count=4,
+    load_size=QUEUING_LOAD,
     settings=("records.migration=adaptive",),
 )
 @register_scenario(
     "defect-reordered-waiters",
     is_quick=True,
     node_count=4,
+    load_size=QUEUING_LOAD,
     defect="reordered-waiters",
     expected_rule="waiter_overtaken",
 )
 @register_scenario(
     "defect-dropped-claim",
     is_quick=True,
+    load_size=QUEUING_LOAD,
     defect="dropped-claim",
     expected_rule="conflicting_grants",
 )

@@ -30,6 +30,12 @@ void AddressService::HandleMessage(NodeId sender, const proto::AddressesMessage&
   }
 }
 
+void AddressService::AddAddress(const std::string& address, NodeId home) {
+  options_.home_nodes.emplace(address, home);
+  // Other members may not know the address yet. They all do once its home node can join.
+  assigner_.AwaitNode(home);
+}
+
 std::vector<std::string> AddressService::ListAddresses(NodeId node) const {
   std::vector<std::string> addresses;
   for (const auto& [address, holder] : holder_.GetAssignment()) {

@@ -23,6 +23,8 @@ class AddressService {
   void HandleThaw() { holder_.RequestPoll(); }
   void HandleMessage(NodeId sender, const proto::AddressesMessage& message);
 
+  void AddAddress(const std::string& address, NodeId home);
+
   // Returns the addresses assigned to `node`, as far as this node knows.
   std::vector<std::string> ListAddresses(NodeId node) const;
   const std::map<std::string, NodeId>& GetHomeNodes() const { return options_.home_nodes; }
@@ -36,7 +38,7 @@ class AddressService {
   }
 
  private:
-  const Options options_;
+  Options options_;
   PeerSender<proto::AddressesMessage> send_;
   Holder holder_;
   Assigner assigner_;

@@ -51,6 +51,7 @@ void Assigner::HandleView(const cluster_log::View& view) {
   }
   for (const Member member : view.members) {
     awaited_nodes_.erase(member.id);
+    added_nodes_.erase(member.id);
     if (!view_.HasMember(member)) reports_.erase(member.id);
   }
   view_ = view;
@@ -150,7 +151,7 @@ Placements Assigner::PlanMoves() const {
       const bool is_pinned =
           report == nullptr || std::ranges::count(report->used_addresses(), address) > 0;
       placements[address] = {home, holder->id, is_pinned};
-    } else if (!awaited_nodes_.contains(home)) {
+    } else if (!awaited_nodes_.contains(home) && !added_nodes_.contains(home)) {
       placements[address] = {home};
     }
   }

@@ -25,6 +25,9 @@ class Assigner {
   void HandleView(const cluster_log::View& view);
   void HandleReport(NodeId sender, const proto::AddressReport& report);
 
+  // Leaves the addresses of an added node unassigned until it joins.
+  void AwaitNode(NodeId home) { added_nodes_.insert(home); }
+
   // Returns false while this node is the master and may have an address to move.
   bool IsIdle() const;
 
@@ -50,6 +53,7 @@ class Assigner {
   std::map<NodeId, proto::AddressReport> reports_;
   std::set<NodeId> requested_nodes_;  // Sent a release request for `state_`.
   std::set<NodeId> awaited_nodes_;    // Home nodes that have not joined since a cold start.
+  std::set<NodeId> added_nodes_;      // Home nodes that have not joined since they were added.
   Time cold_start_deadline_;
   membership::PollTimer poll_timer_;
   TaskScope tasks_;

@@ -34,6 +34,10 @@ class HandoverService final : public addresses::Clients, public sessions::Locato
   void HandleThaw();
   void HandleMessage(NodeId sender, const Message& message);
 
+  void AddNode(NodeId id, const std::string& client_address) {
+    context_.client_addresses[id] = client_address;
+  }
+
   // An unhealthy node drains itself, unless no member is enabled and healthy.
   void SetHealthy(bool is_healthy);
 

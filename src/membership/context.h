@@ -81,7 +81,7 @@ struct Context : Environment {
     storage.Submit([file](FileSystem& file_system) { file_system.CloseFile(file); }, [] {});
   }
 
-  const Options options;
+  Options options;
   const ProcessIdentity identity;
   Storage& storage;
   DatagramTransport& transport;

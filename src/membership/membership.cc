@@ -45,6 +45,11 @@ Membership::Membership(Environment environment, Options options, Storage& storag
 
 void Membership::Start() { tasks_.Spawn(RegisterAndJoin()); }
 
+void Membership::AddNode(NodeId id) {
+  std::vector<NodeId>& ids = context_.options.node_ids;
+  ids.insert(std::ranges::upper_bound(ids, id), id);
+}
+
 void Membership::HandleConnectionLoss(NodeId peer) {
   monitor_.ExpectDeath(peer);
   admission_.RemoveApplicant(peer);

@@ -45,6 +45,9 @@ class Membership {
   // Starts to join the cluster.
   void Start();
 
+  // Extends Options::node_ids.
+  void AddNode(NodeId id);
+
   // A hint that a connection to `peer` closed: looks for proof of its death at short intervals.
   void HandleConnectionLoss(NodeId peer);
 

@@ -25,6 +25,8 @@ class ClusterAdministration {
         addresses_(addresses),
         smb_(std::move(smb)) {}
 
+  void SetSmbAddress(NodeId id, const std::string& address) { smb_.fixed_addresses[id] = address; }
+
   Task<sessions::AdminResult> GetClusterStatus();
   Task<sessions::AdminResult> ConfirmDeath(std::uint32_t node_id);
   // Completes when a view has the mode; the moves follow.

@@ -68,6 +68,15 @@ Statistics Node::GetStatistics() {
           .address_count = addresses_.ListAddresses(environment_.self.id).size()};
 }
 
+void Node::AddNode(NodeId id, const Options& options) {
+  control_loop_.environment.scheduler.Post([this, id] { membership_.AddNode(id); });
+  for (const auto& [address, home] : options.addresses.home_nodes) {
+    if (home == id) addresses_.AddAddress(address, home);
+  }
+  handover_.AddNode(id, options.client_addresses.at(id));
+  if (options.smb.port) administration_.SetSmbAddress(id, options.smb.fixed_addresses.at(id));
+}
+
 void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);

@@ -71,6 +71,9 @@ class Node {
   sessions::SessionManager& GetSessionManager() { return sessions_; }
   identity::IdentityService& GetIdentityService() { return identities_; }
 
+  // Makes a new node known, as `options` describes it, so that it can join.
+  void AddNode(NodeId id, const Options& options);
+
   // See HandoverService.
   void SetHealthy(bool is_healthy) { handover_.SetHealthy(is_healthy); }
   void PrepareToStop(Callback completion) { handover_.PrepareToStop(std::move(completion)); }

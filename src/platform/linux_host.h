@@ -30,6 +30,10 @@ class LinuxHost final : public membership::Host {
   // `loop` is the control loop, and `lease_guard` that of the record loop's storage.
   LinuxHost(HostOptions options, EventLoop& loop, const LeaseGuard& lease_guard, AsyncLog& log);
 
+  void SetFenceParameters(NodeId target, std::map<std::string, std::string> parameters) {
+    options_.fence_parameters[target] = std::move(parameters);
+  }
+
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
   void ArmKillTimer(Time deadline) override;
   bool HasWriteInFlight() const override { return lease_guard_.HasWriteInFlight(); }

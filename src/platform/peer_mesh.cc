@@ -178,6 +178,11 @@ Result<void, std::string> PeerMesh::Start() {
   return {};
 }
 
+void PeerMesh::AddPeer(NodeId peer, const Endpoint& endpoint) {
+  options_.endpoints.emplace(peer, endpoint);
+  if (peer < environment_.self.id) ConnectToPeer(peer);
+}
+
 Connection* PeerMesh::FindConnection(NodeId peer) const {
   const auto entry = established_links_.find(peer);
   return entry == established_links_.end() ? nullptr : entry->second->GetConnection();

@@ -43,6 +43,9 @@ class PeerMesh {
 
   const std::map<NodeId, Endpoint>& GetEndpoints() const { return options_.endpoints; }
 
+  // Requires: Start has run, and `peer` is new.
+  void AddPeer(NodeId peer, const Endpoint& endpoint);
+
   // Both return null while there is no connection. The pointer is valid in the current callback.
   Connection* FindConnection(NodeId peer) const;
   Connection* FindConnection(Member peer) const;

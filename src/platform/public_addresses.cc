@@ -55,13 +55,14 @@ InterfaceBackend::InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry
 
 Task<Result<void, std::string>> InterfaceBackend::HoldAddress(const std::string& address,
                                                               Time expiry) {
+  const InterfaceAddress& configured = addresses_.at(address);
   bool has_expired = false;
   const auto added = co_await storage_.Run([&](FileSystem&) -> Result<void, std::string> {
     const auto lifetime =
         std::chrono::floor<std::chrono::seconds>(expiry + kLifetimeRounding - ReadBootClock());
     has_expired = lifetime <= 0s;
     if (has_expired) return {};
-    return AddInterfaceAddress(addresses_.at(address), lifetime);
+    return AddInterfaceAddress(configured, lifetime);
   });
   if (!added || has_expired) co_return added;
   co_return co_await ListeningBackend::HoldAddress(address, expiry);
@@ -69,15 +70,16 @@ Task<Result<void, std::string>> InterfaceBackend::HoldAddress(const std::string&
 
 Task<> InterfaceBackend::ReleaseAddress(const std::string& address) {
   co_await ListeningBackend::ReleaseAddress(address);
-  const auto removed = co_await storage_.Run(
-      [&](FileSystem&) { return RemoveInterfaceAddress(addresses_.at(address)); });
+  const InterfaceAddress& configured = addresses_.at(address);
+  const auto removed =
+      co_await storage_.Run([&](FileSystem&) { return RemoveInterfaceAddress(configured); });
   if (!removed) logger_.warn("{}; it remains until its lifetime ends", removed.error());
 }
 
 Task<> InterfaceBackend::AnnounceAddress(const std::string& address,
                                          const addresses::TcpConnections& old_connections) {
+  const InterfaceAddress& announced = addresses_.at(address);
   const auto sent = co_await storage_.Run([&](FileSystem&) {
-    const InterfaceAddress& announced = addresses_.at(address);
     return AnnounceToNeighbors(announced).and_then(
         [&] { return SendTickleAcks(announced.address, old_connections); });
   });

@@ -25,6 +25,9 @@ class ListeningBackend : public addresses::Backend {
   // Accepts clients at `port` of every held address. Requires: no address is held yet.
   void AddPort(std::uint16_t port, Listener::AcceptHandler handler);
 
+  // Makes the public addresses of added nodes known. Listening needs no such preparation.
+  virtual void AddAddresses(const std::map<std::string, InterfaceAddress>& /*addresses*/) {}
+
   // `observer` runs when this node starts or stops accepting clients at an address.
   using Observer = Function<void(const std::string& address, bool is_held)>;
   void SetObserver(Observer observer) { observer_ = std::move(observer); }
@@ -54,6 +57,9 @@ class InterfaceBackend final : public ListeningBackend {
   InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry, Storage& storage,
                    spdlog::logger& logger, std::map<std::string, InterfaceAddress> addresses);
 
+  void AddAddresses(const std::map<std::string, InterfaceAddress>& addresses) override {
+    addresses_.insert(addresses.begin(), addresses.end());
+  }
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
@@ -63,7 +69,7 @@ class InterfaceBackend final : public ListeningBackend {
  private:
   Storage& storage_;
   spdlog::logger& logger_;
-  const std::map<std::string, InterfaceAddress> addresses_;
+  std::map<std::string, InterfaceAddress> addresses_;  // Jobs use only references to its values.
 };
 
 }  // namespace godwit::platform

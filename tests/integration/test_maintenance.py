@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import godwit
-from local_cluster import get_program_path, wait_until
+from local_cluster import get_program_path, run_program, wait_until
 
 RANGE = (0, 10)
 
@@ -202,6 +202,39 @@ def test_excluded_node_stays_out_until_it_is_enabled(fresh_cluster, connect, com
     fresh_cluster.run_cli("node", "enable", 1)
     wait_until(lambda: 1 in fresh_cluster.get_active_node_ids())
     assert get_node_id(connect(fresh_cluster, 1)) == 1
+
+
+def test_added_node_joins_without_a_restart(fresh_cluster, connect):
+    def add_node(host, **options):
+        return run_program("godwit", "cluster", "add-node", "--dir", fresh_cluster.directory,
+                           "--host", host, "--public-address", f"{subnet}.104/8", **options)
+
+    handle = open_file(connect(fresh_cluster, 1), share_mode="")
+    pids = [node["pid"] for node in fresh_cluster.get_status()["nodes"]]
+    subnet = fresh_cluster.get_node_status(0)["smb_address"].rpartition(".")[0]
+    assert add_node(f"{subnet}.1", check=False).returncode == 2  # Node 0 has this address.
+    add_node(f"{subnet}.4")
+    fresh_cluster.start_node(3)
+
+    assert [node["pid"] for node in fresh_cluster.get_status()["nodes"]][:3] == pids
+    with pytest.raises(godwit.SharingViolation):
+        open_file(connect(fresh_cluster, 3))
+    assert "[[nodes]]" not in fresh_cluster.run_cli("doctor", check=False).stdout
+    for node_id in range(3):
+        drain_node(fresh_cluster, node_id)
+    assert len(fresh_cluster.get_node_status(3)["public_addresses"]) == 4
+    fresh_cluster.run_cli("node", "enable", 0)
+    fresh_cluster.terminate_node(3)
+    assert f"{subnet}.104" in fresh_cluster.get_node_status(0)["public_addresses"]
+    handle.write(0, b"data")
+
+
+def test_node_on_another_host_stops_without_being_fenced(start_cluster):
+    settings = ["cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+                *(f"{node_id}:testing.host_id=host-{node_id}" for node_id in range(3))]
+    cluster = start_cluster(arguments=[f"--set={setting}" for setting in settings])
+    cluster.terminate_node(1)
+    wait_until(lambda: cluster.get_node_status(1)["state"] == "down")
 
 
 @pytest.mark.timeout(400)

@@ -21,6 +21,8 @@ struct Arguments {
   std::vector<std::string> hosts;
   std::vector<std::string> public_addresses;
   std::string storage_directory;
+  std::string added_host;
+  std::string added_public_address;
 };
 
 CommandResult StartCluster(const Arguments& arguments) {
@@ -86,6 +88,21 @@ CommandResult CreateCluster(const Arguments& arguments) {
   });
 }
 
+CommandResult ExtendCluster(const Arguments& arguments) {
+  return AddNode(arguments.GetLayout(), arguments.added_host, arguments.added_public_address,
+                 arguments.options.setting_overrides)
+      .map([&](NodeId id) {
+        fmt::print(
+            "Node {1} is configured. For a cluster on this host, run:\n"
+            "  godwit cluster start-node {1} --dir {0}\n"
+            "For a cluster on several hosts:\n"
+            "1. Copy the files of {0}/nodes/ID to /etc/godwit on each host.\n"
+            "2. Send SIGHUP to each running godwitd.\n"
+            "3. Start godwitd on the new host.\n",
+            EscapeText(arguments.directory), id);
+      });
+}
+
 Arguments& SetClusterAction(Command command, CommandResult (*run)(const Arguments&)) {
   Arguments& arguments = command.SetLocalAction(run);
   command.AddRequired("--dir DIRECTORY", arguments.directory, "The cluster's directory");
@@ -117,6 +134,17 @@ void AddCreateCommand(Command cluster) {
   command.AddOption("--set [ID:]KEY=VALUE", arguments.options.setting_overrides, kSetDescription);
 }
 
+void AddExtendCommand(Command cluster) {
+  Command command = cluster.AddCommand(
+      "add-node", "Generate the certificate and configuration of a further node",
+      "godwit cluster add-node --dir office --host 10.0.0.12 --public-address 10.0.0.112/24");
+  Arguments& arguments = SetClusterAction(command, ExtendCluster);
+  command.AddRequired("--host ADDRESS", arguments.added_host, "The node's IP address");
+  command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.added_public_address,
+                    "The address that fails over from the node");
+  command.AddOption("--set [ID:]KEY=VALUE", arguments.options.setting_overrides, kSetDescription);
+}
+
 }  // namespace
 
 void AddClusterCommands(Command root) {
@@ -129,6 +157,7 @@ void AddClusterCommands(Command root) {
                                           "godwit cluster start-node 2 --dir /tmp/demo");
   start_node.AddRequired("ID", SetClusterAction(start_node, StartNode).node_id, "The node");
   AddCreateCommand(cluster);
+  AddExtendCommand(cluster);
 }
 
 }  // namespace godwit::cli

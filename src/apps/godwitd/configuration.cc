@@ -77,6 +77,7 @@ void ReadNodes(const Setting& nodes, Configuration& configuration) {
     configuration.peer_endpoints[id] = read_endpoint(node["peer_address"]);
     configuration.control_endpoints[id] = read_endpoint(node["control_address"]);
     configuration.client_endpoints[id] = read_endpoint(node["client_address"]);
+    configuration.node.client_addresses[id] = configuration.client_endpoints[id].ToString();
     for (const auto& [key, value] : node["fence_parameters"].GetEntries()) {
       configuration.host.fence_parameters[id][key] = value.GetString();
     }
@@ -206,6 +207,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   const Setting root = file->GetRoot();
 
   Configuration configuration;
+  configuration.path = absolute(path);
   configuration.node_id = ReadNodeId(root["node_id"]);
   configuration.state_directory = root["state_directory"].GetPath();
   if (const Setting level = root["log_level"]; level.IsPresent()) {

@@ -38,6 +38,7 @@ inline constexpr std::initializer_list<std::string_view> kSelectionModeNames = {
 
 // One node's configuration file; see docs/configuration.md. Paths are absolute.
 struct Configuration {
+  std::filesystem::path path;
   NodeId node_id{};
   std::filesystem::path state_directory;
   spdlog::level::level_enum log_level = spdlog::level::info;

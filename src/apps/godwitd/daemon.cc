@@ -45,9 +45,6 @@ node::Options GetNodeOptions(const Configuration& configuration, const NodeCrede
     }
   }
   options.membership.cluster_directory = ResolveSymbolicLinks(options.membership.cluster_directory);
-  for (const auto& [id, endpoint] : configuration.client_endpoints) {
-    options.client_addresses[id] = endpoint.ToString();
-  }
   return options;
 }
 
@@ -115,7 +112,9 @@ class Daemon {
                                     &node_.GetIdentityService()),
                     GetSmbOptions(configuration, budget)),
         smb_port_(configuration.node.smb.port),
-        client_endpoint_(configuration.client_endpoints.at(self_.id)) {}
+        client_endpoint_(configuration.client_endpoints.at(self_.id)),
+        configuration_path_(configuration.path),
+        node_ids_(configuration.node.membership.node_ids) {}
 
   [[noreturn]] void Run() {
     InstrumentEventLoops(control_.environment, record_.environment);
@@ -169,7 +168,8 @@ class Daemon {
   }
 
   void HandleSignals() {
-    const int signal_number = WaitForSignal();
+    int signal_number = 0;
+    while ((signal_number = WaitForSignal()) == SIGHUP) LoadNewNodes();
     log_.GetLogger().info("stopping: signal=SIG{}", sigabbrev_np(signal_number));
     if (signal_number == SIGTERM) {
       // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
@@ -179,6 +179,29 @@ class Daemon {
       log_.GetLogger().warn("the handover is incomplete, so the remaining sessions are lost");
     }
     ExitNormally();
+  }
+
+  void LoadNewNodes() {
+    auto reloaded = ReadConfiguration(configuration_path_);
+    if (!reloaded) return log_.GetLogger().error("cannot reload: {:?}", reloaded.error());
+    for (const NodeId id : reloaded->node.membership.node_ids) {
+      if (std::ranges::count(node_ids_, id) > 0) continue;
+      node_ids_.push_back(id);
+      // The node can join once the control loop answers it, so that loop is last.
+      record_.events.Post([this, id, configuration = *reloaded]() mutable {
+        reliable_transport_.AddPeer(id, configuration.peer_endpoints.at(id));
+        address_backend_->AddAddresses(configuration.interface_addresses);
+        node_.AddNode(id, configuration.node);
+        monitoring_.AddNode(id, configuration);
+        control_.events.Post([this, id, parameters = configuration.host.fence_parameters[id],
+                              endpoint = configuration.control_endpoints.at(id)] {
+          host_.SetFenceParameters(id, parameters);
+          datagram_transport_.AddPeer(id, endpoint);
+        });
+      });
+    }
+    log_.GetLogger().info("reloaded [[nodes]]: node_count={}; other changes need a restart",
+                          node_ids_.size());
   }
 
   // Proves this incarnation's death in advance, so that peers on other hosts neither wait for its
@@ -214,6 +237,8 @@ class Daemon {
   frontend::smb::Server smb_server_;
   const std::optional<std::uint16_t> smb_port_;
   const platform::Endpoint client_endpoint_;
+  const std::filesystem::path configuration_path_;
+  std::vector<NodeId> node_ids_;  // Belongs to the signal thread.
 };
 
 }  // namespace

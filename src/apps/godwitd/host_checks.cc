@@ -19,6 +19,11 @@ constexpr std::chrono::days kMinCertificateLifetime{30};
 constexpr std::size_t kMinDescriptorLimit = 4096;
 constexpr std::size_t kMaxConnectionUsagePercent = 80;
 
+constexpr char kNodeListKey[] = "the list of [[nodes]]";
+constexpr char kFenceParametersKey[] = "nodes.fence_parameters";
+
+std::string GetNodeKey(NodeId id) { return fmt::format("the [[nodes]] entry of node {}", id); }
+
 std::string GetName(std::span<const std::string_view> names, auto enumerator) {
   return std::string(names[ToInteger(enumerator)]);
 }
@@ -45,7 +50,7 @@ std::map<std::string, std::string> ListSharedSettings(const Configuration& confi
   std::error_code ignored_error;
   std::map<std::string, std::string> settings = {
       {"the program version", GODWIT_VERSION},
-      {"the list of [[nodes]]", fmt::to_string(fmt::join(node.membership.node_ids, ","))},
+      {kNodeListKey, fmt::to_string(fmt::join(node.membership.node_ids, ","))},
       {"cluster.directory",
        std::filesystem::weakly_canonical(node.membership.cluster_directory, ignored_error)},
       {"cluster.secret_file", compute_digest("")},
@@ -56,11 +61,11 @@ std::map<std::string, std::string> ListSharedSettings(const Configuration& confi
       {"smb.signing", configuration.smb.requires_signing ? "required" : "optional"},
       {"smb.encryption", configuration.smb.requires_encryption ? "required" : "optional"}};
   for (const NodeId id : node.membership.node_ids) {
-    settings[fmt::format("the [[nodes]] entry of node {}", id)] = DescribeNode(configuration, id);
+    settings[GetNodeKey(id)] = DescribeNode(configuration, id);
   }
   if (const platform::HostOptions& host = configuration.host; !host.fence_agent.empty()) {
     settings["cluster.fence_agent"] = compute_digest(host.fence_agent);
-    settings["nodes.fence_parameters"] = compute_digest(host.fence_parameters);
+    settings[kFenceParametersKey] = compute_digest(host.fence_parameters);
   }
   return settings;
 }
@@ -81,9 +86,22 @@ HostChecks::HostChecks(const Configuration& configuration, DescriptorBudget budg
   }
 }
 
+void HostChecks::AddNode(NodeId id, const Configuration& reloaded,
+                         identity::Cryptography& cryptography) {
+  const std::lock_guard lock(settings_mutex_);
+  for (const auto& [key, value] : ListSharedSettings(reloaded, cryptography)) {
+    if (key == kNodeListKey || key == kFenceParametersKey || key == GetNodeKey(id)) {
+      shared_settings_[key] = value;
+    }
+  }
+}
+
 proto::NodeDiagnosis HostChecks::DiagnoseHost(std::size_t connection_count) const {
   proto::NodeDiagnosis diagnosis;
-  diagnosis.mutable_settings()->insert(shared_settings_.begin(), shared_settings_.end());
+  {
+    const std::lock_guard lock(settings_mutex_);
+    diagnosis.mutable_settings()->insert(shared_settings_.begin(), shared_settings_.end());
+  }
   CheckFencing(diagnosis);
   CheckCertificates(diagnosis);
   CheckDescriptors(connection_count, diagnosis);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <string>
 
 #include "apps/godwitd/configuration.h"
@@ -19,6 +20,9 @@ class HostChecks {
   // Blocks. Thread-safe.
   proto::NodeDiagnosis DiagnoseHost(std::size_t connection_count) const;
 
+  // Takes the settings that a new node changes from `reloaded`. Thread-safe.
+  void AddNode(NodeId id, const Configuration& reloaded, identity::Cryptography& cryptography);
+
   // By configuration key.
   const std::map<std::string, WallTime>& GetExpiryTimes() const { return expiry_times_; }
 
@@ -29,7 +33,8 @@ class HostChecks {
 
   const Configuration& configuration_;
   const DescriptorBudget budget_;
-  const std::map<std::string, std::string> shared_settings_;
+  mutable std::mutex settings_mutex_;
+  std::map<std::string, std::string> shared_settings_;
   std::map<std::string, WallTime> expiry_times_;
 };
 

@@ -33,6 +33,9 @@ class Monitoring {
   // These belong to the record loop.
   Hooks& GetHooks() { return hooks_; }
   Task<proto::NodeDiagnosis> DiagnoseHost();
+  void AddNode(NodeId id, const Configuration& reloaded) {
+    host_checks_.AddNode(id, reloaded, sources_.cryptography);
+  }
 
  private:
   HttpResponse ServePath(std::string_view path) const;
@@ -41,7 +44,7 @@ class Monitoring {
   std::string_view GetHealthState() const;
 
   const Sources sources_;
-  const HostChecks host_checks_;
+  HostChecks host_checks_;
   Hooks hooks_;
   HttpServer server_;
 };

@@ -24,9 +24,10 @@ constexpr std::size_t kFixedDescriptorCount = 128;
 constexpr std::size_t kDescriptorCountPerNode = 6;
 constexpr std::size_t kDescriptorCountPerJob = 3;
 
-sigset_t GetStopSignals() {
+sigset_t GetHandledSignals() {
   sigset_t signals;
   sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
   return signals;
@@ -65,8 +66,8 @@ std::size_t RaiseDescriptorLimit() {
 }
 
 void ConfigureProcess() {
-  const sigset_t stop_signals = GetStopSignals();
-  sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+  const sigset_t handled_signals = GetHandledSignals();
+  sigprocmask(SIG_BLOCK, &handled_signals, nullptr);
   // The failed write reports these conditions.
   signal(SIGPIPE, SIG_IGN);
   signal(SIGXFSZ, SIG_IGN);
@@ -78,7 +79,7 @@ void ConfigureProcess() {
 }
 
 int WaitForSignal() {
-  const sigset_t signals = GetStopSignals();
+  const sigset_t signals = GetHandledSignals();
   int signal_number = 0;
   sigwait(&signals, &signal_number);
   return signal_number;

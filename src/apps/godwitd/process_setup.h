@@ -28,7 +28,7 @@ std::size_t RaiseDescriptorLimit();
 // Sets the signal handling, umask and allocator options. Requires: the process has one thread.
 void ConfigureProcess();
 
-// Blocks until SIGINT or SIGTERM arrives, and returns it. Requires: ConfigureProcess ran.
+// Blocks until SIGHUP, SIGINT or SIGTERM arrives, and returns it. Requires: ConfigureProcess ran.
 int WaitForSignal();
 
 // Blocks until SIGINT arrives or `timeout` has passed. Other signals stay pending.

@@ -87,7 +87,7 @@ void ClientConnection::HandleDetached() {
 void ClientConnection::HandleMoved(const std::string& /*server_address*/) {
   cluster_.RecordEvent("client.session_moved", daemon_->GetId());
   server_tasks_.Spawn(FollowSession(
-      simulation_.GetRandom().DrawOneOf<Duration>({1ms, 1ms, 300ms, kResumeTimeout})));
+      simulation_.GetRandom().DrawOneOf<Duration>({1ms, 1ms, 300ms, kResumeTimeout + 2s})));
 }
 
 // The connection outlives an eviction, so that a node that resumes can be caught answering.

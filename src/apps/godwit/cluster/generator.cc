@@ -29,19 +29,15 @@ struct Credentials {
   std::string cluster_secret = boost::algorithm::hex_lower(platform::GenerateRandomBytes(32));
 };
 
+// Creates the array if `table` lacks it.
+toml::array& GetArray(toml::table& table, std::string_view key) {
+  if (!table[key].is_array()) table.insert_or_assign(key, toml::array());
+  return *table[key].as_array();
+}
+
 toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId id) {
-  toml::array nodes;
-  for (const NodeDefinition& node : definition.nodes) {
-    nodes.push_back(toml::table{
-        {"id", std::ssize(nodes)},
-        {"peer_address", node.peer_address.ToString()},
-        {"control_address", node.control_address.ToString()},
-        {"client_address", node.client_address.ToString()},
-        {"public_addresses",
-         node.public_address.empty() ? toml::array() : toml::array(node.public_address)}});
-  }
   const std::filesystem::path& storage = definition.storage_directory;
-  return toml::table{
+  toml::table configuration{
       {"node_id", ToInteger(id)},
       {"state_directory", definition.state_directory.string()},
       {"cluster",
@@ -55,25 +51,30 @@ toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId i
       {"bootstrap", toml::table{{"administrator", kAdministrator},
                                 {"password_file", kPasswordFile},
                                 {"shares", toml::table{{"data", (storage / "data").string()}}}}},
-      {"smb", toml::table{{"port", definition.nodes.front().client_address.GetPort() + 1}}},
-      {"nodes", nodes}};
+      {"smb", toml::table{{"port", definition.nodes.front().client_address.GetPort() + 1}}}};
+  for (std::size_t index = 0; index < definition.nodes.size(); ++index) {
+    AppendNodeTable(static_cast<NodeId>(index), definition.nodes[index], configuration);
+  }
+  return configuration;
+}
+
+void AppendClientAddresses(NodeId id, const NodeDefinition& node, toml::table& configuration) {
+  GetArray(configuration, "nodes")
+      .push_back(toml::table{{"id", ToInteger(id)}, {"address", node.client_address.ToString()}});
+  toml::array& public_addresses = GetArray(configuration, "public_addresses");
+  if (const auto endpoint = node.GetPublicEndpoint())
+    public_addresses.push_back(endpoint->ToString());
 }
 
 toml::table BuildClientConfiguration(const ClusterDefinition& definition,
                                      const Credentials& credentials) {
-  toml::array nodes;
-  toml::array public_addresses;
-  for (const NodeDefinition& node : definition.nodes) {
-    nodes.push_back(
-        toml::table{{"id", std::ssize(nodes)}, {"address", node.client_address.ToString()}});
-    if (const auto endpoint = node.GetPublicEndpoint())
-      public_addresses.push_back(endpoint->ToString());
+  toml::table configuration{{"user", kAdministrator},
+                            {"password", credentials.password},
+                            {"ca_file", kAuthorityCertificate}};
+  for (std::size_t index = 0; index < definition.nodes.size(); ++index) {
+    AppendClientAddresses(static_cast<NodeId>(index), definition.nodes[index], configuration);
   }
-  return toml::table{{"user", kAdministrator},
-                     {"password", credentials.password},
-                     {"ca_file", kAuthorityCertificate},
-                     {"public_addresses", public_addresses},
-                     {"nodes", nodes}};
+  return configuration;
 }
 
 CommandResult WriteNodeFiles(const ClusterLayout& layout, NodeId id, const Credentials& credentials,
@@ -133,6 +134,41 @@ CommandResult GenerateClusterFiles(const ClusterLayout& layout,
   }
   return WritePrivateFile(layout.GetClientConfiguration(),
                           FormatToml(BuildClientConfiguration(definition, credentials)));
+}
+
+void AppendNodeTable(NodeId id, const NodeDefinition& node, toml::table& configuration) {
+  toml::array public_addresses;
+  if (!node.public_address.empty()) public_addresses.push_back(node.public_address);
+  GetArray(configuration, "nodes")
+      .push_back(toml::table{{"id", ToInteger(id)},
+                             {"peer_address", node.peer_address.ToString()},
+                             {"control_address", node.control_address.ToString()},
+                             {"client_address", node.client_address.ToString()},
+                             {"public_addresses", public_addresses}});
+}
+
+CommandResult GenerateNodeCredentials(const ClusterLayout& layout, NodeId id) {
+  const std::filesystem::path directory = layout.GetNodeDirectory(id);
+  create_directories(directory);
+  for (const char* name : {kCaFile, kPasswordFile, kSecretFile}) {
+    copy_file(layout.GetNodeDirectory(NodeId{0}) / name, directory / name,
+              std::filesystem::copy_options::overwrite_existing);
+  }
+  // An earlier attempt with an invalid argument may have left these.
+  for (const char* name : {kCertificateFile, kKeyFile}) remove(directory / name);
+  const auto created = platform::CreateNodeCertificate(
+      {layout.root / kAuthorityCertificate, layout.root / kAuthorityKey}, id,
+      {directory / kCertificateFile, directory / kKeyFile});
+  if (!created) return FailLocally(created.error());
+  return {};
+}
+
+CommandResult AddNodeToClientConfiguration(const ClusterLayout& layout, NodeId id,
+                                           const NodeDefinition& node) {
+  return ReadToml(layout.GetClientConfiguration()).and_then([&](toml::table configuration) {
+    AppendClientAddresses(id, node, configuration);
+    return WritePrivateFile(layout.GetClientConfiguration(), FormatToml(configuration));
+  });
 }
 
 }  // namespace godwit::cli

@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include <toml++/toml.h>
+
 #include "apps/godwit/cluster/layout.h"
 #include "apps/godwit/errors.h"
 #include "platform/endpoint.h"
@@ -34,5 +36,14 @@ struct ClusterDefinition {
 // with everything that its daemon reads. client.toml is last, so it marks a complete directory.
 CommandResult GenerateClusterFiles(const ClusterLayout& layout,
                                    const ClusterDefinition& definition);
+
+// Appends `node` to the `[[nodes]]` tables of a node's configuration.
+void AppendNodeTable(NodeId id, const NodeDefinition& node, toml::table& configuration);
+
+// Creates the directory of an added node, with a new certificate and node 0's secrets.
+CommandResult GenerateNodeCredentials(const ClusterLayout& layout, NodeId id);
+
+CommandResult AddNodeToClientConfiguration(const ClusterLayout& layout, NodeId id,
+                                           const NodeDefinition& node);
 
 }  // namespace godwit::cli

@@ -83,14 +83,21 @@ CommandResult CreateClusterIfAbsent(const ClusterLayout& layout, std::uint32_t n
   return RunDaemonCommand(layout.GetNodeConfiguration(NodeId{0}), "--create-cluster");
 }
 
-Result<FileReplacement, Error> PrepareConfiguration(const Path& path, NodeId id,
-                                                    const std::vector<std::string>& overrides) {
-  toml::table configuration;
-  try {
-    configuration = toml::parse_file(path.string());
-  } catch (const toml::parse_error& error) {
-    return FailUsage(fmt::format("{:?}: {}", path.string(), error.description()));
+using Configurations = std::map<NodeId, toml::table>;
+
+Result<Configurations, Error> ReadConfigurations(const ClusterLayout& layout) {
+  Configurations configurations;
+  for (const NodeId id : layout.ListNodes()) {
+    auto configuration = ReadToml(layout.GetNodeConfiguration(id));
+    if (!configuration) return Fail(configuration.error());
+    configurations.emplace(id, std::move(*configuration));
   }
+  return configurations;
+}
+
+Result<FileReplacement, Error> PrepareConfiguration(const Path& path, NodeId id,
+                                                    toml::table configuration,
+                                                    const std::vector<std::string>& overrides) {
   auto file = FileReplacement::Create(path, S_IRUSR | S_IWUSR);
   if (!file) return file;
   return ApplySettingOverrides(overrides, id, configuration)
@@ -100,12 +107,11 @@ Result<FileReplacement, Error> PrepareConfiguration(const Path& path, NodeId id,
 }
 
 // Changes no file unless the daemon accepts all of them.
-CommandResult UpdateConfigurations(const ClusterLayout& layout,
-                                   const std::vector<std::string>& overrides) {
-  if (overrides.empty()) return {};
+CommandResult WriteConfigurations(const ClusterLayout& layout, const Configurations& configurations,
+                                  const std::vector<std::string>& overrides) {
   std::vector<FileReplacement> files;
-  for (const NodeId id : layout.ListNodes()) {
-    auto file = PrepareConfiguration(layout.GetNodeConfiguration(id), id, overrides);
+  for (const auto& [id, configuration] : configurations) {
+    auto file = PrepareConfiguration(layout.GetNodeConfiguration(id), id, configuration, overrides);
     if (!file) return Fail(file.error());
     files.push_back(std::move(*file));
   }
@@ -113,6 +119,14 @@ CommandResult UpdateConfigurations(const ClusterLayout& layout,
     if (auto committed = file.Commit(); !committed) return committed;
   }
   return {};
+}
+
+CommandResult UpdateConfigurations(const ClusterLayout& layout,
+                                   const std::vector<std::string>& overrides) {
+  if (overrides.empty()) return {};
+  return ReadConfigurations(layout).and_then([&](const Configurations& configurations) {
+    return WriteConfigurations(layout, configurations, overrides);
+  });
 }
 
 CommandResult StopNodes(const ClusterLayout& layout, const std::vector<NodeId>& ids) {
@@ -255,6 +269,33 @@ CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id)
     return FailUsage(fmt::format("ID {} is invalid; expected 0 to {}", node_id, node_count - 1));
   }
   return NodeStarter(layout, {static_cast<NodeId>(node_id)}).StartNodes();
+}
+
+Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& host,
+                              const std::string& public_address,
+                              const std::vector<std::string>& overrides) {
+  auto configurations = ReadConfigurations(layout);
+  if (!configurations) return Fail(configurations.error());
+  if (configurations->empty()) return Fail(FailMissingCluster(layout).error());
+  const auto id = static_cast<NodeId>(configurations->size());
+  toml::table& own_configuration = (*configurations)[id] = configurations->at(NodeId{0});
+  own_configuration.insert_or_assign("node_id", ToInteger(id));
+
+  const auto first_peer =
+      platform::Endpoint::Parse(own_configuration["nodes"][0]["peer_address"].value_or(""));
+  auto node = NodeDefinition::Create(host, first_peer.value_or(platform::Endpoint()).GetPort());
+  if (!node) return FailUsage(fmt::format("--host {:?} is invalid; expected an IP address", host));
+  node->public_address = public_address;
+  for (auto& [other_id, configuration] : *configurations) AppendNodeTable(id, *node, configuration);
+
+  CommandResult result =
+      GenerateNodeCredentials(layout, id)
+          .and_then([&] { return WriteConfigurations(layout, *configurations, overrides); })
+          .and_then([&] { return AddNodeToClientConfiguration(layout, id, *node); });
+  for (const NodeId other_id : layout.ListNodes()) {
+    if (result) result = ReloadNode(GetLockPath(layout, other_id));
+  }
+  return result.map([id] { return id; });
 }
 
 CommandResult StopLocalCluster(const ClusterLayout& layout) {

@@ -62,6 +62,14 @@ CommandResult ApplySettingOverrides(std::span<const std::string> overrides, Node
   return {};
 }
 
+Result<toml::table, Error> ReadToml(const std::filesystem::path& path) {
+  try {
+    return toml::parse_file(path.string());
+  } catch (const toml::parse_error& error) {
+    return FailUsage(fmt::format("{:?}: {}", path.string(), error.description()));
+  }
+}
+
 std::string FormatToml(const toml::table& table) {
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <span>
 #include <string>
 
@@ -15,6 +16,7 @@ namespace godwit::cli {
 CommandResult ApplySettingOverrides(std::span<const std::string> overrides, NodeId id,
                                     toml::table& configuration);
 
+Result<toml::table, Error> ReadToml(const std::filesystem::path& path);
 std::string FormatToml(const toml::table& table);
 
 }  // namespace godwit::cli

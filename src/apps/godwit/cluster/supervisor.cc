@@ -50,7 +50,9 @@ std::optional<int> RunNode(const SupervisorOptions& options) {
   }
   int wait_status = 0;
   while (waitpid(*node, &wait_status, WNOHANG) == 0) {
-    if (WaitForSignal({SIGCHLD, SIGTERM}, Duration::max()) == SIGTERM) {
+    const int signal_number = WaitForSignal({SIGCHLD, SIGHUP, SIGTERM}, Duration::max());
+    if (signal_number == SIGHUP) kill(*node, SIGHUP);
+    if (signal_number == SIGTERM) {
       StopNode(*node);
       return std::nullopt;
     }
@@ -92,13 +94,18 @@ bool DetachProcess(int lock_file, int log_file) {
 }
 
 [[noreturn]] void RunSupervisor(const SupervisorOptions& options, int lock_file, int log_file) {
-  const sigset_t signals = MakeSignalSet({SIGCHLD, SIGTERM});
+  const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGTERM});
   sigprocmask(SIG_SETMASK, &signals, nullptr);
   const struct sigaction report_exit_only = {.sa_flags = SA_NOCLDSTOP};
   sigaction(SIGCHLD, &report_exit_only, nullptr);
   if (!DetachProcess(lock_file, log_file)) _exit(EXIT_FAILURE);
   SuperviseNode(options);
   _exit(EXIT_SUCCESS);
+}
+
+// Succeeds also if the process has exited.
+bool SendSignal(const UniqueDescriptor& process, int signal_number) {
+  return syscall(SYS_pidfd_send_signal, *process, signal_number, nullptr, 0) == 0 || errno == ESRCH;
 }
 
 // Returns zero if the file is not locked.
@@ -142,6 +149,15 @@ Result<UniqueDescriptor, Error> FindSupervisor(const std::filesystem::path& lock
   return UniqueDescriptor();
 }
 
+CommandResult ReloadNode(const std::filesystem::path& lock_path) {
+  const auto supervisor = FindSupervisor(lock_path);
+  if (!supervisor) return Fail(supervisor.error());
+  if (supervisor->IsOpen() && !SendSignal(*supervisor, SIGHUP)) {
+    return FailSystemCall("signal the holder of", lock_path);
+  }
+  return {};
+}
+
 CommandResult StopSupervisors(const std::vector<std::filesystem::path>& lock_paths) {
   std::vector<UniqueDescriptor> supervisors;
   for (const std::filesystem::path& lock_path : lock_paths) {
@@ -149,8 +165,7 @@ CommandResult StopSupervisors(const std::vector<std::filesystem::path>& lock_pat
     if (!supervisor) return Fail(supervisor.error());
     if (!supervisor->IsOpen()) continue;
     for (const int signal_number : {SIGTERM, SIGCONT}) {
-      if (syscall(SYS_pidfd_send_signal, **supervisor, signal_number, nullptr, 0) != 0 &&
-          errno != ESRCH) {
+      if (!SendSignal(*supervisor, signal_number)) {
         return FailSystemCall("stop the holder of", lock_path);
       }
     }

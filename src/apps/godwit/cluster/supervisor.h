@@ -25,6 +25,9 @@ CommandResult StartSupervisor(const SupervisorOptions& options);
 // Returns a pidfd, which is not open if no supervisor is running.
 Result<platform::UniqueDescriptor, Error> FindSupervisor(const std::filesystem::path& lock_path);
 
+// Passes SIGHUP to the node, if it is running.
+CommandResult ReloadNode(const std::filesystem::path& lock_path);
+
 // Stops the running ones in parallel. Returns when they and their nodes have exited.
 CommandResult StopSupervisors(const std::vector<std::filesystem::path>& lock_paths);
 

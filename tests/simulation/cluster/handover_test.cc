@@ -1,0 +1,142 @@
+#include <tuple>
+
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/clients.h"
+
+namespace godwit::simulation {
+namespace {
+
+// The public addresses make node 0 the destination of node 1's sessions.
+constexpr NodeId kDestination{0};
+constexpr NodeId kSource{1};
+constexpr NodeId kThirdNode{2};
+constexpr NodeId kFourthNode{3};
+
+Scenario CreateScenario() {
+  Scenario scenario;
+  node::Options& options = scenario.node_options;
+  options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
+  options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
+  for (const NodeId id : {kDestination, kSource, kThirdNode, kFourthNode}) {
+    options.membership.node_ids.push_back(id);
+    options.addresses.home_nodes[fmt::format("192.0.2.{}", id)] = id;
+  }
+  scenario.max_network_latency = 2ms;
+  scenario.max_storage_latency = 500us;
+  return scenario;
+}
+
+// A session on the source holds a lock. Sessions on the third node, the source and again the third
+// node wait for it, in that order.
+class HandoverTest : public testing::Test {
+ protected:
+  struct Client {
+    ClientSession& session;
+    ClientHandle handle;
+    Status lock_status = Status::kPending;
+  };
+
+  HandoverTest() {
+    simulation_.RunFor(10s);
+    for (const NodeId node : {kSource, kThirdNode, kSource, kThirdNode}) {
+      tasks_.Spawn(
+          OpenAndLock(queue_.emplace_back(Client{clients_.CreateSession(GetDaemon(node))})));
+      simulation_.RunFor(1s);
+    }
+  }
+
+  Daemon& GetDaemon(NodeId node) {
+    const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+    return **std::ranges::find(daemons, node, &Daemon::GetId);
+  }
+
+  static Task<> OpenAndLock(Client& client) {
+    co_await client.session.Start();
+    client.handle =
+        (co_await client.session.Open({.path = "file", .disposition = proto::OpenRequest::OPEN_IF}))
+            .value();
+    client.lock_status =
+        co_await client.session.Lock(client.handle, {.length = 1, .timeout = kNever});
+  }
+
+  void DrainSource() { GetDaemon(kSource).GetNode().SetHealthy(false); }
+
+  // Releases the lock in each surviving session, which must by then be the only one with a grant.
+  void ExpectGrantsInOrder(bool do_source_sessions_survive) {
+    for (std::size_t index = 0; index < queue_.size(); ++index) {
+      SCOPED_TRACE(index);
+      Client& client = queue_[index];
+      ASSERT_EQ(client.session.IsLost(), index % 2 == 0 && !do_source_sessions_survive);
+      if (client.session.IsLost()) continue;
+      ASSERT_EQ(client.lock_status, Status::kSuccess);
+      for (std::size_t later = index + 1; later < queue_.size(); ++later) {
+        EXPECT_NE(queue_[later].lock_status, Status::kSuccess);
+      }
+      tasks_.Spawn(client.session.Unlock(client.handle, 0, 1));
+      simulation_.RunFor(1s);
+    }
+    EXPECT_THAT(clients_.CheckHistory(), testing::IsEmpty());
+    EXPECT_THAT(cluster_.GetViolations(), testing::IsEmpty());
+  }
+
+  Simulation simulation_;
+  Cluster cluster_{simulation_, CreateScenario()};
+  Clients clients_{cluster_};
+  std::deque<Client> queue_;
+  TaskScope tasks_;
+};
+
+TEST_F(HandoverTest, StoppingNodeExitsWithoutSessionsOrAddresses) {
+  Daemon& source = GetDaemon(kSource);
+  source.GetNode().PrepareToStop([&] {
+    EXPECT_EQ(source.GetNode().GetSessionManager().GetSessionCount(), 0);
+    EXPECT_FALSE(source.GetAddressBackend().IsHolding("192.0.2.1"));
+    source.Kill();
+  });
+  simulation_.RunFor(30s);
+  EXPECT_FALSE(source.GetProcess().IsRunning());
+  EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 2);
+  ExpectGrantsInOrder(true);
+}
+
+constexpr std::array<std::string_view, 6> kSteps = {"quiesced",  "copied",   "prepared",
+                                                    "committed", "imported", "completed"};
+
+// The parameters are the step, the node that fails at it, and whether it is paused or killed.
+class HandoverFailureTest
+    : public HandoverTest,
+      public testing::WithParamInterface<std::tuple<std::string_view, NodeId, bool>> {};
+
+TEST_P(HandoverFailureTest, SessionsSurviveUnlessTheirOwnerFails) {
+  const auto [step, victim, is_pause] = GetParam();
+  bool has_failed = false;
+  cluster_.SetFaultHooks({.handle_counter = [&](Daemon&, std::string_view counter) {
+    if (counter != fmt::format("handover.{}", step) || std::exchange(has_failed, true)) return;
+    is_pause ? GetDaemon(victim).GetProcess().Pause() : GetDaemon(victim).Kill();
+    cluster_.DelayRestart(victim, 1000s);
+  }});
+  DrainSource();
+  simulation_.RunFor(15s);
+  ASSERT_TRUE(has_failed);
+
+  // A message that a node sent just before its failure may or may not arrive.
+  const auto counts = cluster_.SumCounters();
+  bool do_sessions_survive = true;
+  if (victim == kSource) {
+    do_sessions_survive = step == "imported" || step == "completed" ||
+                          (step == "committed" && counts.contains("handover.imported"));
+  } else if (victim == kDestination && (step == "imported" || step == "completed")) {
+    do_sessions_survive = counts.contains("handover.reverted");
+  }
+  ExpectGrantsInOrder(do_sessions_survive);
+  cluster_.SetFaultHooks({});
+}
+
+INSTANTIATE_TEST_SUITE_P(AllSteps, HandoverFailureTest,
+                         testing::Combine(testing::ValuesIn(kSteps),
+                                          testing::Values(kSource, kDestination, kFourthNode),
+                                          testing::Bool()));
+
+}  // namespace
+}  // namespace godwit::simulation

@@ -1,9 +1,12 @@
 """SMB sessions cannot be handed over."""
 
+import time
+
 import pytest
 
-from smb.raw_client import Status
-from smb.samba_programs import get_smb_address, run_smbclient
+from local_cluster import wait_until
+from smb.raw_client import RawClient, Status
+from smb.samba_programs import get_credentials, get_smb_address, run_smbclient
 
 
 def test_drain_waits_for_a_session_unless_it_is_forced(fresh_cluster, connect_smb):
@@ -19,3 +22,22 @@ def test_drain_waits_for_a_session_unless_it_is_forced(fresh_cluster, connect_sm
         client.receive_response()
     assert other_client.try_open("file") == Status.SUCCESS
     assert "blocks available" in run_smbclient(fresh_cluster, "ls", address=address)
+
+
+def test_failback_waits_for_smb_session(fresh_cluster, exit_stack):
+    def get_home_addresses():
+        return fresh_cluster.get_node_status(1)["public_addresses"]
+
+    wait_until(get_home_addresses)
+    address = get_smb_address(fresh_cluster, 1)
+    fresh_cluster.run_cli("node", "drain", 1)
+    client = RawClient(address)
+    exit_stack.callback(client.close)
+    assert client.log_on(*get_credentials(fresh_cluster)) == Status.SUCCESS
+
+    fresh_cluster.run_cli("node", "enable", 1)
+    time.sleep(1)
+    assert get_home_addresses() == []
+    assert client.connect_tree() == Status.SUCCESS
+    client.close()
+    wait_until(get_home_addresses)

@@ -8,7 +8,7 @@ from ..programs import wait_until
 from ..scenario import register_scenario
 
 # At any time, some clients hold ranges of each counter file and others wait.
-QUEUING_LOAD = LoadSize(session_count=42, object_count=2, think_time_ms=5)
+QUEUING_LOAD = LoadSize(session_count=70, object_count=8, think_time_ms=5)
 
 RECOVERY_EVENTS = [f"recovery.{step}" for step in ("freeze", "select", "merge", "queue", "thaw")]
 
@@ -122,10 +122,10 @@ def kill_node_in_migration(experiment):
 def kill_data_masters_with_waiters(experiment):
     """Each node is killed while the contended records hold other nodes' grants and waiters.
 
-    All nodes have the counter files open, so their records are pinned. Half of the clients are
+    All nodes have the counter files open, so their records are pinned. Some of the clients are
     paused with the locks that they hold, so the others are queued.
     """
-    paused_clients = experiment.load.clients[::2]
+    paused_clients = experiment.load.clients[::3]
     for node in experiment.random.sample(experiment.nodes, len(experiment.nodes)):
         for client in paused_clients:
             client.process.send_signal(signal.SIGSTOP)

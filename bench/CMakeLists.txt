@@ -45,3 +45,9 @@ godwit_add_executable(godwit-smb-load
   DEPENDS godwit::bench godwit::smb_frontend CLI11::CLI11)
 set_target_properties(godwit-smb-load PROPERTIES EXCLUDE_FROM_ALL ON)
 add_dependencies(unit_tests godwit-smb-load)
+
+# scripts/time-operations builds it; the default target does not.
+godwit_add_executable(godwit-time-operations
+  SOURCES interfaces/time_operations.cc DEPENDS godwit::client)
+set_target_properties(godwit-time-operations PROPERTIES EXCLUDE_FROM_ALL ON)
+add_dependencies(unit_tests godwit-time-operations)

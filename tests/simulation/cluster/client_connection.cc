@@ -242,14 +242,20 @@ Task<> ClientConnection::FollowSession(Duration delay) {
   is_detached_ = true;
   const sessions::SessionPointer old_session = session_;
   co_await SleepFor(client_scheduler_, delay);
+  NodeId node = daemon_->GetId();
   while (session_ == old_session && !IsLost()) {
-    if (const auto daemons = cluster_.GetRunningDaemons(); !daemons.empty()) {
-      Daemon& daemon = *simulation_.GetRandom().DrawElement(daemons);
-      daemon.GetProcess().GetEventLoop().Post([this, &daemon] {
-        if (is_following_) server_tasks_.Spawn(ResumeMovedSession(daemon));
-      });
-    }
+    SendResume(node);
     co_await SleepFor(client_scheduler_, kFollowInterval);
+    node = simulation_.GetRandom().DrawElement(cluster_.GetNodeIds());
+  }
+}
+
+void ClientConnection::SendResume(NodeId node) {
+  for (Daemon* daemon : cluster_.GetRunningDaemons()) {
+    if (daemon->GetId() != node) continue;
+    daemon->GetProcess().GetEventLoop().Post([this, daemon] {
+      if (is_following_) server_tasks_.Spawn(ResumeMovedSession(*daemon));
+    });
   }
 }
 
@@ -257,8 +263,13 @@ Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
   const sessions::SessionPointer old_session = session_;
   sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
   const auto session = co_await manager.FindResumableSession(old_session->GetResumeToken(), 0);
-  if (session_ != old_session || IsLost() || session == Fail(Status::kRetry) ||
-      !daemon.GetProcess().IsRunning()) {
+  if (session_ != old_session || IsLost() || !daemon.GetProcess().IsRunning()) co_return;
+  if (session == Fail(Status::kRetry)) {
+    const std::string redirect = manager.GetRedirectForResume(old_session->GetResumeToken());
+    co_await SleepFor(client_scheduler_, 1ms);
+    for (const auto& [node, address] : cluster_.GetScenario().node_options.client_addresses) {
+      if (address == redirect) SendResume(node);
+    }
     co_return;
   }
   change_.NotifyAll();

@@ -62,8 +62,10 @@ class ClientConnection final : sessions::ClientLink {
   // Returns the nodes that have imported the session since the client last reached it.
   std::span<Daemon* const> GetNewHosts() const;
   bool MayHaveMoved() const;
-  // Asks nodes in random order, until one resumes the session or reports its loss.
+  // Asks its node and then random ones, and follows their redirects, until one resumes the session
+  // or reports its loss.
   Task<> FollowSession(Duration delay);
+  void SendResume(NodeId node);
   Task<> ResumeMovedSession(Daemon& daemon);
   void RecordLossDuringMove(Daemon& reporter);
   void RecordAnswer(Acquisition& acquisition, Status status);

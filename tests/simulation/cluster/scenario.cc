@@ -23,6 +23,9 @@ node::Options DrawNodeOptions(Random& random) {
   }
 
   options.sessions.follow_timeout = 20s;
+  for (const NodeId id : options.membership.node_ids) {
+    options.client_addresses[id] = fmt::format("198.51.100.{}:4455", id);
+  }
 
   using enum records::MigrationMode;
   options.records.migration_mode = random.DrawOneOf({kAlways, kSticky, kAdaptive, kAdaptive});

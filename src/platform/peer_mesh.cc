@@ -8,8 +8,6 @@
 namespace godwit::platform {
 namespace {
 
-constexpr std::uint32_t kMinProtocolVersion = 1;
-constexpr std::uint32_t kMaxProtocolVersion = 1;
 constexpr std::size_t kMaxHelloSize = 4096;
 constexpr std::size_t kMaxTransportHeaderSize = 64;
 constexpr std::size_t kSpareConnectionCount = 16;
@@ -157,8 +155,8 @@ PeerMesh::PeerMesh(Environment environment, EventLoop& loop, PeerMeshOptions opt
           .source = Endpoint::Parse(options_.endpoints.at(environment.self.id).GetAddress(), 0),
           .user_timeout = kUserTimeout},
       handler_(handler) {
-  hello_.set_min_protocol_version(kMinProtocolVersion);
-  hello_.set_max_protocol_version(kMaxProtocolVersion);
+  hello_.set_min_protocol_version(options_.min_protocol_version);
+  hello_.set_max_protocol_version(options_.max_protocol_version);
   hello_.set_cluster_name(options_.cluster_name);
   hello_.set_channel(channel);
   hello_.set_incarnation(ToInteger(environment.self.incarnation));

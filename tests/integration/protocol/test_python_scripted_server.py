@@ -25,12 +25,15 @@ class ScriptedServer:
         self._listener.settimeout(30)
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
 
-    def accept_session(self, node_id):
-        """Returns the session_setup or session_resume request."""
+    def accept_connection(self):
         connection = self._context.wrap_socket(self._listener.accept()[0], server_side=True)
         self._socket = self._exit_stack.enter_context(connection)
         self._input = self._exit_stack.enter_context(connection.makefile("rb"))
         self.answer_request()
+
+    def accept_session(self, node_id):
+        """Returns the session_setup or session_resume request."""
+        self.accept_connection()
         return self.answer_request(session={"resume_token": b"token", "node_id": node_id})
 
     def answer_request(self, **fields):
@@ -87,6 +90,19 @@ def test_idle_session_follows_move(cluster, exit_stack, server, connect_to_serve
     client = connect_to_server()
     new_server = ScriptedServer(cluster, exit_stack)
     server.send_response(session_moved={"address": new_server.address})
+    assert new_server.accept_session(node_id=7).session_resume.resume_token == b"token"
+    assert new_server.answer_request().HasField("echo")
+    assert client.node_id == 7
+
+
+def test_resume_follows_redirect(cluster, exit_stack, server, connect_to_server):
+    client = connect_to_server()
+    new_server = ScriptedServer(cluster, exit_stack)
+    server.send_response(session_moved={"address": server.address})
+    server.accept_connection()
+    server.answer_request(
+        status=Status.FILE_NOT_AVAILABLE, session_moved={"address": new_server.address}
+    )
     assert new_server.accept_session(node_id=7).session_resume.resume_token == b"token"
     assert new_server.answer_request().HasField("echo")
     assert client.node_id == 7

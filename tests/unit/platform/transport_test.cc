@@ -140,6 +140,22 @@ TEST_F(TransportTest, DeliversOnlyToTheAddressedIncarnation) {
   EXPECT_EQ(second.last_sender, first->self);
 }
 
+TEST_F(TransportTest, AcceptsALaterReleaseWithACommonProtocolVersion) {
+  PeerMeshOptions options = GetOptions(kSecond);
+  ++options.max_protocol_version;
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst));
+  ReliablePeer second(loop, kSecond, options);
+  second.transport.Send(first.self, "message");
+  EXPECT_TRUE(WaitForMessages(first, 1));
+}
+
+TEST_F(TransportTest, RejectsAPeerWithoutACommonProtocolVersion) {
+  PeerMeshOptions options = GetOptions(kSecond);
+  options.min_protocol_version = 98;
+  options.max_protocol_version = 99;
+  EXPECT_THAT(GetRejectionLog(options), HasSubstr("protocol versions 98 to 99; expected"));
+}
+
 TEST_F(TransportTest, RejectsAnotherClusterName) {
   PeerMeshOptions options = GetOptions(kSecond);
   options.cluster_name = "other";

@@ -47,3 +47,9 @@ write, the stored value has the modification time at which it was stored.
 With `NOT_SUPPORTED` for every descriptor, seven of nine `delete-on-close-perms` tests failed. Accepting
 and dropping descriptors would tell a user that a file is protected when it is not. Mapping them to
 permission bits, and refusing what those cannot express, leaves two failures.
+
+## Copies against Samba
+
+With the smaller limits, and with large frames received in place (not measured alone), two runs of
+1 GiB on two nodes gave these ratios to the better Samba: signed, 1.27 for put and 1.24 for get;
+encrypted, 1.13 and 1.35. Samba's own runs differed by up to 33%.

@@ -48,7 +48,7 @@ std::optional<Value> ReadStructure(std::string_view bytes, std::size_t offset = 
   const auto source = ReadBytes(bytes, offset, sizeof(Value));
   if (!source) return std::nullopt;
   Value value;
-  std::memcpy(&value, source->data(), sizeof(value));
+  std::memcpy(&value, source->data(), source->size());
   return value;
 }
 

@@ -42,7 +42,8 @@ class ExitWatcher final : private EventLoop::Watcher {
   dup2(input, STDIN_FILENO);
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
-  closefrom(STDERR_FILENO + 1);
+  // Closing a file on network storage can block. execve closes these after the parent has resumed.
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   setpgid(0, 0);
   umask(S_IWGRP | S_IWOTH);
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) signal(signal_number, SIG_DFL);

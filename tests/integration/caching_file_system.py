@@ -2,11 +2,14 @@
 
 A FUSE file system in which each open file has the caches that a host has on a network file system:
 it keeps written data until a close or sync, and its size until the attributes are read again.
+While the file NAME.stalled exists, a flush of NAME writes to that file and blocks.
 """
 
 import dataclasses
 import os
 import sys
+import time
+from pathlib import Path
 
 import fusepy
 
@@ -51,6 +54,11 @@ class CachingFileSystem(fusepy.Operations):
         return len(data)
 
     def flush(self, path, descriptor):
+        stall_flag = Path(f"{path}.stalled")
+        if stall_flag.exists():
+            stall_flag.write_text("blocked")
+        while stall_flag.exists():
+            time.sleep(0.01)
         writes = self._caches[descriptor].writes
         while writes:
             os.pwrite(descriptor, *writes.pop(0))

@@ -1,4 +1,4 @@
-"""Data is coherent between nodes on storage whose clients buffer writes and cache file sizes."""
+"""Nodes on storage whose clients buffer writes, cache file sizes and flush at each close."""
 
 import os
 import subprocess
@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from administration.helpers import make_set_arguments
 from local_cluster import wait_until
 
 
@@ -53,3 +54,19 @@ def test_a_read_sees_data_that_another_host_appended(handles, tmp_path):
     # A request through the same mount could refresh the cached size.
     (tmp_path / "backing" / "file").write_bytes(b"oldnew")
     assert reader.read(0, 6) == b"oldnew"
+
+
+def test_starting_a_hook_does_not_wait_for_stalled_storage(
+        caching_mount, start_cluster, connect, tmp_path):
+    cluster = start_cluster(1, arguments=make_set_arguments(
+        'hooks.monitor=["/bin/true"]', "hooks.monitor_interval_ms=100"))
+    cluster.run_cli("share", "add", "remote", caching_mount, "--write=admin")
+    handle = connect(cluster, timeout=5).open("remote", "file")
+    # The hook's process inherits the handle's descriptor, and closing it flushes the file.
+    stall_flag = tmp_path / "backing" / "file.stalled"
+    stall_flag.touch()
+    try:
+        wait_until(stall_flag.read_text, description="a blocked flush")
+        handle.lock_async(0, 1).result(timeout=10)
+    finally:
+        stall_flag.unlink()

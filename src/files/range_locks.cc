@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "files/context.h"
+#include "locking/range_set.h"
 
 namespace godwit::files {
 namespace {
@@ -23,6 +24,18 @@ Result<RangeLocks> ParseLocks(std::span<const LockElement> elements) {
                                                          : locking::RangeMode::kExclusive});
   }
   return locks;
+}
+
+// The lock table compares a request's ranges with those of other requests only.
+bool HasInternalConflict(const RangeLocks& locks) {
+  if (locks.size() == 1) return false;
+  constexpr locking::EntryId kOwner{};
+  locking::RangeSet earlier_locks;
+  for (const locking::RangeLock& lock : locks) {
+    if (earlier_locks.HasLockConflict(kOwner, lock)) return true;
+    earlier_locks.Insert({locking::EntryId{earlier_locks.GetSize()}, kOwner, lock});
+  }
+  return false;
 }
 
 // Requires: no other unlock of the handle has set `is_unlocking`.
@@ -74,6 +87,7 @@ Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
   }
   const auto locks = ParseLocks(elements);
   if (!locks) co_return Fail(locks.error());
+  if (HasInternalConflict(*locks)) co_return Fail(Status::kLockNotGranted);
   if ((elements.front().flags & LockElement::kFailImmediately) != 0) wait = nullptr;
   // Close does not wait for this request, so `handle` may be gone when it ends.
   co_return co_await context_->locks.Lock(*handle.claim, {locks->data(), locks->size()}, wait);

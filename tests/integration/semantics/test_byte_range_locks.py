@@ -102,6 +102,13 @@ def test_refused_multi_range_lock_retains_no_range(a, b):
     assert b.lock(EXCLUSIVE, 0, 10) == SUCCESS
 
 
+@pytest.mark.parametrize("case", OVERLAP_CASES)
+def test_ranges_of_one_request_conflict_like_consecutive_requests(a, b, case):
+    first, second, _, expected = OVERLAP_CASES[case]
+    assert get_status(a.handle.lock_ranges, [(0, 10, first), (5, 10, second)]) == expected
+    assert b.lock(EXCLUSIVE, 0, 1) == (NOT_GRANTED if expected == SUCCESS else SUCCESS)
+
+
 def test_refused_multi_range_lock_keeps_an_older_exclusive_lock(a, b):
     assert [a.lock(EXCLUSIVE, 0, 10), b.lock(EXCLUSIVE, 20, 10)] == [SUCCESS] * 2
     assert get_status(a.handle.lock_ranges, [(0, 10, SHARED), (20, 10, SHARED)]) == NOT_GRANTED

@@ -12,9 +12,11 @@ void DescriptorCache::Unpinner::operator()(CachedDescriptor* entry) const {
   }
 }
 
-DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, OwnedDescriptor descriptor) {
+DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& location) {
   if (!handle.cached_descriptor) {
-    handle.cached_descriptor = std::make_unique<CachedDescriptor>(handle, std::move(descriptor));
+    handle.cached_descriptor =
+        std::make_unique<CachedDescriptor>(handle, std::move(location.descriptor));
+    handle.cached_descriptor->has_set_id_bit = HasSetIdBit(*location.metadata);
     idle_entries_.push_back(*handle.cached_descriptor);
     budget_.AddUsage(1);
   }
@@ -40,7 +42,7 @@ Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& ha
   auto location =
       co_await locator_.LocateLink(handle, GetOpenMode(GetAccessClasses(handle.access)));
   if (!location) co_return Fail(location.error());
-  co_return AddDescriptor(handle, std::move(location->descriptor));
+  co_return AddDescriptor(handle, *location);
 }
 
 Task<Status> DescriptorCache::SyncWrites(Handle& handle) {

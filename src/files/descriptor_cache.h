@@ -34,8 +34,8 @@ class DescriptorCache {
         sync_completion_(environment.scheduler),
         eviction_timer_(environment.scheduler) {}
 
-  // Does nothing if the handle has a descriptor.
-  Pin AddDescriptor(Handle& handle, OwnedDescriptor descriptor);
+  // Takes `location.descriptor`, unless the handle has a descriptor.
+  Pin AddDescriptor(Handle& handle, Location& location);
   // Requires: the handle's descriptor, if any, is not pinned.
   void RemoveDescriptor(Handle& handle);
   // Syncs the handle's descriptor in the background, as one of its calls, and then removes it.

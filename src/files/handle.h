@@ -27,6 +27,7 @@ struct CachedDescriptor
   std::uint64_t synced_write_count = 0;
   std::uint32_t pin_count = 0;
   bool is_syncing = false;
+  bool has_set_id_bit = false;  // When the descriptor was opened; see HasSetIdBit.
 };
 
 // A node can have millions, so size matters. Once a handle is flushed and idle, it depends on this

@@ -15,6 +15,12 @@ constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
 constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
 constexpr std::uint64_t kMaxShortTransferSize = 64 << 10;
 
+// Returns the descriptor, after selecting the credentials with which the job accesses its data.
+Descriptor PrepareDataAccess(FileSystem& file_system, const CachedDescriptor& entry) {
+  if (entry.has_set_id_bit) file_system.SetCredentials(entry.handle.tree->options.credentials);
+  return *entry.descriptor;
+}
+
 // Runs `transfer(file_system, descriptor)`, which returns a byte count, while no conflicting lock
 // can be granted on the range of `reservation`.
 template <typename Transfer>
@@ -44,8 +50,10 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
   if (!pin) co_return Fail(pin.error());
   const JobLength length =
       range.length <= kMaxShortTransferSize ? JobLength::kShort : JobLength::kLong;
-  const SystemResult<std::size_t> byte_count = co_await context.storage.Run(
-      length, [&](FileSystem& file_system) { return transfer(file_system, *(*pin)->descriptor); });
+  const SystemResult<std::size_t> byte_count =
+      co_await context.storage.Run(length, [&](FileSystem& file_system) {
+        return transfer(file_system, PrepareDataAccess(file_system, **pin));
+      });
   if (is_write) MarkWritten(**pin);
   if (!byte_count) co_return Fail(ToStatus(byte_count));
   if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
@@ -98,7 +106,7 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
     const SystemResult<> truncated = co_await context_->storage.Run([&](FileSystem& file_system) {
-      return file_system.TruncateFile(*(*pin)->descriptor, size);
+      return file_system.TruncateFile(PrepareDataAccess(file_system, **pin), size);
     });
     MarkWritten(**pin);
     if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);

@@ -11,6 +11,7 @@ namespace godwit::files {
 inline constexpr std::uint32_t kOwnerWriteBit = 0200;
 
 inline constexpr std::uint32_t kStickyBit = 01000;
+inline constexpr std::uint32_t kSetIdBits = 06000;
 
 // A new file has this mode bit until its creator's open is granted, and a new directory until its
 // name is durable too. A bit that is set for another reason costs time only.
@@ -29,6 +30,9 @@ inline bool IsDirectory(const FileMetadata& file) { return file.type == FileType
 inline bool HasCreationMarker(const FileMetadata& file) {
   return (file.mode & kCreationMarker) != 0;
 }
+// A modification by root keeps these bits, so such a file is modified with the user's credentials.
+// Other files are not, because changing credentials takes six system calls.
+inline bool HasSetIdBit(const FileMetadata& file) { return (file.mode & kSetIdBits) != 0; }
 inline bool IsReadOnly(const FileMetadata& file) {
   return !IsDirectory(file) && (file.mode & kOwnerWriteBit) == 0;
 }

@@ -276,8 +276,7 @@ class OpenAttempt {
     handle.is_delete_on_close = options_.is_delete_on_close;
     handle.is_write_through = options_.is_write_through;
     handle.reads_stored_attributes = options_.dos_attributes.has_value();
-    const DescriptorCache::Pin pin =
-        context_.descriptors.AddDescriptor(handle, std::move(location_.descriptor));
+    const DescriptorCache::Pin pin = context_.descriptors.AddDescriptor(handle, location_);
     if (action != CreateAction::kOpened && !handle.is_directory) MarkWritten(*pin);
     if (const Access access = GetAccessClasses(options_.access); access != granted_access) {
       co_await context_.locks.ReduceAccess(*grant.claim, access);
@@ -332,9 +331,11 @@ class OpenAttempt {
                                      (DosAttributes::kHidden | DosAttributes::kSystem);
       if ((*options_.dos_attributes & required) != required) return Fail(Status::kAccessDenied);
     }
+    if (HasSetIdBit(*metadata)) file_system.SetCredentials(tree_.options.credentials);
     SystemResult<> truncated = file_system.TruncateFile(file, 0);
+    file_system.SetCredentials(std::nullopt);
     if (truncated && options_.is_created_read_only) {
-      truncated = file_system.SetMode(file, metadata->mode & ~kOwnerWriteBit);
+      truncated = file_system.SetMode(file, metadata->mode & ~(kOwnerWriteBit | kSetIdBits));
     }
     return truncated.and_then([&] { return file_system.GetMetadata(file); }).map_error(to_status);
   }

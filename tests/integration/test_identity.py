@@ -87,6 +87,20 @@ def test_files_are_accessed_as_the_mapped_uid(fresh_cluster, add_user):
         bob.open("data", "allocated", access="r")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only a daemon that runs as root changes its UID")
+def test_modifying_a_program_clears_its_set_id_bits(fresh_cluster, add_user):
+    alice = add_user("alice")
+    fresh_cluster.run_cli("share", "access", "data", "alice", "write")
+    paths = [fresh_cluster.share_directory / name for name in ("written", "resized", "overwritten")]
+    for path in paths:
+        path.write_bytes(b"program")
+        path.chmod(0o6777)
+    alice.open("data", "written", access="w").write(0, b"other")
+    alice.open("data", "resized", access="w").truncate(1)
+    alice.open("data", "overwritten", access="w", disposition="overwrite")
+    assert [path.stat().st_mode & 0o7777 for path in paths] == [0o777] * 3
+
+
 def test_a_share_is_added_and_removed_online(fresh_cluster, connect):
     directory = fresh_cluster.directory / "storage" / "cad"
     directory.mkdir()

@@ -94,8 +94,10 @@ Task<AdminResult> ExecuteShareSet(Registry& registry, const proto::ShareSetReque
   }
   const auto directory = co_await registry.InspectDirectory(request.path());
   if (!directory) co_return Fail(directory.error());
-  co_return co_await CommitChange(
-      registry, [&](Records& records) { return CreateShare(records, request, *directory); });
+  const DeviceMap share_devices = co_await registry.ReadShareDevices();
+  co_return co_await CommitChange(registry, [&](Records& records) {
+    return CreateShare(records, request, *directory, share_devices);
+  });
 }
 
 Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& request) {

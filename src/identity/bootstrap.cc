@@ -31,11 +31,14 @@ Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registr
   if (auto validated = ValidatePassword(bootstrap.password); !validated) co_return validated;
 
   std::vector<std::pair<proto::ShareSetRequest, ShareDirectory>> shares;
+  std::map<std::uint64_t, std::uint32_t> file_system_ids;  // By device.
   for (const auto& [name, path] : bootstrap.shares) {
     const auto directory = co_await registry.InspectDirectory(path);
     if (!directory) co_return Fail(directory.error());
     proto::ShareSetRequest share;
     share.set_name(name);
+    file_system_ids.try_emplace(directory->device, file_system_ids.size());
+    share.set_file_system_id(file_system_ids.at(directory->device));
     share.add_write_list(bootstrap.administrator);
     shares.emplace_back(std::move(share), *directory);
   }
@@ -53,7 +56,7 @@ Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registr
     records.PutRecord(kSettings, "", CreateSettings(dependencies.cryptography));
     RequestResult<> result = SetUser(records, user, verifier);
     for (const auto& [share, directory] : shares) {
-      if (result) result = CreateShare(records, share, directory);
+      if (result) result = CreateShare(records, share, directory, /*share_devices=*/{});
     }
     return result;
   });

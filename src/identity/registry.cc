@@ -22,6 +22,16 @@ Task<RequestResult<ShareDirectory>> Registry::InspectDirectory(const std::string
   });
 }
 
+Task<DeviceMap> Registry::ReadShareDevices() {
+  std::vector<std::string> paths;
+  (co_await ReadRecords()).ScanRecords(kShares, "", [&](const proto::ShareEntry& share) {
+    paths.push_back(share.path());
+    return true;
+  });
+  co_return co_await dependencies_.storage.Run(
+      [&](FileSystem& file_system) { return ReadDevices(file_system, paths); });
+}
+
 Task<RequestResult<>> Registry::CommitWithRetries(Change change) {
   while (true) {
     Records records = co_await ReadRecords();

@@ -34,6 +34,7 @@ class Registry {
   Task<RequestResult<>> CommitChange(Change change);
 
   Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
+  Task<DeviceMap> ReadShareDevices();
   PasswordChecker& GetPasswordChecker() { return passwords_; }
 
  private:

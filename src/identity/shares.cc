@@ -1,6 +1,7 @@
 #include "identity/shares.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include <absl/strings/str_split.h>
@@ -90,19 +91,36 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
   });
 }
 
-// Records are keyed by file system ID, so two IDs for one file would make its locks independent.
-RequestResult<> CheckFileSystemId(const Records& records, const proto::ShareEntry& share) {
-  RequestResult<> result;
+// Records and cached directories are keyed by file system ID and inode number. Two IDs for one file
+// would make its locks independent, and one ID for two file systems would confuse their files.
+RequestResult<std::uint32_t> SelectFileSystemId(const Records& records,
+                                                const proto::ShareSetRequest& request,
+                                                const ShareDirectory& directory,
+                                                const DeviceMap& share_devices) {
+  std::optional<proto::ShareEntry> colocated_share;
+  std::optional<std::uint32_t> unverified_id;  // Of a share that may be on the same file system.
+  std::set<std::uint32_t> used_ids;
   records.ScanRecords(kShares, "", [&](const proto::ShareEntry& other) {
-    if (other.file_system_id() != share.file_system_id() &&
-        HasOverlap(other.path(), share.path())) {
-      result = FailRequest(Status::kInvalidParameter,
-                           "path={:?} overlaps share={:?}; expected its file_system_id={}",
-                           share.path(), other.name(), other.file_system_id());
+    const auto device = share_devices.find(other.path());
+    const bool is_known = device != share_devices.end();
+    if (is_known ? device->second == directory.device : HasOverlap(other.path(), directory.path)) {
+      colocated_share = other;
     }
-    return result.has_value();
+    if (!is_known) unverified_id = other.file_system_id();
+    used_ids.insert(other.file_system_id());
+    return !colocated_share;
   });
-  return result;
+  if (colocated_share) {
+    const std::uint32_t id = colocated_share->file_system_id();
+    if (!request.has_file_system_id() || request.file_system_id() == id) return id;
+    return FailRequest(Status::kInvalidParameter,
+                       "path={:?} is on the file system of share={:?}; expected file_system_id={}",
+                       directory.path, colocated_share->name(), id);
+  }
+  if (request.has_file_system_id()) return request.file_system_id();
+  std::uint32_t unused_id = 0;
+  while (used_ids.contains(unused_id)) ++unused_id;
+  return unverified_id.value_or(unused_id);
 }
 
 }  // namespace
@@ -111,6 +129,15 @@ bool IsMountPoint(FileSystem& file_system, const std::string& path) {
   const auto directory = GetMetadataWithoutLinks(file_system, path);
   const auto parent = GetMetadataWithoutLinks(file_system, path.substr(0, path.rfind('/')) + "/.");
   return directory && parent && directory->device != parent->device;
+}
+
+DeviceMap ReadDevices(FileSystem& file_system, const std::vector<std::string>& paths) {
+  DeviceMap devices;
+  for (const std::string& path : paths) {
+    const auto metadata = GetMetadataWithoutLinks(file_system, path);
+    if (metadata) devices[path] = metadata->device;
+  }
+  return devices;
 }
 
 RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
@@ -131,8 +158,10 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
   if (metadata && metadata->type != FileType::kDirectory) {
     metadata = Fail(std::errc::not_a_directory);
   }
-  if (metadata)
-    return ShareDirectory{normalized, metadata->gid, IsMountPoint(file_system, normalized)};
+  if (metadata) {
+    return ShareDirectory{normalized, metadata->gid, metadata->device,
+                          IsMountPoint(file_system, normalized)};
+  }
   return FailRequest(Status::kInvalidParameter,
                      "path={:?} is invalid: {}; expected an existing directory on the shared "
                      "storage, and no symbolic link in its path",
@@ -140,18 +169,20 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
 }
 
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
-                            const ShareDirectory& directory) {
+                            const ShareDirectory& directory, const DeviceMap& share_devices) {
   if (auto name = ValidateName("share", request.name()); !name) return name;
   if (const auto existing = records.FindRecord(kShares, request.name())) {
     return FailRequest(Status::kObjectNameCollision, "share={:?} already exists", existing->name());
   }
+  const auto file_system_id = SelectFileSystemId(records, request, directory, share_devices);
+  if (!file_system_id) return Fail(file_system_id.error());
   proto::ShareEntry share;
   share.set_name(request.name());
   share.set_path(directory.path);
-  share.set_file_system_id(request.file_system_id());
+  share.set_file_system_id(*file_system_id);
   share.set_gid(directory.gid);
   share.set_is_mount_point(directory.is_mount_point);
-  RequestResult<> result = CheckFileSystemId(records, share);
+  RequestResult<> result;
   for (const std::string& user : request.read_list()) {
     if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);
   }
@@ -162,7 +193,7 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
 }
 
 RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request) {
-  if (!request.path().empty() || request.file_system_id() != 0 || !request.read_list().empty() ||
+  if (!request.path().empty() || request.has_file_system_id() || !request.read_list().empty() ||
       !request.write_list().empty()) {
     return FailRequest(Status::kInvalidParameter,
                        "path, file_system_id, read_list and write_list require create=true");

@@ -3,8 +3,10 @@
 // Shares and their access lists. A list has only "*" and existing users, spelled as their records.
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "effects/file_system.h"
 #include "identity/records.h"
@@ -16,8 +18,15 @@ using Access = proto::ShareAccessRequest::Access;
 struct ShareDirectory {
   std::string path;  // Normalized.
   std::uint32_t gid = 0;
+  std::uint64_t device = 0;
   bool is_mount_point = false;
 };
+
+// The device numbers of directories on this host, by path.
+using DeviceMap = std::map<std::string, std::uint64_t>;
+
+// Omits the paths that cannot be opened. Blocks.
+DeviceMap ReadDevices(FileSystem& file_system, const std::vector<std::string>& paths);
 
 // Returns true if the absolute `path` is on another file system than its parent. Blocks.
 bool IsMountPoint(FileSystem& file_system, const std::string& path);
@@ -28,8 +37,9 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
                                                     const std::string& path,
                                                     const std::string& cluster_directory);
 
+// `share_devices` describes the existing shares.
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
-                            const ShareDirectory& directory);
+                            const ShareDirectory& directory, const DeviceMap& share_devices);
 RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request);
 RequestResult<> RemoveShare(Records& records, std::string_view name);
 

@@ -101,6 +101,23 @@ def test_modifying_a_program_clears_its_set_id_bits(fresh_cluster, add_user):
     assert [path.stat().st_mode & 0o7777 for path in paths] == [0o777] * 3
 
 
+def test_each_file_system_gets_its_own_id(mount_point, start_cluster):
+    cluster = start_cluster(1)
+    directories = {
+        "a": mount_point / "a", "b": cluster.directory / "storage" / "b", "c": mount_point / "c"}
+    for name, directory in directories.items():
+        directory.mkdir()
+        cluster.run_cli("share", "add", name, directory)
+    with cluster.connect() as session:
+        ids = {each.name: each.file_system_id for each in session.administer("share_list").shares}
+    assert ids == {"data": 0, "a": 1, "b": 0, "c": 1}
+
+    (mount_point / "d").mkdir()
+    result = cluster.run_cli(
+        "share", "add", "d", mount_point / "d", "--file-system-id=2", check=False)
+    assert result.returncode != 0 and "file_system_id=1" in result.stderr
+
+
 def test_a_share_is_added_and_removed_online(fresh_cluster, connect):
     directory = fresh_cluster.directory / "storage" / "cad"
     directory.mkdir()

@@ -15,7 +15,7 @@ struct SetArguments {
   bool should_create = false;
   std::string name;
   std::string path;
-  std::uint32_t file_system_id = 0;
+  std::optional<std::uint32_t> file_system_id;
   std::vector<std::string> read_list;
   std::vector<std::string> write_list;
   std::optional<std::uint32_t> gid;
@@ -34,7 +34,7 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
   share.set_create(arguments.should_create);
   share.set_name(arguments.name);
   share.set_path(arguments.path);
-  share.set_file_system_id(arguments.file_system_id);
+  if (arguments.file_system_id) share.set_file_system_id(*arguments.file_system_id);
   share.mutable_read_list()->Assign(arguments.read_list.begin(), arguments.read_list.end());
   share.mutable_write_list()->Assign(arguments.write_list.begin(), arguments.write_list.end());
   if (arguments.gid) share.set_gid(*arguments.gid);
@@ -117,7 +117,7 @@ void AddShareCommands(Command root) {
   add.AddOption("--write USER", arguments.write_list, "Can read and write; '*' is every user");
   add.AddOption("--read USER", arguments.read_list, "Can read; '*' is every user");
   add.AddOption("--file-system-id ID", arguments.file_system_id,
-                "Equal for shares on one file system, and different otherwise (default: 0)");
+                "The ID of the shares that reach the same files through another mount");
 
   SetShareAction(
       share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000"));

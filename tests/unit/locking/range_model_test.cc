@@ -76,7 +76,27 @@ std::uint64_t DrawBelow(std::uint64_t limit) {
   return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<std::uint64_t>(0, limit));
 }
 
-void CompareWithModel() {
+void CheckStep(const std::vector<Resolution>& actual, LockTable& table, Model& model) {
+  RC_ASSERT(actual == model.Resolve());
+  RC_ASSERT(table.GetRanges().GetWaiters() == model.queue);
+  RC_ASSERT(table.GetSize() == model.granted.size() + model.queue.size());
+}
+
+// Aborts if a waiter has no obstacle.
+void MigrateTable(LockTable& table) {
+  table.ImportContents(std::exchange(table, {}).ExportContents());
+}
+
+void ExpireWaiter(LockTable& table, Model& model) {
+  RangeRequest& waiter = model.queue[DrawBelow(model.queue.size())];
+  waiter.is_blocking = false;
+  std::vector<Resolution> actual;
+  table.GetRanges().Expire(waiter.id, actual);
+  CheckStep(actual, table, model);
+  if (DrawBelow(2) == 0) MigrateTable(table);
+}
+
+void CompareWithModel(bool has_timeouts) {
   const std::uint64_t offset_count = 1 + DrawBelow(100);
   const std::uint64_t base_offset = DrawBelow(2) == 0 ? 0 : UINT64_MAX - offset_count - 5;
   LockTable table;
@@ -98,20 +118,22 @@ void CompareWithModel() {
         actual.push_back({request.id, outcome == RangeOutcome::kGranted});
     } else {
       const RangeRequest request = requests[DrawBelow(requests.size())];
-      for (auto* list : {&requests, &model.granted, &model.queue}) std::erase(*list, request);
+      for (auto* list : {&requests, &model.granted, &model.queue}) {
+        std::erase_if(*list, [&](const RangeRequest& other) { return other.id == request.id; });
+      }
       table.GetRanges().Release(request.GetEntry(0), actual);
     }
-    RC_ASSERT(actual == model.Resolve());
-    RC_ASSERT(table.GetRanges().GetWaiters() == model.queue);
-    RC_ASSERT(table.GetSize() == model.granted.size() + model.queue.size());
-    if (id % 50 == 0) table.ImportContents(std::exchange(table, {}).ExportContents());
+    CheckStep(actual, table, model);
+    if (id % 50 == 0) MigrateTable(table);
+    if (has_timeouts && !model.queue.empty() && DrawBelow(8) == 0) ExpireWaiter(table, model);
   }
 }
 
 // A failure prints the RC_PARAMS value that reproduces it.
 TEST(RangeModelTest, MatchesNaiveModel) {
   setenv("RC_PARAMS", "seed=1 max_success=1000", /*replace=*/0);
-  EXPECT_TRUE(rc::check(&CompareWithModel));
+  EXPECT_TRUE(rc::check([] { CompareWithModel(/*has_timeouts=*/false); }));
+  EXPECT_TRUE(rc::check([] { CompareWithModel(/*has_timeouts=*/true); }));
 }
 
 }  // namespace

@@ -125,7 +125,7 @@ Task<Status> Session::Close(HandleId handle_id) {
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) co_return Status::kFileClosed;
   files::Handle& handle = *entry->second.handle;
-  lock_count_ -= entry->second.lock_count;
+  AdjustTotalLockCounts(-std::ptrdiff_t{entry->second.lock_count});
   handles_.erase(entry);
   const files::OperationTracker::Scope operation(operations_);
   const Status status = co_await context_.files.Close(handle);
@@ -152,6 +152,7 @@ Task<Result<Version>> Session::Lock(HandleId handle_id,
   if (entry == handles_.end()) co_return Fail(Status::kFileClosed);
   if (elements.size() > context_.limits.max_range_count ||
       lock_count_ + elements.size() > context_.limits.max_lock_count ||
+      context_.lock_count + elements.size() > context_.limits.max_node_lock_count ||
       (wait_options && waiters_.size() >= context_.limits.max_waiter_count)) {
     co_return Fail(Status::kInsufficientResources);
   }
@@ -219,8 +220,13 @@ void Session::AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference) {
   // The removal of a handle has already subtracted all of its locks.
   if (const auto entry = handles_.find(handle_id); entry != handles_.end()) {
     entry->second.lock_count += static_cast<std::uint32_t>(difference);
-    lock_count_ += difference;
+    AdjustTotalLockCounts(difference);
   }
+}
+
+void Session::AdjustTotalLockCounts(std::ptrdiff_t difference) {
+  lock_count_ += difference;
+  context_.lock_count += difference;
 }
 
 void Session::CancelLock(RequestId request_id) {
@@ -296,7 +302,7 @@ Task<Status> Session::CloseOrphanedHandles() {
   boost::unordered::erase_if(handles_, [&](const auto& entry) {
     if (trees_.contains(entry.second.tree_id)) return false;
     handles.push_back(entry.second.handle);
-    lock_count_ -= entry.second.lock_count;
+    AdjustTotalLockCounts(-std::ptrdiff_t{entry.second.lock_count});
     return true;
   });
   std::optional<files::OperationTracker::Scope> operation(std::in_place, operations_);

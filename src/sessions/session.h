@@ -37,6 +37,7 @@ struct Context {
   files::FileService& files;
   AccessPolicy& policy;
   Limits limits;
+  std::size_t lock_count = 0;  // Of all sessions.
 };
 
 // A front end's connection, as its session sees it.
@@ -215,6 +216,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Result<TreeEntry>> AuthorizeTree(TreeEntry entry);
   Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
   void AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference);
+  void AdjustTotalLockCounts(std::ptrdiff_t difference);  // Of this session and its node.
   Task<Result<Version>> Lock(HandleId handle_id, std::span<const files::LockElement> elements,
                              std::optional<WaitOptions> wait_options);
   void StoreOutcome(RequestId request_id, Result<Version> outcome);

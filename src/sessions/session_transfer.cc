@@ -140,6 +140,7 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
   for (const auto& [id, entry] : session.handles_) handles_.DiscardHandle(*entry.handle);
   session.handles_.clear();
+  session.AdjustTotalLockCounts(-static_cast<std::ptrdiff_t>(session.lock_count_));
   session.trees_.clear();
   session.has_ended_ = true;
   // Without a link, the waiters that the discard ends send no response.

@@ -116,12 +116,15 @@ class SessionFixture : public files::FileClusterTest {
   FakeLink link;
   std::mt19937 random{1};
   bool is_frozen = false;
-  Context context{
-      environment,
-      lease,
-      first.service,
-      policy,
-      {.max_tree_count = 2, .max_handle_count = 2000, .max_lock_count = 4, .max_waiter_count = 2}};
+  Context context{environment,
+                  lease,
+                  first.service,
+                  policy,
+                  {.max_tree_count = 2,
+                   .max_handle_count = 2000,
+                   .max_lock_count = 4,
+                   .max_waiter_count = 2,
+                   .max_node_lock_count = 6}};
   FakeLocator locator;
   SessionManager manager{context, MakeDependencies()};
   SessionPointer session;

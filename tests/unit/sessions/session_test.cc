@@ -86,6 +86,16 @@ TEST_F(SessionTest, CountsOnlyHeldLocksAgainstLimit) {
   EXPECT_EQ(session->GetLockCount(), 0);
 }
 
+TEST_F(SessionTest, LimitsLocksOfAllSessionsTogether) {
+  ASSERT_EQ(ChangeLocks(OpenHandle(), std::vector(4, kSharedLock)), Status::kSuccess);
+  const SessionPointer first_session = std::exchange(session, StartSession());
+  const HandleId handle_id = OpenHandle();
+  EXPECT_EQ(ChangeLocks(handle_id, std::vector(2, kSharedLock)), Status::kSuccess);
+  EXPECT_EQ(ChangeLocks(handle_id, {kSharedLock}), Status::kInsufficientResources);
+  EXPECT_EQ(simulation.RunTask(manager.EndSession(first_session)), Status::kSuccess);
+  EXPECT_EQ(ChangeLocks(handle_id, {kSharedLock}), Status::kSuccess);
+}
+
 TEST_F(SessionTest, LimitsAndCancelsWaiters) {
   ASSERT_EQ(second.Open("file", "rw").ChangeLocks({kExclusiveLock}), Status::kSuccess);
   const HandleId handle_id = OpenHandle();

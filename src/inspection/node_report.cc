@@ -61,11 +61,11 @@ Report ReportRecord(const Context& context, const records::RecordKey& key) {
   entry.set_file_system_id(key.file_system_id);
   entry.set_inode(key.inode);
   entry.set_generation(ToInteger(router.GetGeneration()));
-  entry.set_location_master(ToInteger(router.GetLocationMaster(key)));
+  entry.set_location_master(ToInteger(router.GetLocator().GetLocationMaster(key)));
   if (const auto* record = router.GetStore().Find(key)) {
     entry.set_data_master(context.GetNodeId());
     entry.set_sequence_number(ToInteger(record->sequence_number));
-  } else if (const auto* location = router.GetDirectory().Find(key)) {
+  } else if (const auto* location = router.GetLocator().GetDirectory().Find(key)) {
     entry.set_data_master(ToInteger(location->data_master));
     entry.set_sequence_number(ToInteger(location->sequence_number));
   }

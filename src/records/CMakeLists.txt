@@ -3,6 +3,7 @@ godwit_add_library(records
     claim_table.cc
     claim_transfer.cc
     codec.cc
+    data_master.cc
     link_propagator.cc
     location_directory.cc
     location_map.cc
@@ -12,6 +13,7 @@ godwit_add_library(records
     range_requests.cc
     record.cc
     record_key.cc
+    record_locator.cc
     record_manager.cc
     record_store.cc
     router.cc

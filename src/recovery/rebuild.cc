@@ -38,7 +38,7 @@ void VisitAssignments(const wire::Assignments& assignments, const Visitor& visit
 void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
   if (message.has_report()) HandleReport(sender, message.report());
   VisitAssignments(message.directory_entries(), [&](const RecordKey& key, NodeId data_master) {
-    router_.RestoreDirectoryEntry(key, data_master);
+    locator_.GetDirectory().Restore(key, data_master);
   });
   VisitAssignments(message.assignments(), [&](const RecordKey& key, NodeId data_master) {
     HandleAssignment(key, data_master);
@@ -59,7 +59,7 @@ void Rebuild::SendReports() {
   candidate_indexes_.reserve(records_.GetClaims().GetFileCount());
   records_.GetClaims().VisitFiles([&](const records::FileClaims& file) {
     const NodeId selector =
-        central_selector_ ? *central_selector_ : router_.GetLocationMaster(file.key);
+        central_selector_ ? *central_selector_ : locator_.GetLocationMaster(file.key);
     wire::Report& report = *exchange_.AddItems(selector).mutable_report();
     AddKey(file.key, *report.mutable_keys());
     report.add_generations(ToInteger(file.highest_version.generation));
@@ -91,8 +91,9 @@ void Rebuild::SendAssignments() {
       const auto& [key, version, data_master] = best_candidates_[index];
       AddAssignment(key, data_master, *exchange_.AddItems(claimant).mutable_assignments());
       if (data_master != claimant) continue;
-      if (const NodeId location_master = router_.GetLocationMaster(key); location_master == self_) {
-        router_.RestoreDirectoryEntry(key, data_master);
+      if (const NodeId location_master = locator_.GetLocationMaster(key);
+          location_master == self_) {
+        locator_.GetDirectory().Restore(key, data_master);
       } else {
         AddAssignment(key, data_master,
                       *exchange_.AddItems(location_master).mutable_directory_entries());
@@ -103,13 +104,13 @@ void Rebuild::SendAssignments() {
 
 void Rebuild::HandleAssignment(const RecordKey& key, NodeId data_master) {
   if (data_master == self_) {
-    router_.GetStore().AddImplied(key);
+    store_.AddImplied(key);
     return;
   }
   const records::FileClaims* file = records_.GetClaims().Find(key);
   if (file == nullptr) return;  // Released since its report.
   remote_data_masters_.emplace(key, data_master);
-  router_.RestoreLocation(key, data_master);
+  locator_.GetCache().Store(key, data_master);
   file->ExportContents(exported_claims_);
   const std::size_t entry_count = exported_claims_.opens.size() + exported_claims_.ranges.size();
   wire::FileClaims& claims = *exchange_.AddItems(data_master, entry_count).add_claims();
@@ -119,8 +120,8 @@ void Rebuild::HandleAssignment(const RecordKey& key, NodeId data_master) {
 
 // Another node's claims can arrive before this node's own assignment.
 void Rebuild::MergeClaims(const RecordKey& key, const locking::TableContents& contents) {
-  router_.GetStore().AddImplied(key);
-  locking::LockTable& table = router_.GetStore().Find(key)->table;
+  store_.AddImplied(key);
+  locking::LockTable& table = store_.Find(key)->table;
   table.ImportContents(contents);
   if (!table.GetOpens().GetLinkStates().empty()) keys_with_links_.insert(key);
 }
@@ -136,7 +137,7 @@ void Rebuild::SendWaitersAndLinks() {
     waiter.set_ticket_time(claim.ticket.arrival_time.count());
   }
   for (const RecordKey& key : keys_with_links_) {
-    const records::Record& record = *router_.GetStore().Find(key);
+    const records::Record& record = *store_.Find(key);
     for (const NodeId opener : GetOpenerNodes(record)) {
       for (const locking::LinkState& link : record.table.GetOpens().GetLinkStates()) {
         auto& notice = *exchange_.AddItems(opener).add_link_notices();
@@ -152,7 +153,7 @@ void Rebuild::RestoreWaiters() {
     return std::tie(waiter.ticket, waiter.request.id);
   });
   for (records::WaiterClaim& waiter : waiters_)
-    router_.RestoreWaiter(waiter.key, std::move(waiter.request));
+    records_.GetRouter().GetDataMaster().RestoreWaiter(waiter.key, std::move(waiter.request));
 }
 
 }  // namespace godwit::recovery

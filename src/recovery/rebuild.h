@@ -23,7 +23,8 @@ class Rebuild {
       : self_(self),
         central_selector_(central_selector),
         records_(records),
-        router_(records.GetRouter()),
+        locator_(records.GetRouter().GetLocator()),
+        store_(records.GetRouter().GetStore()),
         exchange_(exchange) {}
 
   // Handles the items of any step. On an assignment, it sends the claims to their data master.
@@ -55,7 +56,8 @@ class Rebuild {
   NodeId self_;
   std::optional<NodeId> central_selector_;
   records::RecordManager& records_;
-  records::Router& router_;
+  records::RecordLocator& locator_;
+  records::RecordStore& store_;
   Exchange& exchange_;
 
   // As a selector.

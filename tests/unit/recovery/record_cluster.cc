@@ -23,7 +23,8 @@ void RecordCluster::StartCluster(const records::Options& record_options, const O
   record_bus_.SetObserver([this](NodeId, NodeId, const auto&) { ++record_message_count; });
   for (int node = 0; node < kNodeCount; ++node) StartNode(node);
   Recover();
-  while (GetRecords(0).GetRouter().GetLocationMaster(key) != NodeId{kLocationMaster}) ++key.inode;
+  while (GetRecords(0).GetRouter().GetLocator().GetLocationMaster(key) != NodeId{kLocationMaster})
+    ++key.inode;
 }
 
 void RecordCluster::StartNode(int node) {

@@ -8,10 +8,10 @@
 #include "addresses/plan.h"
 #include "cluster_log/cluster_log.h"
 #include "effects/environment.h"
+#include "effects/poll_timer.h"
 #include "effects/storage.h"
 #include "effects/transport.h"
 #include "godwit/proto/addresses.pb.h"
-#include "membership/poll_timer.h"
 
 namespace godwit::addresses {
 
@@ -55,7 +55,7 @@ class Assigner {
   std::set<NodeId> awaited_nodes_;    // Home nodes that have not joined since a cold start.
   std::set<NodeId> added_nodes_;      // Home nodes that have not joined since they were added.
   Time cold_start_deadline_;
-  membership::PollTimer poll_timer_;
+  PollTimer poll_timer_;
   TaskScope tasks_;
 };
 

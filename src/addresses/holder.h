@@ -10,9 +10,9 @@
 #include "addresses/options.h"
 #include "cluster_log/entry.h"
 #include "effects/environment.h"
+#include "effects/poll_timer.h"
 #include "effects/transport.h"
 #include "membership/lease.h"
-#include "membership/poll_timer.h"
 
 namespace godwit::addresses {
 
@@ -71,7 +71,7 @@ class Holder {
   std::string sent_report_;
   Time eligibility_time_ = Time::min();
   Time next_list_time_ = Time::min();
-  membership::PollTimer poll_timer_;
+  PollTimer poll_timer_;
   TaskScope tasks_;
 };
 

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "effects/operation_tracker.h"
 #include "files/location.h"
 #include "files/member_poll.h"
-#include "files/operation_tracker.h"
 
 namespace godwit::files {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "effects/operation_tracker.h"
 #include "files/member_poll.h"
-#include "files/operation_tracker.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {

@@ -96,7 +96,7 @@ bool HandoverService::IsPinned(const std::string& address) const {
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
     is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
-                              GetHost(attachment.server_address) == address);
+                              sessions::GetHost(attachment.server_address) == address);
   });
   return is_pinned;
 }

@@ -76,7 +76,7 @@ class HandoverService final : public addresses::Clients, public sessions::Locato
   bool is_stopping_ = false;
   Callback stop_completion_;
   std::size_t closing_session_count_ = 0;
-  membership::PollTimer poll_timer_;
+  PollTimer poll_timer_;
   TaskScope tasks_;
 };
 

@@ -11,11 +11,6 @@ constexpr Duration kLeavingTimeout = 5s;
 
 }  // namespace
 
-std::string GetHost(std::string_view server_address) {
-  const std::string_view host = server_address.substr(0, server_address.rfind(':'));
-  return std::string(host.starts_with('[') ? host.substr(1, host.size() - 2) : host);
-}
-
 void Placement::HandleView() {
   std::set<NodeId> serving_nodes = context_.view.GetServingNodes();
   if (serving_nodes != serving_nodes_) leaving_deadlines_.clear();
@@ -38,13 +33,13 @@ bool Placement::HasLeavingAddress() const {
 }
 
 NodeId Placement::GetHomeNode(std::string_view server_address) const {
-  const auto entry = planned_addresses_.find(GetHost(server_address));
+  const auto entry = planned_addresses_.find(sessions::GetHost(server_address));
   return entry == planned_addresses_.end() ? context_.self.id : entry->second.home;
 }
 
 std::optional<NodeId> Placement::FindDestination(NodeId home, std::string_view server_address,
                                                  std::uint64_t hash) const {
-  const std::string host = GetHost(server_address);
+  const std::string host = sessions::GetHost(server_address);
   const bool is_public = planned_addresses_.contains(host);
   const bool can_return = home != context_.self.id && serving_nodes_.contains(home);
   if (IsServing() && !(is_public ? IsLeaving(host) : can_return)) return std::nullopt;

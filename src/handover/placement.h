@@ -11,9 +11,6 @@
 
 namespace godwit::handover {
 
-// Returns the address of "address:port" or "[address]:port".
-std::string GetHost(std::string_view server_address);
-
 // Decides which sessions leave this node, and for which node.
 //
 // A session's *home* is the node at whose fixed address it began, or the home of that public

@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
+#include "effects/poll_timer.h"
 #include "handover/context.h"
-#include "membership/poll_timer.h"
 
 namespace godwit::handover {
 
@@ -61,7 +61,7 @@ class Source {
   std::map<NodeId, Transfer> transfers_;
   SessionList refused_sessions_;
   int quiesce_failure_count_ = 0;  // Consecutive.
-  membership::PollTimer poll_timer_;
+  PollTimer poll_timer_;
 };
 
 }  // namespace godwit::handover

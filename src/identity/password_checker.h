@@ -6,10 +6,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "effects/environment.h"
+#include "effects/semaphore.h"
 #include "effects/storage.h"
 #include "godwit/proto/identity.pb.h"
 #include "identity/cryptography.h"
-#include "identity/semaphore.h"
 
 namespace godwit::identity {
 

@@ -12,16 +12,10 @@ namespace {
 // Far more than the merged answer has, so that it includes files whose requests are spread evenly.
 constexpr int kMaxHotFileCount = 1000;
 
-// `endpoint` is "192.0.2.1:4455" or "[2001:db8::1]:4455".
-std::string_view GetHost(std::string_view endpoint) {
-  const std::string_view host = endpoint.substr(0, endpoint.rfind(':'));
-  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
-}
-
 Report ReportAddresses(const Context& context) {
-  std::map<std::string_view, std::uint64_t> session_counts;
+  std::map<std::string, std::uint64_t> session_counts;
   for (const sessions::SessionPointer& session : context.sessions.ListSessions()) {
-    ++session_counts[GetHost(session->GetAttachment().server_address)];
+    ++session_counts[sessions::GetHost(session->GetAttachment().server_address)];
   }
   const auto own_addresses = context.addresses.ListAddresses(context.environment.self.id);
   Report report;

@@ -4,10 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "effects/poll_timer.h"
 #include "membership/context.h"
 #include "membership/failure_detector.h"
 #include "membership/incarnation_file.h"
-#include "membership/poll_timer.h"
 
 namespace godwit::membership {
 

@@ -3,9 +3,9 @@
 #include <cstdint>
 
 #include "cluster_log/cluster_log.h"
+#include "effects/poll_timer.h"
 #include "membership/context.h"
 #include "membership/failure_detector.h"
-#include "membership/poll_timer.h"
 
 namespace godwit::membership {
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "platform/child_process.h"
+#include "platform/first_line.h"
 #include "platform/secret_keys.h"
 #include "platform/system_error.h"
 
@@ -15,16 +16,15 @@ namespace {
 constexpr char kBootIdPath[] = "/proc/sys/kernel/random/boot_id";
 
 // Returns an empty string if the file is missing.
-std::string ReadFirstLine(const char* path) {
-  std::string line;
-  std::getline(std::ifstream(path), line);
-  return line;
+std::string ReadSystemFile(const char* path) {
+  std::ifstream file(path);
+  return ReadFirstLine(file);
 }
 
 membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& configured_host_id) {
-  membership::ProcessIdentity identity{.host_id = ReadFirstLine("/proc/sys/kernel/hostname") + "/" +
-                                                  ReadFirstLine("/etc/machine-id"),
-                                       .boot_id = ReadFirstLine(kBootIdPath),
+  membership::ProcessIdentity identity{.host_id = ReadSystemFile("/proc/sys/kernel/hostname") +
+                                                  "/" + ReadSystemFile("/etc/machine-id"),
+                                       .boot_id = ReadSystemFile(kBootIdPath),
                                        .process_id = static_cast<std::uint32_t>(getpid())};
   GODWIT_CHECK(!identity.boot_id.empty(), "cannot read {}", kBootIdPath);
   if (configured_host_id) {

@@ -28,18 +28,10 @@ constexpr int kHashThreadNiceValue = 10;
 constexpr std::size_t kNonceSize = 16;  // Key wrap by itself is deterministic.
 constexpr std::size_t kKeyWrapOverhead = 8;
 
-const unsigned char* GetBytes(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
-
-unsigned char* GetMutableBytes(std::string& text) {
-  return reinterpret_cast<unsigned char*>(text.data());
-}
-
 std::string ComputeHmac(std::string_view key, std::string_view data) {
   std::string hash(kKeySize, '\0');
-  GODWIT_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), GetBytes(data),
-                    data.size(), GetMutableBytes(hash), nullptr) != nullptr,
+  GODWIT_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), ToUnsigned(data.data()),
+                    data.size(), ToUnsigned(hash.data()), nullptr) != nullptr,
                "HMAC failed: {}", TakeOpenSslError());
   return hash;
 }
@@ -49,7 +41,7 @@ std::string ComputeNtHash(std::string_view password) {
   for (char16_t& code_unit : text) boost::endian::native_to_little_inplace(code_unit);
   std::string hash(MD4_DIGEST_LENGTH, '\0');
   MD4(reinterpret_cast<const unsigned char*>(text.data()), text.size() * sizeof(char16_t),
-      GetMutableBytes(hash));
+      ToUnsigned(hash.data()));
   return hash;
 }
 
@@ -58,9 +50,9 @@ std::optional<std::string> RunKeyWrap(std::string_view key, std::string_view inp
   const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
   std::string output(input.size() + kKeyWrapOverhead, '\0');
   int size = 0;
-  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), GetBytes(key), nullptr, is_encryption) !=
-          1 ||
-      EVP_CipherUpdate(context.get(), GetMutableBytes(output), &size, GetBytes(input),
+  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), ToUnsigned(key.data()), nullptr,
+                     is_encryption) != 1 ||
+      EVP_CipherUpdate(context.get(), ToUnsigned(output.data()), &size, ToUnsigned(input.data()),
                        static_cast<int>(input.size())) != 1) {
     ERR_clear_error();
     return std::nullopt;
@@ -84,9 +76,9 @@ std::string OpenSslCryptography::DeriveKey(std::string_view password, std::strin
   // A new thread, because an unprivileged one cannot restore its priority.
   std::thread([&] {
     setpriority(PRIO_PROCESS, gettid(), kHashThreadNiceValue);
-    GODWIT_CHECK(EVP_PBE_scrypt(password.data(), password.size(), GetBytes(salt), salt.size(),
-                                kScryptCost, kScryptBlockSize, /*p=*/1, kScryptMemoryLimit,
-                                GetMutableBytes(key), key.size()) == 1,
+    GODWIT_CHECK(EVP_PBE_scrypt(password.data(), password.size(), ToUnsigned(salt.data()),
+                                salt.size(), kScryptCost, kScryptBlockSize, /*p=*/1,
+                                kScryptMemoryLimit, ToUnsigned(key.data()), key.size()) == 1,
                  "scrypt failed: {}", TakeOpenSslError());
   }).join();
   return key;

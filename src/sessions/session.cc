@@ -105,7 +105,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   if (handles_.size() >= context_.limits.max_handle_count) {
     co_return Fail(Status::kInsufficientResources);
   }
-  const files::OperationTracker::Scope operation(operations_);
+  const OperationTracker::Scope operation(operations_);
   const auto opened = co_await context_.files.Open(**tree, path, options);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   if (!opened) co_return Fail(opened.error());
@@ -127,7 +127,7 @@ Task<Status> Session::Close(HandleId handle_id) {
   files::Handle& handle = *entry->second.handle;
   AdjustTotalLockCounts(-std::ptrdiff_t{entry->second.lock_count});
   handles_.erase(entry);
-  const files::OperationTracker::Scope operation(operations_);
+  const OperationTracker::Scope operation(operations_);
   const Status status = co_await context_.files.Close(handle);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   co_return status;
@@ -305,7 +305,7 @@ Task<Status> Session::CloseOrphanedHandles() {
     AdjustTotalLockCounts(-std::ptrdiff_t{entry.second.lock_count});
     return true;
   });
-  std::optional<files::OperationTracker::Scope> operation(std::in_place, operations_);
+  std::optional<OperationTracker::Scope> operation(std::in_place, operations_);
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await CancelOrphanedWaiters();
   const Status status = co_await CloseHandles(context_, std::move(handles));

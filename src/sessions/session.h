@@ -14,9 +14,9 @@
 
 #include "base/check.h"
 #include "effects/environment.h"
+#include "effects/operation_tracker.h"
 #include "effects/wait_queue.h"
 #include "files/file_service.h"
-#include "files/operation_tracker.h"
 #include "membership/lease.h"
 #include "sessions/access_policy.h"
 #include "sessions/limits.h"
@@ -65,6 +65,12 @@ struct Attachment {
   // leaves the session and its address in place, or closes the session if it is forced.
   bool is_transferable = true;
 };
+
+// Returns the host of "192.0.2.1:4455" or "[2001:db8::1]:4455".
+inline std::string GetHost(std::string_view address) {
+  const std::string_view host = address.substr(0, address.rfind(':'));
+  return std::string(host.starts_with('[') ? host.substr(1, host.size() - 2) : host);
+}
 
 struct OpenedFile {
   HandleId handle_id{};
@@ -162,7 +168,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                          std::type_identity_t<Parameters>... arguments) {
     const auto tree = co_await FindTree(tree_id);
     if (!tree) co_return MakeFailure<Value>(tree.error());
-    const files::OperationTracker::Scope operation(operations_);
+    const OperationTracker::Scope operation(operations_);
     Value result = co_await (context_.files.*method)(**tree, arguments...);
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
@@ -249,8 +255,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   boost::unordered_flat_map<RequestId, Waiter> waiters_;
   std::uint64_t last_handle_id_ = 0;
   std::size_t lock_count_ = 0;
-  WaitQueue state_change_;              // Of a waiter, or of `is_quiesced_`.
-  files::OperationTracker operations_;  // Those that can hold a handle outside `handles_`.
+  WaitQueue state_change_;       // Of a waiter, or of `is_quiesced_`.
+  OperationTracker operations_;  // Those that can hold a handle outside `handles_`.
 };
 
 using SessionPointer = boost::intrusive_ptr<Session>;

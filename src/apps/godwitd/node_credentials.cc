@@ -3,12 +3,12 @@
 #include <fstream>
 
 #include "platform/certificates.h"
+#include "platform/first_line.h"
 #include "platform/system_error.h"
 
 namespace godwit::daemon {
 namespace {
 
-constexpr std::string_view kUtf8ByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::size_t kMinClusterSecretSize = 32;
 
 // Returns the first line of the file that the configuration key `key` names.
@@ -19,10 +19,7 @@ Result<std::string, std::string> ReadSecret(std::string_view key, const std::fil
     return Fail(
         fmt::format("cannot read {} {:?}: {}", key, path.native(), platform::DescribeErrno()));
   }
-  std::string secret;
-  std::getline(file, secret);
-  if (secret.starts_with(kUtf8ByteOrderMark)) secret.erase(0, kUtf8ByteOrderMark.size());
-  if (secret.ends_with('\r')) secret.pop_back();
+  std::string secret = platform::ReadFirstLine(file);
   if (secret.size() < min_size || secret.find('\0') != std::string::npos) {
     return Fail(fmt::format(
         "{} is {:?}; expected a file whose first line has {} or more characters in UTF-8", key,

@@ -4,7 +4,7 @@
 
 #include "effects/wait_queue.h"
 
-namespace godwit::identity {
+namespace godwit {
 
 // Admits a bounded number of tasks at once, in FIFO order.
 class Semaphore {
@@ -30,4 +30,4 @@ class Semaphore {
   WaitQueue waiters_;
 };
 
-}  // namespace godwit::identity
+}  // namespace godwit

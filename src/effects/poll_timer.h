@@ -3,7 +3,7 @@
 #include "effects/scheduler.h"
 #include "effects/wait_queue.h"
 
-namespace godwit::membership {
+namespace godwit {
 
 // Paces one polling task, and lets an event start its next iteration early.
 class PollTimer {
@@ -29,4 +29,4 @@ class PollTimer {
   bool is_expired_ = false;
 };
 
-}  // namespace godwit::membership
+}  // namespace godwit

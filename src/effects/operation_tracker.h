@@ -7,7 +7,7 @@
 #include "base/task.h"
 #include "effects/wait_queue.h"
 
-namespace godwit::files {
+namespace godwit {
 
 // Lets a task wait for the operations that are in progress, without delaying later ones.
 class OperationTracker {
@@ -47,4 +47,4 @@ class OperationTracker {
   WaitQueue oldest_completion_;
 };
 
-}  // namespace godwit::files
+}  // namespace godwit

@@ -168,6 +168,17 @@ def test_a_node_refuses_to_serve_from_a_damaged_entry(start_cluster):
         cluster.start()
 
 
+def test_a_backup_replaces_neither_a_special_file_nor_a_symbolic_link(cluster, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    assert cluster.run_cli("db", "backup", tmp_path / "pipe", check=False).returncode == 2
+    assert (tmp_path / "pipe").is_fifo()
+
+    (tmp_path / "target").touch()
+    (tmp_path / "link").symlink_to("target")
+    cluster.run_cli("db", "backup", tmp_path / "link")
+    assert (tmp_path / "link").is_symlink() and (tmp_path / "target").read_bytes()
+
+
 def test_a_backup_is_restored_into_another_cluster(start_cluster, connect, tmp_path):
     source, target = start_cluster(1), start_cluster(2)
     expected = {b"%d" % index: os.urandom(700_000) for index in range(5)}

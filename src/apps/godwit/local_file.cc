@@ -1,6 +1,7 @@
 #include "apps/godwit/local_file.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 namespace godwit::cli {
@@ -28,9 +29,13 @@ CommandResult WriteBytes(int descriptor, std::string_view data, const std::strin
 
 Result<FileReplacement, Error> FileReplacement::Create(const std::filesystem::path& path,
                                                        mode_t mode) {
+  if (is_other(status(path))) {
+    return FailUsage(fmt::format("{:?} is a special file; expected a regular file", path.string()));
+  }
+  const std::filesystem::path target = weakly_canonical(absolute(path));
   FileReplacement replacement;
-  replacement.path_ = path;
-  replacement.temporary_path_ = path.parent_path() / ".godwit-XXXXXX";
+  replacement.path_ = target;
+  replacement.temporary_path_ = target.parent_path() / ".godwit-XXXXXX";
   replacement.file_ =
       platform::UniqueDescriptor(mkostemp(replacement.temporary_path_.data(), O_CLOEXEC));
   if (!replacement.file_.IsOpen() || fchmod(*replacement.file_, mode) != 0) {
@@ -48,6 +53,10 @@ CommandResult FileReplacement::Commit() {
     return FailSystemCall("write", path_);
   }
   file_ = {};
+  // A directory without read permission cannot be synced.
+  const platform::UniqueDescriptor directory(
+      open(std::filesystem::path(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (directory.IsOpen() && fsync(*directory) != 0) return FailSystemCall("write", path_);
   return {};
 }
 

@@ -17,7 +17,7 @@ CommandResult ReadBytes(int descriptor, std::size_t size, std::string& buffer,
 CommandResult WriteBytes(int descriptor, std::string_view data, const std::string& name);
 
 // New contents for a local path. They are written to a temporary file beside it, which Commit syncs
-// and renames, and which the destructor otherwise deletes.
+// and renames, and which the destructor otherwise deletes. A symbolic link is followed.
 class FileReplacement {
  public:
   static Result<FileReplacement, Error> Create(const std::filesystem::path& path, mode_t mode);

@@ -54,7 +54,7 @@ CommandTask DownloadToPath(const client::File& file, std::filesystem::path path)
   if (path == kStandardStream || is_other(status(path))) {
     co_return co_await DownloadToStream(file, path);
   }
-  auto output = FileReplacement::Create(weakly_canonical(path), GetReplacementMode(path));
+  auto output = FileReplacement::Create(path, GetReplacementMode(path));
   if (!output) co_return Fail(output.error());
   const auto result = co_await DownloadContents(
       file, [&](std::string_view chunk) { return output->AppendBytes(chunk); });

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "apps/godwit/admin_requests.h"
 #include "apps/godwit/cluster_status.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
@@ -52,9 +53,7 @@ CommandTask ShowStatus(Context& context) {
 CommandTask ConfirmDeath(Context& context, const std::uint32_t& node_id) {
   proto::AdminRequest request;
   request.mutable_confirm_dead()->set_node_id(node_id);
-  const auto response = co_await context.session.SendAdminRequest(std::move(request));
-  if (!response) co_return Fail(response.error());
-  co_return {};
+  return SendChange(context, std::move(request));
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ class CompareFailed(Error):
 
 
 class SessionLost(Error):
-    """The session's handles and locks are gone. The request may or may not have taken effect."""
+    """The session's handles and locks are lost. The request may or may not have taken effect."""
 
 
 class Retry(Error):

@@ -89,7 +89,7 @@ Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
   if (!locks) co_return Fail(locks.error());
   if (HasInternalConflict(*locks)) co_return Fail(Status::kLockNotGranted);
   if ((elements.front().flags & LockElement::kFailImmediately) != 0) wait = nullptr;
-  // Close does not wait for this request, so `handle` may be gone when it ends.
+  // Close does not wait for this request, so `handle` may be destroyed before it ends.
   co_return co_await context_->locks.Lock(*handle.claim, {locks->data(), locks->size()}, wait);
 }
 

@@ -16,7 +16,7 @@
 namespace godwit::membership {
 
 // Counts only the time during which the control loop ran. Peers are judged by this clock, so that
-// a node that resumes from a pause does not blame them for it.
+// a node that resumes from a pause does not suspect them because of it.
 class RunningClock {
  public:
   explicit RunningClock(Scheduler& scheduler)

@@ -97,7 +97,7 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
 }
 
 // A member that this node hears is evicted only for a link that stays failed through new reports.
-// Older ones may be about a node that has resumed since, and would cost its accuser the membership.
+// Older ones may be about a node that has resumed since, and would get their sender evicted.
 bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
                               const std::vector<NodeId>& evicted_ids) {
   const bool relies_on_reports = std::ranges::any_of(members, [&](const MemberHealth& member) {

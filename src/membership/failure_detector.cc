@@ -60,7 +60,7 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
   if (member == context_.self) return GetOwnHealth();
   const Peer& peer = peers_.at(member);
   MemberHealth health{.id = member.id};
-  // A peer is to blame only for the time during which this node had a lease.
+  // A peer's suspension counts only for the time during which this node had a lease.
   health.has_failed =
       peer.suspended_since &&
       peer.heard_at - std::max(*peer.suspended_since, own_suspension_time_) >= kSuspicionTimeout;

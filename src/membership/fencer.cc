@@ -7,7 +7,7 @@
 namespace godwit::membership {
 namespace {
 
-// An evicted node that still runs restarts itself within this time, and its host is spared.
+// An evicted node that still runs restarts itself within this time, so its host is not fenced.
 constexpr Duration kAgentStartDelay = 500ms;
 constexpr Duration kAgentRetryDelay = 1s;
 constexpr Duration kWarningInterval = 10s;

@@ -205,7 +205,7 @@ void Membership::HandleState(ClusterState state) {
     BroadcastHeartbeat();
     for (const Member member : view.evicted) SendEvictionNotice(member);
   }
-  // Its successor proves its death, which spares the host a fence agent.
+  // Its successor proves its death, so no fence agent has to run.
   if (view.IsExcluded(context_.self.id)) RestartProcess("an administrator banned or removed it");
 }
 

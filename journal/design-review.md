@@ -1,0 +1,52 @@
+# Design review
+
+A reading of `src/`, `python/` and `bench/`, independent of their authors, for wrong answers, lost
+data, crashes from client input, missing authorization and duplicated logic.
+
+## Defects
+
+The tests of the first four failed on a real cluster before their fixes. The last two were found by
+reading only, and their tests cover the fixed behavior, except for the directory sync.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A user who could write a setuid program replaced its code, and the bit remained | Writes and truncations ran as root, whose `CAP_FSETID` keeps the bits | Such a file is modified with the user's credentials |
+| With a hook configured, stalled storage stopped the record loop | The `vfork` child closed the inherited descriptors while its parent was suspended, and on FUSE or NFS each close is a flush | `CLOSE_RANGE_CLOEXEC`, so `execve` closes them after the parent has resumed |
+| Shares on two file systems shared records and cached directory names by inode number | Every share's file system ID was 0 by default | The default follows the device number on the node that adds the share |
+| Two overlapping exclusive ranges in one request were granted | A request was compared with other requests only | `HasInternalConflict` |
+| About 6 million locks of one node could exceed a 256 MiB peer message, which aborts the sender | The limit was per session | At most 4,194,304 locks per node |
+| `db backup` replaced a special file or a symbolic link, and did not sync the new name | `FileReplacement` assumed a regular file | It refuses the first, follows the second, and syncs the directory |
+
+Options that were rejected:
+
+- Dropping `CAP_FSETID` from the storage threads needs no call per write, but then the `chmod` that
+  clears a new directory's creation marker also clears its inherited set-group-ID bit.
+- Refusing a share on a second device until it is given an ID would catch two mounts of one file
+  system too. A second file system is the more common case, so it gets the default.
+
+## The range model
+
+When a delayed non-blocking lock began to delay later locks instead of refusing them, the model
+changed with it. The test is as strict as before: it still compares every outcome and the whole
+queue after each step, with the same seed and generator. It lacked `RangeTable::Expire`. A second
+run of 1,000 cases now expires waiters and then exports and imports the table. The single pass
+matches the model's fixed point, and no imported waiter is without an obstacle.
+
+## Structure
+
+- `Router` had three roles. `DataMaster` and `RecordLocator` now have two of them.
+- `PollTimer`, `OperationTracker` and `Semaphore` moved to `effects`. Copies of four small helpers
+  were merged.
+- A clone detector reported 89 pairs, 87 of them by shape only. The benchmark's checker and the
+  fault tests' are separate on purpose.
+
+## Remaining risks
+
+- A hook's process still flushes each inherited file in its `execve`. On stalled storage it does not
+  start, and with thousands of open files on network storage it starts late.
+- Peer messages are not fragmented. The lock limit covers neither sessions that a drain brings to a
+  node, nor millions of handles on one file.
+- Conflicts among waiting requests are found by linear search, so a client with thousands of waiters
+  on one file can delay its data master's loop.
+- Changing the file system UID keeps `CAP_SYS_RESOURCE`. A daemon that has it is not bound by the
+  disk quotas of a local file system.

@@ -31,6 +31,22 @@ No seed showed conflicting grants, lost data or a late write.
   checker accepts it as a cause only in that case. Strictly, that history has no linearization; it
   would have one if such requests kept a ticket.
 
+### Independent review
+
+These four relaxations were reviewed against the promises by a model that had not written them.
+
+| Relaxation | Verdict |
+|---|---|
+| Cancel | Kept. The answer is constant and conveys no grant or data. The cancelled lock request has its own answer, which is still checked |
+| 15 s check | Kept. It skips only faults that began before the incarnation's admission, when it held no lock. An incarnation that stops is checked regardless of faults |
+| Refused read or write | Kept. It is an earlier conflicting request, so request order (P3) requires the wait. It justifies only a timeout, which must still not be early |
+| Restarted lock request | Tightened. It hid a wrong answer: an immediate refusal without any holder or waiter. The lock table now delays such requests instead, so a restarted request justifies only a later waiter's timeout, like a read or write (`DetectsImmediateRefusalCausedByRefusedRequest`). Seeds 1 to 6,000 show no violation |
+
+The review also found the defect of seed 1002 in the address assigner. After an append whose sync
+failed, the master read its own entry back and announced it. A power loss of the storage could then
+undo an assignment that was in force. The assigner now syncs an assignment that it reads
+(`AssignmentIsDurableBeforeAnyNodeActsOnIt`, which fails without the fix).
+
 ## The checkers can fail
 
 Each defect was put into the server in turn, and seeds were run from 1.

@@ -9,13 +9,16 @@ from godwit._errors import Error, Status, make_error
 WAIT_FOREVER_MS = 0xFFFFFFFF
 
 _REPEATABLE_DISPOSITIONS = (messages.OpenRequest.OPEN, messages.OpenRequest.OPEN_IF)
+_LENGTH_DELIMITED_WIRE_TYPE = 2
+_DATA_TAG = bytes([messages.Request.DATA_FIELD_NUMBER << 3 | _LENGTH_DELIMITED_WIRE_TYPE])
 
 
 class Call:
     """Guarded by its channel's mutex until `outcome` is set.
 
     An epoch numbers the successive server sessions of a channel. `handle_epoch` is that of the
-    handle in `request`, if it has one, and `response_epoch` is that of the response.
+    handle in `request`, if it has one, and `response_epoch` is that of the response. `data` is the
+    request's field of that name, which protobuf would copy twice.
     """
 
     outcome: "messages.Response | Error | None" = None
@@ -27,10 +30,18 @@ class Call:
     is_cancelled = False
     is_abandoned = False
 
-    def __init__(self, request: messages.Request, handle_epoch: int | None) -> None:
+    def __init__(
+        self, request: messages.Request, handle_epoch: int | None, data: bytes | memoryview = b""
+    ) -> None:
         self.request = request
         self.handle_epoch = handle_epoch
+        self.data = data
         self.start_time = time.monotonic()
+
+    def encode_head(self) -> bytes:
+        """Returns the part of the serialized request that precedes `data`."""
+        head: bytes = self.request.SerializeToString()
+        return head + _DATA_TAG + _encode_varint(len(self.data)) if self.data else head
 
     def get_response(self) -> messages.Response:
         """Returns the successful response, or raises the failure."""
@@ -82,3 +93,9 @@ class Call:
         names = ("database", "name", "share", "path", "new_path", "handle_id", "offset", "length")
         values = [f"{field.name}={value!r}" for field, value in fields if field.name in names]
         return " ".join([operation or "request", *values])
+
+
+def _encode_varint(value: int) -> bytes:
+    if value < 0x80:
+        return bytes([value])
+    return bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)

@@ -58,9 +58,11 @@ class Channel:
         weakref.finalize(self, os.close, self._wakeup_descriptor).atexit = False
         threading.Thread(target=self._run_monitor, name="godwit-monitor", daemon=True).start()
 
-    def submit(self, request: messages.Request, handle_epoch: int | None = None) -> Call:
+    def submit(
+        self, request: messages.Request, handle_epoch: int, data: bytes | memoryview = b""
+    ) -> Call:
         with self._mutex:
-            return self._start(Call(request, handle_epoch))
+            return self._start(Call(request, handle_epoch, data))
 
     def execute(self, request: messages.Request, handle_epoch: int | None = None) -> Call:
         """Returns the completed call. If the wait is interrupted, by KeyboardInterrupt for
@@ -130,23 +132,23 @@ class Channel:
         self._last_request_id += 1
         call.request.id = self._last_request_id
         call.request.acknowledged_sequence_number = self._sequence_number
-        payload = call.request.SerializeToString()
-        if len(payload) > MAX_FRAME_SIZE:
-            detail = f"the request has {len(payload)} bytes; expected at most {MAX_FRAME_SIZE}"
+        head = call.encode_head()
+        if (size := len(head) + len(call.data)) > MAX_FRAME_SIZE:
+            detail = f"the request has {size} bytes; expected at most {MAX_FRAME_SIZE}"
             call.outcome = make_error(Status.INVALID_PARAMETER, detail)
             return
         if not self._calls:
             self._silence_start_time = call.start_time
         self._calls[self._last_request_id] = call
         call.is_transmitted = False
-        self._transmit(call, payload)
+        self._transmit(call, head)
 
-    def _transmit(self, call: Call, payload: bytes) -> None:
+    def _transmit(self, call: Call, head: bytes) -> None:
         if self._connection is None:
             return self._reconnect()
         call.is_transmitted = True
         try:
-            if not self._connection.send(payload):
+            if not self._connection.send_frame(head, call.data):
                 self._wake_waiters()  # The reader must also poll for writability.
         except OSError:
             self._handle_connection_failure()
@@ -336,7 +338,7 @@ class Channel:
         self._address = attachment.connection.address
         self._has_session = True
         for call in list(self._calls.values()):
-            self._transmit(call, call.request.SerializeToString())
+            self._transmit(call, call.encode_head())
         self._send_echo()
         self._dispatch_responses(attachment.connection)
         self._wake_waiters()

@@ -1,6 +1,7 @@
 """Reads client.toml."""
 
 import dataclasses
+import functools
 import ssl
 import tomllib
 from pathlib import Path
@@ -44,7 +45,7 @@ def _parse_config(table: dict[str, Any], directory: Path) -> Config:
     config = Config(
         user=_take_value(table, "user", str),
         password=_take_value(table, "password", str),
-        tls_context=_make_tls_context(directory / _take_value(table, "ca_file", str)),
+        tls_context=_get_tls_context(directory / _take_value(table, "ca_file", str)),
         server_name=_take_value(table, "server_name", str, "godwit"),
         public_addresses=list(map(parse_address, _take_value(table, "public_addresses", list, []))),
         node_addresses=dict(map(_parse_node, _take_value(table, "nodes", list, []))),
@@ -63,13 +64,21 @@ def _parse_node(table: object) -> tuple[int, Address]:
     return node
 
 
-def _make_tls_context(ca_path: Path) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+def _get_tls_context(ca_path: Path) -> ssl.SSLContext:
     try:
-        context.load_verify_locations(ca_path)
+        return _make_tls_context(ca_path, ca_path.read_bytes())
     except OSError as error:
         raise ValueError(f"cannot load ca_file={str(ca_path)!r}: {error}") from None
+
+
+@functools.lru_cache(maxsize=8)
+def _make_tls_context(ca_path: Path, _ca_content: bytes) -> ssl.SSLContext:
+    """`_ca_content` is part of the cache key, so that a changed file is loaded again."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # A host's default can be P-384, which is several times slower. Python cannot select X25519.
+    context.set_ecdh_curve("prime256v1")
+    context.load_verify_locations(ca_path)
     return context
 
 

@@ -14,7 +14,7 @@ from godwit._config import Address, Config
 MAX_FRAME_SIZE = 2 << 20
 
 _LENGTH = struct.Struct(">I")
-_SMALL_RECEIVE_SIZE = 16 << 10
+_TLS_RECORD_SIZE = 16 << 10
 _BULK_RECEIVE_SIZE = 256 << 10
 
 
@@ -53,6 +53,14 @@ class Connection:
         self._output.append(memoryview(self._tls_output.read()))
         return self.flush()
 
+    def send_frame(self, head: bytes, tail: bytes | memoryview) -> bool:
+        """Equals `send(head + tail)`, but does not copy a large `tail` before encrypting it."""
+        if len(tail) < _TLS_RECORD_SIZE:
+            return self.send(head + tail)
+        self._tls.write(_LENGTH.pack(len(head) + len(tail)) + head)
+        self._tls.write(tail)
+        return self.send()
+
     def flush(self) -> bool:
         """Writes queued output without blocking. Returns True if none remains."""
         while self._output:
@@ -71,7 +79,7 @@ class Connection:
         if not self._receive_ciphertext():
             return False
         try:
-            while self._tls_input.pending and (plaintext := self._tls.read(_SMALL_RECEIVE_SIZE)):
+            while self._tls_input.pending and (plaintext := self._tls.read(_TLS_RECORD_SIZE)):
                 self._input += plaintext
         except ssl.SSLWantReadError:
             pass
@@ -132,7 +140,7 @@ class Connection:
 
     def _receive_ciphertext(self) -> bool:
         try:
-            data = self._socket.recv(_BULK_RECEIVE_SIZE if self._input else _SMALL_RECEIVE_SIZE)
+            data = self._socket.recv(_BULK_RECEIVE_SIZE if self._input else _TLS_RECORD_SIZE)
         except BlockingIOError:
             return False
         if not data:

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import io
 import math
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Self
@@ -109,32 +110,36 @@ class Handle:
 
     def read(self, offset: int, length: int) -> bytes:
         """Returns `length` bytes, or fewer at the end of the file. Each MiB is one request."""
-        requests = (
-            messages.Request(read={"handle_id": self.id, "offset": offset + start, "length": size})
-            for start, size in _split_transfer(length)
-        )
-        chunks = []
-        with contextlib.closing(self._execute_pipelined(requests)) as calls:
+
+        def submit_read(start: int, size: int) -> Call:
+            body = {"handle_id": self.id, "offset": offset + start, "length": size}
+            return self._channel.submit(messages.Request(read=body), self._epoch)
+
+        output = io.BytesIO()  # Unlike a list of chunks, it becomes the result without a copy.
+        with contextlib.closing(self._execute_pipelined(length, submit_read)) as calls:
             for call in calls:
                 if call.outcome is not None and call.outcome.status == Status.END_OF_FILE:
                     break
-                chunks.append(self._get_response(call).data)
-                if len(chunks[-1]) < _MAX_IO_SIZE:
+                chunk: bytes = self._get_response(call).data
+                if length <= _MAX_IO_SIZE:
+                    return chunk
+                if output.write(chunk) < _MAX_IO_SIZE:
                     break
-        return b"".join(chunks)
+        return output.getvalue()
 
     def write(self, offset: int, data: bytes | bytearray | memoryview) -> int:
         """Writes all of `data` and returns its size. Each MiB is one request, so after a failure
         other parts of a larger write may have been applied."""
         view = memoryview(data).cast("B")
-        requests = (
-            messages.Request(
-                write={"handle_id": self.id, "offset": offset + start},
-                data=bytes(view[start:start + size]),
-            )
-            for start, size in _split_transfer(len(view))
-        )
-        with contextlib.closing(self._execute_pipelined(requests)) as calls:
+
+        def submit_write(start: int, size: int) -> Call:
+            request = messages.Request(write={"handle_id": self.id, "offset": offset + start})
+            chunk = view[start:start + size]
+            # An interrupted write can be sent again after the caller has changed its buffer.
+            immutable_chunk = chunk if isinstance(view.obj, bytes) else memoryview(bytes(chunk))
+            return self._channel.submit(request, self._epoch, immutable_chunk)
+
+        with contextlib.closing(self._execute_pipelined(len(view), submit_write)) as calls:
             for call in calls:
                 self._get_response(call)
         return len(view)
@@ -247,10 +252,11 @@ class Handle:
             raise
 
     def _execute_pipelined(
-        self, requests: Iterable[messages.Request]
+        self, length: int, submit: Callable[[int, int], Call]
     ) -> Generator[Call, None, None]:
-        """Yields the completed calls in order. Closing the generator waits for those in flight,
-        so that no write takes effect after the failure of an earlier one was raised."""
+        """Calls `submit(start, size)` for each part of a transfer, and yields the completed calls
+        in order. Closing the generator waits for those in flight, so that no write takes effect
+        after the failure of an earlier one was raised."""
         calls: collections.deque[Call] = collections.deque()
 
         def complete_oldest() -> Call:
@@ -258,8 +264,8 @@ class Handle:
             return calls.popleft()
 
         try:
-            for request in requests:
-                calls.append(self._channel.submit(request, self._epoch))
+            for start, size in _split_transfer(length):
+                calls.append(submit(start, size))
                 if len(calls) == _PIPELINE_DEPTH:
                     yield complete_oldest()
             while calls:

@@ -92,6 +92,8 @@ def _attach(
             response = connection.wait_for_response(timeout)
             if response.HasField("session_moved"):
                 raise _Redirect(response.session_moved.address)
+            if response.status == Status.USER_SESSION_DELETED:
+                raise make_error(response.status, "the session's node failed or ended the session")
             if response.status != Status.SUCCESS:
                 detail = f"{operation} user={config.user!r} {response.error_message}"
                 raise make_error(response.status, detail.rstrip())

@@ -2,6 +2,7 @@
 
 import gc
 import random
+import shutil
 import signal
 import threading
 
@@ -13,9 +14,10 @@ from local_cluster import wait_until
 MIB = 1 << 20
 
 
-@pytest.mark.parametrize("size", [0, 1, MIB, MIB + 1, 20 * MIB + 3])
-def test_transfer_of_any_size(session, path, size):
-    data = random.Random(size).randbytes(size)
+@pytest.mark.parametrize("data_type", [bytes, bytearray])
+@pytest.mark.parametrize("size", [0, 1, 127, 128, 16383, 16384, MIB, MIB + 1, 20 * MIB + 3])
+def test_transfer_of_any_size(session, path, size, data_type):
+    data = data_type(random.Random(size).randbytes(size))
     with session.open("data", path, "rw", disposition="create") as handle:
         assert handle.write(5, data) == size
         assert handle.read(5, size) == data
@@ -107,6 +109,16 @@ def test_config_with_byte_order_mark_and_crlf(cluster):
     config_path.write_text(cluster.config_path.read_text(), "utf-8-sig", newline="\r\n")
     with godwit.connect(config_path, node=2) as client:
         assert client.node_id == 2
+
+
+def test_changed_ca_file_is_loaded_again(cluster, tmp_path):
+    config_path = shutil.copy(cluster.config_path, tmp_path)
+    shutil.copytree(cluster.directory / "tls", tmp_path / "tls")
+    godwit.connect(config_path).close()
+    for tls_path in (tmp_path / "tls").iterdir():
+        tls_path.write_text("invalid")
+    with pytest.raises(godwit.ConfigError, match="ca_file"):
+        godwit.connect(config_path)
 
 
 @pytest.mark.parametrize(

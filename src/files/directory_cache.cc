@@ -12,6 +12,9 @@ constexpr Duration kChangeLogTimeout = 50ms;
 // Bounds the time for which a logged change can mask one that bypassed the cluster.
 constexpr Duration kMaxExtendedScanAge = 10s;
 
+// Without this limit, deleted and abandoned directories would accumulate up to max_byte_count.
+constexpr Duration kMaxIdleTime = 60s;
+
 // A directory's size estimates the length of its first scan, on file systems that report one.
 constexpr std::uint64_t kMaxShortScanByteCount = 32 << 10;
 constexpr std::size_t kMaxShortScanEntryCount = 1536;
@@ -69,6 +72,7 @@ DirectoryCache::Entry& DirectoryCache::GetEntry(const Directory& directory) {
     entry = std::make_unique<Entry>(directory.GetKey(), environment_.scheduler);
   }
   usage_order_.push_back(*entry);
+  entry->usage_time = environment_.scheduler.GetTime();
   if (entry->observed_change_time != directory.metadata.change_time) {
     entry->observed_change_time = directory.metadata.change_time;
     entry->observation_time = environment_.scheduler.GetTime();
@@ -200,8 +204,10 @@ bool DirectoryCache::ApplyChanges(LoggedChanges& logged, WallTime change_time,
 }
 
 void DirectoryCache::EvictEntries() {
+  const Time now = environment_.scheduler.GetTime();
   auto entry = usage_order_.begin();
-  while (byte_count_ > max_byte_count_ && entry != usage_order_.end()) {
+  while (entry != usage_order_.end() &&
+         (byte_count_ > max_byte_count_ || now - entry->usage_time > kMaxIdleTime)) {
     if (entry->user_count > 0) {
       ++entry;
       continue;

@@ -87,6 +87,7 @@ class DirectoryCache {
     std::uint64_t refresh_count = 0;  // Includes one in progress.
     bool is_refreshing = false;
     WaitQueue refresh_completion;
+    Time usage_time;
     std::size_t user_count = 0;
     std::size_t byte_count = 0;
   };

@@ -87,6 +87,17 @@ TEST(DirectoryCacheTest, EvictsBeyondItsMemoryLimit) {
   EXPECT_EQ(client.GetCount("files.directory_evictions"), 2);
 }
 
+TEST(DirectoryCacheTest, EvictsOnlyIdleDirectoriesBelowItsMemoryLimit) {
+  FileCluster cluster;
+  Client client = cluster.Connect(0);
+  EXPECT_EQ(client.Stat("DIRECTORY/absent"), kObjectNameNotFound);
+  for (const int expected_count : {0, 1}) {
+    cluster.simulation.RunFor(40s);
+    EXPECT_EQ(client.Create(fmt::format("new{}", expected_count)), kSuccess);
+    EXPECT_EQ(client.GetCount("files.directory_evictions"), expected_count);
+  }
+}
+
 TEST_P(SemanticsTest, ListsEachUnchangedNameOnceFromOneScan) {
   for (const char* name : {"a.dwg", "b.txt", "c.DWG", "d.dwg", "e.txt", "invalid:name"}) {
     volume.WriteFile(fmt::format("/share/directory/{}", name), name);

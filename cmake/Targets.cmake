@@ -21,6 +21,8 @@ function(godwit_add_executable name)
   add_executable(${name} ${ARG_SOURCES})
   godwit_configure_target(${name})
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS})
+  # Abseil brings over 20 shared libraries, and loading the unused ones delays every start.
+  target_link_options(${name} PRIVATE LINKER:--as-needed)
 endfunction()
 
 # godwit_add_test(NAME SOURCES ... DEPENDS ...) defines the GoogleTest program tests/NAME_test.

@@ -12,6 +12,7 @@
 #include "bench/driver/workers.h"
 #include "bench/workloads/failure.h"
 #include "bench/workloads/workloads.h"
+#include "platform/allocator.h"
 
 namespace godwit::bench {
 namespace {
@@ -186,6 +187,7 @@ int RunCommand(const CommandLine& command_line, RooflineProtocol protocol) {
 }  // namespace godwit::bench
 
 int main(int argc, char** argv) {
+  godwit::platform::ConfigureAllocator();
   const auto command_line = godwit::bench::ParseCommandLine(argc, argv);
   return std::visit(
       [&](const auto& command) { return godwit::bench::RunCommand(command_line, command); },

@@ -9,6 +9,8 @@ namespace godwit::client {
 namespace {
 
 constexpr std::size_t kPipelineDepth = 4;
+// A read's `length` can be far beyond the end of the file. Unused capacity is not resident.
+constexpr std::uint64_t kMaxReservedSize = 256 << 20;
 
 std::uint32_t ToTimeoutMs(Duration timeout) {
   if (timeout == kWaitForever) return kInfiniteTimeoutMs;
@@ -31,7 +33,12 @@ File::File(Session& session, std::uint32_t epoch, proto::OpenResponse open_respo
 Task<Result<std::string, Error>> File::Read(std::uint64_t offset, std::uint64_t length) const {
   std::string data;
   const auto result = co_await ReadChunks(offset, length, [&](std::string chunk) {
-    data = data.empty() ? std::move(chunk) : std::move(data) + chunk;
+    if (data.empty()) {
+      data = std::move(chunk);
+    } else {
+      if (data.size() == kMaxTransferSize) data.reserve(std::min(length, kMaxReservedSize));
+      data += chunk;
+    }
     return Result<void, Error>();
   });
   co_return result.map([&] { return std::move(data); });

@@ -25,9 +25,15 @@ class ByteQueue {
   // Appends the first `size` reserved bytes.
   void CommitBytes(std::size_t size) { end_ += size; }
 
+  // Appends `size` bytes, which the caller fills.
+  char* AllocateBytes(std::size_t size) {
+    char* const bytes = ReserveBytes(size).data();
+    CommitBytes(size);
+    return bytes;
+  }
+
   void AppendBytes(std::string_view bytes) {
-    std::ranges::copy(bytes, ReserveBytes(bytes.size()).data());
-    CommitBytes(bytes.size());
+    bytes.copy(AllocateBytes(bytes.size()), bytes.size());
   }
 
   void ConsumeBytes(std::size_t size) {
@@ -40,7 +46,7 @@ class ByteQueue {
 
   void Reallocate(std::size_t capacity) {
     auto storage = std::make_unique_for_overwrite<char[]>(capacity);
-    std::ranges::copy(GetBytes(), storage.get());
+    GetBytes().copy(storage.get(), GetSize());
     end_ = GetSize();
     begin_ = 0;
     capacity_ = capacity;

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "platform/byte_queue.h"
 #include "platform/connection_registry.h"
+#include "platform/segmented_byte_queue.h"
 #include "platform/socket.h"
 #include "platform/system_error.h"
 #include "platform/tls_session.h"
@@ -76,9 +77,8 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   char* AllocateFrame(std::size_t payload_size) override {
     GODWIT_CHECK(payload_size <= std::numeric_limits<std::uint32_t>::max(),
                  "payload_size={} does not fit in a frame header", payload_size);
-    ByteQueue& queue = tls_ ? output_ : wire_output_;
-    char* const frame = queue.ReserveBytes(kFrameHeaderSize + payload_size).data();
-    queue.CommitBytes(kFrameHeaderSize + payload_size);
+    const std::size_t size = kFrameHeaderSize + payload_size;
+    char* const frame = tls_ ? output_.AllocateBytes(size) : wire_output_.AllocateBytes(size);
     boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(frame),
                                  static_cast<std::uint32_t>(payload_size));
     is_drain_pending_ = true;
@@ -260,7 +260,9 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   Result<void, std::string> SendOutput() {
     const bool can_encrypt = state_ == State::kEstablished && !output_.IsEmpty();
     if (can_encrypt && wire_output_.GetSize() < kChunkSize) {
-      const std::string_view chunk = output_.GetBytes().substr(0, kChunkSize);
+      std::string_view chunk = output_.GetFirstSegment();
+      // A small remainder is not worth a system call of its own.
+      if (chunk.size() > kChunkSize + kChunkSize / 16) chunk = chunk.substr(0, kChunkSize);
       if (auto encrypted = tls_->EncryptOutput(chunk); !encrypted) return encrypted;
       output_.ConsumeBytes(chunk.size());
     }
@@ -339,7 +341,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   bool* is_destroyed_ = nullptr;  // Points into CallHandler's frame while it runs.
   std::size_t max_frame_size_;
   ByteQueue input_;  // Ciphertext during a TLS handshake, otherwise frames.
-  ByteQueue output_;
+  SegmentedByteQueue output_;
   ByteQueue wire_output_;
   std::optional<TlsSession> tls_;
   Endpoint local_endpoint_;

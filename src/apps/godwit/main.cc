@@ -1,4 +1,5 @@
 #include "apps/godwit/commands.h"
+#include "platform/allocator.h"
 
 namespace godwit::cli {
 namespace {
@@ -22,5 +23,6 @@ void AddCommands(Command root) {
 }  // namespace godwit::cli
 
 int main(int argc, char** argv) {
+  godwit::platform::ConfigureAllocator();
   return godwit::cli::Command::RunProgram(argc, argv, godwit::cli::AddCommands);
 }

@@ -5,11 +5,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "platform/allocator.h"
 #include "platform/clock.h"
 
 namespace godwit::daemon {
@@ -73,9 +73,7 @@ void ConfigureProcess() {
   signal(SIGXFSZ, SIG_IGN);
   umask(0);
   PreallocateDescriptorTable();
-  // By default glibc returns large buffers to the kernel, and each frame faults them in again.
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  platform::ConfigureAllocator();
 }
 
 int WaitForSignal() {

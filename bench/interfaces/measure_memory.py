@@ -32,7 +32,7 @@ def start_benchmark(cluster: Cluster, *arguments: object) -> Iterator["subproces
 
 def measure_sessions(cluster: Cluster, session_count: int) -> str:
     """Each session makes one request and stays idle. The file `ready` signals that state."""
-    stat = {"op": "stat", "path": "a"}
+    stat: dict[str, object] = {"op": "stat", "path": "a"}
     lines = [
         {"op": "file", "path": "a", "size": 0},
         *({**stat, "client": client} for client in range(session_count)),

@@ -241,12 +241,12 @@ TEST_P(TlsConnectionTest, ServerRejectsPlaintext) {
   EXPECT_EQ(WaitForClose(server).kind, Kind::kProtocolError);
 }
 
-TEST_P(TlsConnectionTest, ReportsACloseDuringTheHandshake) {
+TEST_P(TlsConnectionTest, ReportsACloseBeforeTheHandshake) {
   client_options.tls = nullptr;
   StartConnecting();
   ASSERT_TRUE(RunUntil(loop, [&] { return client.is_connected; }));
   client.connection.reset();
-  EXPECT_THAT(WaitForClose(server).message, HasSubstr("during the TLS handshake"));
+  EXPECT_THAT(WaitForClose(server).message, HasSubstr("before the TLS handshake"));
 }
 
 }  // namespace

@@ -32,13 +32,13 @@ def start_benchmark(cluster: Cluster, *arguments: object) -> Iterator["subproces
 
 def measure_sessions(cluster: Cluster, session_count: int) -> str:
     """Each session makes one request and stays idle. The file `ready` signals that state."""
-    stat: dict[str, object] = {"op": "stat", "path": "a"}
+    stat = {"op": "stat", "path": "a"}
     lines = [
         {"op": "file", "path": "a", "size": 0},
-        *({**stat, "client": client} for client in range(session_count)),
+        *(dict(stat, client=client) for client in range(session_count)),
         {"op": "open", "client": 0, "at_ms": 3000, "handle": 1, "path": "ready", "access": "w",
          "share": "", "disposition": "create"},
-        *({**stat, "client": client, "at_ms": 3_600_000} for client in range(session_count))]
+        *(dict(stat, client=client, at_ms=3_600_000) for client in range(session_count))]
     trace_path = cluster.directory / "sessions.jsonl"
     trace_path.write_text("\n".join(map(json.dumps, lines)))
 

@@ -39,10 +39,16 @@ godwit_add_executable(godwit-bench
     workloads/replay.cc
   DEPENDS godwit::bench godwit::client)
 
+godwit_add_library(smb_channel
+  SOURCES smb/ntlm_client.cc smb/smb_channel.cc
+  DEPENDS godwit::openssl_cryptography godwit::smb_frontend)
+target_include_directories(godwit_smb_channel PUBLIC ${PROJECT_SOURCE_DIR})
+set_target_properties(godwit_smb_channel PROPERTIES EXCLUDE_FROM_ALL ON)
+
 # scripts/compare-samba builds it; the default target does not.
 godwit_add_executable(godwit-smb-load
   SOURCES smb/guest_client.cc smb/load_main.cc
-  DEPENDS godwit::bench godwit::smb_frontend CLI11::CLI11)
+  DEPENDS godwit::bench godwit::smb_channel CLI11::CLI11)
 set_target_properties(godwit-smb-load PROPERTIES EXCLUDE_FROM_ALL ON)
 add_dependencies(unit_tests godwit-smb-load)
 

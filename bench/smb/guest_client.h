@@ -1,25 +1,19 @@
 #pragma once
 
-#include <memory>
-#include <string>
 #include <string_view>
 
-#include "effects/wait_queue.h"
-#include "frontend/smb/messages.h"
-#include "platform/connection.h"
+#include "bench/smb/smb_channel.h"
 
 namespace godwit::bench {
 
-namespace smb = frontend::smb;
-
-// An anonymous SMB 2.1 session with one request in progress. A lost connection or an unexpected
-// status ends the process with a message.
-class GuestClient final : private platform::Connection::Handler {
+// An anonymous session. A lost connection or a failed request ends the process with a message.
+class GuestClient {
  public:
   // Is called for each response.
   using Observer = Function<void(Time send_time, Time receive_time)>;
 
-  GuestClient(platform::EventLoop& loop, const platform::Endpoint& server);
+  GuestClient(platform::EventLoop& loop, const platform::Endpoint& server)
+      : loop_(loop), channel_(loop, server) {}
 
   void SetObserver(Observer observer) { observer_ = std::move(observer); }
 
@@ -31,23 +25,12 @@ class GuestClient final : private platform::Connection::Handler {
   Task<> UnlockByte(smb::FileId file_id, std::uint64_t offset);
 
  private:
-  void HandleFrame(std::string_view payload) override;
-  void HandleClosed(const platform::CloseReason& reason) override;
-
-  Task<> SendNtlmMessage(std::uint32_t type, std::size_t flags_offset, Status expected_status);
   Task<> ChangeLock(smb::FileId file_id, std::uint64_t offset, std::uint32_t flags);
-  // Sends the request before it returns.
-  Task<> ExecuteRequest(smb::Command command, const smb::WireStructure auto& body,
-                        std::string_view payload = {}, Status expected_status = Status::kSuccess);
-  Task<> ReceiveResponse(Status expected_status);
+  Task<> ExpectSuccess(std::string_view operation_name, Task<Status> operation);
 
   platform::EventLoop& loop_;
-  std::unique_ptr<platform::Connection> connection_;
+  SmbChannel channel_;
   Observer observer_;
-  std::uint64_t next_message_id_ = 0;
-  smb::Header response_header_{};
-  std::string response_body_;
-  WaitQueue response_arrival_;
 };
 
 }  // namespace godwit::bench

@@ -36,15 +36,6 @@ std::string ComputeHmac(std::string_view key, std::string_view data) {
   return hash;
 }
 
-std::string ComputeNtHash(std::string_view password) {
-  std::u16string text = boost::locale::conv::utf_to_utf<char16_t>(std::string(password));
-  for (char16_t& code_unit : text) boost::endian::native_to_little_inplace(code_unit);
-  std::string hash(MD4_DIGEST_LENGTH, '\0');
-  MD4(reinterpret_cast<const unsigned char*>(text.data()), text.size() * sizeof(char16_t),
-      ToUnsigned(hash.data()));
-  return hash;
-}
-
 std::optional<std::string> RunKeyWrap(std::string_view key, std::string_view input,
                                       bool is_encryption) {
   const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
@@ -62,6 +53,15 @@ std::optional<std::string> RunKeyWrap(std::string_view key, std::string_view inp
 }
 
 }  // namespace
+
+std::string ComputeNtHash(std::string_view password) {
+  std::u16string text = boost::locale::conv::utf_to_utf<char16_t>(std::string(password));
+  for (char16_t& code_unit : text) boost::endian::native_to_little_inplace(code_unit);
+  std::string hash(MD4_DIGEST_LENGTH, '\0');
+  MD4(reinterpret_cast<const unsigned char*>(text.data()), text.size() * sizeof(char16_t),
+      ToUnsigned(hash.data()));
+  return hash;
+}
 
 OpenSslCryptography::OpenSslCryptography(std::string_view cluster_secret)
     : hash_key_(ComputeHmac(cluster_secret, "keyed_hash")),

@@ -6,6 +6,8 @@
 
 namespace godwit::platform {
 
+std::string ComputeNtHash(std::string_view password);
+
 // scrypt, HMAC-SHA-256 and AES key wrap. Their parameters are part of the stored format.
 class OpenSslCryptography final : public identity::Cryptography {
  public:

@@ -23,8 +23,9 @@ godwit_add_executable(godwit-record-history
     recorder/main.cc
     recorder/native_session.cc
     recorder/recording_session.cc
+    recorder/smb_session.cc
     recorder/workload.cc
-  DEPENDS godwit::client godwit::fault_history CLI11::CLI11)
+  DEPENDS godwit::client godwit::fault_history godwit::smb_channel CLI11::CLI11)
 
 godwit_add_test(fault_checker SOURCES checker/checker_test.cc DEPENDS godwit::fault_checker)
 

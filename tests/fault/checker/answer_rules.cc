@@ -53,7 +53,7 @@ void CheckAnswers(const CheckContext& context) {
   Report& report = context.report;
   for (OperationIndex index = 0; index < context.history.operations.size(); ++index) {
     const Operation& operation = context.history.operations[index];
-    ++report.answer_counts[{operation.kind, operation.status}];
+    ++report.answer_counts[{operation.protocol, operation.kind, operation.status}];
     if (!IsStatusExpected(operation, context.faults)) {
       report.AddViolation("unexpected_status", operation);
     }

@@ -20,8 +20,9 @@ boost::json::object ConvertToJson(const Report& report, std::size_t operation_co
   }
   boost::json::object answer_counts;
   for (const auto& [answer, count] : report.answer_counts) {
-    answer_counts[fmt::format("{} {}", GetKindName(answer.first), GetStatusName(answer.second))] =
-        count;
+    const auto [protocol, kind, status] = answer;
+    answer_counts[fmt::format("{} {} {}", GetProtocolName(protocol), GetKindName(kind),
+                              GetStatusName(status))] = count;
   }
   return {{"violations", violations},
           {"operation_count", operation_count},

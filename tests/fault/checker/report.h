@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "fault/history/operation.h"
@@ -30,7 +31,7 @@ struct Report {
   std::map<std::string_view, Violations> violations;  // By rule.
 
   // Evidence that the history exercised the rules.
-  std::map<std::pair<OperationKind, Status>, std::uint64_t> answer_counts;
+  std::map<std::tuple<Protocol, OperationKind, Status>, std::uint64_t> answer_counts;
   std::uint64_t queued_lock_count = 0;
   std::uint64_t lost_session_count = 0;
   Duration max_latency{};

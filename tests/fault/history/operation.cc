@@ -43,6 +43,10 @@ bool Operation::IsRefused() const {
   }
 }
 
+std::string_view GetProtocolName(Protocol protocol) {
+  return protocol == Protocol::kSmb ? "smb" : "native";
+}
+
 std::string_view GetKindName(OperationKind kind) {
   constexpr std::array kNames = {"none",  "connect", "logoff", "open",  "close",
                                  "lock",  "unlock",  "read",   "write", "write_padding",
@@ -57,11 +61,12 @@ std::string FormatTime(Time time) {
 
 std::string DescribeOperation(const Operation& operation) {
   constexpr std::array kTypeNames = {"none", "counter", "document", "renamed", "held", "key"};
-  return fmt::format("{} {}/{} {} session={} node={} sent={} received={} {}",
-                     GetKindName(operation.kind), kTypeNames.at(ToInteger(operation.object.type)),
-                     operation.object.number, DescribeArguments(operation), operation.connect_index,
-                     operation.node, FormatTime(operation.send_time),
-                     FormatTime(operation.receive_time), GetStatusName(operation.status));
+  return fmt::format("{} {} {}/{} {} session={} node={} sent={} received={} {}",
+                     GetProtocolName(operation.protocol), GetKindName(operation.kind),
+                     kTypeNames.at(ToInteger(operation.object.type)), operation.object.number,
+                     DescribeArguments(operation), operation.connect_index, operation.node,
+                     FormatTime(operation.send_time), FormatTime(operation.receive_time),
+                     GetStatusName(operation.status));
 }
 
 }  // namespace godwit::fault

@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "base/time.h"
 
-// What recorders write and the checker reads. Nothing here depends on a wire protocol.
+// What recorders write and the checker reads. Nothing here depends on a wire format.
 namespace godwit::fault {
 
 // The position of an operation in its history.
@@ -27,6 +27,8 @@ inline constexpr std::uint8_t kReadAccess = 1;
 inline constexpr std::uint8_t kWriteAccess = 2;
 inline constexpr std::uint8_t kDeleteAccess = 4;
 inline constexpr std::uint8_t kAllAccess = 7;
+
+enum class Protocol : std::uint8_t { kNative, kSmb };
 
 enum class OperationKind : std::uint8_t {
   kNone,  // Marks the end of a history file.
@@ -107,9 +109,11 @@ struct Operation {
   Status status = Status::kPending;  // Until the final answer.
   NodeId node{};                     // The session's node at the time of the answer.
   bool can_move = false;  // kConnect: it names no node, so failback can move the session.
+  Protocol protocol{};
   Version fencing_token;  // kLock; zero if the protocol has none.
 };
 
+std::string_view GetProtocolName(Protocol protocol);
 std::string_view GetKindName(OperationKind kind);
 std::string FormatTime(Time time);
 std::string DescribeOperation(const Operation& operation);

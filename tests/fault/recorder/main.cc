@@ -8,6 +8,7 @@
 #include "client/run_task.h"
 #include "client/share.h"
 #include "fault/recorder/native_session.h"
+#include "fault/recorder/smb_session.h"
 #include "fault/recorder/workload.h"
 
 namespace godwit::fault {
@@ -17,6 +18,7 @@ struct Arguments {
   std::filesystem::path configuration_path;
   std::filesystem::path history_path;
   std::string share = "data";
+  std::uint16_t smb_port = 0;
   DataSet data_set;
   WorkloadOptions workload{.total_client_count = 24};
   std::uint32_t process_index = 0;
@@ -60,10 +62,8 @@ class Recorder {
   Recorder(const Arguments& arguments, const client::Configuration& configuration)
       : arguments_(arguments),
         history_(arguments.history_path),
-        context_{loop_, history_, arguments.data_set, [&](std::optional<NodeId> node) {
-                   return std::make_unique<NativeSession>(loop_, configuration, arguments.share,
-                                                          node);
-                 }} {
+        context_{loop_, history_, arguments.data_set,
+                 std::bind_front(&Recorder::CreateSession, this, std::cref(configuration))} {
     for (const auto& [id, address] : configuration.node_addresses) nodes_.push_back(id);
   }
 
@@ -87,6 +87,15 @@ class Recorder {
   }
 
  private:
+  std::unique_ptr<ProtocolSession> CreateSession(const client::Configuration& configuration,
+                                                 Protocol protocol, std::optional<NodeId> node) {
+    if (protocol == Protocol::kNative) {
+      return std::make_unique<NativeSession>(loop_, configuration, arguments_.share, node);
+    }
+    return std::make_unique<SmbSession>(loop_, configuration, arguments_.share, arguments_.smb_port,
+                                        node);
+  }
+
   void AddClient(std::uint32_t index) {
     clients_.emplace_back(context_, arguments_.workload, index, nodes_[index % nodes_.size()]);
   }
@@ -114,6 +123,8 @@ void AddWorkloadOptions(CLI::App& command, Arguments& arguments) {
   WorkloadOptions& workload = arguments.workload;
   command.add_option("--clients", workload.total_client_count, "Sessions, over all processes")
       ->check(CLI::PositiveNumber);
+  command.add_option("--smb-clients", workload.smb_client_count, "How many of them use SMB");
+  command.add_option("--smb-port", arguments.smb_port, "0 selects the native port plus 1");
   command.add_option("--processes", arguments.process_count, "The number of recorder processes")
       ->check(CLI::PositiveNumber);
   command.add_option("--process-index", arguments.process_index, "This process, from 0");

@@ -1,9 +1,9 @@
 #include "fault/recorder/native_session.h"
 
 #include <array>
-#include <cstring>
 
 #include "client/file.h"
+#include "fault/recorder/value_encoding.h"
 #include "platform/random.h"
 
 namespace godwit::fault {
@@ -11,18 +11,6 @@ namespace {
 
 constexpr char kDatabase[] = "fault-test";
 constexpr std::array kKeySuffixes = {"first", "second"};
-
-std::string EncodeValue(Value value) {
-  return {reinterpret_cast<const char*>(&value), sizeof(value)};
-}
-
-Value DecodeValue(const std::string& bytes) {
-  Value value;
-  if (bytes.empty()) return value;
-  if (bytes.size() != sizeof(value)) return kMalformedValue;
-  std::memcpy(&value, bytes.data(), sizeof(value));
-  return value;
-}
 
 Value DecodeKeyPair(const proto::DatabaseListResponse& list) {
   if (list.entries().empty()) return {};
@@ -33,9 +21,8 @@ Value DecodeKeyPair(const proto::DatabaseListResponse& list) {
 }
 
 // A listing that is concurrent with a rename may contain both names or neither.
-Value DecodeName(const proto::ListResponse& list) {
-  if (list.entries().empty()) return {};
-  return {.count = static_cast<std::uint32_t>(std::stoul(list.entries(0).name()))};
+Value DecodeFirstName(const proto::ListResponse& list) {
+  return list.entries().empty() ? Value{} : DecodeName(list.entries(0).name());
 }
 
 void EncodeOpen(const Request& request, std::uint32_t tree_id, proto::OpenRequest& open) {
@@ -55,7 +42,7 @@ void EncodeOpen(const Request& request, std::uint32_t tree_id, proto::OpenReques
 auto& EncodeRange(const Request& request, auto& message) {
   message.set_handle_id(request.handle_id);
   auto& range = *message.add_ranges();
-  range.set_offset(request.operation.slot * kSlotSize);
+  range.set_offset(GetOffset(request.operation));
   range.set_length(request.operation.slot_count * kSlotSize);
   return range;
 }
@@ -76,7 +63,7 @@ void EncodeCommit(const Request& request, proto::DatabaseCommitRequest& commit) 
 
 proto::Request EncodeRequest(const Request& request, std::uint32_t tree_id) {
   const Operation& operation = request.operation;
-  std::uint64_t offset = operation.slot * kSlotSize;
+  const std::uint64_t offset = GetOffset(operation);
   proto::Request message;
   switch (operation.kind) {
     case OperationKind::kNone:
@@ -105,8 +92,6 @@ proto::Request EncodeRequest(const Request& request, std::uint32_t tree_id) {
       message.mutable_read()->set_length(sizeof(Value));
       break;
     case OperationKind::kWritePadding:
-      offset += sizeof(Value);
-      [[fallthrough]];
     case OperationKind::kWrite:
       message.mutable_write()->set_handle_id(request.handle_id);
       message.mutable_write()->set_offset(offset);
@@ -144,7 +129,7 @@ Answer DecodeAnswer(OperationKind kind, const proto::Response& response) {
   if (answer.status != Status::kSuccess) return answer;
   if (kind == OperationKind::kRead) answer.value = DecodeValue(response.data());
   if (kind == OperationKind::kGet) answer.value = DecodeKeyPair(response.admin().database_list());
-  if (kind == OperationKind::kList) answer.value = DecodeName(response.list());
+  if (kind == OperationKind::kList) answer.value = DecodeFirstName(response.list());
   if (kind == OperationKind::kLock) answer.fencing_token = *client::GetLockResult(response);
   return answer;
 }

@@ -39,6 +39,7 @@ class ProtocolSession {
 };
 
 // Without a node, the session starts at any public address.
-using SessionFactory = std::function<std::unique_ptr<ProtocolSession>(std::optional<NodeId> node)>;
+using SessionFactory =
+    std::function<std::unique_ptr<ProtocolSession>(Protocol protocol, std::optional<NodeId> node)>;
 
 }  // namespace godwit::fault

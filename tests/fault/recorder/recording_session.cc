@@ -24,6 +24,7 @@ RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation,
   const std::string path = operation.kind == OperationKind::kList
                                ? context_.data_set.GetDirectory(operation.object)
                                : context_.data_set.GetPath(operation.object, operation.value);
+  operation.protocol = protocol_;
   operation.connect_index = connect_index_;
   operation.first_send_time = scheduler.GetTime();
   for (Duration delay = kMinRetryDelay; !is_lost_; delay = std::min(2 * delay, kMaxRetryDelay)) {
@@ -31,7 +32,7 @@ RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation,
     const OperationIndex index = context_.history.AppendOperation(operation);
     if (operation.kind == OperationKind::kConnect) connect_index_ = index;
     Operation& record = context_.history.GetOperation(index);
-    const Answer answer = co_await protocol_->SendRequest(
+    const Answer answer = co_await session_->SendRequest(
         {.operation = operation,
          .path = path,
          .handle_id = handle_id,

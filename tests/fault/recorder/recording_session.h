@@ -27,8 +27,8 @@ class RecordingSession {
  public:
   using Outcome = Task<std::optional<Success>>;
 
-  RecordingSession(const RecorderContext& context, std::optional<NodeId> node)
-      : context_(context), protocol_(context.create_session(node)) {}
+  RecordingSession(const RecorderContext& context, Protocol protocol, std::optional<NodeId> node)
+      : context_(context), protocol_(protocol), session_(context.create_session(protocol, node)) {}
 
   // The first request is a kConnect. Repeats the request while it gets kRetry, and sends nothing
   // once the session is lost. `expected_value` is that of a kCommit's comparison.
@@ -46,7 +46,8 @@ class RecordingSession {
   void RecordAnswer(const Answer& answer, Operation& record);
 
   const RecorderContext& context_;
-  std::unique_ptr<ProtocolSession> protocol_;
+  const Protocol protocol_;
+  std::unique_ptr<ProtocolSession> session_;
   OperationIndex connect_index_ = kNoOperation;
   bool is_lost_ = false;
 };

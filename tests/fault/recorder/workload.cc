@@ -30,6 +30,9 @@ WorkloadClient::WorkloadClient(const RecorderContext& context, const WorkloadOpt
     : context_(context),
       options_(options),
       client_index_(client_index),
+      protocol_(client_index + options.smb_client_count < options.total_client_count
+                    ? Protocol::kNative
+                    : Protocol::kSmb),
       home_node_(home_node),
       random_(std::uint64_t{options.seed} << 32 | client_index) {}
 
@@ -68,7 +71,7 @@ Task<> WorkloadClient::ReadAllValues() {
 Task<> WorkloadClient::StartSession(std::optional<NodeId> node) {
   // The previous session must not be destroyed inside the delivery of its last answer.
   co_await SleepFor(context_.scheduler, 1ms);
-  session_.emplace(context_, node);
+  session_.emplace(context_, protocol_, node);
   co_await session_->SendRequest({.kind = kConnect, .can_move = !node});
 }
 
@@ -109,13 +112,7 @@ Task<> WorkloadClient::RunRandomStep() {
 
 Task<> WorkloadClient::LockCounter() {
   const Success open = *counter_file_;
-  const Operation request{
-      .kind = kLock,
-      .slot = GenerateBelow(kCounterCount),
-      .slot_count = static_cast<std::uint8_t>(1 + GenerateBelow(kMaxLockedSlotCount)),
-      .is_exclusive = GenerateBelow(4) != 0,
-      .should_cancel = GenerateBelow(8) == 0,
-      .timeout_ms = kTimeoutsMs[GenerateBelow(kTimeoutsMs.size())]};
+  const Operation request = GenerateLock();
   const auto lock = co_await session_->SendRequest(open, request);
   if (!lock) co_return;
   if (request.is_exclusive) {
@@ -175,6 +172,7 @@ Task<> WorkloadClient::ProbeHeldFile() {
 }
 
 Task<> WorkloadClient::UpdateDatabaseKey() {
+  if (protocol_ == Protocol::kSmb) co_return;
   const Object key{ObjectType::kDatabaseKey, GenerateBelow(context_.data_set.object_count)};
   const auto read = co_await session_->SendRequest({.kind = kGet, .object = key});
   if (!read || GenerateBelow(4) != 0) co_return;
@@ -203,6 +201,17 @@ Task<> WorkloadClient::IncrementSlot(Success open, std::uint8_t slot, OperationI
 
 Task<> WorkloadClient::SleepUpTo(Duration max_duration) {
   return SleepFor(context_.scheduler, Duration(GenerateBelow(max_duration.count() + 1)));
+}
+
+Operation WorkloadClient::GenerateLock() {
+  Operation lock{.kind = kLock,
+                 .slot = GenerateBelow(kCounterCount),
+                 .slot_count = static_cast<std::uint8_t>(1 + GenerateBelow(kMaxLockedSlotCount)),
+                 .is_exclusive = GenerateBelow(4) != 0,
+                 .should_cancel = GenerateBelow(8) == 0,
+                 .timeout_ms = kTimeoutsMs[GenerateBelow(kTimeoutsMs.size())]};
+  if (protocol_ == Protocol::kSmb && lock.timeout_ms > 0) lock.timeout_ms = kInfiniteTimeoutMs;
+  return lock;
 }
 
 Operation WorkloadClient::GenerateOpen(ObjectType type) {

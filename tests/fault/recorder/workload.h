@@ -10,6 +10,7 @@ namespace godwit::fault {
 struct WorkloadOptions {
   std::uint32_t seed = 0;
   std::uint32_t total_client_count = 0;  // Over all processes.
+  std::uint32_t smb_client_count = 0;    // The last of those.
   std::uint32_t held_file_count = 3;     // Per client, which also keeps one counter file open.
   std::uint32_t think_time_ms = 20;      // The mean time between two steps of a client.
 };
@@ -44,6 +45,7 @@ class WorkloadClient {
   RecordingSession::Outcome OpenShared(Object object);
   Task<> IncrementSlot(Success open, std::uint8_t slot, OperationIndex lock_index);
   Task<> SleepUpTo(Duration max_duration);
+  Operation GenerateLock();
   Operation GenerateOpen(ObjectType type);
   Value GenerateSuccessor(Value value);
   template <typename Integer>
@@ -54,6 +56,7 @@ class WorkloadClient {
   const RecorderContext& context_;
   const WorkloadOptions& options_;
   const std::uint32_t client_index_;
+  const Protocol protocol_;
   const NodeId home_node_;
   std::mt19937_64 random_;
   std::optional<RecordingSession> session_;

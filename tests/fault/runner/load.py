@@ -10,14 +10,13 @@ from .programs import PROGRAM_DIRECTORY, run_command, start_process, wait_until
 
 # Longer than P3's deadline, so that the checker can judge whatever blocks a client.
 STOP_TIMEOUT = 30.0
-# Clients share this host's cores with the nodes, which a thousand busy processes would starve.
-MAX_STARTING_PROCESS_COUNT = 40
 
 
 @dataclasses.dataclass(frozen=True)
 class LoadSize:
     process_count: int = 7  # Coprime to the node counts, so each process uses all nodes.
-    session_count: int = 35  # Each holds four handles.
+    session_count: int = 35  # Native sessions. Each holds four handles.
+    smb_session_count: int = 12  # Further sessions, on the same files.
     object_count: int = 3
     think_time_ms: int = 30
 
@@ -45,12 +44,13 @@ class Load:
         run_command(*self._command, "prepare")
         for index in range(self.size.process_count):
             self.start_client(index)
-            self.wait_until_ready(MAX_STARTING_PROCESS_COUNT)
         self.wait_until_ready()
 
     def start_client(self, index, command_prefix=()):
         name = f"client-{next(self._serial_numbers)}"
-        arguments = ["--clients", self.size.session_count, "--processes", self.size.process_count]
+        smb_count = self.size.smb_session_count
+        arguments = ["--clients", self.size.session_count + smb_count, "--smb-clients", smb_count]
+        arguments += ["--processes", self.size.process_count]
         arguments += ["--process-index", index, "--think-time-ms", self.size.think_time_ms]
         arguments += ["--seed", self._seed, self._directory / f"{name}.history"]
         with self._log_path.open("a") as log:
@@ -59,10 +59,9 @@ class Load:
         self.clients.append(client)
         return client
 
-    def wait_until_ready(self, max_starting_count=0):
-        expected_count = len(self.clients) - max_starting_count
+    def wait_until_ready(self):
         wait_until(
-            lambda: self._log_path.read_text().count("ready\n") >= expected_count,
+            lambda: self._log_path.read_text().count("ready\n") >= len(self.clients),
             "the clients to open their files",
             timeout=STOP_TIMEOUT,
         )

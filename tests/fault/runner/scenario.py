@@ -18,14 +18,15 @@ from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command
 FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
 
 # A history without these answers would satisfy the rules vacuously.
-REQUIRED_ANSWERS = (
-    "commit SUCCESS",
+FILE_ANSWERS = (
     "lock LOCK_NOT_GRANTED",
     "lock SUCCESS",
     "open SHARING_VIOLATION",
     "rename SUCCESS",
     "write SUCCESS",
 )
+REQUIRED_NATIVE_ANSWERS = [f"native {answer}" for answer in (*FILE_ANSWERS, "commit SUCCESS")]
+REQUIRED_SMB_ANSWERS = [f"smb {answer}" for answer in FILE_ANSWERS]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -128,7 +129,9 @@ def run_scenario(scenario, directory, seed, settings):
 
     for rule, entry in violations.items():
         problems += [f"{rule} ({entry['count']}): {example}" for example in entry["examples"]]
-    problems += [f"no {name}" for name in REQUIRED_ANSWERS if name not in report["answer_counts"]]
+    uses_smb = scenario.load_size.smb_session_count > 0
+    required_answers = REQUIRED_NATIVE_ANSWERS + (REQUIRED_SMB_ANSWERS if uses_smb else [])
+    problems += [f"no {name}" for name in required_answers if name not in report["answer_counts"]]
     if report["lost_session_count"] > scenario.max_lost_session_count:
         problems.append(f"expected lost_session_count <= {scenario.max_lost_session_count}")
     fields = ("operation_count", "queued_lock_count", "lost_session_count", "max_latency_ms")

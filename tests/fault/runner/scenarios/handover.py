@@ -3,12 +3,16 @@
 import signal
 import time
 
+from ..load import LoadSize
 from ..programs import wait_until
 from ..scenario import register_scenario
 from .recovery import wait_for_event
 
+# An SMB session cannot move, so a drain would wait for it and SIGTERM would end it.
+NATIVE_LOAD = LoadSize(smb_session_count=0)
 
-@register_scenario("drain", is_quick=True)
+
+@register_scenario("drain", is_quick=True, load_size=NATIVE_LOAD)
 def drain_nodes(experiment):
     """A node is drained and enabled again, which must cost no session."""
     for node in experiment.iterate_victims():
@@ -18,7 +22,7 @@ def drain_nodes(experiment):
         experiment.cluster.run_cli(observer, "node", "enable", node.id)
 
 
-@register_scenario("rolling-restart")
+@register_scenario("rolling-restart", load_size=NATIVE_LOAD)
 def terminate_nodes(experiment):
     """Each node in turn gets SIGTERM and restarts, which must cost no session."""
     for node in experiment.nodes:
@@ -38,7 +42,7 @@ def kill_during_drain(experiment, source, victim, step):
     experiment.wait_until_settled()
 
 
-@register_scenario("handover-source-killed")
+@register_scenario("handover-source-killed", load_size=NATIVE_LOAD)
 def kill_handover_source(experiment):
     """A draining node is killed in each step of the handover."""
     for step in ("quiesced", "copied", "committed", "completed"):
@@ -46,7 +50,7 @@ def kill_handover_source(experiment):
         kill_during_drain(experiment, source, source, step)
 
 
-@register_scenario("handover-destination-killed")
+@register_scenario("handover-destination-killed", load_size=NATIVE_LOAD)
 def kill_handover_destination(experiment):
     """A node that receives sessions is killed in each step of the handover."""
     for step in ("prepared", "imported"):

@@ -60,8 +60,8 @@ def disconnect_two_nodes(experiment):
     needs_root=True,
     node_count=24,
     fencing="storage",
-    load_size=LoadSize(session_count=72, think_time_ms=100),
-    max_lost_session_count=36,
+    load_size=LoadSize(session_count=72, smb_session_count=24, think_time_ms=100),
+    max_lost_session_count=48,
 )
 def split_cluster_evenly(experiment):
     """The cluster splits into two random halves."""

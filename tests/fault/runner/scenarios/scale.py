@@ -59,11 +59,15 @@ def inject_overlapping_faults(experiment):
     node_count=24,
     needs_whole_host=True,
     load_size=LoadSize(
-        process_count=976, session_count=30_000, object_count=100, think_time_ms=10_000
+        process_count=976,
+        session_count=30_000,
+        smb_session_count=6_000,
+        object_count=100,
+        think_time_ms=10_000,
     ),
 )
 def fail_nodes_at_office_scale(experiment):
-    """24 nodes, 976 client processes, 30,000 sessions and 120,000 handles; three failures."""
+    """24 nodes, 976 client processes, 36,000 simultaneous logons, 144,000 handles; 3 failures."""
     time.sleep(5)
     experiment.kill_nodes(experiment.cluster.get_master())
     experiment.wait_until_settled()

@@ -1,0 +1,212 @@
+#include "fault/recorder/smb_session.h"
+
+#include <algorithm>
+
+#include "fault/recorder/value_encoding.h"
+#include "files/types.h"
+#include "frontend/smb/information_classes.h"
+#include "platform/random.h"
+
+namespace godwit::fault {
+namespace {
+
+namespace smb = frontend::smb;
+using files::AccessMask;
+using files::LockElement;
+using smb::Command;
+using smb::kPayloadOffset;
+
+// SMB has no heartbeat, so TCP has to detect a silent host, and well before P3's deadline.
+constexpr std::chrono::seconds kTcpUserTimeout = 6s;
+
+// The fixed part of FileNamesInformation.
+struct NameEntry {
+  static constexpr std::uint8_t kInfoClass = 12;
+
+  smb::Le32 next_offset;
+  smb::Le32 file_index;
+  smb::Le32 name_size;
+};
+
+platform::Endpoint SelectNativeAddress(const client::Configuration& configuration,
+                                       std::optional<NodeId> node) {
+  const auto select_random = [](const auto& range) {
+    return *std::next(range.begin(), platform::GenerateRandomInteger() % range.size());
+  };
+  if (node) return configuration.node_addresses.at(*node);
+  return configuration.public_addresses.empty() ? select_random(configuration.node_addresses).second
+                                                : select_random(configuration.public_addresses);
+}
+
+std::string EncodePath(std::string path) {
+  std::ranges::replace(path, '/', '\\');
+  return smb::EncodeUtf16(path);
+}
+
+smb::CreateRequest EncodeOpen(const Operation& operation) {
+  AccessMask access = AccessMask::kReadAttributes;
+  if ((operation.access & kReadAccess) != 0) access = access | AccessMask::kReadData;
+  if ((operation.access & kWriteAccess) != 0) access = access | AccessMask::kWriteData;
+  if ((operation.access & kDeleteAccess) != 0) access = access | AccessMask::kDelete;
+  const bool can_create = operation.object.type != ObjectType::kRenamedFile;
+  return {.access = ToInteger(access),
+          .share_access = operation.share_access,
+          .disposition =
+              ToInteger(can_create ? files::Disposition::kOpenIf : files::Disposition::kOpen),
+          .options = operation.is_write_through ? smb::CreateRequest::kWriteThrough : 0};
+}
+
+std::uint32_t GetLockFlags(const Operation& operation) {
+  if (operation.kind == OperationKind::kUnlock) return LockElement::kUnlock;
+  return (operation.is_exclusive ? LockElement::kExclusive : LockElement::kShared) |
+         (operation.timeout_ms == 0 ? LockElement::kFailImmediately : 0);
+}
+
+// A listing that is concurrent with a rename may contain both names or neither.
+Value DecodeFirstName(std::string_view entries) {
+  while (true) {
+    const NameEntry entry = smb::ReadStructure<NameEntry>(entries).value();
+    const std::string name =
+        smb::DecodeUtf16(entries.substr(sizeof(entry), entry.name_size)).value();
+    if (name != "." && name != "..") return DecodeName(name);
+    if (entry.next_offset == 0) return {};
+    entries = entries.substr(entry.next_offset);
+  }
+}
+
+}  // namespace
+
+Task<Answer> SmbSession::SendRequest(Request request) {
+  Answer answer{.node = node_.value_or(NodeId{})};
+  answer.status = co_await ExecuteOperation(request, answer);
+  co_return answer;
+}
+
+Task<Status> SmbSession::ExecuteOperation(Request& request, Answer& answer) {
+  switch (request.operation.kind) {
+    case OperationKind::kConnect:
+      co_return co_await ConnectShare();
+    case OperationKind::kLogOff:
+      co_return co_await channel_->ExecuteRequest(Command::kLogoff, smb::EmptyBody{});
+    case OperationKind::kOpen:
+      co_return co_await OpenFile(EncodeOpen(request.operation), request.path, answer.handle_id);
+    case OperationKind::kClose:
+      co_return co_await CloseFile(request.handle_id);
+    case OperationKind::kLock:
+    case OperationKind::kUnlock:
+      co_return co_await ChangeLock(request);
+    case OperationKind::kRead:
+      co_return co_await ReadSlot(request, answer);
+    case OperationKind::kWrite:
+    case OperationKind::kWritePadding:
+      co_return co_await WriteSlot(request);
+    case OperationKind::kFlush:
+      co_return co_await channel_->ExecuteRequest(
+          Command::kFlush, smb::FlushRequest{.file_id = file_ids_.at(request.handle_id)});
+    case OperationKind::kRename:
+      co_return co_await RenameFile(request);
+    case OperationKind::kList:
+      co_return co_await ListName(request, answer);
+    default:
+      co_return Status::kNotSupported;
+  }
+}
+
+Task<Status> SmbSession::ConnectShare() {
+  channel_.emplace(loop_, SelectServer(),
+                   platform::ConnectionOptions{.user_timeout = kTcpUserTimeout});
+  const Status status =
+      co_await channel_->ConnectShare({configuration_.user, configuration_.password}, share_);
+  co_return status == Status::kSessionLost ? Status::kRetry : status;
+}
+
+platform::Endpoint SmbSession::SelectServer() const {
+  const platform::Endpoint address = SelectNativeAddress(configuration_, node_);
+  return *platform::Endpoint::Parse(address.GetAddress(),
+                                    port_ != 0 ? port_ : address.GetPort() + 1);
+}
+
+Task<Status> SmbSession::OpenFile(smb::CreateRequest create, std::string path,
+                                  std::uint64_t& handle_id) {
+  const std::string name = EncodePath(std::move(path));
+  create.path = {kPayloadOffset<smb::CreateRequest>, smb::ToLe16(name.size())};
+  const Status status = co_await channel_->ExecuteRequest(Command::kCreate, create, name);
+  if (status != Status::kSuccess) co_return status;
+  const smb::FileId file_id = channel_->GetResponseBody<smb::CreateResponse>().file_id;
+  handle_id = file_id.volatile_id;
+  file_ids_[handle_id] = file_id;
+  co_return status;
+}
+
+Task<Status> SmbSession::CloseFile(std::uint64_t handle_id) {
+  const Status status = co_await channel_->ExecuteRequest(
+      Command::kClose, smb::CloseRequest{.file_id = file_ids_.at(handle_id)});
+  if (status != Status::kRetry) file_ids_.erase(handle_id);
+  co_return status;
+}
+
+Task<Status> SmbSession::ChangeLock(Request& request) {
+  const Operation& operation = request.operation;
+  const smb::LockRequest lock{.element_count = 1, .file_id = file_ids_.at(request.handle_id)};
+  const smb::LockRequestElement element{GetOffset(operation), operation.slot_count * kSlotSize,
+                                        GetLockFlags(operation)};
+  return channel_->ExecuteRequest(Command::kLock, lock, smb::GetBytes(element), [this, &request] {
+    request.queued_handler();
+    if (request.operation.should_cancel) channel_->CancelRequest();
+  });
+}
+
+Task<Status> SmbSession::ReadSlot(const Request& request, Answer& answer) {
+  const smb::ReadRequest read{.length = sizeof(Value),
+                              .offset = GetOffset(request.operation),
+                              .file_id = file_ids_.at(request.handle_id)};
+  const Status status = co_await channel_->ExecuteRequest(Command::kRead, read);
+  if (status == Status::kSuccess) {
+    const auto data = channel_->GetResponseBody<smb::ReadResponse>().data;
+    answer.value = DecodeValue(data.ReadFrom(channel_->GetResponse()).value());
+  }
+  // A slot beyond the end of the file has its initial value.
+  co_return status == Status::kEndOfFile ? Status::kSuccess : status;
+}
+
+Task<Status> SmbSession::WriteSlot(const Request& request) {
+  const smb::WriteRequest write{.data = {kPayloadOffset<smb::WriteRequest>, sizeof(Value)},
+                                .offset = GetOffset(request.operation),
+                                .file_id = file_ids_.at(request.handle_id)};
+  return channel_->ExecuteRequest(Command::kWrite, write, EncodeValue(request.operation.value));
+}
+
+Task<Status> SmbSession::RenameFile(const Request& request) {
+  const std::string name = EncodePath(request.path);
+  std::string input;
+  smb::AppendStructure(input, smb::RenameInformation{.name_size = smb::ToLe32(name.size())});
+  input.append(name);
+  const smb::SetInfoRequest set_info{.info_type = smb::InfoType::kFile,
+                                     .info_class = ToInteger(smb::FileClass::kRename),
+                                     .input_size = smb::ToLe32(input.size()),
+                                     .input_offset = kPayloadOffset<smb::SetInfoRequest>,
+                                     .file_id = file_ids_.at(request.handle_id)};
+  return channel_->ExecuteRequest(Command::kSetInfo, set_info, input);
+}
+
+Task<Status> SmbSession::ListName(const Request& request, Answer& answer) {
+  const smb::CreateRequest create{.access = ToInteger(AccessMask::kReadData),
+                                  .share_access = kAllAccess,
+                                  .disposition = ToInteger(files::Disposition::kOpen),
+                                  .options = smb::CreateRequest::kDirectory};
+  std::uint64_t handle_id = 0;
+  Status status = co_await OpenFile(create, request.path, handle_id);
+  if (status != Status::kSuccess) co_return status;
+  const smb::QueryDirectoryRequest query{.info_class = NameEntry::kInfoClass,
+                                         .file_id = file_ids_.at(handle_id),
+                                         .max_output_size = 1024};
+  status = co_await channel_->ExecuteRequest(Command::kQueryDirectory, query);
+  if (status == Status::kSuccess) {
+    const auto output = channel_->GetResponseBody<smb::QueryResponse>().output;
+    answer.value = DecodeFirstName(output.ReadFrom(channel_->GetResponse()).value());
+  }
+  const Status close_status = co_await CloseFile(handle_id);
+  co_return status == Status::kSuccess ? close_status : status;
+}
+
+}  // namespace godwit::fault

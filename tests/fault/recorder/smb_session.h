@@ -1,0 +1,42 @@
+#pragma once
+
+#include "bench/smb/smb_channel.h"
+#include "client/configuration.h"
+#include "fault/recorder/protocol_session.h"
+
+namespace godwit::fault {
+
+// A signed SMB 2.1 session of the configuration's user. It has no kGet or kCommit, and a lock with
+// a timeout waits forever.
+class SmbSession final : public ProtocolSession {
+ public:
+  // A `port` of 0 selects the one after the native port.
+  SmbSession(platform::EventLoop& loop, const client::Configuration& configuration,
+             std::string_view share, std::uint16_t port, std::optional<NodeId> node)
+      : loop_(loop), configuration_(configuration), share_(share), port_(port), node_(node) {}
+
+  Task<Answer> SendRequest(Request request) override;
+
+ private:
+  Task<Status> ExecuteOperation(Request& request, Answer& answer);
+  Task<Status> ConnectShare();
+  platform::Endpoint SelectServer() const;
+  Task<Status> OpenFile(bench::smb::CreateRequest create, std::string path,
+                        std::uint64_t& handle_id);
+  Task<Status> CloseFile(std::uint64_t handle_id);
+  Task<Status> ChangeLock(Request& request);
+  Task<Status> ReadSlot(const Request& request, Answer& answer);
+  Task<Status> WriteSlot(const Request& request);
+  Task<Status> RenameFile(const Request& request);
+  Task<Status> ListName(const Request& request, Answer& answer);
+
+  platform::EventLoop& loop_;
+  const client::Configuration& configuration_;
+  const std::string share_;
+  const std::uint16_t port_;
+  const std::optional<NodeId> node_;
+  std::optional<bench::SmbChannel> channel_;
+  std::map<std::uint64_t, bench::smb::FileId> file_ids_;  // By handle ID.
+};
+
+}  // namespace godwit::fault

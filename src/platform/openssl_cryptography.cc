@@ -30,7 +30,7 @@ constexpr std::size_t kKeyWrapOverhead = 8;
 
 std::string ComputeHmac(std::string_view key, std::string_view data) {
   std::string hash(kKeySize, '\0');
-  GODWIT_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), ToUnsigned(data.data()),
+  GODWIT_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), ToUnsigned(data),
                     data.size(), ToUnsigned(hash.data()), nullptr) != nullptr,
                "HMAC failed: {}", TakeOpenSslError());
   return hash;
@@ -41,9 +41,9 @@ std::optional<std::string> RunKeyWrap(std::string_view key, std::string_view inp
   const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
   std::string output(input.size() + kKeyWrapOverhead, '\0');
   int size = 0;
-  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), ToUnsigned(key.data()), nullptr,
-                     is_encryption) != 1 ||
-      EVP_CipherUpdate(context.get(), ToUnsigned(output.data()), &size, ToUnsigned(input.data()),
+  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), ToUnsigned(key), nullptr, is_encryption) !=
+          1 ||
+      EVP_CipherUpdate(context.get(), ToUnsigned(output.data()), &size, ToUnsigned(input),
                        static_cast<int>(input.size())) != 1) {
     ERR_clear_error();
     return std::nullopt;
@@ -76,9 +76,9 @@ std::string OpenSslCryptography::DeriveKey(std::string_view password, std::strin
   // A new thread, because an unprivileged one cannot restore its priority.
   std::thread([&] {
     setpriority(PRIO_PROCESS, gettid(), kHashThreadNiceValue);
-    GODWIT_CHECK(EVP_PBE_scrypt(password.data(), password.size(), ToUnsigned(salt.data()),
-                                salt.size(), kScryptCost, kScryptBlockSize, /*p=*/1,
-                                kScryptMemoryLimit, ToUnsigned(key.data()), key.size()) == 1,
+    GODWIT_CHECK(EVP_PBE_scrypt(password.data(), password.size(), ToUnsigned(salt), salt.size(),
+                                kScryptCost, kScryptBlockSize, /*p=*/1, kScryptMemoryLimit,
+                                ToUnsigned(key.data()), key.size()) == 1,
                  "scrypt failed: {}", TakeOpenSslError());
   }).join();
   return key;

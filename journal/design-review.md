@@ -20,7 +20,8 @@ reading only, and their tests cover the fixed behavior, except for the directory
 Options that were rejected:
 
 - Dropping `CAP_FSETID` from the storage threads needs no call per write, but then the `chmod` that
-  clears a new directory's creation marker also clears its inherited set-group-ID bit.
+  clears a new directory's creation marker also clears its inherited set-group-ID bit. The systemd
+  unit lacked that capability, which hid the first defect; it now has it.
 - Refusing a share on a second device until it is given an ID would catch two mounts of one file
   system too. A second file system is the more common case, so it gets the default.
 

@@ -128,7 +128,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     // Clients time out and connect again, so a backlog of abandoned handshakes would never shrink.
     if ((events & EPOLLRDHUP) != 0 && IsAwaitingHandshake()) {
       return ReportClose(has_failed ? Kind::kReset : Kind::kOrderly,
-                         "closed by the peer during the TLS handshake");
+                         "closed by the peer before the TLS handshake");
     }
     if ((events & EPOLLOUT) != 0) {
       is_send_blocked_ = false;

@@ -12,9 +12,6 @@ namespace {
 
 constexpr std::uint32_t kDirectoryMode = 0700;
 
-// What an entry counts toward a byte limit beside its payload, so that empty ones are bounded too.
-constexpr std::size_t kEntryOverhead = 64;
-
 LogError DescribeSupersededState(StateReference latest) {
   return {LogErrorCode::kConflict, fmt::format("the log has a later state: index={} generation={}",
                                                latest.index, latest.generation)};
@@ -74,20 +71,13 @@ LogResult<StateChanges> ClusterLog::ReadStateChanges(Cursor cursor) {
   return changes;
 }
 
-LogResult<std::vector<Entry>> ClusterLog::ReadEntries(LogIndex first_index,
-                                                      std::size_t byte_limit) {
+LogResult<std::optional<Entry>> ClusterLog::ReadEntry(LogIndex index) {
   const auto reader = EntryReader::Open(file_system_, cluster_directory_);
   if (!reader) return Fail(reader.error());
-  std::vector<Entry> entries;
-  for (std::size_t byte_count = 0; entries.empty() || byte_count < byte_limit;) {
-    auto linked = reader->ReadEntry(first_index + entries.size());
-    if (!linked && linked.error().code == LogErrorCode::kMissing) break;
-    if (!linked) return Fail(linked.error());
-    const auto* batch = std::get_if<Batch>(&linked->entry.content);
-    byte_count += kEntryOverhead + (batch == nullptr ? 0 : batch->payload.size());
-    entries.push_back(std::move(linked->entry));
-  }
-  return entries;
+  auto linked = reader->ReadEntry(index);
+  if (linked) return std::move(linked->entry);
+  if (linked.error().code == LogErrorCode::kMissing) return std::nullopt;
+  return Fail(linked.error());
 }
 
 LogResult<ClusterState> ClusterLog::AppendView(const ClusterState& base, View view) {

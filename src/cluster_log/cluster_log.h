@@ -1,7 +1,7 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,10 +42,9 @@ class ClusterLog {
   // Returns every state after `cursor`, up to one that was the latest during the call.
   LogResult<StateChanges> ReadStateChanges(Cursor cursor);
 
-  // Returns consecutive entries from `first_index`, ending at the tail or with the entry that
-  // brings their size to `byte_limit`. The result is empty only if `first_index` is past the tail.
-  // Fails with kCompacted if the caller must continue from the snapshot.
-  LogResult<std::vector<Entry>> ReadEntries(LogIndex first_index, std::size_t byte_limit);
+  // Returns nullopt if `index` is past the tail. Fails with kCompacted if the caller must continue
+  // from the snapshot.
+  LogResult<std::optional<Entry>> ReadEntry(LogIndex index);
 
   // These append durably at the tail, after any batches, and return the new state. They fail with
   // kConflict unless `base` is still the latest state. `view.generation` is ignored.

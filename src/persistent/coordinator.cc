@@ -30,8 +30,8 @@ LogResult<> AppendBatch(ClusterLog log, cluster_log::LogIndex index, Generation 
                         std::string payload) {
   auto result = log.AppendBatch(index, generation, std::move(payload));
   if (!result && result.error().code == LogErrorCode::kConflict) {
-    const auto entries = log.ReadEntries(index, 0);
-    if (!entries || entries->empty()) result.error().code = LogErrorCode::kOutcomeUnknown;
+    const auto entry = log.ReadEntry(index);
+    if (!entry || !*entry) result.error().code = LogErrorCode::kOutcomeUnknown;
   }
   return result;
 }

@@ -1,6 +1,10 @@
 #include "persistent/log_reader.h"
 
+#include <algorithm>
+
 #include <fmt/format.h>
+
+#include "effects/wait_queue.h"
 
 namespace godwit::persistent {
 namespace {
@@ -11,8 +15,9 @@ using cluster_log::LogErrorCode;
 using cluster_log::LogIndex;
 using cluster_log::LogResult;
 
-// Bounds the time for which applying one segment occupies the event loop.
-constexpr std::size_t kSegmentSize = std::size_t{64} << 10;
+// An entry takes several round trips to network storage, and commits wait for a joiner that reads
+// thousands of them. See journal/separate-hosts.md.
+constexpr LogIndex kMaxConcurrentReadCount = 64;
 
 LogResult<BatchPointer> DecodeStoredBatch(const std::string& payload, std::string_view kind,
                                           LogIndex index, const std::string& cluster_directory) {
@@ -41,42 +46,66 @@ LogResult<LogSegment> ReadSnapshot(ClusterLog& log, const std::string& cluster_d
       });
 }
 
+// Returns null for an entry that is not a batch.
+LogResult<BatchPointer> ReadBatch(FileSystem& file_system, const std::string& cluster_directory,
+                                  LogIndex index) {
+  const auto entry = ClusterLog(file_system, cluster_directory).ReadEntry(index);
+  if (!entry) return Fail(entry.error());
+  if (!*entry) {
+    return Fail(LogError{LogErrorCode::kDamaged,
+                         fmt::format("log entry {} in {:?} is missing", index, cluster_directory)});
+  }
+  const auto* content = std::get_if<cluster_log::Batch>(&(*entry)->content);
+  if (content == nullptr) return nullptr;
+  return DecodeStoredBatch(content->payload, "log entry", index, cluster_directory);
+}
+
+Task<std::vector<LogResult<BatchPointer>>> ReadBatches(const Context& context, LogIndex first_index,
+                                                       std::size_t count) {
+  std::vector<LogResult<BatchPointer>> batches(count);
+  std::size_t pending_count = count;
+  WaitQueue completion(context.environment.scheduler);
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    context.storage.Submit(
+        [&, offset](FileSystem& file_system) {
+          batches[offset] = ReadBatch(file_system, context.cluster_directory, first_index + offset);
+        },
+        [&] {
+          if (--pending_count == 0) completion.NotifyAll();
+        });
+  }
+  co_await completion.Wait();
+  co_return batches;
+}
+
 }  // namespace
 
-LogResult<LogSegment> ReadLogSegment(FileSystem& file_system, const std::string& cluster_directory,
-                                     LogIndex first_index) {
-  ClusterLog log(file_system, cluster_directory);
-  const auto entries = log.ReadEntries(first_index, kSegmentSize);
-  if (!entries && entries.error().code == LogErrorCode::kCompacted) {
-    return ReadSnapshot(log, cluster_directory, first_index);
+Task<LogResult<LogSegment>> ReadLogSegment(const Context& context, LogIndex first_index,
+                                           LogIndex last_index) {
+  const auto batches = co_await ReadBatches(
+      context, first_index, std::min(last_index - first_index + 1, kMaxConcurrentReadCount));
+  const LogResult<BatchPointer>& first_batch = batches.front();
+  if (!first_batch && first_batch.error().code != LogErrorCode::kCompacted) {
+    co_return Fail(first_batch.error());
   }
-  if (!entries) return Fail(entries.error());
-  if (entries->empty()) {
-    return Fail(LogError{LogErrorCode::kDamaged, fmt::format("log entry {} in {:?} is missing",
-                                                             first_index, cluster_directory)});
+  LogSegment segment{.last_index = first_index - 1};
+  for (const LogResult<BatchPointer>& batch : batches) {
+    if (!batch) break;
+    ++segment.last_index;
+    if (*batch) segment.batches.push_back(*batch);
   }
-  // The writer may have died before its sync, and a reader must not see data that can be lost.
-  if (const auto synced = log.SyncEntries(); !synced) return Fail(synced.error());
-
-  LogSegment segment{.last_index = entries->back().index};
-  for (const cluster_log::Entry& entry : *entries) {
-    const auto* content = std::get_if<cluster_log::Batch>(&entry.content);
-    if (content == nullptr) continue;
-    auto batch = DecodeStoredBatch(content->payload, "log entry", entry.index, cluster_directory);
-    if (!batch) return Fail(batch.error());
-    segment.batches.push_back(std::move(*batch));
-  }
-  return segment;
+  co_return co_await context.storage.Run([&](FileSystem& file_system) {
+    ClusterLog log(file_system, context.cluster_directory);
+    if (!first_batch) return ReadSnapshot(log, context.cluster_directory, first_index);
+    // The writer may have died before its sync, and a reader must not see data that can be lost.
+    return log.SyncEntries().map([&] { return std::move(segment); });
+  });
 }
 
 bool IsPositionInLog(FileSystem& file_system, const std::string& cluster_directory,
                      const Batch::Position& position) {
-  const auto entries = ClusterLog(file_system, cluster_directory).ReadEntries(position.index(), 0);
-  if (!entries || entries->empty()) return false;
-  const auto* content = std::get_if<cluster_log::Batch>(&entries->front().content);
-  if (content == nullptr) return false;
-  const auto batch = DecodeBatch(content->payload);
-  return batch && batch->position().writer() == position.writer();
+  const auto batch = ReadBatch(file_system, cluster_directory, position.index());
+  return batch && *batch && (*batch)->position().writer() == position.writer();
 }
 
 }  // namespace godwit::persistent

@@ -1,12 +1,13 @@
 #pragma once
 
-// Blocking reads of batches from the cluster log, for Storage jobs.
+// Reads batches from the cluster log.
 
 #include <string>
 #include <vector>
 
 #include "cluster_log/cluster_log.h"
 #include "persistent/batch.h"
+#include "persistent/context.h"
 
 namespace godwit::persistent {
 
@@ -16,13 +17,14 @@ struct LogSegment {
   cluster_log::LogIndex last_index = 0;
 };
 
-// Returns durable entries from `first_index`, or the snapshot that has replaced that entry.
-// Requires: the entry was appended.
-cluster_log::LogResult<LogSegment> ReadLogSegment(FileSystem& file_system,
-                                                  const std::string& cluster_directory,
-                                                  cluster_log::LogIndex first_index);
+// Returns a durable prefix of the entries from `first_index` through `last_index`, or the snapshot
+// that has replaced the first. Requires: these entries were appended, and there is at least one.
+Task<cluster_log::LogResult<LogSegment>> ReadLogSegment(const Context& context,
+                                                        cluster_log::LogIndex first_index,
+                                                        cluster_log::LogIndex last_index);
 
 // Returns false if the batch at `position` was compacted, cannot be read, or is not in this log.
+// It blocks.
 bool IsPositionInLog(FileSystem& file_system, const std::string& cluster_directory,
                      const Batch::Position& position);
 

@@ -120,16 +120,17 @@ Task<> Participant::PrepareBatch(Generation generation, Message::Prepare& prepar
   context_.environment.counters.Increment("persistent.batch_prepared");
 }
 
-// This can read past `index`. That is safe, because every member prepared each batch in the log.
 Task<> Participant::ApplyLogThrough(LogIndex index) {
   for (bool has_warned = false; applied_index_ < index;) {
-    auto segment = co_await context_.storage.Run([this](FileSystem& file_system) {
-      return ReadLogSegment(file_system, context_.cluster_directory, applied_index_ + 1);
-    });
+    auto segment = co_await ReadLogSegment(context_, applied_index_ + 1, index);
     if (segment) {
       context_.environment.counters.Increment("persistent.batch_read", segment->batches.size());
       if (segment->snapshot) co_await ApplySnapshot(std::move(segment->snapshot));
-      for (BatchPointer& batch : segment->batches) co_await ApplyBatch(std::move(batch));
+      for (BatchPointer& batch : segment->batches) {
+        // A segment can have many megabytes, which must not occupy the event loop in one piece.
+        co_await SleepFor(context_.environment.scheduler, Duration{});
+        co_await ApplyBatch(std::move(batch));
+      }
       SetAppliedIndex(segment->last_index);
       continue;
     }

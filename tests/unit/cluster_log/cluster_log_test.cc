@@ -96,7 +96,7 @@ TEST_F(ClusterLogTest, RefusesUnmountedStorageAndNamesThePath) {
   const auto state = unmounted.ReadState();
   ASSERT_EQ(GetErrorCode(state), kMissing);
   EXPECT_THAT(state.error().message, AllOf(HasSubstr("/mount/log"), HasSubstr("not mounted")));
-  EXPECT_EQ(GetErrorCode(unmounted.ReadEntries(1, 100)), kMissing);
+  EXPECT_EQ(GetErrorCode(unmounted.ReadEntry(1)), kMissing);
 }
 
 TEST_F(ClusterLogTest, FindsTailWithLogarithmicCallCount) {
@@ -182,7 +182,7 @@ TEST_F(ClusterLogTest, LookupErrorDoesNotMarkTheTail) {
   InjectFault(FileOperation::kGetMetadata, "/log/2", {});
   EXPECT_EQ(GetErrorCode(log_.ReadStateChanges({1, 1})), kIoError);
   InjectFault(FileOperation::kOpen, "/log/2", {});
-  EXPECT_EQ(GetErrorCode(log_.ReadEntries(2, 100)), kIoError);
+  EXPECT_EQ(GetErrorCode(log_.ReadEntry(2)), kIoError);
 }
 
 TEST_F(ClusterLogTest, RefusesEveryFlippedByteAndEveryTruncation) {
@@ -204,18 +204,16 @@ TEST_F(ClusterLogTest, RefusesUnknownFormatVersion) {
   ASSERT_TRUE(file.ParseFromString(volume_.ReadFile(GetEntryPath(1)).value()));
   file.set_format_version(2);
   volume_.WriteFile(GetEntryPath(1), file.SerializeAsString());
-  const auto entries = log_.ReadEntries(1, 100);
+  const auto entries = log_.ReadEntry(1);
   ASSERT_EQ(GetErrorCode(entries), kDamaged);
   EXPECT_THAT(entries.error().message, HasSubstr("format_version=2"));
 }
 
-TEST_F(ClusterLogTest, ReadEntriesStopsAtByteLimitOrTail) {
+TEST_F(ClusterLogTest, ReadEntryReturnsNothingPastTheTail) {
   AppendBatches(2, 5);
-  const std::vector<Entry> entries = log_.ReadEntries(3, 1).value();
-  ASSERT_EQ(entries.size(), 1);
-  EXPECT_EQ(std::get<Batch>(entries[0].content).payload, "batch 3");
-  EXPECT_EQ(log_.ReadEntries(0, 1 << 20).value().size(), 6);
-  EXPECT_TRUE(log_.ReadEntries(6, 1 << 20).value().empty());
+  const auto entry = log_.ReadEntry(5).value();
+  EXPECT_EQ(std::get<Batch>(entry.value().content).payload, "batch 5");
+  EXPECT_FALSE(log_.ReadEntry(6).value());
 }
 
 TEST_F(ClusterLogTest, CompactionEmptiesBatchesAndKeepsNamesAndViews) {
@@ -227,7 +225,7 @@ TEST_F(ClusterLogTest, CompactionEmptiesBatchesAndKeepsNamesAndViews) {
   EXPECT_EQ(log_.ReadSnapshot().value().data, "new");
   EXPECT_EQ(volume_.FindInode("/shared/cluster/snapshots")->entries.size(), 1);
   for (LogIndex index = 2; index < 9; ++index) {
-    EXPECT_EQ(GetErrorCode(log_.ReadEntries(index, 1)), kCompacted);
+    EXPECT_EQ(GetErrorCode(log_.ReadEntry(index)), kCompacted);
     EXPECT_EQ(GetErrorCode(log_.AppendBatch(index, kGeneration, "stale")), kConflict);
   }
   EXPECT_EQ(log_.ReadState().value(), state_);
@@ -239,7 +237,7 @@ TEST_F(ClusterLogTest, CompactionEmptiesNothingUnlessSnapshotIsDurable) {
   InjectFault(FileOperation::kSync, "/snapshots", {});
   EXPECT_FALSE(log_.CompactEntries({4, "data"}));
   EXPECT_FALSE(log_.CompactEntries({4, "data"}));  // Now the name exists, but is not synced.
-  EXPECT_EQ(log_.ReadEntries(2, 1 << 20).value().size(), 3);
+  for (const LogIndex index : {2, 3, 4}) EXPECT_TRUE(log_.ReadEntry(index).value());
 }
 
 TEST_F(ClusterLogTest, RefusesDamagedSnapshot) {
@@ -258,7 +256,7 @@ TEST_F(ClusterLogTest, EntriesAndSnapshotSurvivePowerLoss) {
   ClusterLog log(restarted.GetFileSystem(), kDirectory);
   EXPECT_EQ(log.ReadState().value(), state_);
   EXPECT_EQ(log.ReadSnapshot().value().data, "data");
-  EXPECT_EQ(log.ReadEntries(4, 1 << 20).value().size(), 2);
+  for (const LogIndex index : {4, 5}) EXPECT_TRUE(log.ReadEntry(index).value());
 }
 
 }  // namespace

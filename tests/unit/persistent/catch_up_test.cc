@@ -60,6 +60,22 @@ TEST_F(CatchUpTest, AnOldReplicaServesOnlyAfterApplyingTheLogThroughItsView) {
   EXPECT_EQ(node.GetCount("persistent.batch_read"), 1);
 }
 
+TEST_F(CatchUpTest, AJoinerReadsEntriesConcurrently) {
+  replicas[2] = {};
+  bool has_read_latest_batch = false;
+  const auto stall = simulation.StallStorage(
+      [&, latest_path = GetLatestBatchPath()](const simulation::FileCall& call) {
+        has_read_latest_batch |= call.path == latest_path;
+        return call.path == old_entry_path;
+      });
+  RejoinNode(2);
+  has_read_latest_batch = false;  // Appending the view has read it.
+  simulation.RunFor(1s);
+  EXPECT_TRUE(has_read_latest_batch);
+  simulation.EndStall(stall);
+  EXPECT_EQ(ReadValue(2, "key"), "new");
+}
+
 TEST_F(CatchUpTest, AMasterWithAnEmptyReplicaDecidesAgainstTheWholeLog) {
   replicas[0] = {};
   RejoinNode(0);

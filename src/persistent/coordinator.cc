@@ -1,6 +1,7 @@
 #include "persistent/coordinator.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "cluster_log/cluster_log.h"
@@ -23,6 +24,14 @@ constexpr std::uint64_t kLogEntryOverhead = 4096;
 constexpr int kMaxAppendAttemptCount = 25;
 
 constexpr Duration kStepCheckInterval = 250ms;
+
+// A joiner reads the entries since the snapshot while commits wait, so a snapshot is written as
+// soon as it costs no more than they did. A power of two keeps the multiples in place as the store
+// grows.
+std::uint64_t GetCompactionInterval(const Store& store) {
+  constexpr std::uint64_t kMinInterval = 256 * kLogEntryOverhead;
+  return std::bit_ceil(std::max<std::uint64_t>(store.EstimateSnapshotSize(), kMinInterval));
+}
 
 // Fails with kConflict only if the entry at `index` exists. The log also refuses a free index that
 // follows a later view, which this node is then about to receive.
@@ -116,7 +125,8 @@ Task<> Coordinator::CommitGroup(Group group) {
     if (co_await RunStep(group, BuildApplyStep(index - 1, false))) AcknowledgeGroup(group);
     co_return;
   }
-  const std::uint64_t interval = context_.options.compaction_interval;
+  const std::uint64_t interval = std::min(GetCompactionInterval(participant_.GetStore()),
+                                          context_.options.max_compaction_interval);
   const bool should_compact = participant_.GetStore().GetPosition().log_size() / interval !=
                               group.batch.position().log_size() / interval;
 

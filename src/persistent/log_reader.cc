@@ -16,8 +16,8 @@ using cluster_log::LogIndex;
 using cluster_log::LogResult;
 
 // An entry takes several round trips to network storage, and commits wait for a joiner that reads
-// thousands of them. See journal/separate-hosts.md.
-constexpr LogIndex kMaxConcurrentReadCount = 64;
+// hundreds of them. See journal/separate-hosts.md.
+constexpr LogIndex kMaxConcurrentReadCount = 32;
 
 LogResult<BatchPointer> DecodeStoredBatch(const std::string& payload, std::string_view kind,
                                           LogIndex index, const std::string& cluster_directory) {

@@ -10,8 +10,8 @@ namespace godwit::persistent {
 struct Options {
   // Bounds the ordinary databases together, and the reserved database by itself; see GetEntrySize.
   std::size_t max_data_size = std::size_t{64} << 20;
-  // The master writes a snapshot whenever the log has grown by this many bytes.
-  std::uint64_t compaction_interval = std::uint64_t{32} << 20;
+  // The master writes a snapshot at the latest when the log has grown by this many bytes.
+  std::uint64_t max_compaction_interval = std::uint64_t{32} << 20;
   // Batches are written to the replica together, this long after the first of them was applied.
   Duration replica_write_delay = 100ms;
   // A node whose replica has not loaded after this time starts from the log instead.

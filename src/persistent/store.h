@@ -40,6 +40,9 @@ class Store {
   std::size_t GetDataSize(bool is_reserved) const {
     return is_reserved ? reserved_size_ : ordinary_size_;
   }
+  std::size_t EstimateSnapshotSize() const {
+    return reserved_size_ + ordinary_size_ + outcomes_.size() * 2 * kTransactionIdSize;
+  }
   // Covers the entries, the outcomes and the position. O(1).
   std::uint64_t GetChecksum() const;
 

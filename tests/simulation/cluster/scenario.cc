@@ -32,7 +32,7 @@ node::Options DrawNodeOptions(Random& random) {
   options.records.pindown_time = random.DrawOneOf({1ms, 50ms});
   using enum recovery::SelectionMode;
   options.recovery.selection_mode = random.DrawOneOf({kCentralized, kDistributed});
-  options.persistent.compaction_interval = random.DrawOneOf({1, 50'000, 1'000'000});
+  options.persistent.max_compaction_interval = random.DrawOneOf({1, 50'000, 1'000'000});
   options.persistent.replica_write_delay = random.DrawOneOf({1ms, 100ms, 5000ms});
 
   const auto shrink_limit = [&random]<typename Limit>(Limit& limit) {

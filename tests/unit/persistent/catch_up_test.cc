@@ -8,7 +8,7 @@ using testing::HasSubstr;
 
 class CatchUpTest : public DatabaseCluster {
  protected:
-  CatchUpTest() : DatabaseCluster({.compaction_interval = 100'000}) {
+  CatchUpTest() : DatabaseCluster({.max_compaction_interval = 100'000}) {
     PutValue("key", "old");
     simulation.RunFor(1s);
     old_replica = replicas[2];
@@ -74,6 +74,15 @@ TEST_F(CatchUpTest, AJoinerReadsEntriesConcurrently) {
   EXPECT_TRUE(has_read_latest_batch);
   simulation.EndStall(stall);
   EXPECT_EQ(ReadValue(2, "key"), "new");
+}
+
+TEST_F(DatabaseCluster, AJoinerReadsFewEntriesOfASmallDatabase) {
+  for (int count = 1; count <= 600; ++count) PutValue("key", std::to_string(count));
+  simulation.RunFor(10s);
+  replicas[2] = {};
+  DatabaseNode& node = RejoinNode(2);
+  EXPECT_EQ(ReadValue(2, "key"), "600");
+  EXPECT_LE(node.GetCount("persistent.batch_read"), 256);
 }
 
 TEST_F(CatchUpTest, AMasterWithAnEmptyReplicaDecidesAgainstTheWholeLog) {

@@ -138,7 +138,7 @@ TEST_F(CommitFailureTest, ALinkWithAnUnknownOutcomeIsNeverReportedAsFailed) {
 // Each iteration lets the commit run for one more event, until it is acknowledged before the fault.
 class CrashAtEachStepTest : public DatabaseCluster {
  protected:
-  CrashAtEachStepTest() : DatabaseCluster({.compaction_interval = 20'000}) {
+  CrashAtEachStepTest() : DatabaseCluster({.max_compaction_interval = 20'000}) {
     PutValue("counter", "0");
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -37,13 +38,19 @@ class ExitWatcher final : private EventLoop::Watcher {
   WaitQueue exit_;
 };
 
+// Opens a descriptor of the main thread in the caller's table. It bypasses the C library, because
+// ThreadSanitizer assumes that all threads have one table.
+int ReopenFile(int descriptor) {
+  const std::string path = fmt::format("/proc/self/fd/{}", descriptor);
+  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDWR));
+}
+
 // Runs in the child, on the parent's memory, so it makes only system calls.
 [[noreturn]] void ExecuteProgram(char* const* arguments, int input, int output) {
   dup2(input, STDIN_FILENO);
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
-  // Closing a file on network storage can block. execve closes these after the parent has resumed.
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  closefrom(STDERR_FILENO + 1);
   setpgid(0, 0);
   umask(S_IWGRP | S_IWOTH);
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) signal(signal_number, SIG_DFL);
@@ -57,7 +64,7 @@ class ExitWatcher final : private EventLoop::Watcher {
 // posix_spawn cannot replace the daemon's umask of 0, and fork would copy its page tables.
 // The error is an errno code.
 Result<pid_t, int> SpawnProcess(std::vector<std::string>& arguments, int input, int output) {
-  if (access(arguments.front().c_str(), X_OK) != 0) return Fail(errno);
+  if (input < 0 || output < 0 || access(arguments.front().c_str(), X_OK) != 0) return Fail(errno);
   const std::vector<char*> pointers = MakeArgumentVector(arguments);
   const pid_t process_id = vfork();  // NOLINT(bugprone-unsafe-functions): see above.
   if (process_id == 0) ExecuteProgram(pointers.data(), input, output);
@@ -94,7 +101,7 @@ std::string ReadOutputSuffix(int output, const std::vector<std::string>& secrets
 
 }  // namespace
 
-Task<Result<void, std::string>> RunChildProcess(EventLoop& loop, ChildCommand command) {
+Task<Result<void, std::string>> ProcessLauncher::RunCommand(ChildCommand command) {
   const std::string& program = command.arguments.front();
   const auto fail_to_start = [&](int error) {
     return Fail(fmt::format("cannot run {:?}: {}", program, DescribeErrno(error)));
@@ -106,7 +113,11 @@ Task<Result<void, std::string>> RunChildProcess(EventLoop& loop, ChildCommand co
       pwrite(*input, command.input.data(), command.input.size(), 0) != std::ssize(command.input)) {
     co_return fail_to_start(errno);
   }
-  const auto process_id = SpawnProcess(command.arguments, *input, *output);
+  Result<pid_t, int> process_id;
+  parent_thread_.RunJob([&] {
+    process_id = SpawnProcess(command.arguments, ReopenFile(*input), ReopenFile(*output));
+    closefrom(STDERR_FILENO + 1);
+  });
   if (!process_id) co_return fail_to_start(process_id.error());
   const UniqueDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, *process_id, 0)));
   if (!process.IsOpen()) {
@@ -116,9 +127,9 @@ Task<Result<void, std::string>> RunChildProcess(EventLoop& loop, ChildCommand co
     co_return fail_to_start(error);
   }
 
-  Timer timeout_timer(loop);
+  Timer timeout_timer(loop_);
   timeout_timer.Start(command.timeout, [&] { killpg(*process_id, SIGKILL); });
-  co_await ExitWatcher(loop, *process).WaitForExit();
+  co_await ExitWatcher(loop_, *process).WaitForExit();
   const int status = ReapProcess(*process_id);
   if (status == 0) co_return Result<void, std::string>();
   const std::string outcome =

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "base/check.h"
-#include "platform/child_process.h"
 #include "platform/first_line.h"
 #include "platform/secret_keys.h"
 #include "platform/system_error.h"
@@ -64,7 +63,7 @@ Task<> LinuxHost::FenceNode(NodeId target, FenceCompletion completion) {
     command.input += fmt::format("{}={}\n", key, value);
     if (IsSecretKey(key)) command.secrets.push_back(value);
   }
-  completion(co_await RunChildProcess(loop_, std::move(command)));
+  completion(co_await launcher_.RunCommand(std::move(command)));
 }
 
 void LinuxHost::RestartProcess() {

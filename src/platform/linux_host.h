@@ -8,6 +8,7 @@
 #include "base/task.h"
 #include "membership/host.h"
 #include "platform/async_log.h"
+#include "platform/child_process.h"
 #include "platform/event_loop.h"
 #include "platform/kill_timer.h"
 #include "platform/lease_guard.h"
@@ -51,6 +52,7 @@ class LinuxHost final : public membership::Host {
   AsyncLog& log_;
   membership::ProcessIdentity identity_;
   KillTimer kill_timer_;
+  ProcessLauncher launcher_{loop_};
   TaskScope tasks_;
 };
 

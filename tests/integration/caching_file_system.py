@@ -2,14 +2,13 @@
 
 A FUSE file system in which each open file has the caches that a host has on a network file system:
 it keeps written data until a close or sync, and its size until the attributes are read again.
-While the file NAME.stalled exists, a flush of NAME writes to that file and blocks.
+While the file NAME.stalled exists, a flush of NAME blocks.
 """
 
 import dataclasses
 import os
 import sys
 import time
-from pathlib import Path
 
 import fusepy
 
@@ -54,10 +53,7 @@ class CachingFileSystem(fusepy.Operations):
         return len(data)
 
     def flush(self, path, descriptor):
-        stall_flag = Path(f"{path}.stalled")
-        if stall_flag.exists():
-            stall_flag.write_text("blocked")
-        while stall_flag.exists():
+        while os.path.exists(f"{path}.stalled"):
             time.sleep(0.01)
         writes = self._caches[descriptor].writes
         while writes:

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from administration.helpers import make_set_arguments
-from local_cluster import wait_until
+from local_cluster import LOCK_RELEASE_TIMEOUT, wait_until
 
 
 @pytest.fixture
@@ -32,14 +32,32 @@ def caching_mount(tmp_path):
 
 
 @pytest.fixture
-def handles(caching_mount, start_cluster, connect):
-    """Two handles of `file`, through different nodes."""
-    cluster = start_cluster(2)
+def cluster(caching_mount, start_cluster):
+    """Two nodes that behave as separate hosts, and export `caching_mount` as `remote`."""
+    cluster = start_cluster(2, arguments=make_set_arguments(
+        "cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]', "1:testing.host_id=second"))
     cluster.run_cli("share", "add", "remote", caching_mount, "--write=admin", "--file-system-id=1")
+    return cluster
+
+
+@pytest.fixture
+def handles(cluster, connect):
+    """A handle of `file` through each node."""
     return [
         connect(cluster, node).open("remote", "file", access="rw", share_mode="rw")
         for node in (0, 1)
     ]
+
+
+@pytest.fixture
+def stall_flushes(tmp_path, exit_stack):
+    """A function that makes every close of `file` block until the test ends."""
+    def create_flag():
+        stall_flag = tmp_path / "backing" / "file.stalled"
+        stall_flag.touch()
+        exit_stack.callback(stall_flag.unlink)
+
+    return create_flag
 
 
 def test_an_unflushed_write_is_visible_through_another_node(handles):
@@ -56,17 +74,22 @@ def test_a_read_sees_data_that_another_host_appended(handles, tmp_path):
     assert reader.read(0, 6) == b"oldnew"
 
 
-def test_starting_a_hook_does_not_wait_for_stalled_storage(
-        caching_mount, start_cluster, connect, tmp_path):
+def test_a_hook_runs_while_closing_a_file_blocks(
+        caching_mount, start_cluster, connect, tmp_path, stall_flushes):
+    output_path = tmp_path / "hook-output"
     cluster = start_cluster(1, arguments=make_set_arguments(
-        'hooks.monitor=["/bin/true"]', "hooks.monitor_interval_ms=100"))
+        f'hooks.monitor=["/bin/sh", "-c", "touch {output_path}"]', "hooks.monitor_interval_ms=100"))
     cluster.run_cli("share", "add", "remote", caching_mount, "--write=admin")
     handle = connect(cluster, timeout=5).open("remote", "file")
-    # The hook's process inherits the handle's descriptor, and closing it flushes the file.
-    stall_flag = tmp_path / "backing" / "file.stalled"
-    stall_flag.touch()
-    try:
-        wait_until(stall_flag.read_text, description="a blocked flush")
-        handle.lock_async(0, 1).result(timeout=10)
-    finally:
-        stall_flag.unlink()
+    stall_flushes()
+    for _ in range(2):  # The first hook may have started before the stall.
+        output_path.unlink(missing_ok=True)
+        wait_until(output_path.exists)
+    handle.lock_async(0, 1).result(timeout=10)
+
+
+def test_a_node_is_fenced_while_closing_a_file_blocks(cluster, handles, stall_flushes):
+    handles[1].lock(0, 1)
+    stall_flushes()
+    cluster.pause_node(1)
+    assert handles[0].lock_async(0, 1).result(LOCK_RELEASE_TIMEOUT)

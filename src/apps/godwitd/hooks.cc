@@ -1,7 +1,5 @@
 #include "apps/godwitd/hooks.h"
 
-#include "platform/child_process.h"
-
 namespace godwit::daemon {
 
 void Hooks::StartMonitor(Function<void(bool)> set_healthy) {
@@ -38,7 +36,7 @@ Task<> Hooks::MonitorHealth(Function<void(bool)> set_healthy) {
       QueueEvent({result ? "healthy" : "unhealthy"});
       set_healthy(result.has_value());
     }
-    co_await SleepFor(loop_, configuration_.hooks.monitor_interval);
+    co_await SleepFor(environment_.scheduler, configuration_.hooks.monitor_interval);
   }
 }
 
@@ -60,8 +58,8 @@ Task<> Hooks::RunQueuedEvents() {
 
 Task<Result<void, std::string>> Hooks::RunHook(Arguments command, const Arguments& arguments) {
   command.insert(command.end(), arguments.begin(), arguments.end());
-  return platform::RunChildProcess(
-      loop_, {.arguments = std::move(command), .timeout = configuration_.hooks.timeout});
+  return launcher_.RunCommand(
+      {.arguments = std::move(command), .timeout = configuration_.hooks.timeout});
 }
 
 }  // namespace godwit::daemon

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "apps/godwitd/configuration.h"
-#include "platform/event_loop.h"
+#include "platform/child_process.h"
 
 namespace godwit::daemon {
 
@@ -15,7 +15,7 @@ namespace godwit::daemon {
 class Hooks {
  public:
   Hooks(Environment environment, platform::EventLoop& loop, const Configuration& configuration)
-      : environment_(environment), loop_(loop), configuration_(configuration) {}
+      : environment_(environment), launcher_(loop), configuration_(configuration) {}
 
   // Calls `set_healthy` whenever the monitor command's result changes.
   void StartMonitor(Function<void(bool is_healthy)> set_healthy);
@@ -34,7 +34,7 @@ class Hooks {
   Task<Result<void, std::string>> RunHook(Arguments command, const Arguments& arguments);
 
   Environment environment_;
-  platform::EventLoop& loop_;
+  platform::ProcessLauncher launcher_;
   const Configuration& configuration_;
   std::optional<std::string> monitor_error_;
   bool has_joined_ = false;

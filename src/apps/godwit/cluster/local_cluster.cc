@@ -40,7 +40,7 @@ CommandResult RunDaemonCommand(const Path& configuration, const std::string& opt
   platform::EventLoop loop;
   const platform::ChildCommand command{
       .arguments = {GetDaemonPath(), "--config", configuration, option}, .timeout = kStartTimeout};
-  const auto result = client::RunTask(loop, platform::RunChildProcess(loop, command));
+  const auto result = client::RunTask(loop, platform::ProcessLauncher(loop).RunCommand(command));
   if (!result) return FailUsage(result.error());
   return {};
 }

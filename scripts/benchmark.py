@@ -6,24 +6,35 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release/bin"
 OMITTED_FIELDS = {
     "client_count", "duration_s", "handle_count", "mix_percent", "offered_requests_per_second",
-    "open_not_found_percent", "request_count", "send_delay_ms", "status_counts", "timeline"}
+    "open_not_found_percent", "request_count", "send_delay_ms", "status_counts"}
 HEADLINE_OPERATIONS = ("open", "lock")
+REJOIN_TIMEOUT_SECONDS = 30
 
 
 def format_value(value: Any) -> str:
     if isinstance(value, dict):
         return "/".join(map(format_value, value.values()))
-    return f"{value:.0f}" if isinstance(value, float) and value >= 100 else str(value)
+    if isinstance(value, list):
+        return f"[{','.join(map(format_value, value))}]"
+    if isinstance(value, float):
+        return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+    return str(value)
 
 
 def summarize_report(report: dict[str, Any]) -> str:
-    """Omits zeros, and joins the members of a field, such as p50/p99/p999/max, with slashes."""
+    """Omits zeros, and joins the members of a field, such as p50/p99/p999/max, with slashes.
+
+    A timeline is reduced to each period's p50/p99.
+    """
+    report["timeline"] = [{name: period["latency_ms"][name] for name in ("p50", "p99")}
+                          for period in report.get("timeline", [])]
     latencies = report.pop("latency_ms")
     headline = {name: latencies[name] for name in HEADLINE_OPERATIONS if name in latencies}
     fields = report | (headline or latencies)
@@ -31,7 +42,19 @@ def summarize_report(report: dict[str, Any]) -> str:
                     if value and name not in OMITTED_FIELDS)
 
 
+def wait_for_all_nodes(config: Path) -> None:
+    """The previous workload's victim may still be restarting."""
+    command = [str(PROGRAM_DIRECTORY / "godwit"), "--config", str(config), "status", "--json"]
+    deadline = time.monotonic() + REJOIN_TIMEOUT_SECONDS
+    while any(node["state"] != "active"
+              for node in json.loads(subprocess.check_output(command))["nodes"]):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"a node is not active after {REJOIN_TIMEOUT_SECONDS} s")
+        time.sleep(0.2)
+
+
 def run_workload(config: Path, workload: str) -> bool:
+    wait_for_all_nodes(config)
     result = subprocess.run(
         [str(PROGRAM_DIRECTORY / "godwit-bench"), "--config", str(config), "--json", "run",
          *shlex.split(workload)], capture_output=True, text=True)

@@ -25,8 +25,8 @@ Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) cons
   const LinkState* link = FindLink(link_id);
   if (link != nullptr && link->is_delete_pending) return Status::kDeletePending;
   if (!HasShareConflict(mode)) return Status::kSuccess;
-  return HasShareConflictOnLink(mode, link_id) ? Status::kSharingViolation
-                                               : Status::kOtherLinkConflict;
+  return FindConflictingOpen(name, mode, state) ? Status::kSharingViolation
+                                                : Status::kOtherLinkConflict;
 }
 
 Result<LinkId> OpenTable::Open(EntryId id, NameHash name, ShareMode mode, OpenState state,
@@ -135,13 +135,18 @@ bool OpenTable::HasShareConflict(ShareMode mode) const {
   return false;
 }
 
-bool OpenTable::HasShareConflictOnLink(ShareMode mode, LinkId link) const {
-  return std::ranges::any_of(opens_, [&](const auto& open) {
-    const ShareMode other = open.second.mode;
-    return open.second.link == link && other.access != Access::kNone &&
-           ((mode.access & other.share) != mode.access ||
-            (other.access & mode.share) != other.access);
-  });
+std::optional<EntryId> OpenTable::FindConflictingOpen(std::optional<NameHash> name, ShareMode mode,
+                                                      OpenState state) const {
+  const auto link = name ? std::optional(ResolveLink(*name)) : std::nullopt;
+  for (const auto& [id, held] : opens_) {
+    if (held.state == OpenState::kClosing || (link && held.link != link)) continue;
+    if (state == OpenState::kReplacing) return id;
+    if (held.mode.access == Access::kNone) continue;
+    if ((mode.access & held.mode.share) != mode.access ||
+        (held.mode.access & mode.share) != held.mode.access)
+      return id;
+  }
+  return std::nullopt;
 }
 
 void OpenTable::AddToCounts(const Handle& handle, int amount) {

@@ -34,6 +34,10 @@ class OpenTable {
   // Returns the status that an open through `name` gets. `state` is kOpen or kReplacing.
   Status CheckOpen(NameHash name, ShareMode mode, OpenState state) const;
 
+  // Returns an open that excludes a new one; with `name`, one through that link. Takes linear time.
+  std::optional<EntryId> FindConflictingOpen(std::optional<NameHash> name, ShareMode mode,
+                                             OpenState state) const;
+
   // `version` is that of the record after this change.
   Result<LinkId> Open(EntryId id, NameHash name, ShareMode mode, OpenState state, Version version);
 
@@ -79,7 +83,6 @@ class OpenTable {
   };
 
   bool HasShareConflict(ShareMode mode) const;
-  bool HasShareConflictOnLink(ShareMode mode, LinkId link) const;
   void AddToCounts(const Handle& handle, int amount);
   Handle& GetHandle(EntryId id);
   const LinkState* FindLink(LinkId link) const;

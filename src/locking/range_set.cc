@@ -57,29 +57,40 @@ bool RangeSet::HasCoveringLock(ByteRange range) const {
 template <typename Filter>
 bool RangeSet::HasConflict(EntryId owner, RangeLock requested,
                            std::initializer_list<RangeMode> held_modes,
-                           const Filter& is_holder_included) const {
+                           const Filter& is_included) const {
   return std::ranges::any_of(held_modes, [&](RangeMode held) {
     return HasModeConflict(requested.mode, held, /*is_same_owner=*/false) &&
            GetIndex(held).HasOverlapping(requested.range, [&](const RangeIndex::Entry& entry) {
-             return is_holder_included(entry.owner) &&
-                    HasModeConflict(requested.mode, held, entry.owner == owner);
+             return HasModeConflict(requested.mode, held, entry.owner == owner) &&
+                    is_included(entry);
            });
   });
 }
 
 bool RangeSet::HasLockConflict(EntryId owner, RangeLock requested,
                                std::optional<EntryId> holder) const {
-  return HasConflict(owner, requested, {kExclusive, kShared},
-                     [&](EntryId candidate) { return !holder || candidate == holder; });
+  return HasConflict(owner, requested, {kExclusive, kShared}, [&](const RangeIndex::Entry& held) {
+    return !holder || held.owner == holder;
+  });
+}
+
+std::optional<EntryId> RangeSet::FindConflictingLock(EntryId owner, RangeLock requested) const {
+  std::optional<EntryId> id;
+  HasConflict(owner, requested, {kExclusive, kShared}, [&](const RangeIndex::Entry& held) {
+    id = held.id;
+    return true;
+  });
+  return id;
 }
 
 bool RangeSet::HasReservationConflict(EntryId owner, RangeLock requested) const {
-  return HasConflict(owner, requested, {kRead, kWrite}, [](EntryId /*holder*/) { return true; });
+  return HasConflict(owner, requested, {kRead, kWrite},
+                     [](const RangeIndex::Entry& /*held*/) { return true; });
 }
 
 bool RangeSet::HasForeignConflict(const RangeEntry& entry) const {
   return HasConflict(entry.owner, entry.lock, {kShared, kExclusive, kRead, kWrite},
-                     [&](EntryId holder) { return holder != entry.owner; });
+                     [&](const RangeIndex::Entry& held) { return held.owner != entry.owner; });
 }
 
 const RangeIndex& RangeSet::GetIndex(RangeMode mode) const { return indexes_[ToInteger(mode)]; }

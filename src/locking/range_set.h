@@ -41,6 +41,7 @@ class RangeSet {
   // If `holder` is given, considers only the locks of that handle.
   bool HasLockConflict(EntryId owner, RangeLock requested,
                        std::optional<EntryId> holder = std::nullopt) const;
+  std::optional<EntryId> FindConflictingLock(EntryId owner, RangeLock requested) const;
   bool HasReservationConflict(EntryId owner, RangeLock requested) const;
 
   // Returns true if a range of another handle conflicts with `entry`.
@@ -50,7 +51,7 @@ class RangeSet {
   const RangeIndex& GetIndex(RangeMode mode) const;
   template <typename Filter>
   bool HasConflict(EntryId owner, RangeLock requested, std::initializer_list<RangeMode> held_modes,
-                   const Filter& is_holder_included) const;
+                   const Filter& is_included) const;
 
   // One index per mode, so that a query never iterates over compatible ranges.
   std::array<RangeIndex, 4> indexes_;

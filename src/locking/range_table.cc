@@ -62,6 +62,13 @@ void RangeTable::Restore(const RangeEntry& entry) {
   granted_.Insert(entry);
 }
 
+std::optional<EntryId> RangeTable::FindConflictingLock(const RangeRequest& request) const {
+  for (const RangeLock& lock : request.locks) {
+    if (const auto id = granted_.FindConflictingLock(request.owner, lock)) return id;
+  }
+  return std::nullopt;
+}
+
 std::vector<RangeRequest> RangeTable::GetWaiters() const {
   std::vector<RangeRequest> requests;
   requests.reserve(waiters_.size());
@@ -114,7 +121,9 @@ void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
     if (outcome == RangeOutcome::kWaiting) {
       ++waiter;
     } else {
-      resolutions.push_back({waiter->request.id, outcome == RangeOutcome::kGranted});
+      const bool is_granted = outcome == RangeOutcome::kGranted;
+      resolutions.push_back({waiter->request.id, is_granted,
+                             is_granted ? std::nullopt : FindConflictingLock(waiter->request)});
       waiter = waiters_.erase(waiter);
     }
   }

@@ -31,8 +31,11 @@ enum class RangeOutcome : std::uint8_t { kGranted, kRefused, kWaiting };
 struct Resolution {
   EntryId id{};
   bool is_granted = false;
+  std::optional<EntryId> blocker;  // Any one of the locks that caused a refusal.
 
-  friend bool operator==(const Resolution&, const Resolution&) = default;
+  friend bool operator==(const Resolution& left, const Resolution& right) {
+    return left.id == right.id && left.is_granted == right.is_granted;
+  }
 };
 
 // One file's byte-range locks, I/O reservations and FIFO queue.
@@ -59,6 +62,7 @@ class RangeTable {
   // Adds a range that was granted elsewhere. Aborts if it conflicts with another handle's.
   void Restore(const RangeEntry& entry);
 
+  std::optional<EntryId> FindConflictingLock(const RangeRequest& request) const;
   std::size_t GetSize() const { return granted_.GetSize() + waiters_.size(); }
   const RangeSet& GetGranted() const { return granted_; }
   std::vector<RangeRequest> GetWaiters() const;

@@ -16,5 +16,6 @@ godwit_add_library(records
     record_locator.cc
     record_manager.cc
     record_store.cc
+    refusal_verifier.cc
     router.cc
   DEPENDS godwit::effects godwit::handover_proto godwit::locking godwit::records_proto PkgConfig::xxhash)

@@ -41,6 +41,16 @@ locking::ShareMode DecodeShareMode(const Message& message) {
           static_cast<locking::Access>(message.share())};
 }
 
+template <typename Message>
+void EncodeBlocker(std::optional<locking::EntryId> blocker, Message& message) {
+  if (blocker) message.set_blocker(ToInteger(*blocker));
+}
+
+template <typename Message>
+std::optional<locking::EntryId> DecodeBlocker(const Message& message) {
+  return message.has_blocker() ? std::optional(locking::EntryId{message.blocker()}) : std::nullopt;
+}
+
 template <typename Value, typename Message>
 void EncodeAll(const std::vector<Value>& values,
                google::protobuf::RepeatedPtrField<Message>& messages) {

@@ -71,8 +71,9 @@ void DataMaster::ServeRequest(const RecordKey& key, Record& record,
 
 void DataMaster::HandleResolutions(const wire::RecordMessage& message) {
   for (const wire::Resolution& resolution : message.resolutions()) {
-    resolution_handler_({locking::EntryId{resolution.id()}, resolution.is_granted()},
-                        {generation_, SequenceNumber{resolution.sequence_number()}});
+    resolution_handler_(
+        {locking::EntryId{resolution.id()}, resolution.is_granted(), DecodeBlocker(resolution)},
+        {generation_, SequenceNumber{resolution.sequence_number()}});
   }
 }
 
@@ -123,6 +124,7 @@ void DataMaster::SendResolution(locking::Resolution resolution, SequenceNumber s
   }
   wire::Resolution& message = *outbox_.GetMessage(origin).add_resolutions();
   message.set_id(ToInteger(resolution.id));
+  EncodeBlocker(resolution.blocker, message);
   message.set_is_granted(resolution.is_granted);
   message.set_sequence_number(ToInteger(sequence_number));
 }

@@ -45,8 +45,12 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_open());
   operation.mutable_open()->set_id(ToInteger(handle.open.id));
-  const Status status = co_await router_.Execute(
-      key, std::move(operation), [this, &grant](const wire::OperationResult& result) {
+  std::optional<locking::EntryId> blocker;
+  verifier_.AddPendingRequest(handle.open.id, 1);
+  const Status status =
+      co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
+        verifier_.RemovePendingRequest(handle.open.id);
+        blocker = DecodeBlocker(result);
         if (Status{result.status()} != Status::kSuccess) return;
         grant.version = router_.GetVersion(result);
         StoreOpen(*grant.claim, result, grant.version);
@@ -54,6 +58,8 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
       });
   if (status != Status::kSuccess) {
     claims_.RemoveHandle(handle);
+    if (blocker && !co_await verifier_.VerifyBlocker(*blocker))
+      co_return co_await Open(key, request);
     co_return Fail(status);
   }
   if (links_.IsPropagating(handle)) co_await links_.WaitUntilPropagated(handle);
@@ -63,7 +69,13 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
 Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_probe());
-  return router_.Execute(key, std::move(operation));
+  std::optional<locking::EntryId> blocker;
+  const Status status = co_await router_.Execute(
+      key, std::move(operation),
+      [&](const wire::OperationResult& result) { blocker = DecodeBlocker(result); });
+  if (blocker && !co_await verifier_.VerifyBlocker(*blocker))
+    co_return co_await ProbeOpen(key, request);
+  co_return status;
 }
 
 Task<> LockService::ReduceAccess(HandleClaim& handle, Access access) {

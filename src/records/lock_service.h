@@ -25,6 +25,7 @@ struct HandleClaim;
 class ClaimTable;
 class LinkPropagator;
 class RangeRequests;
+class RefusalVerifier;
 class Router;
 
 struct OpenRequest {
@@ -63,8 +64,9 @@ class [[nodiscard]] ScopedLock {
 // not check the lease: the caller does, before it answers a client.
 class LockService {
  public:
-  LockService(Router& router, ClaimTable& claims, RangeRequests& ranges, LinkPropagator& links)
-      : router_(router), claims_(claims), ranges_(ranges), links_(links) {}
+  LockService(Router& router, ClaimTable& claims, RangeRequests& ranges, LinkPropagator& links,
+              RefusalVerifier& verifier)
+      : router_(router), claims_(claims), ranges_(ranges), links_(links), verifier_(verifier) {}
 
   // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing describes.
   Task<Result<OpenGrant>> Open(RecordKey key, OpenRequest request);
@@ -131,6 +133,7 @@ class LockService {
   ClaimTable& claims_;
   RangeRequests& ranges_;
   LinkPropagator& links_;
+  RefusalVerifier& verifier_;
 };
 
 }  // namespace godwit::records

@@ -57,6 +57,7 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   if (!is_blocking || !router_.IsFrozen()) Submit(request);
   if (request.result) co_return *request.result;
 
+  verifier_.AddPendingRequest(request.ranges.id, locks.size());
   if (is_blocking) {
     request.arrival_time = scheduler.GetTime();
     if (wait->imported_ticket_) request.ticket = wait->imported_ticket_;
@@ -102,11 +103,7 @@ void RangeRequests::HandleResolution(locking::Resolution resolution, Version ver
     environment_.counters.Increment("records.resolution_after_close");
     return;
   }
-  if (!resolution.is_granted) {
-    Complete(*request, Fail(request->ranges.IsReservation() ? Status::kFileLockConflict
-                                                            : Status::kLockNotGranted));
-    return;
-  }
+  if (!resolution.is_granted) return HandleRefusal(*request, resolution.blocker);
   for (std::size_t index = 0; index < request->ranges.locks.size(); ++index) {
     request->handle.AddRange(request->ranges.GetEntry(index));
   }
@@ -195,12 +192,23 @@ void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result
   const Status status{result.status()};
   const Version version = router_.GetVersion(result);
   if (status != Status::kPending) {
-    HandleResolution({id, status == Status::kSuccess}, version);
+    HandleResolution({id, status == Status::kSuccess, DecodeBlocker(result)}, version);
   } else if (Request* request = FindRequest(id)) {
     if (request->wait != nullptr) request->ticket = {version};
     request->handle.file->ObserveVersion(version);
     HandleQueued(*request);
   }
+}
+
+void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> blocker) {
+  const Status status =
+      request.ranges.IsReservation() ? Status::kFileLockConflict : Status::kLockNotGranted;
+  if (!blocker) return Complete(request, Fail(status));
+  request.is_queued = true;  // A freeze treats it as if the refusal had not arrived.
+  verifier_.VerifyBlocker(*blocker, [this, id = request.ranges.id, status](bool is_confirmed) {
+    if (Request* refused = is_confirmed ? FindRequest(id) : nullptr)
+      Complete(*refused, Fail(status));
+  });
 }
 
 void RangeRequests::HandleQueued(Request& request) {
@@ -249,6 +257,7 @@ void RangeRequests::Complete(Request& request, Result<Grant> result) {
   }
   request.result = result;
   request.completion.NotifyAll();
+  verifier_.RemovePendingRequest(request.ranges.id);
 }
 
 RangeRequests::Request* RangeRequests::FindRequest(EntryId id) const {

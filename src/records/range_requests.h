@@ -10,6 +10,7 @@
 #include "records/claim_table.h"
 #include "records/cluster_clock.h"
 #include "records/lock_wait.h"
+#include "records/refusal_verifier.h"
 #include "records/router.h"
 
 namespace godwit::records {
@@ -25,10 +26,11 @@ struct WaiterClaim {
 class RangeRequests {
  public:
   RangeRequests(Environment environment, Router& router, ClaimTable& claims,
-                const ClusterClock& clock)
+                RefusalVerifier& verifier, const ClusterClock& clock)
       : environment_(environment),
         router_(router),
         claims_(claims),
+        verifier_(verifier),
         clock_(clock),
         thaw_(environment.scheduler) {}
 
@@ -71,6 +73,7 @@ class RangeRequests {
   Ticket GetTicket(const Request& request) const;
   void Submit(Request& request);
   void HandleResult(locking::EntryId id, const wire::OperationResult& result);
+  void HandleRefusal(Request& request, std::optional<locking::EntryId> blocker);
   void HandleQueued(Request& request);
   void StartCancel(Request& request, Status status);
   void SubmitCancel(const Request& request);
@@ -81,6 +84,7 @@ class RangeRequests {
   Environment environment_;
   Router& router_;
   ClaimTable& claims_;
+  RefusalVerifier& verifier_;
   const ClusterClock& clock_;
   boost::unordered_flat_map<locking::EntryId, Request*> requests_;  // Owned by their tasks.
   Generation thawed_generation_{};

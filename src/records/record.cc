@@ -25,12 +25,27 @@ void DescribeLink(const Record& record, EntryId id, wire::OperationResult& resul
   for (const NodeId node : GetOpenerNodes(record)) result.add_opener_nodes(ToInteger(node));
 }
 
+Status ApplyProbe(const Record& record, const wire::Operation::Open& open,
+                  wire::OperationResult& result) {
+  const locking::OpenTable& opens = record.table.GetOpens();
+  const locking::NameHash name{open.name()};
+  const Status status = opens.CheckOpen(name, DecodeShareMode(open), GetOpenState(open));
+  if (status == Status::kSharingViolation || status == Status::kAccessDenied ||
+      status == Status::kOtherLinkConflict) {
+    const auto blocker_name =
+        status == Status::kOtherLinkConflict ? std::nullopt : std::optional(name);
+    EncodeBlocker(
+        opens.FindConflictingOpen(blocker_name, DecodeShareMode(open), GetOpenState(open)), result);
+  }
+  return status;
+}
+
 Status ApplyOpen(Record& record, Version version, const wire::Operation::Open& open,
                  wire::OperationResult& result) {
   const EntryId id{open.id()};
   const auto link = record.table.GetOpens().Open(
       id, locking::NameHash{open.name()}, DecodeShareMode(open), GetOpenState(open), version);
-  if (!link) return link.error();
+  if (!link) return ApplyProbe(record, open, result);
   result.set_link(ToInteger(*link));
   DescribeLink(record, id, result);
   return Status::kSuccess;
@@ -46,10 +61,14 @@ Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::U
   return status;
 }
 
-Status ApplyAcquire(Record& record, const wire::RangeRequest& request) {
-  const locking::RangeOutcome outcome = record.table.GetRanges().Acquire(Decode(request));
+Status ApplyAcquire(Record& record, const wire::RangeRequest& request,
+                    wire::OperationResult& result) {
+  locking::RangeTable& ranges = record.table.GetRanges();
+  const locking::RangeOutcome outcome = ranges.Acquire(Decode(request));
+  if (outcome == locking::RangeOutcome::kGranted) return Status::kSuccess;
   if (outcome == locking::RangeOutcome::kWaiting) return Status::kPending;
-  return outcome == locking::RangeOutcome::kGranted ? Status::kSuccess : Status::kLockNotGranted;
+  EncodeBlocker(ranges.FindConflictingLock(Decode(request)), result);
+  return Status::kLockNotGranted;
 }
 
 }  // namespace
@@ -67,8 +86,7 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
       status = ApplyOpen(record, version, operation.open(), result);
       break;
     case wire::Operation::kProbe:
-      status = opens.CheckOpen(locking::NameHash{operation.probe().name()},
-                               DecodeShareMode(operation.probe()), GetOpenState(operation.probe()));
+      status = ApplyProbe(record, operation.probe(), result);
       break;
     case wire::Operation::kReduceAccess:
       opens.ReduceAccess(EntryId{operation.reduce_access().id()},
@@ -87,7 +105,7 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
       opens.Remove(EntryId{operation.remove()});
       break;
     case wire::Operation::kAcquire:
-      status = ApplyAcquire(record, operation.acquire());
+      status = ApplyAcquire(record, operation.acquire(), result);
       break;
     case wire::Operation::kRelease:
       record.table.GetRanges().Release(Decode(operation.release()), resolutions);

@@ -14,9 +14,10 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       claims_(environment.self.id),
       router_(environment, options, claims_, outbox_, policy_,
               std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
-      ranges_(environment, router_, claims_, clock_),
+      verifier_(environment, claims_, outbox_),
+      ranges_(environment, router_, claims_, verifier_, clock_),
       links_(environment, claims_, outbox_),
-      lock_service_(router_, claims_, ranges_, links_) {}
+      lock_service_(router_, claims_, ranges_, links_, verifier_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   // The generation is never a later one: no member thaws before all have frozen.
@@ -31,6 +32,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
   }
   clock_.ObserveTime(Duration(message.clock()));
   policy_.SetPeerLoad(sender, message.load());
+  verifier_.HandleMessage(sender, message);
   links_.HandleMessage(sender, message);
   router_.HandleMessage(sender, message);
 }
@@ -39,6 +41,7 @@ void RecordManager::Freeze(Generation generation, std::span<const Member> member
   held_messages_.clear();
   outbox_.Clear();
   router_.Freeze(generation, members);
+  verifier_.HandleFreeze();  // First, because a request that the freeze ends confirms nothing.
   ranges_.HandleFreeze();
 }
 
@@ -53,6 +56,7 @@ void RecordManager::Thaw() {
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {
   message.set_generation(ToInteger(router_.GetGeneration()));
   message.set_clock(clock_.GetTime().count());
+  message.set_lowest_pending_id(ToInteger(verifier_.GetLowestPendingId()));
   message.set_load(policy_.GetLoad());
   sender_(recipient, std::move(message));
 }

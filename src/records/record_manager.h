@@ -49,6 +49,7 @@ class RecordManager {
   MigrationPolicy policy_;
   ClaimTable claims_;
   Router router_;
+  RefusalVerifier verifier_;
   RangeRequests ranges_;
   LinkPropagator links_;
   LockService lock_service_;

@@ -73,6 +73,23 @@ TEST_P(WaiterOrderTest, GrantThatRacesWithCancelIsHeld) {
   EXPECT_FALSE(TryLock(handles[2]));
 }
 
+TEST_P(WaiterOrderTest, GrantThatARecoveryDiscardsRefusesNobody) {
+  Waiter& waiter = StartWaiter(handles[1]);
+  MoveRecordToHolder();
+  HoldLink(0, 1);
+  HoldLink(1, 0);
+  Unlock(handles[0]);
+  simulation::Future lock(handles[2].service.Lock(handles[2].claim, {&kLock, 1}));
+  RunUntilIdle();
+  EXPECT_FALSE(lock.IsReady());
+  waiter.wait.Cancel();
+  ReleaseLink(0, 1);
+  ReleaseLink(1, 0);
+  Recover();
+  EXPECT_EQ(waiter.GetStatus(), Status::kCancelled);
+  EXPECT_TRUE(lock.GetResult());
+}
+
 TEST_P(WaiterOrderTest, GrantForAClosedHandleIsNotClaimed) {
   Waiter& waiter = StartWaiter(handles[1]);
   MoveRecordToHolder();

@@ -14,6 +14,8 @@ waking a thread. The options below were compared by reasoning; none has been tim
 
 ## Decision
 
+Short jobs of the record loop later moved out of the pool: see [request-path.md](request-path.md).
+
 The loop hands over all jobs of one iteration at once and wakes at most one thread. A thread that
 takes a job and leaves others queued first wakes a successor, unless one is already waking. Short
 jobs are drained by the running threads while the successor wakes; if they all block, the chain

@@ -11,7 +11,7 @@ reading only, and their tests cover the fixed behavior, except for the directory
 | Defect | Cause | Fix |
 |---|---|---|
 | A user who could write a setuid program replaced its code, and the bit remained | Writes and truncations ran as root, whose `CAP_FSETID` keeps the bits | Such a file is modified with the user's credentials |
-| With a hook configured, stalled storage stopped the record loop | The `vfork` child closed the inherited descriptors while its parent was suspended, and on FUSE or NFS each close is a flush | `CLOSE_RANGE_CLOEXEC`, so `execve` closes them after the parent has resumed |
+| With a hook configured, stalled storage stopped the record loop | The `vfork` child closed the inherited descriptors while its parent was suspended, and on FUSE or NFS each close is a flush | `CLOSE_RANGE_CLOEXEC`, so `execve` closes them after the parent has resumed. The program itself still waited, so this was [replaced](separate-hosts.md) |
 | Shares on two file systems shared records and cached directory names by inode number | Every share's file system ID was 0 by default | The default follows the device number on the node that adds the share |
 | Two overlapping exclusive ranges in one request were granted | A request was compared with other requests only | `HasInternalConflict` |
 | About 6 million locks of one node could exceed a 256 MiB peer message, which aborts the sender | The limit was per session | At most 4,194,304 locks per node |

@@ -15,10 +15,24 @@ time and no longer reproduce. Each regression test was seen to fail without its 
 | 5437 | A session expired up to 100 ms early | The interval in which a pause began counted in full | One more interval of slack | `PauseDoesNotShortenTimeout` |
 | 5236 | A waiter was granted 1.9 s after its timeout, and after later requests | The data master applied the cancel, its answer was lost, and the recovery restored the waiter | A cancelled waiter ends at the freeze | `RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied` |
 | 12844 | A refusal without a conflict | The previous fix: a waiter queued by one recovery and granted at its thaw was refused at the next freeze | It gets the retryable status | `GrantLostToSecondRecoveryIsNoRefusal` |
+| 2072 | A session ended just after a successful resume, and its client got no further answer | The resume came in time, but waited 3 s for a move whose destination had died. The timeout expired meanwhile, and the abort let both proceed | The timeout stops while a session is quiesced | `ResumeThatWaitsForAnAbortedMoveKeepsTheSession` |
 
 A wrong guess: seed 1002 looked like a missing sync of the incarnation file's name. That sync existed.
 
 No seed showed conflicting grants, lost data or a late write.
+
+## Where the simulated client was wrong
+
+Two seeds reported "a move lost a session". The check was right and is unchanged. The client waited
+for a silent source, while the client libraries ask other nodes.
+
+- Seed 1996: the source was paused after its commit, and the client came 27 s after the import. The
+  session had expired 21 s after the source's death, which looked like a breach of the 15 s promise.
+  It is none: the session belonged to a live node, and the simulator's follow timeout is 20 s.
+- Seed 4770: a disconnected session moved, and its resume then waited on the source's hung event loop.
+
+The client now resumes on its own clock, and asks every node, also while its session is quiesced. That
+exposes more nodes to the check that none reports a live session as lost.
 
 ## Where the checker was wrong
 

@@ -244,7 +244,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::vector<std::string> previous_resume_tokens_;  // Of other nodes, and still valid.
   NodeId home_node_{};
   Attachment attachment_;
-  Duration expiry_time_{};  // On the SessionManager's serving clock, while there is no link.
+  Duration expiry_time_{};        // On the SessionManager's serving clock, while there is no link.
+  Duration remaining_timeout_{};  // Replaces `expiry_time_` while the session is quiesced.
   bool has_ended_ = false;
   bool is_quiesced_ = false;
   std::size_t request_count_ = 0;

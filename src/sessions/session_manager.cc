@@ -121,12 +121,26 @@ void SessionManager::DetachSession(Session& session) {
   StartResumeTimeout(session, context_.limits.resume_timeout);
 }
 
+// A resume waits while its session is quiesced, so that time does not count against the client.
+void SessionManager::SetQuiesced(Session& session, bool is_quiesced) {
+  session.is_quiesced_ = is_quiesced;
+  session.state_change_.NotifyAll();
+  if (ClientLink* link = session.attachment_.link) {
+    link->HandleQuiescenceChange();
+  } else if (is_quiesced) {
+    session.remaining_timeout_ = std::max(session.expiry_time_ - serving_time_, Duration{});
+  } else if (!session.has_ended_) {
+    StartResumeTimeout(session, session.remaining_timeout_);
+  }
+}
+
 Duration SessionManager::GetResumeTimeoutAfterMove(const Session& session) const {
-  if (session.attachment_.link != nullptr) return context_.limits.follow_timeout;
-  return std::max(session.expiry_time_ - serving_time_, Duration{});
+  return session.attachment_.link != nullptr ? context_.limits.follow_timeout
+                                             : session.remaining_timeout_;
 }
 
 void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {
+  session.remaining_timeout_ = timeout;
   // The clock's current interval began before now, and one in which a pause begins counts in full.
   session.expiry_time_ = serving_time_ + 2 * kServingClockInterval + timeout;
   expiry_queue_.emplace(session.expiry_time_, session.GetId());
@@ -204,7 +218,8 @@ void SessionManager::AdvanceServingClock() {
     expiry_queue_.erase(expiry_queue_.begin());
     if (entry == sessions_.end()) continue;
     Session& session = *entry->second;
-    if (session.attachment_.link == nullptr && session.expiry_time_ <= serving_time_) {
+    if (session.attachment_.link == nullptr && !session.is_quiesced_ &&
+        session.expiry_time_ <= serving_time_) {
       context_.environment.counters.Increment("sessions.expired");
       AbandonSession(session);
     }

@@ -87,6 +87,7 @@ class SessionManager {
   SessionPointer AddSession(SessionId id, User user);
   // Waits while the session is being moved or may be arriving. Returns null if it is not here.
   Task<SessionPointer> FindSettledSession(SessionId id);
+  void SetQuiesced(Session& session, bool is_quiesced);
   void StartResumeTimeout(Session& session, Duration timeout);
   Duration GetResumeTimeoutAfterMove(const Session& session) const;
   Task<> EndSessionInBackground(SessionPointer session);

@@ -49,9 +49,7 @@ Result<Version> DecodeOutcome(const wire::LockOutcome& message) {
 }  // namespace
 
 void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
-  session.is_quiesced_ = is_quiesced;
-  session.state_change_.NotifyAll();
-  if (ClientLink* link = session.attachment_.link) link->HandleQuiescenceChange();
+  manager_.SetQuiesced(session, is_quiesced);
 }
 
 bool SessionTransfer::PrepareExport(Session& session) {
@@ -178,6 +176,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   SessionPointer session =
       manager_.AddSession(SessionId{state.id()}, {state.user_name(), state.user_sid()});
   session->is_quiesced_ = true;
+  session->remaining_timeout_ = Duration(state.resume_timeout());
   session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
   session->attachment_.client_address = state.client_address();
   session->home_node_ = static_cast<NodeId>(state.home_node_id());
@@ -197,7 +196,6 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   for (const wire::Waiter& waiter : update.waiters()) {
     manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
   }
-  manager_.StartResumeTimeout(*session, Duration(state.resume_timeout()));
   return session;
 }
 

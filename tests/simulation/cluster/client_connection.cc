@@ -85,6 +85,8 @@ void ClientConnection::HandleDetached() {
 }
 
 void ClientConnection::HandleMoved(const std::string& /*server_address*/) {
+  // A paused source can send its notice after the client has reached the destination.
+  if (!session_ || !session_->HasEnded()) return;
   cluster_.RecordEvent("client.session_moved", daemon_->GetId());
   server_tasks_.Spawn(FollowSession(
       simulation_.GetRandom().DrawOneOf<Duration>({1ms, 1ms, 300ms, kResumeTimeout + 2s})));
@@ -93,7 +95,8 @@ void ClientConnection::HandleMoved(const std::string& /*server_address*/) {
 // The connection outlives an eviction, so that a node that resumes can be caught answering.
 void ClientConnection::PollLoss() {
   if (IsLost()) return change_.NotifyAll();
-  if (!daemon_->GetProcess().IsRunning()) server_tasks_.Spawn(FollowSession({}));
+  const bool is_silent = !daemon_->GetProcess().IsRunning() || (session_ && session_->IsQuiesced());
+  if (is_silent) server_tasks_.Spawn(FollowSession({}));
   loss_timer_.Start(kLossPollInterval, [this] { PollLoss(); });
 }
 
@@ -164,7 +167,8 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
     status = co_await frontend::native::ExecuteRequest(*session_, exchange);
   }
   const bool has_moved =
-      session_ && session && session->HasEnded() && (session != session_ || MayHaveMoved());
+      session && session->HasEnded() &&
+      (&daemon != daemon_ || (session_ && session != session_) || MayHaveMoved());
   if (!daemon.GetProcess().IsRunning() || has_moved) co_return;
 
   proto::Response& response = exchange.GetResponse();
@@ -210,11 +214,18 @@ Task<> ClientConnection::AbandonSession() {
 Task<> ClientConnection::DetachSession(std::optional<Duration> resume_delay) {
   if (session_) GetSessionManager().DetachSession(*session_);
   if (!resume_delay) co_return;
-  co_await SleepFor(daemon_->GetProcess().GetEventLoop(), *resume_delay);
+  co_await SleepFor(client_scheduler_, *resume_delay);
+  if (MayHaveMoved()) co_return co_await FollowSession({});
+  PostTask(ResumeSession());
+}
+
+Task<> ClientConnection::ResumeSession() {
+  if (!is_detached_ || is_following_) co_return;
   // A logoff that was already under way clears session_.
   if (session_) {
     const auto session =
         co_await GetSessionManager().FindResumableSession(session_->GetResumeToken(), 0);
+    if (!is_detached_ || is_following_) co_return;
     if (session == session_) {
       GetSessionManager().AttachSession(**session, {.link = this});
     } else if (MayHaveMoved()) {
@@ -242,11 +253,11 @@ Task<> ClientConnection::FollowSession(Duration delay) {
   is_detached_ = true;
   const sessions::SessionPointer old_session = session_;
   co_await SleepFor(client_scheduler_, delay);
-  NodeId node = daemon_->GetId();
-  while (session_ == old_session && !IsLost()) {
-    SendResume(node);
+  std::vector<NodeId> nodes{daemon_->GetId()};
+  while (is_following_ && session_ == old_session && !IsLost()) {
+    for (const NodeId node : nodes) SendResume(node);
     co_await SleepFor(client_scheduler_, kFollowInterval);
-    node = simulation_.GetRandom().DrawElement(cluster_.GetNodeIds());
+    nodes = cluster_.GetNodeIds();
   }
 }
 
@@ -263,7 +274,8 @@ Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
   const sessions::SessionPointer old_session = session_;
   sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
   const auto session = co_await manager.FindResumableSession(old_session->GetResumeToken(), 0);
-  if (session_ != old_session || IsLost() || !daemon.GetProcess().IsRunning()) co_return;
+  if (!is_following_ || session_ != old_session || IsLost() || !daemon.GetProcess().IsRunning())
+    co_return;
   if (session == Fail(Status::kRetry)) {
     const std::string redirect = manager.GetRedirectForResume(old_session->GetResumeToken());
     co_await SleepFor(client_scheduler_, 1ms);
@@ -274,14 +286,18 @@ Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
   }
   change_.NotifyAll();
   if (!session) co_return RecordLossDuringMove(daemon);
+  is_following_ = is_detached_ = false;
+  if ((*session)->GetAttachment().link == nullptr) manager.AttachSession(**session, {.link = this});
+  if (session != old_session) AdoptMovedSession(daemon, *session);
+  co_await StartCalls();
+}
 
-  cluster_.RecordEvent(old_session->HasEnded() ? "client.followed" : "client.outlived_source",
+void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointer session) {
+  cluster_.RecordEvent(session_->HasEnded() ? "client.followed" : "client.outlived_source",
                        daemon.GetId());
   daemon_ = &daemon;
-  session_ = *session;
+  session_ = std::move(session);
   known_host_count_ = cluster_.GetSessionImporters(session_id_).size();
-  is_following_ = is_detached_ = false;
-  manager.AttachSession(*session_, {.link = this});
   for (const sessions::RequestId id : session_->GetQueuedRequests()) {
     Acquisition& waiter = *calls_.at(ToInteger(id)).acquisition;
     if (waiter.queued_time == kNever) RecordAnswer(waiter, Status::kPending);
@@ -294,7 +310,6 @@ Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
           fmt::format("a move lost a request: session={} request={}", index_, id));
     }
   }
-  co_await StartCalls();
 }
 
 // The session held its grants until a node that had it failed, and `reporter` has released them.

@@ -59,14 +59,16 @@ class ClientConnection final : sessions::ClientLink {
   Task<Status> StartSession(const proto::SessionSetupRequest& request);
   Task<> AbandonSession();
   Task<> DetachSession(std::optional<Duration> resume_delay);
+  Task<> ResumeSession();
   // Returns the nodes that have imported the session since the client last reached it.
   std::span<Daemon* const> GetNewHosts() const;
   bool MayHaveMoved() const;
-  // Asks its node and then random ones, and follows their redirects, until one resumes the session
+  // Asks its node and then all nodes, and follows their redirects, until one resumes the session
   // or reports its loss.
   Task<> FollowSession(Duration delay);
   void SendResume(NodeId node);
   Task<> ResumeMovedSession(Daemon& daemon);
+  void AdoptMovedSession(Daemon& daemon, sessions::SessionPointer session);
   void RecordLossDuringMove(Daemon& reporter);
   void RecordAnswer(Acquisition& acquisition, Status status);
 

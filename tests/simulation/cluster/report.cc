@@ -41,6 +41,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "persistent.replica_disabled",
     "persistent.replica_rejected",
     "persistent.snapshot_loaded",
+    "records.blocker_queries",
     "records.cancel_lost_race",
     "records.deferred_by_pindown",
     "records.forwarded_operations",

@@ -1,3 +1,4 @@
+#include "sessions/session_transfer.h"
 #include "unit/sessions/session_fixture.h"
 
 namespace godwit::sessions {
@@ -50,6 +51,26 @@ TEST_F(SessionManagerTest, StopsTimeoutWhileFrozen) {
   simulation.RunFor(30s);
   is_frozen = false;
   ExpectReleaseAfter(6s);
+}
+
+TEST_F(SessionManagerTest, StopsTimeoutWhileQuiesced) {
+  manager.DetachSession(*session);
+  simulation.RunFor(4s);
+  SessionTransfer(manager).SetQuiesced(*session, true);
+  simulation.RunFor(30s);
+  SessionTransfer(manager).SetQuiesced(*session, false);
+  ExpectReleaseAfter(6s);
+}
+
+TEST_F(SessionManagerTest, ResumeThatWaitsForAnAbortedMoveKeepsTheSession) {
+  manager.DetachSession(*session);
+  SessionTransfer(manager).SetQuiesced(*session, true);
+  simulation::Future resume(manager.FindResumableSession(session->GetResumeToken(), 0));
+  simulation.RunFor(30s);
+  SessionTransfer(manager).SetQuiesced(*session, false);
+  RunUntilIdle();
+  EXPECT_EQ(resume.GetResult(), session);
+  EXPECT_TRUE(IsFileOpen());
 }
 
 TEST_F(SessionManagerTest, StopsTimeoutAndRefusesLogonWhileSuspended) {

@@ -114,6 +114,35 @@ TEST_F(CheckerTest, LockIsHeldUntilItsReleaseIsSent) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
+TEST_F(CheckerTest, LogOffExplainsALossOnlyAfterTheClientCouldTryToResume) {
+  Operation& logoff = AddOperation(0, 30, 2029, {.kind = kLogOff}, Status::kSessionLost);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  logoff.receive_time = ToTime(2030);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  logoff.protocol = Protocol::kSmb;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+}
+
+TEST_F(CheckerTest, WaiterKeepsItsPositionUntilItsTimeout) {
+  AddLock(0, 10, 11);
+  Operation& waiter = AddWaiter(1, 20, 1000);
+  waiter.status = Status::kRetry;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  waiter.timeout_ms = 900;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RetriedLockExplainsARefusalOnlyIfItWasQueued) {
+  AddLock(0, 10, 11).slot = 1;
+  Operation& waiter = AddLock(1, 20, 1000, Status::kRetry);
+  waiter.slot_count = 2;
+  waiter.timeout_ms = 900;
+  AddLock(2, 30, 31, Status::kLockNotGranted);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  waiter.queue_time = ToTime(21);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, LockOfFailedNodeIsHeldUntilItsLastAnsweredRequest) {
   AddLock(0, 10, 11);
   Operation& flush = AddOperation(0, 30, 31, {.kind = kFlush});
@@ -134,7 +163,7 @@ TEST_F(CheckerTest, SessionLossNeedsFaultOnItsNode) {
 
 TEST_F(CheckerTest, UnconfirmedLogOffReleasesNothingBeforeItIsSent) {
   AddLock(0, 10, 11);
-  AddOperation(0, 30, 31, {.kind = kLogOff}, Status::kSessionLost);
+  AddOperation(0, 30, 2030, {.kind = kLogOff}, Status::kSessionLost);
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   AddLock(1, 20, 21);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));

@@ -19,6 +19,18 @@ bool ProvesSessionExists(const Operation& operation) {
          (operation.IsSuccessful() || operation.IsRefused());
 }
 
+// After 2 s without an answer a native client tries to resume, and can find that its own logoff has
+// ended the session.
+bool MayHaveCausedResume(const Operation& logoff) {
+  return logoff.protocol == Protocol::kNative && logoff.status == Status::kSessionLost &&
+         logoff.receive_time - logoff.send_time >= 2s;
+}
+
+void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
+  bounds.earliest = std::min(bounds.earliest, limit.earliest);
+  bounds.latest = std::min(bounds.latest, limit.latest);
+}
+
 EndBounds GetSessionEnd(const SessionSummary& session, const std::string& process_name,
                         const FaultSchedule& faults, Report& report) {
   const Operation& answered = *session.last_answered;
@@ -39,19 +51,13 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
     end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time));
     if (is_client_failure) break;
   }
-  if (last.kind == OperationKind::kLogOff) {
-    // A client that reconnects while it awaits the answer finds the session ended, as it requested.
-    end.earliest = std::min(end.earliest, last.send_time);
-    end.latest = GetDeadline(faults, last.send_time);
+  if (last.kind == OperationKind::kLogOff &&
+      (end.earliest != kNever || MayHaveCausedResume(last))) {
+    LimitBounds(end, {last.send_time, GetDeadline(faults, last.send_time)});
   }
   if (end.earliest != kNever) return end;
   report.AddViolation("session_lost_without_fault", last);
   return {answered.send_time, kNever};
-}
-
-void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
-  bounds.earliest = std::min(bounds.earliest, limit.earliest);
-  bounds.latest = std::min(bounds.latest, limit.latest);
 }
 
 EndBounds GetReleaseBounds(const Operation& release) {

@@ -113,7 +113,8 @@ class LockChecker {
     }
     if (operation.MayHaveEffect()) {
       possible_grants_.AddInterval(index, operation.send_time, end.latest);
-    } else if (operation.timeout_ms > 0 && operation.status != Status::kRetry) {
+    } else if (operation.queue_time != kNever ||
+               (operation.timeout_ms > 0 && operation.status != Status::kRetry)) {
       possible_waiters_.AddInterval(index, operation.send_time, end.latest);
     }
   }

@@ -21,7 +21,7 @@ insert_defect(membership/fencer.cc
 
 insert_defect(recovery/rebuild.cc
   "file->ExportContents(exported_claims_);"
-  [[if (HasDefect("dropped-claim")) {
+  [[if (HasDefect("dropped-claim") && key.inode % 4 == 0) {
       file->ExportContents(exported_claims_);
       exported_claims_.ranges.clear();
     } else]])

@@ -25,6 +25,7 @@ class Channel final : private platform::Connection::Handler {
           const platform::Endpoint& address, Receiver& receiver);
 
   const platform::Endpoint& GetAddress() const { return address_; }
+  bool HasReachedHost() const { return has_reached_host_; }
   void SetReceiver(Receiver& receiver) { receiver_ = &receiver; }
 
   // `data` is sent as Request.data.
@@ -33,11 +34,13 @@ class Channel final : private platform::Connection::Handler {
   void Abort() { connection_->Abort(); }
 
  private:
+  void HandleTcpConnected() override { has_reached_host_ = true; }
   void HandleFrame(std::string_view payload) override;
   void HandleClosed(const platform::CloseReason& reason) override;
 
   platform::Endpoint address_;
   Receiver* receiver_;
+  bool has_reached_host_ = false;
   std::unique_ptr<platform::Connection> connection_;
 };
 

@@ -12,6 +12,7 @@ constexpr std::uint64_t kSessionRequestId = 2;
 
 constexpr Duration kOtherAddressDelay = 250ms;
 constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kSlowAttemptTimeout = 8s;
 constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
@@ -102,11 +103,16 @@ void Connector::AttemptSequence::StartAttempt() {
   request.mutable_negotiate()->add_versions(proto::PROTOCOL_VERSION_1);
   channel_->SendRequest(request);
   SendSessionRequest();
-  attempt_timer_.Start(attempt_timeout_, [this] {
-    // A node that many clients join at once is slow, and restarting their handshakes keeps it so.
-    if (IsPreferred() && connector_.options_.resume_token.empty()) attempt_timeout_ *= 2;
-    FailAttempt("timed out");
-  });
+  attempt_timer_.Start(attempt_timeout_, [this] { HandleTimeout(); });
+}
+
+// A node that many clients join at once is slow, and restarting their handshakes keeps it so.
+void Connector::AttemptSequence::HandleTimeout() {
+  const auto fail_attempt = [this] { FailAttempt("timed out"); };
+  if (!channel_->HasReachedHost()) return fail_attempt();
+  if (IsPreferred()) return attempt_timer_.Start(kSlowAttemptTimeout, fail_attempt);
+  attempt_timeout_ = std::min(2 * attempt_timeout_, kSlowAttemptTimeout);
+  fail_attempt();
 }
 
 void Connector::AttemptSequence::SendSessionRequest() {
@@ -140,7 +146,8 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     const bool is_redirected = connector_.FollowRedirect(response.session_moved().address());
     if (is_redirected && IsPreferred()) return;
     // Asking again on the same connection saves the surviving nodes a TLS handshake.
-    delay_timer_.Start(kRetryDelay, [this] { SendSessionRequest(); });
+    delay_timer_.Start(kRetryDelay * (attempt_timeout_ / kAttemptTimeout),
+                       [this] { SendSessionRequest(); });
   } else if (status == Status::kSessionLost && !connector_.options_.resume_token.empty()) {
     connector_.SwitchToNewSession(*this);
   } else {

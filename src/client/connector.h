@@ -52,6 +52,7 @@ class Connector {
    private:
     bool IsPreferred() const { return this == &connector_.preferred_attempts_; }
     void StartAttempt();
+    void HandleTimeout();
     void SendSessionRequest();
     void FailAttempt(std::string_view cause);
     void HandleResponse(proto::Response& response) override;

@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kEchoInterval = 1s;
 constexpr Duration kInitialSilenceTimeout = 2s;
 constexpr Duration kMaxSilenceTimeout = 32s;
+// A node that answers after kSlowSilence is slow, not dead, and attempts to resume would add to its
+// load. For kSlowPeriod, the silence timeout is at least kSlowSilenceTimeout.
+constexpr Duration kSlowSilence = 1500ms;
+constexpr Duration kSlowPeriod = 15s;
+constexpr Duration kSlowSilenceTimeout = 8s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 50ms;
 constexpr std::size_t kTransactionIdSize = 16;
@@ -123,7 +128,7 @@ void Session::ScheduleRetry(Call& call, Duration elapsed_time) {
 
 void Session::HandleResponse(proto::Response& response) {
   const Time now = loop_.GetTime();
-  silence_start_time_ = now;
+  EndSilence(now);
   connector_.reset();
   acknowledged_sequence_number_ =
       std::max(acknowledged_sequence_number_, response.sequence_number());
@@ -209,16 +214,25 @@ void Session::SendEcho() {
   SendRequest(request);
 }
 
+void Session::EndSilence(Time now) {
+  const bool was_waiting = !sent_calls_.empty() || !node_id_;
+  if (was_waiting && now - silence_start_time_ >= kSlowSilence)
+    slow_period_end_time_ = now + kSlowPeriod;
+  silence_start_time_ = now;
+}
+
 void Session::CheckSilence() {
   if (!channel_ || sent_calls_.empty()) return;
   const Duration silence = loop_.GetTime() - silence_start_time_;
   if (silence >= kEchoInterval) SendEcho();
-  if (silence >= silence_timeout_) StartConnector();
+  const bool is_slow = silence_start_time_ < slow_period_end_time_;
+  if (silence >= silence_timeout_ && (!is_slow || silence >= kSlowSilenceTimeout)) StartConnector();
   silence_timer_.Start(kEchoInterval - silence % kEchoInterval, [this] { CheckSilence(); });
 }
 
 void Session::StartConnector() {
   if (connector_) return;
+  if (!node_id_) silence_start_time_ = loop_.GetTime();
   const bool is_node_required = options_.node && !node_id_;
   if (is_node_required) {
     const auto node = configuration_.node_addresses.find(*options_.node);
@@ -251,6 +265,7 @@ void Session::ResumeAfterDisconnect() {
 void Session::HandleConnected(std::unique_ptr<Channel> channel,
                               const proto::SessionResponse& session) {
   const bool is_resumed = !resume_token_.empty();
+  if (!node_id_) EndSilence(loop_.GetTime());
   connector_.reset();
   if (channel_) {
     channel_->Abort();

@@ -87,6 +87,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void SendCancel(const Call& call);
   void SendEcho();
 
+  void EndSilence(Time now);
   void CheckSilence();
   void StartConnector();
   void ResumeAfterDisconnect();
@@ -127,6 +128,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
 
   Time silence_start_time_;
   Duration silence_timeout_;
+  Time slow_period_end_time_;
   // A response does not cancel it, so a busy session starts one timer per second, not per request.
   Timer silence_timer_;
   Timer retry_timer_;

@@ -26,6 +26,9 @@ class ReliableTransport {
 
   // Discards the undelivered messages for an incarnation that was declared dead.
   virtual void Disconnect(Member recipient) = 0;
+
+  // For a transport that times out links; see effects/overload.h.
+  virtual void SetOverloaded(bool /*is_overloaded*/) {}
 };
 
 // Delivers messages to whichever incarnation of a node is running. It may lose or delay them, and

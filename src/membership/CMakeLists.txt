@@ -12,5 +12,6 @@ godwit_add_library(membership
     joiner.cc
     lease_keeper.cc
     membership.cc
+    record_loop_monitor.cc
     status_report.cc
   DEPENDS godwit::cluster_log godwit::membership_proto)

@@ -46,6 +46,11 @@ bool FailureDetector::HearsMajority() const {
   return 2 * (member_count - GetOwnHealth().silent_ids.size()) > member_count;
 }
 
+bool FailureDetector::IsAnyPeerOverloaded() const {
+  return std::ranges::any_of(
+      peers_, [](const auto& entry) { return entry.second.message.heartbeat().is_overloaded(); });
+}
+
 MemberHealth FailureDetector::GetOwnHealth() const {
   MemberHealth health{.id = context_.self.id, .has_report = true};
   for (const auto& [member, peer] : peers_) {

@@ -31,6 +31,7 @@ class FailureDetector {
   const std::map<Member, Peer>& GetPeers() const { return peers_; }
   Duration GetSilence(const Peer& peer) const;
   bool HearsMajority() const;
+  bool IsAnyPeerOverloaded() const;
 
   // Returns this node's own report of whom it does not hear.
   MemberHealth GetOwnHealth() const;

@@ -16,6 +16,11 @@ struct ProcessIdentity {
   std::uint32_t process_id = 0;
 };
 
+struct ThreadActivity {
+  bool is_runnable = false;  // Running or waiting for a processor.
+  Duration cpu_time{};
+};
+
 // What membership needs from the operating system. Called on the control loop; nothing blocks.
 class Host {
  public:
@@ -33,6 +38,8 @@ class Host {
   // Returns true if a modifying call of the record loop's FileSystem may have passed its lease
   // check and has not returned. A call that is waiting for the lease does not count.
   virtual bool HasWriteInFlight() const = 0;
+
+  virtual ThreadActivity GetRecordThreadActivity() const = 0;
 
   // Runs the fence agent against `target`, concurrently with any others. Calls `completion` once,
   // on the control loop, after the agent has exited or was killed at its configured timeout.

@@ -26,7 +26,7 @@ Membership::Membership(Environment environment, Options options, Storage& storag
                        DatagramTransport& transport, Host& host, Scheduler& record_scheduler,
                        Listener listener)
     : context_{environment, std::move(options), host.GetIdentity(), storage, transport, host},
-      record_scheduler_(record_scheduler),
+      record_loop_(context_, record_scheduler),
       listener_(std::move(listener)),
       detector_(context_),
       monitor_(context_, detector_, [this] { election_.ProposeIfDue(); }),
@@ -149,7 +149,9 @@ void Membership::HandleTick() {
   context_.running_clock.HandleTick();
   detector_.HandleTick();
   admission_.HandleTick();
-  ProbeRecordLoop();
+  record_loop_.HandleTick();
+  UpdateOverload();
+  context_.is_record_loop_stuck = record_loop_.IsStuck();
   if (context_.is_record_loop_stuck) {
     return warning_.Log(context_, "the record loop is stuck: heartbeats and renewals have stopped");
   }
@@ -164,18 +166,12 @@ void Membership::HandleTick() {
   election_.ProposeIfDue();
 }
 
-void Membership::ProbeRecordLoop() {
-  const Duration now = context_.running_clock.GetElapsed();
-  if (is_record_probe_pending_) {
-    context_.is_record_loop_stuck = now - record_probe_time_ > kRecordLoopTimeout;
-  } else if (now - record_probe_time_ >= kRenewalInterval) {
-    is_record_probe_pending_ = true;
-    record_probe_time_ = now;
-    record_scheduler_.Post([this] {
-      context_.scheduler.Post(
-          [this] { is_record_probe_pending_ = context_.is_record_loop_stuck = false; });
-    });
-  }
+void Membership::UpdateOverload() {
+  const bool is_overloaded = record_loop_.IsOverloaded() || detector_.IsAnyPeerOverloaded();
+  if (std::exchange(is_any_member_overloaded_, is_overloaded) == is_overloaded) return;
+  if (is_overloaded) context_.counters.Increment("membership.overload");
+  context_.logger.info("{} member's record loop is overloaded", is_overloaded ? "a" : "no");
+  listener_.handle_overload(is_overloaded);
 }
 
 void Membership::HandleState(ClusterState state) {
@@ -270,6 +266,7 @@ void Membership::HandleViewRequest(Generation generation, const proto::ViewReque
 proto::MembershipMessage Membership::BuildHeartbeat() const {
   proto::MembershipMessage message;
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_is_overloaded(record_loop_.IsOverloaded());
   heartbeat.set_has_lease(context_.HasLease());
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != context_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);

@@ -20,6 +20,7 @@
 #include "membership/joiner.h"
 #include "membership/lease_keeper.h"
 #include "membership/options.h"
+#include "membership/record_loop_monitor.h"
 
 namespace godwit::membership {
 
@@ -30,6 +31,8 @@ struct Listener {
   Function<void(const cluster_log::View&)> handle_view;
   // Receives the lease's new expiry, after the views that the renewal found.
   Function<void(Time expiry)> handle_lease;
+  // Receives each change of whether any member is overloaded.
+  Function<void(bool is_overloaded)> handle_overload;
 };
 
 // Joins the cluster, keeps the lease, detects failures and proposes views. Every method runs on
@@ -78,7 +81,7 @@ class Membership {
   bool IsCurrent(Generation generation) const;
 
   void HandleTick();
-  void ProbeRecordLoop();
+  void UpdateOverload();
   void HandleState(cluster_log::ClusterState state);
   void HandleLease(Time expiry);
   void HandleMessage(Member sender, std::string_view payload);
@@ -94,7 +97,7 @@ class Membership {
   void RefuseToServe(const std::string& reason);
 
   Context context_;
-  Scheduler& record_scheduler_;
+  RecordLoopMonitor record_loop_;
   Listener listener_;
   FailureDetector detector_;
   DeathMonitor monitor_;
@@ -108,8 +111,7 @@ class Membership {
   Timer tick_timer_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
-  Duration record_probe_time_{};  // On the running clock.
-  bool is_record_probe_pending_ = false;
+  bool is_any_member_overloaded_ = false;
   ThrottledWarning warning_;
   TaskScope tasks_;
 };

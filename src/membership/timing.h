@@ -21,6 +21,11 @@ inline constexpr Duration kSilenceTimeout = 1500ms;
 inline constexpr Duration kSuspicionTimeout = 3s;
 
 inline constexpr Duration kRecordLoopTimeout = 2s;
+inline constexpr Duration kStarvationTimeout = 20s;
+// A node is overloaded from when a probe of its record loop exceeds the threshold, until none has
+// for the hold time.
+inline constexpr Duration kOverloadThreshold = 500ms;
+inline constexpr Duration kOverloadHoldTime = 5s;
 
 // How long a member's counter must not change before a non-member evicts it.
 inline constexpr Duration kTakeoverTimeout = 4s;

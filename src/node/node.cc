@@ -12,7 +12,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       handle_recovery_(record_loop.handle_recovery),
       membership_(control_loop_.environment, options.membership, control_loop_.storage,
                   control_loop_.transport, control_loop_.host, environment_.scheduler,
-                  CreateMembershipListener()),
+                  CreateMembershipListener(record_loop.transport)),
       lease_(environment_.scheduler),
       dispatcher_(environment_, record_loop.transport),
       records_(
@@ -89,7 +89,7 @@ void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.DeliverHeldMessages();
 }
 
-membership::Listener Node::CreateMembershipListener() {
+membership::Listener Node::CreateMembershipListener(ReliableTransport& transport) {
   membership::Listener listener;
   listener.handle_view = [this](const cluster_log::View& view) {
     environment_.scheduler.Post([this, view] { HandleView(view); });
@@ -99,6 +99,12 @@ membership::Listener Node::CreateMembershipListener() {
     environment_.scheduler.Post([this, expiry] {
       lease_.ExtendTo(expiry);
       addresses_.HandleLeaseRenewal();
+    });
+  };
+  listener.handle_overload = [this, &transport](bool is_overloaded) {
+    environment_.scheduler.Post([this, &transport, is_overloaded] {
+      transport.SetOverloaded(is_overloaded);
+      recovery_.SetOverloaded(is_overloaded);
     });
   };
   return listener;

@@ -94,7 +94,7 @@ class Node {
 
  private:
   void HandleView(const cluster_log::View& view);
-  membership::Listener CreateMembershipListener();
+  membership::Listener CreateMembershipListener(ReliableTransport& transport);
   recovery::Recovery::Handlers CreateRecoveryHandlers();
   handover::HandoverService::Dependencies CreateHandoverDependencies();
   Task<> ApplyBootstrap(identity::Bootstrap bootstrap);

@@ -34,7 +34,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
  public:
   TcpConnection(EventLoop& loop, const ConnectionOptions& options, TlsSession::Role role,
                 Handler& handler)
-      : loop_(loop), handler_(handler), max_frame_size_(options.max_frame_size) {
+      : loop_(loop),
+        handler_(handler),
+        has_handshake_priority_(options.has_handshake_priority),
+        max_frame_size_(options.max_frame_size) {
     if (options.tls != nullptr) tls_.emplace(*options.tls, role, wire_output_);
   }
 
@@ -122,8 +125,9 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     if (state_ == State::kConnecting) {
       if (has_failed) return ReportClose(Kind::kConnectFailed, TakeSocketError());
       state_ = State::kHandshaking;
-      loop_.ScheduleBackgroundWork(*this);
-      return UpdateEventMask();
+      ScheduleHandshakeStep();
+      UpdateEventMask();
+      return handler_.HandleTcpConnected();
     }
     // Clients time out and connect again, so a backlog of abandoned handshakes would never shrink.
     if ((events & EPOLLRDHUP) != 0 && IsAwaitingHandshake()) {
@@ -163,6 +167,12 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     }
   }
 
+  void ScheduleHandshakeStep() {
+    // An unfinished handshake holds large buffers, so its second step precedes new handshakes.
+    const bool is_urgent = has_handshake_priority_ || handshake_step_count_ == 1;
+    loop_.ScheduleBackgroundWork(*this, is_urgent ? QueueEnd::kFront : QueueEnd::kBack);
+  }
+
   // Runs one step of the handshake.
   void HandleBackgroundWork() override {
     if (state_ != State::kHandshaking) return;
@@ -197,9 +207,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     const std::string_view bytes(buffer.data(), size);
     if (state_ == State::kHandshaking) {
       input_.AppendBytes(bytes);
-      // An unfinished handshake holds large buffers, so its second step precedes new handshakes.
-      return loop_.ScheduleBackgroundWork(
-          *this, handshake_step_count_ == 1 ? QueueEnd::kFront : QueueEnd::kBack);
+      return ScheduleHandshakeStep();
     }
     if (is_in_place) {
       input_.CommitBytes(size);
@@ -329,6 +337,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   Handler& handler_;
   UniqueDescriptor socket_;
   State state_ = State::kConnecting;
+  const bool has_handshake_priority_;
   bool is_paused_ = false;
   bool is_input_masked_ = false;
   bool is_input_finished_ = false;

@@ -34,6 +34,7 @@ struct ConnectionOptions {
   std::optional<Endpoint> source;                     // Connect only. Port 0 selects any port.
   // The connection is reset when the peer's host has been unreachable for this long.
   std::chrono::seconds user_timeout = 60s;
+  bool has_handshake_priority = false;     // Its handshake precedes those that are queued.
   ConnectionRegistry* registry = nullptr;  // Accept only. It outlives the connection.
 };
 
@@ -50,6 +51,8 @@ class Connection {
    public:
     virtual ~Handler() = default;
 
+    // The destination's kernel has accepted the connection. Connect only.
+    virtual void HandleTcpConnected() {}
     // The TCP and TLS handshakes are complete. Precedes the first frame.
     virtual void HandleConnected() {}
     // `payload` is valid during the call, while the connection exists.

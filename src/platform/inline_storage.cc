@@ -70,6 +70,7 @@ bool InlineStorage::IsStorageSlow() const {
 
 void InlineStorage::RunLoopThread(ThreadNumber number) {
   ++thread_count_;
+  loop_thread_id_ = gettid();
   LoopThread thread{number, CreateLinuxFileSystem(lease_guard_)};
   // An iteration comes first, so that the loop is served between two jobs that block.
   loop_.Post([] {});

@@ -34,6 +34,9 @@ class InlineStorage final : public Storage {
   // stopped. Only the destructor waits for blocked jobs.
   void RunLoop();
 
+  // The thread that runs the loop at present. Any thread may read it.
+  const std::atomic<pid_t>& GetLoopThreadId() const { return loop_thread_id_; }
+
   void Submit(Job job, Callback completion) override;
   void SubmitShort(Job job, Callback completion) override;
 
@@ -71,6 +74,7 @@ class InlineStorage final : public Storage {
   UniqueDescriptor watchdog_timer_;
   // The loop's thread while it is in a job. Whoever resets it to kNoThread owns the loop.
   std::atomic<ThreadNumber> thread_in_job_ = kNoThread;
+  std::atomic<pid_t> loop_thread_id_ = 0;
   std::atomic<int> thread_count_ = 0;
   std::atomic<bool> has_loop_stopped_ = false;
 

@@ -8,6 +8,7 @@
 #include "platform/first_line.h"
 #include "platform/secret_keys.h"
 #include "platform/system_error.h"
+#include "platform/thread_activity.h"
 
 namespace godwit::platform {
 namespace {
@@ -36,15 +37,20 @@ membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& confi
 }  // namespace
 
 LinuxHost::LinuxHost(HostOptions options, EventLoop& loop, const LeaseGuard& lease_guard,
-                     AsyncLog& log)
+                     const std::atomic<pid_t>& record_thread_id, AsyncLog& log)
     : options_(std::move(options)),
       loop_(loop),
       lease_guard_(lease_guard),
+      record_thread_id_(record_thread_id),
       log_(log),
       identity_(ReadIdentity(options_.host_id)) {}
 
 void LinuxHost::ArmKillTimer(Time deadline) {
   if (options_.is_kill_timer_enabled) kill_timer_.SetDeadline(deadline);
+}
+
+membership::ThreadActivity LinuxHost::GetRecordThreadActivity() const {
+  return ReadThreadActivity(record_thread_id_);
 }
 
 void LinuxHost::RunFenceAgent(Member target, FenceCompletion completion) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <string>
@@ -29,7 +30,8 @@ struct HostOptions {
 class LinuxHost final : public membership::Host {
  public:
   // `loop` is the control loop, and `lease_guard` that of the record loop's storage.
-  LinuxHost(HostOptions options, EventLoop& loop, const LeaseGuard& lease_guard, AsyncLog& log);
+  LinuxHost(HostOptions options, EventLoop& loop, const LeaseGuard& lease_guard,
+            const std::atomic<pid_t>& record_thread_id, AsyncLog& log);
 
   void SetFenceParameters(NodeId target, std::map<std::string, std::string> parameters) {
     options_.fence_parameters[target] = std::move(parameters);
@@ -38,6 +40,7 @@ class LinuxHost final : public membership::Host {
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
   void ArmKillTimer(Time deadline) override;
   bool HasWriteInFlight() const override { return lease_guard_.HasWriteInFlight(); }
+  membership::ThreadActivity GetRecordThreadActivity() const override;
   // Requires: options.fence_agent is not empty.
   void RunFenceAgent(Member target, FenceCompletion completion) override;
   [[noreturn]] void RestartProcess() override;
@@ -49,6 +52,7 @@ class LinuxHost final : public membership::Host {
   HostOptions options_;
   EventLoop& loop_;
   const LeaseGuard& lease_guard_;
+  const std::atomic<pid_t>& record_thread_id_;
   AsyncLog& log_;
   membership::ProcessIdentity identity_;
   KillTimer kill_timer_;

@@ -153,7 +153,8 @@ PeerMesh::PeerMesh(Environment environment, EventLoop& loop, PeerMeshOptions opt
           .max_frame_size = kMaxHelloSize,
           // Firewall rules can then identify a node by its address.
           .source = Endpoint::Parse(options_.endpoints.at(environment.self.id).GetAddress(), 0),
-          .user_timeout = kUserTimeout},
+          .user_timeout = kUserTimeout,
+          .has_handshake_priority = true},
       handler_(handler) {
   hello_.set_min_protocol_version(options_.min_protocol_version);
   hello_.set_max_protocol_version(options_.max_protocol_version);

@@ -3,6 +3,7 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include "base/check.h"
+#include "effects/overload.h"
 
 namespace godwit::platform {
 namespace {
@@ -121,7 +122,8 @@ void TcpReliableTransport::CheckLinks() {
     if (++link.failed_check_count % kReconnectCheckCount == 0) mesh_.ResetConnection(id);
     if (link.failed_check_count == kStallCheckCount) SetStalled(id, true);
   }
-  check_timer_.Start(limits_.check_interval, [this] { CheckLinks(); });
+  check_timer_.Start(limits_.check_interval * (is_overloaded_ ? kOverloadTimeoutFactor : 1),
+                     [this] { CheckLinks(); });
 }
 
 bool TcpReliableTransport::CheckProgress(LinkHealth& link) {

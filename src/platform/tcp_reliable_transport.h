@@ -35,6 +35,7 @@ class TcpReliableTransport final : public ReliableTransport, private PeerMesh::H
   void SetReceiver(PeerReceiver receiver) override { receiver_ = std::move(receiver); }
   void Send(Member recipient, std::string_view payload) override;
   void Disconnect(Member recipient) override;
+  void SetOverloaded(bool is_overloaded) override { is_overloaded_ = is_overloaded; }
 
   std::size_t GetUnacknowledgedMessageCount() const;
 
@@ -70,6 +71,7 @@ class TcpReliableTransport final : public ReliableTransport, private PeerMesh::H
   Environment environment_;
   StallHandler stall_handler_;
   LinkLimits limits_;
+  bool is_overloaded_ = false;
   PeerReceiver receiver_;
   std::map<Member, Stream> streams_;
   std::map<NodeId, LinkHealth> links_;

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "effects/overload.h"
 #include "recovery/rebuild.h"
 
 namespace godwit::recovery {
@@ -159,8 +160,11 @@ void Recovery::FinishRecovery() {
   handlers_.on_thawed(summary.view.generation);
 }
 
-void Recovery::RestartProgressTimer() {
-  progress_timer_.Start(options_.progress_timeout, [this] {
+void Recovery::RestartProgressTimer(int expiry_number) {
+  progress_timer_.Start(options_.progress_timeout, [this, expiry_number] {
+    if (is_overloaded_ && expiry_number < kOverloadTimeoutFactor) {
+      return RestartProgressTimer(expiry_number + 1);
+    }
     const cluster_log::View view = attempt_->summary.view;
     std::vector<Member> stalled = GetAwaitedMembers();
     // If most members seem stalled, the fault is more likely this node's.

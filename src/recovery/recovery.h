@@ -57,6 +57,9 @@ class Recovery {
   // Requires: HandleView was called for the sender's view or a later one.
   void HandleMessage(NodeId sender, const wire::RecoveryMessage& message);
 
+  // See effects/overload.h.
+  void SetOverloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
   // Returns the most recent recoveries, oldest first.
   const std::deque<RecoverySummary>& GetHistory() const { return history_; }
 
@@ -69,7 +72,7 @@ class Recovery {
   void StartStep(Step step);
   void FinishStep();
   void FinishRecovery();
-  void RestartProgressTimer();
+  void RestartProgressTimer(int expiry_number = 1);
   void HandleModeMismatch(NodeId sender);
 
   Environment environment_;
@@ -80,6 +83,7 @@ class Recovery {
   std::unique_ptr<Attempt> attempt_;
   Time freeze_time_;
   Timer progress_timer_;
+  bool is_overloaded_ = false;
   std::deque<RecoverySummary> history_;
 };
 

@@ -77,7 +77,8 @@ class Daemon {
         log_(self_.id, configuration.log_level, configuration.log_format),
         control_(self_, log_.GetLogger(), nullptr, platform::ThreadPoolStorage::kMaxThreadCount),
         record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count),
-        host_(configuration.host, control_.events, lease_guard_, log_),
+        host_(configuration.host, control_.events, lease_guard_, record_.storage.GetLoopThreadId(),
+              log_),
         datagram_transport_(
             control_.environment, control_.events,
             {configuration.cluster_name, credentials.control_tls, configuration.control_endpoints},

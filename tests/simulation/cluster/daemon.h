@@ -42,6 +42,7 @@ class Daemon final : membership::Host {
  private:
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
   void ArmKillTimer(Time deadline) override;
+  membership::ThreadActivity GetRecordThreadActivity() const override { return {}; }
   bool HasWriteInFlight() const override { return record_storage_.GetWriteCount() > 0; }
   void RunFenceAgent(Member target, FenceCompletion completion) override;
   void RestartProcess() override { Kill(); }

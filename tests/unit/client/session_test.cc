@@ -154,6 +154,24 @@ TEST_F(SessionTest, KeepsSilentConnectionUntilLossAndThenRepeatsOnlySafeRequests
   EXPECT_THAT(events, ElementsAre(SessionEvent::kLost));
 }
 
+TEST_F(SessionTest, TriesToResumeLaterAfterASlowAnswer) {
+  const auto count_resumes_during_slow_answer = [&] {
+    Call stat = StartStat();
+    const proto::Request request = ReceiveRequest(node);
+    node.is_silent = true;
+    const Time start_time = loop.GetTime();
+    RunUntil([&] { return loop.GetTime() > start_time + 1s; });
+    other_node.resume_count = 0;
+    RunUntil([&] { return other_node.resume_count > 0 || loop.GetTime() > start_time + 5s; });
+    node.is_silent = false;
+    node.SendStatus(request, Status::kSuccess);
+    EXPECT_EQ(WaitForStatus(stat), Status::kSuccess);
+    return other_node.resume_count;
+  };
+  EXPECT_GT(count_resumes_during_slow_answer(), 0);
+  EXPECT_EQ(count_resumes_during_slow_answer(), 0);
+}
+
 TEST_F(SessionTest, FollowsMoveWithItsHandles) {
   Call lock = file.StartLock({});
   const proto::Request original = ReceiveRequest(node);

@@ -193,6 +193,27 @@ TEST_P(ElectionTest, EvictsNodeWhoseRecordLoopIsStuck) {
   ExpectSurvivors(ListAllExcept(23), 7s);
 }
 
+TEST_P(ElectionTest, EvictsNodeWhoseRecordLoopSpins) {
+  cluster_.nodes[23].is_supervised = false;
+  TestDaemon& daemon = cluster_.GetDaemon(23);
+  daemon.process.GetEventLoop(simulation::Loop::kRecord).Pause();
+  for (Duration cpu_time{}; cpu_time < 2500ms; cpu_time += 10ms) {
+    daemon.record_thread = {.is_runnable = true, .cpu_time = cpu_time};
+    cluster_.RunFor(10ms);
+  }
+  ExpectSurvivors(ListAllExcept(23), 5s);
+}
+
+TEST_P(ElectionTest, KeepsNodeWhoseRecordLoopIsStarvedUntilTheStarvationTimeout) {
+  cluster_.nodes[23].is_supervised = false;
+  cluster_.GetDaemon(23).record_thread.is_runnable = true;
+  cluster_.GetDaemon(23).process.GetEventLoop(simulation::Loop::kRecord).Pause();
+  ExpectSurvivors(all_, 0s);
+  EXPECT_TRUE(cluster_.GetDaemon(1).is_any_member_overloaded);
+  ExpectSurvivors(ListAllExcept(23), kStarvationTimeout);
+  EXPECT_FALSE(cluster_.GetDaemon(1).is_any_member_overloaded);
+}
+
 TEST_P(ElectionTest, HonorsRequestsOnlyForLatestGeneration) {
   Membership& master = *cluster_.GetDaemon(GetMaster()).membership;
   master.RequestNewView(initial_view_.generation);

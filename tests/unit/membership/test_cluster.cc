@@ -25,7 +25,8 @@ TestDaemon::TestDaemon(TestCluster& cluster, int index)
       process.GetEnvironment(Loop::kControl), cluster.nodes[index].options,
       process.GetStorage(Loop::kControl), process.GetDatagramTransport(), *this,
       process.GetEventLoop(Loop::kRecord),
-      Listener{[this](const View& new_view) { HandleView(new_view); }, handle_lease});
+      Listener{[this](const View& new_view) { HandleView(new_view); }, handle_lease,
+               [this](bool is_overloaded) { is_any_member_overloaded = is_overloaded; }});
   membership->Start();
 }
 

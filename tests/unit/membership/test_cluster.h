@@ -27,6 +27,7 @@ class TestDaemon final : public Host {
   ProcessIdentity GetIdentity() const override;
   void ArmKillTimer(Time deadline) override;
   bool HasWriteInFlight() const override { return has_write_in_flight; }
+  ThreadActivity GetRecordThreadActivity() const override { return record_thread; }
   void RunFenceAgent(Member target, FenceCompletion completion) override;
   void RestartProcess() override { process.Kill(); }
   void ExitProcess(const std::string& reason) override;
@@ -37,6 +38,8 @@ class TestDaemon final : public Host {
   std::optional<Membership> membership;
   cluster_log::View view;
   bool has_write_in_flight = false;
+  ThreadActivity record_thread;
+  bool is_any_member_overloaded = false;
   std::string exit_reason;
 
  private:

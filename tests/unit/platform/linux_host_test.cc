@@ -1,6 +1,7 @@
 #include "platform/linux_host.h"
 
 #include <csignal>
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
@@ -13,10 +14,12 @@ namespace {
 using testing::HasSubstr;
 
 struct TestHost {
-  explicit TestHost(HostOptions options = {}) : host(std::move(options), loop, lease_guard, log) {}
+  explicit TestHost(HostOptions options = {})
+      : host(std::move(options), loop, lease_guard, record_thread_id, log) {}
 
   EventLoop loop;
   LeaseGuard lease_guard;
+  std::atomic<pid_t> record_thread_id = gettid();
   AsyncLog log{NodeId{}, spdlog::level::info};
   LinuxHost host;
 };
@@ -53,6 +56,19 @@ TEST(FenceAgentTest, IsKilledAtItsTimeout) {
 
 TEST(FenceAgentTest, ReportsAMissingProgram) {
   EXPECT_EQ(RunAgent({"/nonexistent"}), R"(cannot run "/nonexistent": No such file or directory)");
+}
+
+TEST(LinuxHostTest, DistinguishesARunningRecordThreadFromABlockedOne) {
+  TestHost test;
+  const membership::ThreadActivity first = test.host.GetRecordThreadActivity();
+  EXPECT_TRUE(first.is_runnable);
+  const Time deadline = test.loop.GetTime() + 10s;
+  const auto wait_until = [&](auto predicate) {
+    while (!predicate(test.host.GetRecordThreadActivity()))
+      ASSERT_LT(test.loop.GetTime(), deadline);
+  };
+  wait_until([&](auto activity) { return activity.cpu_time > first.cpu_time; });
+  std::thread(wait_until, [](auto activity) { return !activity.is_runnable; }).join();
 }
 
 TEST(LinuxHostTest, ConfiguredHostsHaveDifferentBootIds) {

@@ -225,6 +225,14 @@ TEST_F(TransportTest, ReportsAStallUntilThePeerConnects) {
   EXPECT_TRUE(RunUntil(loop, [&] { return !first.is_stalled; }));
 }
 
+TEST_F(TransportTest, OverloadPostponesAStall) {
+  const Time start_time = loop.GetTime();
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst), {.check_interval = 20ms});
+  first.transport.SetOverloaded(true);
+  ASSERT_TRUE(RunUntil(loop, [&] { return first.is_stalled; }));
+  EXPECT_GT(loop.GetTime() - start_time, 1s);
+}
+
 TEST_F(TransportTest, AnOverflowFreesTheQueueAndStallsTheLink) {
   ReliablePeer first(loop, kFirst, GetOptions(kFirst),
                      {.check_interval = 20ms, .max_queued_byte_count = 10});

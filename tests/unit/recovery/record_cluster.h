@@ -56,6 +56,7 @@ class RecordCluster : public testing::Test {
   void HoldLink(int sender, int recipient);
   void ReleaseLink(int sender, int recipient);
 
+  Recovery& GetRecovery(int node) { return nodes_[node]->recovery; }
   records::RecordManager& GetRecords(int node) { return nodes_[node]->records; }
   bool IsDataMaster(int node) {
     return GetRecords(node).GetRouter().GetStore().Find(key) != nullptr;

@@ -122,6 +122,16 @@ TEST_P(RecoveryTest, RecoveryMasterEvictsOnlyTheStalledMember) {
   EXPECT_THAT(eviction_requests, testing::ElementsAre(NodeId{3}));
 }
 
+TEST_P(RecoveryTest, OverloadPostponesTheEvictionOfAStalledMember) {
+  HoldLink(2, 3);
+  GetRecovery(0).SetOverloaded(true);
+  StartRecovery();
+  simulation.RunFor(29s);
+  EXPECT_THAT(eviction_requests, testing::IsEmpty());
+  simulation.RunFor(2s);
+  EXPECT_THAT(eviction_requests, testing::ElementsAre(NodeId{3}));
+}
+
 TEST_P(RecoveryTest, MembersWithDifferentSelectionModesAgreeBeforeTheyThaw) {
   ASSERT_TRUE(TryLock(Open(1)));
   const Handle other = Open(2);

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "membership/context.h"
+
+namespace godwit::membership {
+
+// Posts probes to the record loop, and distinguishes one that is stuck from one that is slow. All
+// times are on the running clock.
+class RecordLoopMonitor {
+ public:
+  RecordLoopMonitor(const Context& context, Scheduler& record_scheduler)
+      : context_(context), record_scheduler_(record_scheduler) {}
+
+  void HandleTick();
+
+  // The loop has been blocked or running for kRecordLoopTimeout without answering the probe. Time
+  // in the processor's run queue counts only toward kStarvationTimeout.
+  bool IsStuck() const;
+  // A recent probe was answered late, or the current one is overdue.
+  bool IsOverloaded() const { return context_.running_clock.GetElapsed() < overload_end_time_; }
+
+ private:
+  struct Probe {
+    Duration sample_time{};
+    std::optional<Duration> cpu_time;  // Of the loop's thread at `sample_time`.
+    Duration unresponsive_time{};
+  };
+
+  void SendProbe(Duration now);
+  void SampleThread(Duration now);
+
+  const Context& context_;
+  Scheduler& record_scheduler_;
+  Duration probe_time_{};
+  std::optional<Probe> pending_probe_;
+  Duration overload_end_time_{};
+};
+
+}  // namespace godwit::membership

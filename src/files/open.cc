@@ -107,12 +107,8 @@ class OpenAttempt {
         (location->metadata ? HasCreationMarker(*location->metadata) : can_create)) {
       const records::RecordKey name_key = location->GetNameKey();
       location->CloseDescriptors();
-      permit_.AllowRevocation();
-      name_lock_ = co_await context_.locks.LockName(name_key);
-      co_await permit_.Acquire();
-      location = co_await ResolvePath(/*needs_proof_of_absence=*/true);
+      location = co_await LockAndResolveName(name_key);
       if (!location) co_return Fail(location.error());
-      if (location->GetNameKey() != name_key) co_return Fail(Status::kRetry);
     }
 
     location_ = std::move(*location);
@@ -135,6 +131,31 @@ class OpenAttempt {
         {.mode = GetOpenMode(access),
          .needs_permissions = denies_read || HasAny(access, Access::kDelete),
          .needs_proof_of_absence = needs_proof_of_absence});
+  }
+
+  // The lock is exclusive if the name does not exist. Those who lose a race to create it share the
+  // lock, because taking turns would cost each of them a round trip for every predecessor.
+  Task<Result<Location>> LockAndResolveName(records::RecordKey name_key) {
+    permit_.AllowRevocation();
+    if (auto lock = co_await context_.locks.TryLockName(name_key)) {
+      name_lock_ = std::move(*lock);
+      co_return co_await ResolveLockedName(name_key);
+    }
+    name_lock_ = co_await context_.locks.LockName(name_key, locking::RangeMode::kShared);
+    auto location = co_await ResolveLockedName(name_key);
+    if (!location || location->metadata) co_return location;
+    location->CloseDescriptors();
+    permit_.AllowRevocation();
+    name_lock_ = {};
+    name_lock_ = co_await context_.locks.LockName(name_key);
+    co_return co_await ResolveLockedName(name_key);
+  }
+
+  Task<Result<Location>> ResolveLockedName(records::RecordKey name_key) {
+    co_await permit_.Acquire();
+    auto location = co_await ResolvePath(/*needs_proof_of_absence=*/true);
+    if (location && location->GetNameKey() != name_key) co_return Fail(Status::kRetry);
+    co_return location;
   }
 
   Task<Status> RestoreDescriptors(std::optional<OpenMode> mode) {

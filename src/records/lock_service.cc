@@ -158,15 +158,29 @@ Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,
   });
 }
 
-Task<ScopedLock> LockService::LockName(RecordKey key) {
+Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode) {
   // A recovery queues waiters only for the keys that were claimed when it began.
   co_await ranges_.WaitUntilThawed();
   HandleClaim& handle = claims_.AddHandle(key);
   LockWait wait(/*timeout=*/std::nullopt, /*on_queued=*/nullptr);
-  std::ignore = co_await ranges_.Acquire(handle, {&kNameLock, 1}, &wait);
-  co_return ScopedLock([this, &handle] {
-    ranges_.ReleaseAll(handle);
-    claims_.RemoveHandle(handle);
+  const locking::RangeLock lock{kNameLock.range, mode};
+  std::ignore = co_await ranges_.Acquire(handle, {&lock, 1}, &wait);
+  co_return ReleaseOnExit(handle);
+}
+
+Task<Result<ScopedLock>> LockService::TryLockName(RecordKey key) {
+  co_await ranges_.WaitUntilThawed();
+  HandleClaim& handle = claims_.AddHandle(key);
+  const auto grant = co_await ranges_.Acquire(handle, {&kNameLock, 1}, nullptr);
+  ScopedLock lock = ReleaseOnExit(handle);
+  if (!grant) co_return Fail(grant.error());
+  co_return lock;
+}
+
+ScopedLock LockService::ReleaseOnExit(HandleClaim& name_handle) {
+  return ScopedLock([this, &name_handle] {
+    ranges_.ReleaseAll(name_handle);
+    claims_.RemoveHandle(name_handle);
   });
 }
 

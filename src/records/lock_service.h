@@ -101,7 +101,11 @@ class LockService {
   Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
 
   // Waits for the name lock `key`, from MakeNameKey.
-  Task<ScopedLock> LockName(RecordKey key);
+  // A shared one only excludes changes of the name.
+  Task<ScopedLock> LockName(RecordKey key,
+                            locking::RangeMode mode = locking::RangeMode::kExclusive);
+  // Locks exclusively, or fails instead of waiting.
+  Task<Result<ScopedLock>> TryLockName(RecordKey key);
 
   // Completes when every node that has the file open knows the update. Fails with kDeletePending
   // if it adds a name to a delete-pending link, and with kRetry while an open that will fail its
@@ -129,6 +133,8 @@ class LockService {
   void DiscardClaim(HandleClaim& handle);
 
  private:
+  ScopedLock ReleaseOnExit(HandleClaim& name_handle);
+
   Router& router_;
   ClaimTable& claims_;
   RangeRequests& ranges_;

@@ -109,6 +109,25 @@ TEST(ConcurrencyTest, RacesForNamesLoseNoOpenFile) {
   }
 }
 
+TEST(ConcurrencyTest, OpensThatLoseTheRaceToCreateDoNotTakeTurns) {
+  const auto measure_duration = [](int open_count) {
+    FileCluster cluster;
+    std::array clients = {cluster.Connect(0), cluster.Connect(1), cluster.Connect(2)};
+    const Duration start_time = cluster.simulation.GetTime();
+    std::deque<Future<Result<OpenResult>>> opens;
+    for (int index = 0; index < open_count; ++index) {
+      opens.emplace_back(
+          clients[index % 3].StartOpen("new", MakeOptions("rw", "rw", Disposition::kOpenIf)));
+    }
+    for (auto& open : opens) {
+      while (!open.IsReady()) cluster.simulation.RunFor(100us);
+      EXPECT_EQ(GetStatus(open.GetResult()), kSuccess);
+    }
+    return cluster.simulation.GetTime() - start_time;
+  };
+  EXPECT_LT(measure_duration(90), 4 * measure_duration(3));
+}
+
 TEST(ConcurrencyTest, ExactlyOneNodeCreatesAName) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     FileCluster cluster({}, seed);

@@ -1,1 +1,2 @@
-from . import clients, fencing, handover, network, processes, recovery, scale, storage  # noqa: F401
+from . import clients, fencing, handover, network, overload  # noqa: F401
+from . import processes, recovery, scale, storage  # noqa: F401

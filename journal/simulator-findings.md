@@ -16,6 +16,7 @@ time and no longer reproduce. Each regression test was seen to fail without its 
 | 5236 | A waiter was granted 1.9 s after its timeout, and after later requests | The data master applied the cancel, its answer was lost, and the recovery restored the waiter | A cancelled waiter ends at the freeze | `RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied` |
 | 12844 | A refusal without a conflict | The previous fix: a waiter queued by one recovery and granted at its thaw was refused at the next freeze | It gets the retryable status | `GrantLostToSecondRecoveryIsNoRefusal` |
 | 2072 | A session ended just after a successful resume, and its client got no further answer | The resume came in time, but waited 3 s for a move whose destination had died. The timeout expired meanwhile, and the abort let both proceed | The timeout stops while a session is quiesced | `ResumeThatWaitsForAnAbortedMoveKeepsTheSession` |
+| 10998 | A healthy node was evicted during a handover | It withheld its recovery report for a destination whose storage had stalled, and the recovery master blamed both | A member that withholds its report says so, and is blamed only if no other is late | `SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView` |
 
 A wrong guess: seed 1002 looked like a missing sync of the incarnation file's name. That sync existed.
 

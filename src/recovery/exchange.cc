@@ -22,6 +22,11 @@ void Exchange::CompleteStep(NodeId recipient) {
   SendChunk(recipient);
 }
 
+void Exchange::AnnounceWithheldReport(NodeId recipient) {
+  peers_[ToInteger(recipient)].message.set_is_report_withheld(true);
+  SendChunk(recipient);
+}
+
 void Exchange::SendChunk(NodeId recipient) {
   Peer& peer = peers_[ToInteger(recipient)];
   peer.message.set_generation(ToInteger(generation_));

@@ -25,6 +25,8 @@ class Exchange {
   // Sends the remaining items for `recipient`, with the mark.
   void CompleteStep(NodeId recipient);
 
+  void AnnounceWithheldReport(NodeId recipient);
+
   bool IsCentralized() const { return options_.selection_mode == SelectionMode::kCentralized; }
 
   void CountMark(NodeId sender) { ++peers_[ToInteger(sender)].received_mark_count; }

@@ -1,5 +1,7 @@
 #include "recovery/recovery.h"
 
+#include <algorithm>
+#include <set>
 #include <string_view>
 
 #include "effects/overload.h"
@@ -22,7 +24,8 @@ struct Recovery::Attempt {
         rebuild(recovery.environment_.self.id,
                 exchange.IsCentralized() ? std::optional(view.recovery_master) : std::nullopt,
                 recovery.records_, exchange),
-        step_start_time(recovery.environment_.scheduler.GetTime()) {}
+        step_start_time(recovery.environment_.scheduler.GetTime()),
+        report_timer(recovery.environment_.scheduler) {}
 
   RecoverySummary summary;
   Exchange exchange;
@@ -30,6 +33,8 @@ struct Recovery::Attempt {
   Step step = Step::kFreeze;
   Time step_start_time;
   bool has_reported = false;
+  Timer report_timer;
+  std::set<NodeId> withholding_members;
 };
 
 Recovery::Recovery(Environment environment, records::RecordManager& records,
@@ -57,6 +62,11 @@ void Recovery::HandleView(const cluster_log::View& view) {
   }
   attempt_ = std::make_unique<Attempt>(*this, view);
   if (IsRecoveryMaster()) RestartProgressTimer();
+  attempt_->report_timer.Start(options_.progress_timeout / 2,
+                               [this, master = view.recovery_master] {
+                                 if (!attempt_->has_reported)
+                                   attempt_->exchange.AnnounceWithheldReport(master);
+                               });
   records_.Freeze(view.generation, view.members);
 }
 
@@ -68,6 +78,11 @@ void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message
   if (!attempt_ || Generation{message.generation()} != attempt_->summary.view.generation) return;
   if (message.is_centralized() != attempt_->exchange.IsCentralized())
     return HandleModeMismatch(sender);
+  if (message.is_report_withheld()) {
+    attempt_->withholding_members.insert(sender);
+    return;
+  }
+  attempt_->withholding_members.erase(sender);
   if (progress_timer_.IsPending()) RestartProgressTimer();
   records_.GetClock().ObserveTime(Duration(message.clock()));
   attempt_->rebuild.HandleItems(sender, message);
@@ -100,6 +115,18 @@ std::vector<Member> Recovery::GetAwaitedMembers() const {
       awaited.push_back(member);
   }
   return awaited;
+}
+
+std::vector<Member> Recovery::FindStalledMembers() const {
+  std::vector<Member> stalled = GetAwaitedMembers();
+  // A member that waits for another is suspect only if nobody else explains the stall.
+  const auto is_withholding = [this](Member member) {
+    return attempt_->withholding_members.contains(member.id);
+  };
+  if (!std::ranges::all_of(stalled, is_withholding)) std::erase_if(stalled, is_withholding);
+  // If most members seem stalled, the fault is more likely this node's.
+  if (stalled.size() * 2 > attempt_->summary.view.members.size()) return {environment_.self};
+  return stalled;
 }
 
 void Recovery::StartStep(Step step) {
@@ -166,11 +193,8 @@ void Recovery::RestartProgressTimer(int expiry_number) {
       return RestartProgressTimer(expiry_number + 1);
     }
     const cluster_log::View view = attempt_->summary.view;
-    std::vector<Member> stalled = GetAwaitedMembers();
-    // If most members seem stalled, the fault is more likely this node's.
-    if (stalled.size() * 2 > view.members.size()) stalled = {environment_.self};
     RestartProgressTimer();
-    for (const Member& member : stalled) {
+    for (const Member& member : FindStalledMembers()) {
       environment_.logger.warn("recovery makes no progress: generation={} stalled_node={}",
                                view.generation, member.id);
       environment_.counters.Increment("recovery.stalled");

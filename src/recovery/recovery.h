@@ -69,6 +69,8 @@ class Recovery {
   bool IsRecoveryMaster() const;
   // Returns the members whose mark for the current step has not arrived.
   std::vector<Member> GetAwaitedMembers() const;
+  // Returns the members to evict when the attempt makes no progress.
+  std::vector<Member> FindStalledMembers() const;
   void StartStep(Step step);
   void FinishStep();
   void FinishRecovery();

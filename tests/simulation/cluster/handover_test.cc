@@ -100,6 +100,20 @@ TEST_F(HandoverTest, StoppingNodeExitsWithoutSessionsOrAddresses) {
   ExpectGrantsInOrder(true);
 }
 
+TEST_F(HandoverTest, SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView) {
+  Daemon& source = GetDaemon(kSource);
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.prepared"); }));
+  const auto stall = simulation_.StallStorage(kDestination);
+  simulation_.RunFor(10s);
+  simulation_.EndStall(stall);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(cluster_.SumCounters()["recovery.stalled"], 1);
+  EXPECT_EQ(source.GetHistory().eviction_time, kNever);
+  ExpectGrantsInOrder(true);
+}
+
 constexpr std::array<std::string_view, 6> kSteps = {"quiesced",  "copied",   "prepared",
                                                     "committed", "imported", "completed"};
 

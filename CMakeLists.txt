@@ -4,6 +4,9 @@ project(godwit VERSION 0.1.0 DESCRIPTION "Clustered file server" LANGUAGES CXX)
 option(GODWIT_BUILD_TESTS "Define the unit_tests target" ON)
 # Off by default because it needs the instrumented libraries of the fuzz preset, which turns it on.
 option(GODWIT_BUILD_FUZZERS "Link the libFuzzer programs" OFF)
+# Halves the compile time (journal/build-time.md). Off by default because it needs Clang, fmt 9 and
+# the ccache settings of the presets, which turn it on.
+option(GODWIT_PRECOMPILE_HEADERS "Precompile the common third-party headers" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -13,6 +16,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 enable_testing()
 include(cmake/Dependencies.cmake)
+include(cmake/PrecompiledHeader.cmake)
 include(cmake/Targets.cmake)
 
 # In dependency order: a module includes only modules listed before it.

@@ -2,6 +2,7 @@ include(GoogleTest)
 
 function(godwit_configure_target target)
   target_include_directories(${target} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  godwit_use_precompiled_header(${target})
   target_compile_options(${target} PRIVATE
     -Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion -Wno-missing-field-initializers)
 endfunction()
@@ -74,6 +75,7 @@ function(godwit_add_proto name)
   add_library(godwit::${name}_proto ALIAS godwit_${name}_proto)
   target_include_directories(godwit_${name}_proto SYSTEM PUBLIC
     $<BUILD_INTERFACE:${output_directory}>)
+  godwit_use_precompiled_header(godwit_${name}_proto)
   list(TRANSFORM ARGN REPLACE "(.+)" "godwit::\\1_proto" OUTPUT_VARIABLE imports)
   target_link_libraries(godwit_${name}_proto PUBLIC protobuf::libprotobuf ${imports})
 endfunction()

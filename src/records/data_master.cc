@@ -65,7 +65,9 @@ void DataMaster::ServeRequest(const RecordKey& key, Record& record,
   for (const wire::Operation& operation : request.operations()) {
     *reply.add_results() = ExecuteOperation(record, operation);
   }
-  *outbox_.GetMessage(static_cast<NodeId>(request.requester())).add_replies() = std::move(reply);
+  const auto requester = static_cast<NodeId>(request.requester());
+  if (record.usage) record.usage->last_batch_ids[requester] = request.batch_id();
+  *outbox_.GetMessage(requester).add_replies() = std::move(reply);
   environment_.counters.Increment("records.forwarded_operations", request.operations_size());
 }
 

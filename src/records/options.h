@@ -24,6 +24,8 @@ enum class MigrationMode : std::uint8_t {
 struct Options {
   MigrationMode migration_mode = MigrationMode::kAdaptive;
   Duration pindown_time = 1ms;
+  // Batches that a node can have in flight to the data master of one pinned record.
+  std::size_t pipeline_depth = 4;
   // A shared record migrates once one node leads the others by this many operations.
   std::uint32_t dominance_threshold = 32;
   // A node sheds pinned records while its load exceeds a requester's by more than this.

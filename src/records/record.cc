@@ -125,6 +125,12 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
   return result;
 }
 
+bool IsNextBatch(const Record& record, const wire::BatchRequest& request) {
+  if (!record.usage) return false;
+  const auto last = record.usage->last_batch_ids.find(static_cast<NodeId>(request.requester()));
+  return last != record.usage->last_batch_ids.end() && last->second == request.previous_batch_id();
+}
+
 std::vector<NodeId> GetOpenerNodes(const Record& record) {
   std::vector<NodeId> nodes;
   for (auto node = FindNextOpener(record, 0); node;

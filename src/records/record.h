@@ -3,6 +3,8 @@
 #include <memory>
 #include <vector>
 
+#include <boost/container/flat_map.hpp>
+
 #include "locking/lock_table.h"
 #include "records/codec.h"
 #include "records/load_meter.h"
@@ -14,6 +16,7 @@ struct RecordUsage {
   NodeId dominant_node{};
   std::int64_t dominance = 0;
   LoadMeter load;
+  boost::container::flat_map<NodeId, std::uint32_t> last_batch_ids;  // Executed here, by requester.
 };
 
 // A file's lock state on its data master.
@@ -32,6 +35,9 @@ struct Record {
 wire::OperationResult ApplyOperation(Record& record, Generation generation,
                                      const wire::Operation& operation,
                                      std::vector<locking::Resolution>& resolutions);
+
+// Returns true if a pipelined batch directly follows its requester's last one on this data master.
+bool IsNextBatch(const Record& record, const wire::BatchRequest& request);
 
 // Returns the nodes that have the file open, in ascending order.
 std::vector<NodeId> GetOpenerNodes(const Record& record);

@@ -26,9 +26,9 @@ void RecordLocator::SetMembers(std::span<const Member> members) {
   cache_.Clear();
 }
 
-NodeId RecordLocator::SelectRecipient(const RecordKey& key) const {
+std::optional<NodeId> RecordLocator::FindCachedDataMaster(const RecordKey& key) const {
   const std::optional<NodeId> data_master = cache_.Find(key);
-  return data_master && !IsSelf(*data_master) ? *data_master : GetLocationMaster(key);
+  return data_master && !IsSelf(*data_master) ? data_master : std::nullopt;
 }
 
 std::optional<wire::BatchReply> RecordLocator::RouteRequest(const RecordKey& key,

@@ -21,8 +21,8 @@ class RecordLocator {
   void SetMembers(std::span<const Member> members);
 
   NodeId GetLocationMaster(const RecordKey& key) const { return map_.GetLocationMaster(key); }
-  // Returns the cached data master if that is another node, and otherwise the location master.
-  NodeId SelectRecipient(const RecordKey& key) const;
+  // Returns the cached data master if that is another node.
+  std::optional<NodeId> FindCachedDataMaster(const RecordKey& key) const;
 
   // Forwards a request for a record that is not here. If this node knows that the record does not
   // exist, it returns the reply that creates it on the requester instead.

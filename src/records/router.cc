@@ -10,6 +10,8 @@ namespace godwit::records {
 Router::Router(Environment environment, const Options& options, const ClaimTable& claims,
                Outbox& outbox, MigrationPolicy& policy, ResolutionHandler resolution_handler)
     : environment_(environment),
+      pipeline_depth_(options.migration_mode == MigrationMode::kAdaptive ? options.pipeline_depth
+                                                                         : 1),
       outbox_(outbox),
       locator_(environment, outbox, options.location_cache_capacity),
       data_master_(environment, options, claims, outbox, policy, locator_,
@@ -21,9 +23,9 @@ void Router::Submit(const RecordKey& key, wire::Operation operation, ResultHandl
     ExecuteLocally(*record, pending);
     return;
   }
-  const auto [queue, is_new] = queues_.try_emplace(key);
-  queue->second.operations.push_back(std::move(pending));
-  if (is_new && !is_frozen_) ScheduleBatch(key);
+  OperationQueue& queue = queues_[key];
+  queue.operations.push_back(std::move(pending));
+  if (!is_frozen_ && queue.GetUnsentOperations().size() == 1) ScheduleBatch(key);
 }
 
 Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHandler handler) {
@@ -50,6 +52,7 @@ void Router::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
       HandleResults(sender, reply);
     }
   }
+  for (const wire::BatchRejection& rejection : message.rejections()) HandleRejection(rejection);
   data_master_.HandleResolutions(message);
   for (const wire::BatchRequest& request : message.requests()) HandleRequest(request);
 }
@@ -61,7 +64,7 @@ void Router::Freeze(Generation generation, std::span<const Member> members) {
   unsent_keys_.clear();
   boost::unordered::erase_if(queues_, [](auto& entry) {
     OperationQueue& queue = entry.second;
-    queue.batch_id = 0;
+    queue.batches.clear();
     queue.early_requests.clear();
     std::erase_if(queue.operations, [](const PendingOperation& pending) {
       return pending.operation.acquire().is_blocking();
@@ -88,19 +91,37 @@ void Router::ScheduleBatch(const RecordKey& key) {
   });
 }
 
-void Router::SendBatch(const RecordKey& key) {
-  OperationQueue& queue = queues_.at(key);
-  last_batch_id_ = std::max(last_batch_id_ + 1, 1U);
-  queue.batch_id = last_batch_id_;
+std::span<const Router::PendingOperation> Router::OperationQueue::GetUnsentOperations() const {
+  std::span unsent(operations);
+  for (const Batch& batch : batches) unsent = unsent.subspan(batch.operation_count);
+  return unsent;
+}
 
+void Router::SendBatch(const RecordKey& key) {
+  const auto entry = queues_.find(key);
+  if (entry == queues_.end()) return;
+  OperationQueue& queue = entry->second;
+  const std::span unsent = queue.GetUnsentOperations();
+  const bool is_pipelined = !queue.batches.empty();
+  if (unsent.empty() || queue.batches.size() == pipeline_depth_ ||
+      (is_pipelined && !queue.pipeline_recipient))
+    return;
+
+  last_batch_id_ = std::max(last_batch_id_ + 1, 1U);
   wire::BatchRequest request;
   Encode(key, *request.mutable_key());
   request.set_requester(ToInteger(environment_.self.id));
-  request.set_batch_id(queue.batch_id);
-  for (const PendingOperation& pending : queue.operations)
-    *request.add_operations() = pending.operation;
+  request.set_batch_id(last_batch_id_);
+  for (const PendingOperation& pending : unsent) *request.add_operations() = pending.operation;
+  if (is_pipelined) {
+    request.set_previous_batch_id(queue.batches.back().id);
+  } else {
+    queue.pipeline_recipient = locator_.FindCachedDataMaster(key);
+  }
+  queue.batches.push_back({last_batch_id_, unsent.size()});
 
-  const NodeId recipient = locator_.SelectRecipient(key);
+  const NodeId recipient =
+      queue.pipeline_recipient ? *queue.pipeline_recipient : locator_.GetLocationMaster(key);
   if (recipient == environment_.self.id) {
     RouteRequest(key, request);
   } else {
@@ -117,13 +138,26 @@ void Router::HandleResults(NodeId data_master, const wire::BatchReply& reply) {
     if (handler) handler(reply.results(index));
   }
   OperationQueue& queue = queues_.at(key);
-  queue.batch_id = 0;
+  queue.batches.erase(queue.batches.begin());
   queue.operations.erase(queue.operations.begin(), queue.operations.begin() + reply.results_size());
   if (queue.operations.empty()) {
     queues_.erase(key);
   } else {
     ScheduleBatch(key);
   }
+}
+
+// The batches after a rejected one are rejected too. Their operations are sent again once the
+// earlier batches have been answered.
+void Router::HandleRejection(const wire::BatchRejection& rejection) {
+  const auto entry = queues_.find(Decode(rejection.key()));
+  if (entry == queues_.end()) return;
+  auto& [key, queue] = *entry;
+  const auto batch = queue.FindBatch(rejection.batch_id());
+  if (batch == queue.batches.end()) return;
+  queue.batches.erase(batch, queue.batches.end());
+  queue.pipeline_recipient.reset();
+  ScheduleBatch(key);
 }
 
 // The operations that asked for the record run before it can leave again.
@@ -146,12 +180,22 @@ void Router::ExecuteLocally(Record& record, PendingOperation& pending) {
 
 void Router::HandleRequest(const wire::BatchRequest& request) {
   const RecordKey key = Decode(request.key());
-  if (Record* record = GetStore().Find(key)) {
+  Record* record = GetStore().Find(key);
+  if (request.previous_batch_id() != 0 && (record == nullptr || !IsNextBatch(*record, request))) {
+    auto& rejection =
+        *outbox_.GetMessage(static_cast<NodeId>(request.requester())).add_rejections();
+    *rejection.mutable_key() = request.key();
+    rejection.set_batch_id(request.batch_id());
+    environment_.counters.Increment("records.pipelined_batch_rejected");
+    return;
+  }
+  if (record != nullptr) {
     data_master_.ServeRequest(key, *record, request);
     return;
   }
   const auto queue = request.transfer_batch_id() == 0 ? queues_.end() : queues_.find(key);
-  if (queue != queues_.end() && queue->second.batch_id == request.transfer_batch_id()) {
+  if (queue != queues_.end() &&
+      queue->second.FindBatch(request.transfer_batch_id()) != queue->second.batches.end()) {
     queue->second.early_requests.push_back(request);
     environment_.counters.Increment("records.request_overtook_record");
   } else {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,9 +16,10 @@ namespace godwit::records {
 // Brings operations and their record together: sends this node's operations to their data master,
 // and passes other nodes' requests to the DataMaster or the RecordLocator.
 //
-// A node has at most one batch of operations in flight per key. The batch goes to the cached data
-// master or to the location master, and any node without the record passes it on to the location
-// master. The data master answers the requester directly, with the results or with the record.
+// A batch of operations goes to the cached data master or to the location master, and any node
+// without the record passes it on to the location master. The data master answers the requester
+// directly, with the results or with the record. Only one batch per node and key travels this way.
+// Later ones are pipelined to the cached data master, which executes them in order or rejects them.
 class Router {
  public:
   // Runs when the result is known and before any other event, possibly inside Submit.
@@ -56,22 +59,33 @@ class Router {
     ResultHandler handler;
   };
 
+  struct Batch {
+    std::uint32_t id = 0;
+    std::size_t operation_count = 0;
+  };
+
   // This node's unanswered operations on a record that is elsewhere.
   struct OperationQueue {
+    auto FindBatch(std::uint32_t id) { return std::ranges::find(batches, id, &Batch::id); }
+    std::span<const PendingOperation> GetUnsentOperations() const;
+
     std::vector<PendingOperation> operations;
-    std::uint32_t batch_id = 0;  // Of the prefix of `operations` that is in flight, or zero.
+    boost::container::small_vector<Batch, 1> batches;  // In flight; a prefix of `operations`.
+    std::optional<NodeId> pipeline_recipient;
     std::vector<wire::BatchRequest> early_requests;  // Arrived before the record that they follow.
   };
 
   void ScheduleBatch(const RecordKey& key);
   void SendBatch(const RecordKey& key);
   void HandleResults(NodeId data_master, const wire::BatchReply& reply);
+  void HandleRejection(const wire::BatchRejection& rejection);
   void HandleRecord(const wire::BatchReply& reply);
   void ExecuteLocally(Record& record, PendingOperation& pending);
   void HandleRequest(const wire::BatchRequest& request);
   void RouteRequest(const RecordKey& key, const wire::BatchRequest& request);
 
   Environment environment_;
+  std::size_t pipeline_depth_;
   Outbox& outbox_;
   RecordLocator locator_;
   DataMaster data_master_;

@@ -148,6 +148,9 @@ void ReadRecords(const Setting& table, records::Options& options) {
   if (const Setting time = table["pindown_ms"]; time.IsPresent()) {
     options.pindown_time = time.GetMilliseconds();
   }
+  if (const Setting depth = table["pipeline_depth"]; depth.IsPresent()) {
+    options.pipeline_depth = depth.GetInteger(1, 64);
+  }
 }
 
 void ReadRecovery(const Setting& table, recovery::Options& options) {

@@ -39,6 +39,7 @@ node::Options DrawNodeOptions(Random& random) {
     if (random.DrawBool(0.5)) limit = static_cast<Limit>(random.DrawBetween(1, 3));
   };
   shrink_limit(options.records.dominance_threshold);
+  shrink_limit(options.records.pipeline_depth);
   shrink_limit(options.records.load_imbalance_threshold);
   shrink_limit(options.records.recent_record_capacity);
   shrink_limit(options.records.location_cache_capacity);

@@ -35,6 +35,33 @@ TEST_F(MigrationTest, SharedRecordStaysPinnedUntilOneNodeDominates) {
   EXPECT_TRUE(IsDataMaster(2));
 }
 
+TEST_F(MigrationTest, PipelinedBatchNeedsNoReplyToItsPredecessor) {
+  StartCluster({.migration_mode = kAdaptive});
+  Open(0);
+  const Handle handle = Open(1);
+  HoldLink(0, 1);
+  const std::vector<Waiter*> waiters = {&StartWaiter(handle), &StartWaiter(handle)};
+  EXPECT_EQ(GetCounters(0).GetCount("records.forwarded_operations"), 3U);
+  ReleaseLink(0, 1);
+  ExpectGrantOrder(waiters);
+}
+
+TEST_F(MigrationTest, PipelinedBatchesKeepTheirOrderWhenTheRecordHasMoved) {
+  StartCluster({.migration_mode = kAdaptive});
+  ASSERT_TRUE(TryLock(Open(0)));
+  const std::vector<Handle> handles = {Open(1), Open(1), Open(1), Open(2)};
+  HoldLink(1, 0);
+  const std::vector<Waiter*> waiters = {&StartWaiter(handles[0]), &StartWaiter(handles[1]),
+                                        &StartWaiter(handles[2])};
+  while (!IsDataMaster(2)) ASSERT_FALSE(TryLock(handles[3]));
+  ReleaseLink(1, 0);
+  RunUntilIdle();
+  EXPECT_EQ(GetCounters(0).GetCount("records.pipelined_batch_rejected"), 2U);
+  CrashNode(0);
+  Recover();
+  ExpectGrantOrder(waiters);
+}
+
 TEST_F(MigrationTest, PinnedRecordsSpreadOverTheNodes) {
   StartCluster({.migration_mode = kAdaptive, .load_imbalance_threshold = 10});
   std::vector<Handle> handles;

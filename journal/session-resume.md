@@ -47,3 +47,15 @@ own response; a monitor thread polls for `POLLRDHUP` only, so responses do not w
 loaded host (indicative only), an echo took 124 us, against 110 us for a bare `send` and `recv` of the
 same frame from Python. Transfers ran at 230 to 430 MiB/s; the profile is spread over system calls,
 TLS and copies into new `bytes` objects, with no single cost to remove.
+
+## A disconnect does not sync
+
+smbtorture's `smb2.read` failed with `DELETE_PENDING` in 3 of 20 runs. One test disconnects with a
+written file open, and the next deletes and recreates it while the old handle's close is still syncing.
+
+| Option | Result |
+|---|---|
+| Release first, then sync in the background | Not built. It needs descriptors without a handle, for data that nobody was told is saved |
+| **No sync when no client receives the status** | Chosen: 0 failures in 60 runs. The next holder sees unsynced data, as after an unlock, and its own flush covers it |
+
+The release is still asynchronous, so a client that reconnects within that time can meet its old handle.

@@ -75,14 +75,16 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
                                                 {.is_delete_pending = is_delete_pending});
 }
 
-Task<Status> FileService::Close(Handle& handle) {
+Task<Status> FileService::Close(Handle& handle, CloseMode mode) {
   Context& context = *context_;
   handle.is_closing = true;
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();
 
   // The sync precedes the release, so that the next editor builds on durable data.
   Status sync_status = Status::kSuccess;
-  if (handle.is_modified) sync_status = co_await SyncHandle(context, handle);
+  if (handle.is_modified && mode == CloseMode::kDurable) {
+    sync_status = co_await SyncHandle(context, handle);
+  }
   Status delete_status = Status::kSuccess;
   if (handle.is_delete_on_close) {
     delete_status = co_await (

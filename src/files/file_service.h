@@ -51,9 +51,9 @@ class FileService {
   Task<Result<OpenResult>> Open(const Tree& tree, std::string_view path, OpenOptions options);
 
   // Waits for the handle's other calls, except pending locks, which fail with kRangeNotLocked.
-  // Makes a written or created file durable. The handle is closed even if the status is an error.
+  // kDurable syncs a written or created file. The handle is closed even if the status is an error.
   // Requires: no call on the handle starts after this one.
-  Task<Status> Close(Handle& handle);
+  Task<Status> Close(Handle& handle, CloseMode mode = CloseMode::kDurable);
 
   // Returns the byte count, which is below `buffer.size()` only at the end of the file. Fails
   // with kEndOfFile if `buffer` is not empty and there is no byte at `offset`.

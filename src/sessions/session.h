@@ -233,8 +233,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<> CancelOrphanedWaiters();
   // Closes the handles of the trees that are no longer in `trees_`, and waits until concurrent
   // operations have released theirs.
-  Task<Status> CloseOrphanedHandles();
-  Task<Status> ReleaseAll();
+  Task<Status> CloseOrphanedHandles(files::CloseMode mode);
+  Task<Status> ReleaseAll(files::CloseMode mode);
 
   Context& context_;
   SessionId id_;

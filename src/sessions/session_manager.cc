@@ -152,12 +152,12 @@ void SessionManager::AbandonSession(Session& session) {
   tasks_.Spawn(EndSessionInBackground(&session));
 }
 
-Task<Status> SessionManager::EndSession(SessionPointer session) {
+Task<Status> SessionManager::EndSession(SessionPointer session, files::CloseMode mode) {
   while (session->is_quiesced_) co_await session->state_change_.Wait();
   if (session->has_ended_) co_return Status::kSessionLost;
   sessions_.erase(session->GetId());
   context_.environment.counters.Increment("sessions.ended");
-  const Status status = co_await session->ReleaseAll();
+  const Status status = co_await session->ReleaseAll(mode);
   session->attachment_.link = nullptr;
   co_return status;
 }
@@ -202,7 +202,7 @@ SessionId SessionManager::GenerateSessionId() {
 }
 
 Task<> SessionManager::EndSessionInBackground(SessionPointer session) {
-  const Status status = co_await EndSession(session);
+  const Status status = co_await EndSession(session, files::CloseMode::kUnconfirmed);
   if (status != Status::kSuccess && status != Status::kSessionLost) {
     context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
                                      session->GetUser().name, session->attachment_.client_address,

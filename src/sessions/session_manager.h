@@ -56,12 +56,14 @@ class SessionManager {
   // For a connection that failed: the session ends unless it is attached within the resume timeout.
   void DetachSession(Session& session);
 
-  // For a connection that was closed in an orderly way: ends the session in the background.
+  // For a connection that was closed in an orderly way: ends the session in the background,
+  // without syncing its files.
   void AbandonSession(Session& session);
 
   // Releases everything that `session` holds, waiters first, and returns the first error of closing
   // a handle. The connection stays attached until then, to receive the waiters' responses.
-  Task<Status> EndSession(SessionPointer session);
+  Task<Status> EndSession(SessionPointer session,
+                          files::CloseMode mode = files::CloseMode::kDurable);
 
   // Closes the session's connection too. Fails with kSessionLost if this node does not have it.
   Task<Status> ForceCloseSession(SessionId id);

@@ -139,6 +139,17 @@ TEST_F(SessionTest, ClosesHandleWhoseOpenOutlivesSession) {
   EXPECT_FALSE(IsFileOpen());
 }
 
+TEST_F(SessionTest, DisconnectReleasesAWrittenFileWithoutWaitingForASync) {
+  ASSERT_EQ(
+      simulation.RunTask(session->CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new")),
+      Status::kSuccess);
+  StallCalls(0, files::FileOperation::kSync);
+  manager.AbandonSession(*session);
+  RunUntilIdle();
+  EXPECT_FALSE(IsFileOpen());
+  EXPECT_EQ(second.Open("file", "r").Read(), "new");
+}
+
 TEST_F(SessionTest, LogoffWaitsForAConcurrentClose) {
   const HandleId handle_id = OpenHandle();
   ASSERT_EQ(

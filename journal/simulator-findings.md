@@ -33,7 +33,8 @@ for a silent source, while the client libraries ask other nodes.
 - Seed 4770: a disconnected session moved, and its resume then waited on the source's hung event loop.
 
 The client now resumes on its own clock, and asks every node, also while its session is quiesced. That
-exposes more nodes to the check that none reports a live session as lost.
+exposes more nodes to the check that none reports a live session as lost
+(`SessionsOutliveASourceThatIsPausedBeyondTheFollowTimeout`).
 
 ## Where the checker was wrong
 

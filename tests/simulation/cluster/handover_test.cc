@@ -37,7 +37,8 @@ class HandoverTest : public testing::Test {
     Status lock_status = Status::kPending;
   };
 
-  HandoverTest() {
+  explicit HandoverTest(Scenario scenario = CreateScenario())
+      : cluster_(simulation_, std::move(scenario)) {
     simulation_.RunFor(10s);
     for (const NodeId node : {kSource, kThirdNode, kSource, kThirdNode}) {
       tasks_.Spawn(
@@ -81,7 +82,7 @@ class HandoverTest : public testing::Test {
   }
 
   Simulation simulation_;
-  Cluster cluster_{simulation_, CreateScenario()};
+  Cluster cluster_;
   Clients clients_{cluster_};
   std::deque<Client> queue_;
   TaskScope tasks_;
@@ -111,6 +112,33 @@ TEST_F(HandoverTest, SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheV
   simulation_.RunFor(30s);
   EXPECT_EQ(cluster_.SumCounters()["recovery.stalled"], 1);
   EXPECT_EQ(source.GetHistory().eviction_time, kNever);
+  ExpectGrantsInOrder(true);
+}
+
+// A node that is declared dead keeps its process and its clients' connections.
+class UnfencedHandoverTest : public HandoverTest {
+ protected:
+  UnfencedHandoverTest() : HandoverTest(CreateUnfencedScenario()) {}
+
+  static Scenario CreateUnfencedScenario() {
+    Scenario scenario = CreateScenario();
+    scenario.node_options.membership.fencing_method = membership::FencingMethod::kCommand;
+    scenario.has_kill_timer = false;
+    scenario.is_fence_agent_inert = true;
+    return scenario;
+  }
+};
+
+TEST_F(UnfencedHandoverTest, SessionsOutliveASourceThatIsPausedBeyondTheFollowTimeout) {
+  Process& source = GetDaemon(kSource).GetProcess();
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.imported"); }));
+  source.Pause();
+  simulation_.RunFor(100s);
+  source.Resume();
+  simulation_.RunFor(30s);
+  EXPECT_EQ(cluster_.SumCounters()["client.outlived_source"], 2);
   ExpectGrantsInOrder(true);
 }
 

@@ -50,7 +50,7 @@ struct TestNode final : Backend, Clients {
   Task<> ReleaseAddress(const std::string& address) override {
     EXPECT_FALSE(IsPinned(address));
     is_releasing = true;
-    co_await SleepFor(process.GetEventLoop(), 20ms);
+    co_await SleepFor(process.GetEventLoop(), release_time);
     is_releasing = false;
     held.erase(address);
   }
@@ -68,6 +68,7 @@ struct TestNode final : Backend, Clients {
   std::set<std::string> held;
   std::map<std::string, TcpConnections> connections;
   std::map<std::string, TcpConnections> tickled;
+  Duration release_time = 20ms;
   bool is_suspended = false;
   bool is_releasing = false;
   bool has_failed_interface = false;
@@ -198,6 +199,28 @@ TEST_F(RunningAddressServiceTest, ClientThatArrivesBeforeReleaseRequestKeepsAddr
   JoinNode(2);
   EXPECT_EQ(GetHoldersAfter(5s), "ab|cdf|e");
   EXPECT_EQ(live_[1]->process.GetCounters().GetCount("addresses.release_refused"), 1);
+}
+
+TEST_F(RunningAddressServiceTest, SlowReleaseDelaysTheNextHolder) {
+  CrashNode(2);
+  ASSERT_EQ(GetHoldersAfter(1s), "abe|cdf|");
+  live_[1]->release_time = 60s;
+  JoinNode(2);
+  simulation_.RunFor(59s);
+  EXPECT_FALSE(live_[2]->held.contains("f"));
+  EXPECT_EQ(GetHoldersAfter(2s), "ab|cd|ef");
+}
+
+TEST_F(RunningAddressServiceTest, AddressThatIsReassignedDuringItsReleaseIsTakenAgain) {
+  CrashNode(2);
+  ASSERT_EQ(GetHoldersAfter(1s), "abe|cdf|");
+  live_[1]->release_time = 5s;
+  JoinNode(2);
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(live_[1]->is_releasing);
+  CrashNode(2);
+  EXPECT_EQ(GetHoldersAfter(10s), "abe|cdf|");
+  EXPECT_EQ(live_[0]->service.ListAddresses(NodeId{1}), (std::vector<std::string>{"c", "d", "f"}));
 }
 
 TEST_F(RunningAddressServiceTest, NodeWithFailingBackendGivesUpItsAddresses) {

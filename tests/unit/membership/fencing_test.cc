@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "membership/incarnation_file.h"
 #include "unit/membership/test_cluster.h"
 
 namespace godwit::membership {
@@ -25,6 +26,24 @@ TEST(FencingTest, ProcessFencingWaitsForWriteInKernel) {
   EXPECT_EQ(cluster.latest_view.evicted, std::vector{process.GetMember()});
   cluster.EndStall(stall);
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 1s));
+}
+
+TEST(FencingTest, RemovedLockFileEndsLeaseButProvesNoDeath) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  TestDaemon& master = cluster.GetDaemon(ToInteger(cluster.latest_view.recovery_master));
+  const Member member = master.process.GetMember();
+  simulation::Process administrator(cluster, NodeId{9});
+  FileSystem& file_system = administrator.GetFileSystem();
+  const std::string& cluster_directory = cluster.nodes[0].options.cluster_directory;
+  const auto directory = file_system.OpenRoot(
+      fmt::format("{}/{}", cluster_directory, cluster_log::kIncarnationDirectory));
+  ASSERT_TRUE(file_system.UnlinkFile(*directory, GetIncarnationFileName(member)));
+  EXPECT_TRUE(cluster.RunUntil([&] { return !master.HasLease(); }, 4s));
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.latest_view.evicted, std::vector{member});
+  cluster.GetVolume().WriteFile(GetDeathFilePath(cluster_directory, member), "");
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 15s));
 }
 
 TEST(FencingTest, ResumedNodeGetsNoLeaseWithoutKillTimerOrEffectiveAgent) {

@@ -60,6 +60,22 @@ TEST_F(CatchUpTest, AnOldReplicaServesOnlyAfterApplyingTheLogThroughItsView) {
   EXPECT_EQ(node.GetCount("persistent.batch_read"), 1);
 }
 
+TEST_F(CatchUpTest, AnOldReplicaDoesNotDeleteARecreatedKey) {
+  proto::DatabaseCommitRequest deletion = BuildPut("key", "");
+  deletion.clear_puts();
+  deletion.add_deletes("key");
+  ASSERT_EQ(CommitOn(0, deletion), Status::kSuccess);
+  ASSERT_EQ(ReadValue(2, "key"), std::nullopt);
+  simulation.RunFor(1s);
+  old_replica = replicas[2];
+  PutValue("key", "recreated");
+  simulation.RunFor(1s);
+  replicas[2] = old_replica;
+  StartNode(2);
+  PublishView({2, 0, 1});
+  for (const int id : {0, 1, 2}) EXPECT_EQ(ReadValue(id, "key"), "recreated");
+}
+
 TEST_F(CatchUpTest, AJoinerReadsEntriesConcurrently) {
   replicas[2] = {};
   bool has_read_latest_batch = false;

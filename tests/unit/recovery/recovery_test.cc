@@ -55,6 +55,58 @@ TEST_P(RecoveryTest, ClosedFileStaysClosedWhenVacuumIsInterrupted) {
   EXPECT_EQ(Probe(3), Status::kSharingViolation);
 }
 
+TEST_P(RecoveryTest, RejoinedDataMasterRestoresNoClosedFile) {
+  Open(0);
+  const Handle survivor = Open(1);
+  ASSERT_TRUE(TryLock(Open(0)));
+  ASSERT_TRUE(IsDataMaster(0));
+  CrashNode(0);
+  Recover();
+  Close(survivor);
+  RunUntilIdle();
+  StartNode(0);
+  Recover();
+  for (int node = 0; node < kNodeCount; ++node) EXPECT_EQ(Probe(node), Status::kSuccess);
+}
+
+TEST_P(RecoveryTest, VacuumDuringMigrationCausesNoForwardingLoop) {
+  for (int link = 0; link < kNodeCount * kNodeCount; ++link) {
+    const int sender = link / kNodeCount;
+    const int recipient = link % kNodeCount;
+    if (sender == recipient) continue;
+    SCOPED_TRACE(fmt::format("sender={} recipient={}", sender, recipient));
+    const Handle handle = Open(0);
+    record_message_count = 0;
+    HoldLink(sender, recipient);
+    Future first(GetRecords(1).GetLockService().Open(key, {kDenyAll}));
+    Close(handle);
+    Future second(GetRecords(2).GetLockService().Open(key, {kDenyAll}));
+    simulation.RunFor(1s);
+    ReleaseLink(sender, recipient);
+    simulation.RunFor(1s);
+    EXPECT_LT(record_message_count, 30);
+    ASSERT_NE(first.GetResult().has_value(), second.GetResult().has_value());
+    const int winner = first.GetResult() ? 1 : 2;
+    Close(
+        {GetRecords(winner).GetLockService(), *(winner == 1 ? first : second).GetResult()->claim});
+    RunUntilIdle();
+  }
+}
+
+TEST_P(RecoveryTest, RequestRunsOnceAcrossAChangeOfLocationMaster) {
+  Open(0, {});
+  HoldLink(0, 1);
+  Future open(GetRecords(1).GetLockService().Open(key, {kDenyAll}));
+  RunUntilIdle();
+  CrashNode(kLocationMaster);
+  ReleaseLink(0, 1);
+  Recover();
+  EXPECT_EQ(GetCounters(1).GetCount("records.stale_message_dropped"), 1U);
+  EXPECT_EQ(Probe(2), Status::kSharingViolation);
+  Close({GetRecords(1).GetLockService(), *open.GetResult().value().claim});
+  EXPECT_EQ(Probe(2), Status::kSuccess);
+}
+
 // The dropped reply is a grant or the record itself, depending on the migration mode.
 TEST_P(RecoveryTest, DropsAReplyOfThePreviousGeneration) {
   Open(0, {});
@@ -113,6 +165,20 @@ TEST_P(RecoveryTest, SurvivesTheRecoveryMasterFailingInEachStep) {
     EXPECT_FALSE(TryLock(Open(0)));
     EXPECT_EQ(waiter.GetStatus(), Status::kPending);
   }
+}
+
+TEST_P(RecoveryTest, NodeThatStopsAfterItsReportDoesNotStayDataMaster) {
+  const Handle survivor = Open(1);
+  ASSERT_TRUE(TryLock(Open(3)));
+  GetCounters(3).SetObserver([this](std::string_view name) {
+    if (name == "recovery.select") CrashNode(3);
+  });
+  StartRecovery();
+  RunUntilIdle();
+  ASSERT_TRUE(GetRecords(1).IsFrozen());
+  Recover();
+  EXPECT_TRUE(TryLock(survivor));
+  EXPECT_TRUE(IsDataMaster(1));
 }
 
 TEST_P(RecoveryTest, RecoveryMasterEvictsOnlyTheStalledMember) {

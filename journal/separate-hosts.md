@@ -71,8 +71,9 @@ came only every 8,000 entries, so a joiner could also have exceeded the 30 s aft
 
 Concurrent reads were expected to suffice, and did not: 1,850 entries still took 9 s, presumably because
 FUSE serializes the lookups in a directory. The snapshot interval now also follows the size of the data,
-from 256 entries up. With both changes no commit took over 4.6 s, the fault's 4 s included. A database of 32 MiB still has 8,000
-entries between snapshots; catching up before the admission would remove that delay, and is not done.
+from 256 entries up. With both changes, no commit in six power losses took over 4.7 s, the fault's 4 s
+included. A database above 16 MiB still has 8,000 entries between snapshots; catching up before the
+admission would remove that delay, and is not done.
 
 ## Found and left
 
@@ -81,6 +82,8 @@ entries between snapshots; catching up before the admission would remove that de
 - **Chunk locks.** To make a failure during a write likely, the victim got 40 ms of delay first. Ten reads
   and writes of one file then waited for up to 124 s, and so did the waiters behind their locks. The checker reported the ten as
   `late_answer`, and nothing else in 316,091 operations. The victim was declared dead after 4.2 s.
+  Two later runs met the same stall without the delay: 8 and 13 late answers, after up to 132 s. Two
+  partitions during such a stall took 7 s instead of 4 s.
 - **A failing agent stops nearly all clients**, not only those that need the evicted node's locks: the
   recovery begins only after fencing, and until then a fifth of the keys has no location master.
 - **A host that loses only the storage** is declared dead after 7 s, not 5 s: its lease ends after 3 s, and

@@ -17,6 +17,7 @@ time and no longer reproduce. Each regression test was seen to fail without its 
 | 12844 | A refusal without a conflict | The previous fix: a waiter queued by one recovery and granted at its thaw was refused at the next freeze | It gets the retryable status | `GrantLostToSecondRecoveryIsNoRefusal` |
 | 2072 | A session ended just after a successful resume, and its client got no further answer | The resume came in time, but waited 3 s for a move whose destination had died. The timeout expired meanwhile, and the abort let both proceed | The timeout stops while a session is quiesced | `ResumeThatWaitsForAnAbortedMoveKeepsTheSession` |
 | 10998 | A healthy node was evicted during a handover | It withheld its recovery report for a destination whose storage had stalled, and the recovery master blamed both | A member that withholds its report says so, and is blamed only if no other is late | `SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView` |
+| 77813 | A healthy node was evicted after two others had been paused | The longer wait after a pause (seed 1571) shrank back after 1.5 s, and the accused had resumed just before | A wait keeps the longer delay | `ResumedMasterKeepsTheAccuserOfANodeThatResumesLater` |
 
 A wrong guess: seed 1002 looked like a missing sync of the incarnation file's name. That sync existed.
 

@@ -105,15 +105,14 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
            std::ranges::binary_search(evicted_ids, member.id);
   });
   if (!relies_on_reports) {
-    round_.report_wait_start.reset();
+    round_.report_wait.reset();
     return true;
   }
   const Duration now = context_.running_clock.GetElapsed();
-  if (!round_.report_wait_start) round_.report_wait_start = now;
-  const Duration delay = context_.running_clock.HasResumedRecently()
-                             ? kSuspicionTimeout
-                             : 2 * GetHeartbeatInterval(members.size());
-  return now - *round_.report_wait_start >= delay;
+  if (!round_.report_wait) round_.report_wait = {now, 2 * GetHeartbeatInterval(members.size())};
+  // The longer delay stays, because the accused may have been paused while it seemed alive.
+  if (context_.running_clock.HasResumedRecently()) round_.report_wait->delay = kSuspicionTimeout;
+  return now - round_.report_wait->start >= round_.report_wait->delay;
 }
 
 View Election::BuildView(const std::vector<NodeId>& evicted_ids,

@@ -32,6 +32,11 @@ class Election {
   void ProposeIfDue();
 
  private:
+  struct ReportWait {
+    Duration start;
+    Duration delay;
+  };
+
   // What is forgotten with each view.
   struct Round {
     bool is_recovered = false;
@@ -40,7 +45,7 @@ class Election {
     std::set<NodeId> failed_ids;
     // Both on the running clock.
     std::optional<Duration> eviction_wait_start;
-    std::optional<Duration> report_wait_start;
+    std::optional<ReportWait> report_wait;
   };
 
   std::optional<cluster_log::View> PlanTakeover();

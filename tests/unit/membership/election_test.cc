@@ -123,6 +123,27 @@ TEST(PauseTest, ResumedMasterDoesNotPreferDeadNodeToItsAccuser) {
   EXPECT_TRUE(cluster.latest_view.HasMember(accuser));
 }
 
+TEST(PauseTest, ResumedMasterKeepsTheAccuserOfANodeThatResumesLater) {
+  for (Duration delay = 1300ms; delay <= 1600ms; delay += 20ms) {
+    TestCluster cluster(3, kStorage);
+    cluster.has_kill_timer = false;
+    cluster.StartNode(0);
+    ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+    for (const int index : {1, 2}) cluster.StartNode(index);
+    cluster.RunFor(2s);
+    const Member accuser = cluster.GetDaemon(2).process.GetMember();
+    cluster.GetDaemon(0).process.Pause();
+    cluster.RunFor(300ms);
+    cluster.GetDaemon(1).process.Pause();
+    cluster.RunFor(2500ms);
+    cluster.GetDaemon(0).process.Resume();
+    cluster.RunFor(delay);
+    cluster.GetDaemon(1).process.Resume();
+    cluster.RunFor(5s);
+    EXPECT_TRUE(cluster.latest_view.HasMember(accuser)) << "delay_ms=" << delay / 1ms;
+  }
+}
+
 TEST_P(ElectionTest, OutdatedReportEvictsNobody) {
   cluster_.GetNetwork().SetLatency(1ms, 100ms);
   for (Duration outage = 2700ms; outage <= 3s; outage += 10ms) {

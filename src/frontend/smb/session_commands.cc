@@ -42,6 +42,24 @@ Task<> EndPreviousSession(ServerContext& server, std::uint64_t session_id,
   }
 }
 
+// An SMB client need not repeat a logon, so it waits for a node that is about to serve. If the
+// address moves away meanwhile, the connection is reset, and the client reconnects.
+Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& connection,
+                                                         std::uint64_t session_id,
+                                                         const sessions::User& user) {
+  constexpr Duration kTimeout = 5s;
+  constexpr Duration kPollInterval = 50ms;
+  ServerContext& server = connection.GetServer();
+  Scheduler& scheduler = server.environment.scheduler;
+  const Time deadline = scheduler.GetTime() + kTimeout;
+  while (connection.FindSession(session_id)) {
+    if (auto core = server.sessions.CreateSession(user, connection.GetAttachment())) co_return core;
+    if (scheduler.GetTime() >= deadline) co_return Fail(kRequestNotAccepted);
+    co_await SleepFor(scheduler, kPollInterval);
+  }
+  co_return Fail(Status::kSessionLost);
+}
+
 Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& request,
                               const AuthenticationStep& step) {
   ClientConnection& connection = exchange.connection;
@@ -58,9 +76,8 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
     co_return Status::kAccessDenied;
   }
   co_await EndPreviousSession(server, request.previous_session_id, *step.user);
-  if (!connection.FindSession(session.id)) co_return Status::kSessionLost;
-  auto core = server.sessions.CreateSession(*step.user, connection.GetAttachment());
-  if (!core) co_return kRequestNotAccepted;
+  auto core = co_await CreateCoreSession(connection, session.id, *step.user);
+  if (!core) co_return core.error();
   session.core = std::move(*core);
   if (!is_guest) {
     DeriveSessionKeys(session, connection.GetNegotiation(), step.session_key);

@@ -1,10 +1,12 @@
 """SMB sessions cannot be handed over."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from local_cluster import wait_until
+from protocol.raw_client import get_node_address
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_credentials, get_smb_address, run_smbclient
 
@@ -22,6 +24,19 @@ def test_drain_waits_for_a_session_unless_it_is_forced(fresh_cluster, connect_sm
         client.receive_response()
     assert other_client.try_open("file") == Status.SUCCESS
     assert "blocks available" in run_smbclient(fresh_cluster, "ls", address=address)
+
+
+def test_logon_waits_for_a_node_that_is_about_to_serve(fresh_cluster, exit_stack):
+    host, native_port = get_node_address(fresh_cluster, 1)
+    fresh_cluster.run_cli("node", "drain", 1)
+    client = RawClient(f"{host}:{native_port + 1}")
+    exit_stack.callback(client.close)
+    with ThreadPoolExecutor() as executor:
+        logon = executor.submit(client.log_on, *get_credentials(fresh_cluster))
+        time.sleep(0.5)
+        assert not logon.done()
+        fresh_cluster.run_cli("node", "enable", 1)
+        assert logon.result() == Status.SUCCESS
 
 
 def test_failback_waits_for_smb_session(fresh_cluster, exit_stack):

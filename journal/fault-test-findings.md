@@ -43,9 +43,8 @@ the cluster shrank to one node, and two minutes later it had not recovered, with
 sockets open. Reading the code gave one cause: a node did not notice that a client had closed a
 connection whose handshake was still queued, so it polled that socket in every iteration and then
 computed the handshake for nobody. It now drops such a connection at once. Test:
-`test_abandoned_connection_costs_no_handshake`. The runner also starts at most 40 client processes
-at a time, because the evictions of starved nodes are correct and were not the scenario's subject.
-The storm was not repeated, so it is not known whether the fix alone ends it.
+`test_abandoned_connection_costs_no_handshake`. That fix alone did not end the storm; see
+[overload](overload.md).
 
 ## Mistakes in the tests
 
@@ -54,3 +53,35 @@ The storm was not repeated, so it is not known whether the fix alone ends it.
   asked. The session's grants now count as held until the logoff was sent, as for an answered one.
 - The defect "no fencing wait" went undetected once. The runner released the stalled write 0.1 s after
   sending SIGSTOP, without checking that the node had stopped. It now waits for that.
+
+## The second check
+
+A reviewer who had written neither the product nor these tests repeated the check, and added SMB
+sessions to the load. It found:
+
+- The logon storm and the convoy on a name lock in [overload](overload.md).
+- **An SMB logon was refused during a failback or a join** (`hot-file`, twice in one run). The status
+  was `REQUEST_NOT_ACCEPTED`, which is not retryable. The logon now waits up to 5 s. Test:
+  `test_logon_waits_for_a_node_that_is_about_to_serve`.
+- A mistake in the checker: a waiter that had its interim answer, and ended with the retryable error
+  after its timeout, did not count as the cause of a refusal behind it (`storage-stall-one`). It was
+  certainly queued, so it counts now. Test: `RetriedLockExplainsARefusalOnlyIfItWasQueued`.
+
+| Earlier change to a test | Verdict |
+|---|---|
+| At most 40 client processes start at a time | Unjustified: it hid a collapse. Removed |
+| A logoff may get `USER_SESSION_DELETED` | Too wide: it excused every lost session whose last request was a logoff. It now needs a native client and the 2 s after which that tries to resume |
+| A waiter may lose its position after its timeout, here and in `bench/checker` | Justified: from then on the server may refuse it. A retryable error before the timeout is a violation, which now has a unit test |
+| More load and fewer paused clients in the pinned-record and defect scenarios; three rounds of killed masters (43b36ad, 34ba5eb) | Justified: no rule or limit changed, and the product gets more load and more faults |
+| The dropped-claim defect affects all files, not a quarter (a9ef1bc) | Unjustified: a cruder defect shows less about the checker. Restored, and detected |
+| A session that began at a public address may end with any node (a9ef1bc) | Justified: its client cannot know where failback is moving it. Sessions at fixed addresses keep the strict rule |
+| The simulated client follows redirects (4fc5688) | Justified: the protocol requires it of real clients |
+
+| Promise that no test checked | Test |
+|---|---|
+| P1 to P4 between SMB and native clients, while nodes fail | SMB sessions in every scenario but those of handovers |
+| SIGTERM closes SMB sessions and releases their locks, under load | `rolling-restart-smb` |
+| 800 clients of one file get right answers while nodes fail | `hot-file` |
+| Saturation evicts nobody | `starved-record-loop`, `thousand-processes` |
+| Nothing scans a share at a start or in a recovery | `test_neither_a_start_nor_a_recovery_scans_the_share` |
+| At the connection limit, only connections without a session are reset | `test_connections_without_a_session_displace_only_each_other` |

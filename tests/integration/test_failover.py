@@ -1,5 +1,6 @@
 """Node failures, as clients see them."""
 
+import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -208,6 +209,29 @@ def test_cold_restart_keeps_saved_data_and_no_lock(fresh_cluster, connect):
     assert open_file(new_session, share_mode="").lock(*CONTENDED_RANGE) > old_token
     with pytest.raises(godwit.SessionLost):
         old_handle.write(0, b"stale")
+
+
+def test_neither_a_start_nor_a_recovery_scans_the_share(fresh_cluster, connect):
+    directories = [fresh_cluster.share_directory, fresh_cluster.share_directory / "directory"]
+    connect(fresh_cluster).mkdir("data", "directory")
+    open_file(connect(fresh_cluster), "directory/file").close()
+    fresh_cluster.stop()
+    for directory in directories:
+        os.utime(directory, (0, time.time()))
+
+    fresh_cluster.start()
+    victim_id, survivor_ids = choose_nodes(fresh_cluster)
+    session = connect(fresh_cluster, survivor_ids[0])
+    open_file(connect(fresh_cluster, victim_id), "directory/file").lock(*CONTENDED_RANGE)
+    handle = open_file(session, "directory/file")
+    fresh_cluster.kill_node(victim_id)
+    handle.lock(*CONTENDED_RANGE, timeout=LOCK_RELEASE_TIMEOUT)
+    fresh_cluster.start_node(victim_id)
+    assert [directory.stat().st_atime for directory in directories] == [0, 0]
+
+    session.listdir("data")
+    if directories[0].stat().st_atime == 0:
+        pytest.skip("the file system does not record access times")
 
 
 def test_pending_delete_completes_if_a_survivor_has_the_file_open(fresh_cluster, connect):

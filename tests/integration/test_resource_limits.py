@@ -2,6 +2,7 @@
 
 import multiprocessing
 import resource
+import socket
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
@@ -9,25 +10,44 @@ import pytest
 
 import godwit
 from local_cluster import LocalCluster, run_program
-from protocol.raw_client import RawClient
+from protocol.raw_client import RawClient, get_node_address
 
 CLIENT_COUNT = 1250
 
 
-def test_logoff_saves_more_files_than_the_node_has_descriptors(start_cluster, connect):
+@pytest.fixture
+def small_cluster(start_cluster):
+    """One node with a limit of 1,024 descriptors."""
     cluster = start_cluster(1)
     cluster.stop()
     run_program("godwit", "cluster", "start", "--nodes=1", "--no-restart",
                 "--dir", cluster.directory,
                 preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)))
-    connect(cluster).mkdir("data", "new")
-    client = RawClient(cluster).log_on()
+    return cluster
+
+
+def test_connections_without_a_session_displace_only_each_other(small_cluster, exit_stack):
+    client = RawClient(small_cluster).log_on()
+    address = get_node_address(small_cluster, 0)
+    connections = [
+        exit_stack.enter_context(socket.create_connection(address, timeout=10))
+        for _ in range(700)  # The node has about 530 descriptors for connections.
+    ]
+    with pytest.raises(ConnectionResetError):
+        connections[0].recv(1)
+    client.call(echo={})
+    RawClient(small_cluster).log_on()
+
+
+def test_logoff_saves_more_files_than_the_node_has_descriptors(small_cluster, connect):
+    connect(small_cluster).mkdir("data", "new")
+    client = RawClient(small_cluster).log_on()
     for index in range(3000):
         handle_id = client.open_file(f"new/{index}").open.handle_id
         client.call(write={"handle_id": handle_id}, data=b"%d" % index)
     client.call(logoff={})
     for index in range(3000):
-        assert (cluster.share_directory / f"new/{index}").read_text() == str(index)
+        assert (small_cluster.share_directory / f"new/{index}").read_text() == str(index)
 
 
 def test_full_storage_refuses_changes_and_costs_no_lock(mount_point, exit_stack, connect):

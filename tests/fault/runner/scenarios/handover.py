@@ -26,10 +26,23 @@ def drain_nodes(experiment):
 def terminate_nodes(experiment):
     """Each node in turn gets SIGTERM and restarts, which must cost no session."""
     for node in experiment.nodes:
-        pid = node.get_pid()
-        node.send_signal(signal.SIGTERM)
-        wait_until(lambda: node.get_pid() != pid, "the exit")
+        terminate_node(node)
         experiment.wait_until_settled()
+
+
+@register_scenario("rolling-restart-smb")
+def terminate_nodes_with_smb_sessions(experiment):
+    """Each node in turn gets SIGTERM, moves its native sessions and closes its SMB sessions."""
+    for node in experiment.nodes:
+        with experiment.record_fault("SIGTERM", [node]):
+            terminate_node(node)
+        experiment.wait_until_settled()
+
+
+def terminate_node(node):
+    pid = node.get_pid()
+    node.send_signal(signal.SIGTERM)
+    wait_until(lambda: node.get_pid() != pid, "the exit")
 
 
 def kill_during_drain(experiment, source, victim, step):

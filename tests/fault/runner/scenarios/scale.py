@@ -32,6 +32,21 @@ def saturate_cluster(experiment):
     time.sleep(20)
 
 
+@register_scenario(
+    "hot-file",
+    node_count=24,
+    needs_whole_host=True,
+    load_size=LoadSize(
+        session_count=600, smb_session_count=200, object_count=1, think_time_ms=1000
+    ),
+)
+def fail_nodes_around_hot_file(experiment):
+    """800 clients lock one file, while half of the nodes and then the other half are killed."""
+    for victims in (experiment.nodes[:12], experiment.nodes[12:]):
+        experiment.kill_nodes(*victims)
+        experiment.wait_until_settled()
+
+
 @register_scenario("random", node_count=6, load_size=LoadSize(session_count=60, think_time_ms=10))
 def inject_overlapping_faults(experiment):
     """For 40 s, nodes fail without time to recover in between. Two nodes are spared."""

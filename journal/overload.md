@@ -1,0 +1,59 @@
+# A slow node is not a failed node
+
+All figures are from single runs on a heavily shared 32-core host.
+
+## The problem
+
+`thousand-processes` starts 976 client processes at once, on the nodes' cores. Record loops were
+reported stuck 18 s after the cluster had formed. In 78 s there were 24 restarts, 137,000 sockets, and
+no recovery; 140 client processes had finished their logons after 45 s. The logs showed a cycle:
+
+1. A record loop that waited for a processor counted as stuck after 2 s, and heartbeats stopped.
+2. Its late acknowledgements made peers replace the link after 3 s. The new handshake queued behind
+   those of clients, so after 6 s the link counted as a partition.
+3. Each eviction added clients to the other nodes.
+4. After 2 s of silence a client began two more TLS handshakes, and restarted them every 2 s. The
+   clients' cryptography was the largest entry in the profile.
+
+A wrong guess was that scrypt, which runs at low priority, delayed the logons. They use one HMAC.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Start the clients gradually | Done at first. It changes the test, not the product |
+| Longer timeouts | Not tried: every real failure would pay for it |
+| A higher scheduling priority | Needs privilege, and does nothing for a node that its own clients overload. The systemd unit sets `Nice=-10`; the tests do not |
+| Count TCP's acknowledgements as a link's progress | Not tried: it would miss a proxy that discards data, which a test covers |
+| Break each step of the cycle | Chosen |
+
+- The control loop samples the record thread's state and processor time. Time in the run queue does
+  not count toward the 2 s, so a loop that blocks or spins is found as quickly as before.
+- Heartbeats announce overload, which multiplies the timeouts of links and recovery steps by 5.
+- Peers' handshakes precede clients'.
+- The C++ client keeps an attempt whose TCP connection succeeded, and waits 8 s instead of 2 s for a
+  node that has just been slow. If that node then loses power, the client notices up to 6 s later.
+
+The changes were made together, so their separate gains are unknown. `starved-record-loop` tests the
+first two.
+
+## Results
+
+| Cores | Sessions | Evictions without a fault | Result |
+|---|---|---|---|
+| 32 | 36,000 | 0 | 8 opens took over 15 s, because of the convoy below |
+| 12 | 36,000 | 0 | Passed, after its fix; the longest request took 9.5 s |
+| 4 | 36,000 | 0 in 90 s of overload | Failed on deadlines: 3,380 logons timed out after 60 s. No wrong answer |
+
+**The convoy.** About 20 clients found a file absent and queued for its name lock. Each then held the
+lock for about 1 s of slow round trips, only to find that the file existed. An open now tries the
+exclusive lock without waiting. If that fails, it waits for a shared one, which all losers get
+together, and it takes the exclusive one only if the name is still absent.
+
+## An unexplained stall
+
+`godwit-bench run failover` with a kill and then a pause on one cluster once stalled requests for
+30 s: 24 nodes, `migration=always`, a load average of about 200, and no logs. It did not recur after
+these changes. The same sequence gave stalls of 3.0 and 6.3 s at a load average of 90, where the host
+served only about 100,000 of the 150,000 offered requests per second. On 6 nodes with 20,000 per
+second it gave 0.1 and 3.2 s, twice. Overload is the likely cause, but that is not proven.

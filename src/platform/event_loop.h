@@ -16,9 +16,9 @@
 
 namespace godwit::platform {
 
-// A Scheduler over epoll, run by one thread at a time. One iteration handles the ready descriptors, the
-// expired timers, the posted callbacks and then the flushes, so that all output that an iteration
-// produces for one connection leaves in one system call.
+// A Scheduler over epoll, run by one thread at a time. One iteration handles the ready descriptors,
+// the expired timers, the posted callbacks and then the flushes, so that all output that an
+// iteration produces for one connection leaves in one system call.
 //
 // Post and Stop are thread-safe. Every other call, also on the objects that use the loop, is made
 // on the loop's thread or while the loop is not running. The loop outlives those objects and

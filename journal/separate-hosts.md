@@ -88,3 +88,57 @@ admission would remove that delay, and is not done.
   recovery begins only after fencing, and until then a fifth of the keys has no location master.
 - **A host that loses only the storage** is declared dead after 7 s, not 5 s: its lease ends after 3 s, and
   peers wait 3 s more to tell that from an outage of the whole storage.
+
+## Measurements
+
+The method is in [docs/performance-across-hosts.md](../docs/performance-across-hosts.md). The modes, the
+cores and the node counts were measured on three successive builds, so compare rows only within a group.
+At 55,000 requests/s the tunnel's process on the clients' machine used 88% of a core, and each load
+generator 35%. `hot-queue` has 96 clients because 800 need longer than a run for one turn each.
+
+| Three runs of | Requests/s | Lock p50, ms | Lock p99, ms | Open p99, ms |
+|---|---|---|---|---|
+| 3 nodes, `hot-file` | 74069, 70108, 68918 | 8.3, 7.7, 7.9 | 27, 30, 33 |  |
+| 12 nodes, `hot-file` | 75262, 77437, 82485 | 9.6, 8.8, 8.7 | 28, 31, 26 |  |
+| 24 nodes, `hot-file` | 66281, 69517, 76020 | 11, 11, 9.7 | 25, 22, 21 |  |
+| 3 nodes, `hot-queue` | 452, 356, 360 | 4.5, 4.2, 4.9 | 10, 16, 14 |  |
+| 12 nodes, `hot-queue` | 336, 376, 403 | 5.5, 4.8, 4.6 | 12, 12, 11 |  |
+| 24 nodes, `hot-queue` | 352, 379, 416 | 5.2, 4.7, 3.9 | 12, 11, 11 |  |
+| 3 nodes, `private-files`, MooseFS | 3571, 2387, 2697 | 5.0, 4.7, 4.4 | 17, 14, 15 | 1040, 1720, 1446 |
+| 12 nodes, `private-files`, MooseFS | 10040, 11005, 11867 | 2.1, 2.2, 2.0 | 7, 7, 7 | 399, 403, 355 |
+| 24 nodes, `private-files`, MooseFS | 16275, 21642, 15663 | 2.4, 2.4, 1.9 | 7, 7, 8 | 266, 233, 285 |
+| 3 nodes, `private-files`, local copies | 66989, 69061, 67400 | 7.6, 7.0, 7.6 | 18, 19, 16 | 50, 55, 51 |
+| 12 nodes, `private-files`, local copies | 69051, 76916, 84147 | 7.8, 8.0, 6.1 | 37, 32, 33 | 42, 34, 34 |
+| 24 nodes, `private-files`, local copies | 64502, 72555, 80526 | 11, 10, 9.1 | 22, 21, 19 | 29, 23, 22 |
+| `hot-file`, `adaptive` | 48570, 51334, 71491 | 16, 14, 10 | 34, 34, 23 |  |
+| `hot-file`, `always` | 9965, 9426, 10811 | 6.0, 91, 5.8 | 574, 257, 731 |  |
+| `hot-file`, `sticky` | 9146, 8943, 8115 | 6.7, 8.8, 11 | 519, 362, 283 |  |
+| `hot-file`, 8,000 held ranges, `adaptive` | 58698, 56771, 75010 | 13, 13, 9.9 | 31, 30, 21 |  |
+| `hot-file`, 8,000 held ranges, `always` | 2538, 2445, 2595 | 313, 312, 308 | 444, 375, 406 |  |
+| `hot-file`, 8,000 held ranges, `sticky` | 2107, 2514, 3125 | 395, 41, 18 | 496, 577, 792 |  |
+| Moving hot spots, `adaptive` | 25556, 24189, 36907 | 5.7, 5.9, 3.8 | 18, 17, 13 | 35, 29, 21 |
+| Moving hot spots, `always` | 18632, 21845, 23518 | 4.8, 3.8, 3.3 | 102, 99, 112 | 465, 374, 587 |
+| Moving hot spots, `sticky` | 16580, 20339, 20289 | 4.6, 3.4, 4.4 | 119, 120, 124 | 547, 603, 326 |
+| Warm files, `adaptive` | 16313, 16243, 21997 | 8.3, 7.6, 5.7 | 21, 20, 15 | 25, 26, 24 |
+| Warm files, `always` | 21748, 26374, 26930 | 8.3, 7.0, 7.6 | 22, 18, 20 | 26, 23, 26 |
+| Warm files, `sticky` | 23184, 28233, 25410 | 7.5, 6.6, 8.1 | 21, 19, 20 | 26, 24, 21 |
+| `hot-file`, `adaptive`, +0.5 ms | 55549, 64792, 64151 | 14, 12, 12 | 29, 25, 24 |  |
+| `hot-file`, `always`, +0.5 ms | 9058, 9599, 9503 | 6.9, 6.8, 6.5 | 764, 907, 811 |  |
+| `hot-file`, `sticky`, +0.5 ms | 8745, 9644, 8378 | 7.2, 6.5, 7.5 | 642, 713, 640 |  |
+| `hot-file`, 8,000 held ranges, `adaptive`, +0.5 ms | 61071, 63329, 61454 | 12, 12, 13 | 28, 26, 24 |  |
+| `hot-file`, 8,000 held ranges, `always`, +0.5 ms | 3295, 3107, 3039 | 18, 23, 30 | 1187, 871, 647 |  |
+| `hot-file`, 8,000 held ranges, `sticky`, +0.5 ms | 2931, 2695, 3368 | 18, 371, 17 | 710, 641, 1192 |  |
+| Moving hot spots, `adaptive`, +0.5 ms | 30777, 37911, 31420 | 5.4, 4.7, 4.6 | 15, 12, 14 | 22, 22, 21 |
+| Moving hot spots, `always`, +0.5 ms | 17998, 21924, 20212 | 4.5, 4.0, 4.3 | 134, 114, 115 | 415, 508, 692 |
+| Moving hot spots, `sticky`, +0.5 ms | 19478, 20628, 19258 | 4.4, 4.0, 3.8 | 135, 130, 125 | 395, 396, 775 |
+| Warm files, `adaptive`, +0.5 ms | 19566, 22786, 19895 | 7.9, 7.3, 7.3 | 17, 16, 17 | 21, 19, 21 |
+| Warm files, `always`, +0.5 ms | 22124, 26840, 27413 | 7.8, 7.7, 7.7 | 22, 18, 19 | 39, 22, 22 |
+| Warm files, `sticky`, +0.5 ms | 25462, 28094, 23981 | 8.1, 7.6, 7.7 | 19, 18, 22 | 26, 21, 26 |
+| `hot-file`, one node, cores: 1 | 54780, 53763, 56744 | 14, 15, 14 | 22, 21, 19 |  |
+| `hot-file`, one node, cores: 2 | 54205, 55078, 58417 | 14, 14, 13 | 24, 21, 22 |  |
+| `hot-file`, one node, cores: 4 | 66001, 49104, 58165 | 12, 15, 14 | 20, 27, 21 |  |
+| `hot-file`, one node, cores: 8 | 63639, 56666, 58825 | 13, 14, 14 | 18, 22, 21 |  |
+| `private-files`, one node, cores: 1 | 32777, 42842, 37866 | 14, 11, 13 | 35, 28, 31 | 55, 46, 43 |
+| `private-files`, one node, cores: 2 | 34828, 35109, 34482 | 13, 12, 13 | 35, 36, 35 | 51, 54, 69 |
+| `private-files`, one node, cores: 4 | 38304, 32374, 35671 | 12, 13, 13 | 26, 34, 35 | 54, 56, 53 |
+| `private-files`, one node, cores: 8 | 31314, 33770, 33201 | 14, 13, 13 | 39, 34, 35 | 64, 48, 56 |

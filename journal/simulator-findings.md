@@ -18,6 +18,7 @@ time and no longer reproduce. Each regression test was seen to fail without its 
 | 2072 | A session ended just after a successful resume, and its client got no further answer | The resume came in time, but waited 3 s for a move whose destination had died. The timeout expired meanwhile, and the abort let both proceed | The timeout stops while a session is quiesced | `ResumeThatWaitsForAnAbortedMoveKeepsTheSession` |
 | 10998 | A healthy node was evicted during a handover | It withheld its recovery report for a destination whose storage had stalled, and the recovery master blamed both | A member that withholds its report says so, and is blamed only if no other is late | `SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView` |
 | 77813 | A healthy node was evicted after two others had been paused | The longer wait after a pause (seed 1571) shrank back after 1.5 s, and the accused had resumed just before | A wait keeps the longer delay | `ResumedMasterKeepsTheAccuserOfANodeThatResumesLater` |
+| 126100 | An open created a file and then failed with an I/O error | Another open of that name had lost its descriptors while it waited. The storage had no birth times and reused the inode number, so it took the new file for the old one, and preceded its creator | A new creation marker identifies another file | `RevokedOpenDoesNotPrecedeTheCreatorOfAFileWithTheSameInodeNumber` |
 
 A wrong guess: seed 1002 looked like a missing sync of the incarnation file's name. That sync existed.
 

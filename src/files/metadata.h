@@ -46,4 +46,10 @@ Status ToStatus(const SystemResult<Value>& result) {
   return result ? Status::kSuccess : ToStatus(result.error());
 }
 
+// Without birth times, a new creation marker is the only sign of a reused inode number.
+inline bool IsSameFile(const FileMetadata& current, const FileMetadata& earlier) {
+  return GetIdentity(current) == GetIdentity(earlier) &&
+         (!HasCreationMarker(current) || HasCreationMarker(earlier));
+}
+
 }  // namespace godwit::files

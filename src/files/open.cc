@@ -313,8 +313,8 @@ class OpenAttempt {
     location_.descriptor = {};  // The permit covers one location.
     location_.parent.descriptor = {};
     auto location = co_await context_.locator.FindLink(handle, mode);
-    follows_rename_ = location.has_value();
-    if (location) location_ = std::move(*location);
+    follows_rename_ = location && IsSameFile(*location->metadata, *location_.metadata);
+    if (follows_rename_) location_ = std::move(*location);
     co_return follows_rename_;
   }
 

@@ -134,8 +134,7 @@ Task<Status> PathResolver::ReopenLocation(const Tree& tree, Location& location,
   if (!current) co_return current.error();
   if (current->path != location.path ||
       GetIdentity(current->parent.metadata) != GetIdentity(location.parent.metadata) ||
-      (mode && (!current->metadata ||
-                GetIdentity(*current->metadata) != GetIdentity(*location.metadata)))) {
+      (mode && (!current->metadata || !IsSameFile(*current->metadata, *location.metadata)))) {
     co_return Status::kRetry;
   }
   location.parent.descriptor = std::move(current->parent.descriptor);

@@ -71,5 +71,33 @@ TEST_F(DescriptorLimitTest, OperationsThatWaitForASilentNodeDoNotBlockOtherFiles
   }
 }
 
+TEST_F(DescriptorLimitTest, RevokedOpenDoesNotPrecedeTheCreatorOfAFileWithTheSameInodeNumber) {
+  volume.DisableBirthTimes();
+  Client third = Connect(2);
+  OpenFile old_file = third.Open("name", MakeOptions("r", "rwd", Disposition::kCreate));
+  const auto inode = volume.FindInode("/share/name")->metadata.inode;
+  simulation.GetNetwork().HoldLink(NodeId{0}, NodeId{2});
+  Future open(first.StartOpen("name", MakeOptions("rw")));
+  RunUntilIdle();
+  StartEdits();
+  simulation.RunFor(3s);
+  ASSERT_FALSE(open.IsReady());
+  ASSERT_EQ(old_file.Close(), Status::kSuccess);
+  ASSERT_EQ(simulation.RunTask(third.service.DeletePath(*third.tree, "name")), Status::kSuccess);
+  RunUntilIdle();
+
+  Future creation(second.StartOpen("name", MakeOptions("rw", "", Disposition::kCreate)));
+  ASSERT_TRUE(simulation.RunUntil([&] { return volume.ReadFile("/share/name").has_value(); }));
+  ASSERT_EQ(volume.FindInode("/share/name")->metadata.inode, inode);
+  const auto stall = simulation.StallStorage(NodeId{1});
+  simulation.GetNetwork().ReleaseLink(NodeId{0}, NodeId{2});
+  simulation.RunFor(10s);
+  simulation.EndStall(stall);
+  ASSERT_TRUE(
+      simulation.RunUntil([&] { return creation.IsReady() && open.IsReady() && edits.IsEmpty(); }));
+  EXPECT_EQ(GetStatus(creation.GetResult()), Status::kSuccess);
+  EXPECT_EQ(GetStatus(open.GetResult()), Status::kSharingViolation);
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -24,6 +24,13 @@ A wrong guess: seed 1002 looked like a missing sync of the incarnation file's na
 
 No seed showed conflicting grants, lost data or a late write.
 
+## Open
+
+Seed 152098 reported an eviction without a fault. A joiner proposed a takeover from a node that had
+been paused for 4 s, and was itself paused for 19 s during the append. The view took effect 11 s after
+the other node had recovered, and the check looks back 8 s. No answer was wrong. A member could void
+such proposals by appending a view when it regains its lease; that is not built.
+
 ## Where the simulated client was wrong
 
 Two seeds reported "a move lost a session". The check was right and is unchanged. The client waited

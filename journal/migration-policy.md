@@ -37,7 +37,15 @@ record that no other node has open moves at once, and a shared one stays. It los
 
 At first a node had one batch in flight per key, on the theory that batches would then size
 themselves. But clients on the data master got 3.5 times the mean: half of a remote node's clients
-were always waiting for the other half's reply. Up to four batches are now in flight.
+were always waiting for the other half's reply. Up to four batches are now in flight. Three runs of one
+later commit, with 12 workers for `hot-file`:
+
+| `records.pipeline_depth` | 1 | 4 (chosen) |
+|---|---|---|
+| `hot-file`, 1,000 requests/s | 173 to 196 | 245, 261, 182 |
+| `office-peak` open p99, ms | 13.7 to 16.9 | 10.6, 7.5, 17.1 |
+
+The hypervisor withheld much processor time during the third run with depth 4.
 
 ## Not built
 

@@ -66,6 +66,9 @@ sessions to the load. It found:
 - A mistake in the checker: a waiter that had its interim answer, and ended with the retryable error
   after its timeout, did not count as the cause of a refusal behind it (`storage-stall-one`). It was
   certainly queued, so it counts now. Test: `RetriedLockExplainsARefusalOnlyIfItWasQueued`.
+- The defect "no fencing wait" went undetected again: its late write landed between another client's
+  read and write, which replaced it. The scenario now has a second round, in which no client runs
+  while the write lands.
 
 | Earlier change to a test | Verdict |
 |---|---|

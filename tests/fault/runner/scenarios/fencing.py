@@ -1,5 +1,6 @@
 """Nodes that are still alive after their eviction."""
 
+import contextlib
 import signal
 import time
 
@@ -37,16 +38,37 @@ def fence_node_with_write_in_flight(experiment):
 )
 def resume_node_with_write_in_flight(experiment):
     """Nothing can fence a paused node, so its locks must remain until its write has landed."""
+    land_delayed_write(experiment, contextlib.nullcontext())
+    # A late write is invisible if it lands between another client's read and write.
+    land_delayed_write(experiment, restart_clients(experiment))
+
+
+def land_delayed_write(experiment, landing_context):
     node = experiment.choose_node()
     with experiment.record_fault("pause", [node], extends_deadlines=True):
         pause_with_write_in_flight(node)
         # The write must land before the node reads of its eviction and restarts.
         node.control.is_control_loop_hung = True
         time.sleep(8)
-        node.send_signal(signal.SIGCONT)
-        time.sleep(0.5)
+        with landing_context:
+            node.send_signal(signal.SIGCONT)
+            time.sleep(0.5)
         node.control.is_control_loop_hung = False
+    experiment.load.wait_until_ready()
     experiment.wait_until_settled()
+
+
+@contextlib.contextmanager
+def restart_clients(experiment):
+    """No client runs during the block."""
+    clients = list(experiment.load.clients)
+    with experiment.record_fault("client crash", clients=clients):
+        for client in clients:
+            client.process.kill()
+        time.sleep(0.5)  # Their last requests finish.
+    yield
+    for client in clients:
+        experiment.load.start_client(client.index)
 
 
 @register_scenario("fence-agent-fails", fencing="fail", settings=NO_KILL_TIMER)

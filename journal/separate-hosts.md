@@ -75,6 +75,29 @@ from 256 entries up. With both changes, no commit in six power losses took over 
 included. A database above 16 MiB still has 8,000 entries between snapshots; catching up before the
 admission would remove that delay, and is not done.
 
+## Writes blocked for 30 s without any fault
+
+A new installation of commit `4366627` had one chunk server and MooseFS's default replication goal of 2.
+The recorder's reads and writes blocked within its first second.
+
+| Run, of 100 sessions | Goal | Operations | Violations |
+|---|---|---|---|
+| A pause, a partition and a power loss | 2 | 5,880 | 82 `late_answer`, 10 `late_grant` |
+| No fault; the script below also used the mounts | 2 | 4,081 | 39 `late_answer`, 6 `late_grant`, 20 `session_lost_without_fault` |
+| The same three faults | 1 | 136,787 | 11 `late_answer`, on two files after the power loss |
+| No fault | 2 | 4,281 | 40 `late_answer`, 2 `late_grant` |
+
+A script that read and wrote one file from five hosts reproduced it without Godwit: `close` returned
+after about 30 or 60 s. The first guess, unallocated chunks, was wrong: preallocated files blocked too,
+and so did one thread per host. With goal 1 nothing blocked.
+
+The 20 sessions were those of one node, which was evicted 6 s after its opens began to block. It had
+five blocked calls when sampled, and the script added four, so libfuse's limit of ten threads is the
+likely cause. The manual then recommended `max_threads=2000`, which these mounts had. But `mfsmount`
+calls libfuse's older loop function, and the option has no effect: with or without it, and also with
+`max_idle_threads`, `ls` took 10 ms beside nine blocked `flock` calls, and blocked beside ten. A limit on
+the daemon's concurrent file operations would reserve a thread for the lease, and is not done.
+
 ## Found and left
 
 - **MooseFS cannot fence.** Its master removes only sessions that are already disconnected, and a

@@ -48,3 +48,16 @@ frozen time, and one recovery per move.
   clients back.
 - A node is added by reloading the configuration, as in CTDB, not through the log: the files must list
   it anyway for the next start, and fence parameters can contain passwords.
+
+## Rolling restart at full size
+
+All 24 nodes were restarted with SIGTERM, one every 2 to 3 s, under `office-peak` with 30,000 clients
+and 120,000 handles, on one 32-core host. Neither run had an error, a lost session or a violation.
+
+| Offered requests/s | Answered requests/s | Open p99 |
+|--:|--:|--:|
+| 30,000, with other load on the host | 29,982 | 0.73 s |
+| 150,000 | 129,506 | 15 s |
+
+Each restart costs several recoveries, of 90 to 310 ms. At the full rate the host has no capacity to
+catch up before the next restart, so the backlog grows.

@@ -69,6 +69,9 @@ sessions to the load. It found:
 - The defect "no fencing wait" went undetected again: its late write landed between another client's
   read and write, which replaced it. The scenario now has a second round, in which no client runs
   while the write lands.
+- The defect "dropped claim" once caused no conflicting grant, probably because its quarter of the
+  inode numbers had no contended file. More kills would have let a less sensitive checker pass, so
+  instead each node now omits one exclusive lock per recovery, whatever its inode number.
 
 | Earlier change to a test | Verdict |
 |---|---|

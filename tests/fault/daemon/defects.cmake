@@ -21,9 +21,15 @@ insert_defect(membership/fencer.cc
 
 insert_defect(recovery/rebuild.cc
   "file->ExportContents(exported_claims_);"
-  [[if (HasDefect("dropped-claim") && key.inode % 4 == 0) {
+  [[if (HasDefect("dropped-claim")) {
+      // Omits one exclusive lock per recovery.
+      static Generation defective_generation;
+      const Generation generation = records_.GetRouter().GetGeneration();
       file->ExportContents(exported_claims_);
-      exported_claims_.ranges.clear();
+      std::erase_if(exported_claims_.ranges, [&](const locking::RangeEntry& entry) {
+        return entry.lock.mode == locking::RangeMode::kExclusive &&
+               std::exchange(defective_generation, generation) != generation;
+      });
     } else]])
 
 insert_defect(recovery/rebuild.cc

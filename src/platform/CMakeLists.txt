@@ -1,7 +1,7 @@
 # What a client needs as well.
 godwit_add_library(network
   SOURCES certificates.cc connection.cc endpoint.cc event_loop.cc listener.cc
-          random.cc socket.cc tls_context.cc tls_session.cc
+          random.cc socket.cc tls_cipher.cc tls_context.cc tls_record_layer.cc tls_session.cc
   DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)
 
 godwit_add_library(settings SOURCES setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)

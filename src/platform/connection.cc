@@ -271,7 +271,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       std::string_view chunk = output_.GetFirstSegment();
       // A small remainder is not worth a system call of its own.
       if (chunk.size() > kChunkSize + kChunkSize / 16) chunk = chunk.substr(0, kChunkSize);
-      if (auto encrypted = tls_->EncryptOutput(chunk); !encrypted) return encrypted;
+      tls_->EncryptOutput(chunk);
       output_.ConsumeBytes(chunk.size());
     }
     if (!SendWireOutput()) return Fail(DescribeErrno());

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "platform/openssl.h"
+#include "platform/tls_session.h"
 
 namespace godwit::platform {
 namespace {
@@ -50,11 +51,11 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
                    SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1,
                "cannot create a TLS 1.3 context: {}", TakeOpenSslError());
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
-  // Record buffers take 33 KiB per connection unless released. The peer has the CA certificate.
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);  // The peer has the CA certificate.
   // A client reconnects to another node or incarnation, which could not decrypt its ticket.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_keylog_callback(context, TlsSession::StoreSecret);
 }
 
 Result<TlsContext, std::string> TlsContext::CreateForClient(

@@ -6,19 +6,32 @@
 namespace godwit::platform {
 
 TlsSession::TlsSession(const TlsContext& context, Role role, ByteQueue& wire_output)
-    : ssl_(SSL_new(context.GetNativeHandle())), wire_output_(wire_output) {
-  GODWIT_CHECK(ssl_ != nullptr, "cannot create a TLS session: {}", TakeOpenSslError());
-  BIO* const bio = CreateBio(*this);
-  SSL_set_bio(ssl_.get(), bio, bio);
-  (role == Role::kClient ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+    : handshake_(new Handshake{{SSL_new(context.GetNativeHandle()), {}}, wire_output}) {
+  SSL* const ssl = handshake_->ssl.get();
+  GODWIT_CHECK(ssl != nullptr, "cannot create a TLS session: {}", TakeOpenSslError());
+  BIO* const bio = CreateBio(*handshake_);
+  SSL_set_bio(ssl, bio, bio);
+  (role == Role::kClient ? SSL_set_connect_state : SSL_set_accept_state)(ssl);
+}
+
+// A line is a label, the client's random value and the secret; the last two are hexadecimal.
+void TlsSession::StoreSecret(const SSL* ssl, const char* key_log_line) {
+  const std::string_view line = key_log_line;
+  const bool is_client_secret = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_client_secret && !line.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  auto& secrets = static_cast<Handshake*>(BIO_get_data(SSL_get_rbio(ssl)))->secrets;
+  TrafficSecret& secret = is_client_secret ? secrets.client : secrets.server;
+  GODWIT_CHECK(OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &secret.size,
+                                     key_log_line + line.rfind(' ') + 1, '\0') == 1,
+               "cannot decode a TLS traffic secret: {}", TakeOpenSslError());
 }
 
 // Unlike OpenSSL's memory BIOs, this one has no buffer to copy through and to keep while idle.
-BIO* TlsSession::CreateBio(TlsSession& session) {
+BIO* TlsSession::CreateBio(Handshake& handshake) {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* const result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "godwit");
     BIO_meth_set_read_ex(result, [](BIO* bio, char* data, std::size_t size, std::size_t* count) {
-      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->wire_input_;
+      std::string_view& input = static_cast<Handshake*>(BIO_get_data(bio))->wire_input;
       *count = input.copy(data, size);
       input.remove_prefix(*count);
       BIO_clear_retry_flags(bio);
@@ -27,7 +40,7 @@ BIO* TlsSession::CreateBio(TlsSession& session) {
     });
     BIO_meth_set_write_ex(
         result, [](BIO* bio, const char* data, std::size_t size, std::size_t* count) {
-          static_cast<TlsSession*>(BIO_get_data(bio))->wire_output_.AppendBytes({data, size});
+          static_cast<Handshake*>(BIO_get_data(bio))->wire_output.AppendBytes({data, size});
           *count = size;
           return 1;
         });
@@ -38,57 +51,45 @@ BIO* TlsSession::CreateBio(TlsSession& session) {
   }();
   BIO* const bio = BIO_new(method);
   GODWIT_CHECK(bio != nullptr, "cannot create a BIO: {}", TakeOpenSslError());
-  BIO_set_data(bio, &session);
+  BIO_set_data(bio, &handshake);
   return bio;
 }
 
 Result<void, std::string> TlsSession::DecryptInput(std::string_view ciphertext,
                                                    ByteQueue& plaintext) {
-  wire_input_ = ciphertext;
+  if (!IsEstablished()) {
+    if (auto result = AdvanceHandshake(ciphertext); !IsEstablished()) return result;
+  }
+  return records_->DecryptInput(ciphertext, plaintext);
+}
+
+Result<void, std::string> TlsSession::AdvanceHandshake(std::string_view& ciphertext) {
+  SSL* const ssl = handshake_->ssl.get();
   // SSL_get_error would attribute an error that other code left on this thread to this session.
-  if (ERR_peek_error() != 0) ERR_clear_error();
-  if (!is_established_) {
-    const int result = SSL_do_handshake(ssl_.get());
-    if (result <= 0) return HandleIncompleteCall(result);
-    is_established_ = true;
-  }
-  while (const std::size_t available_size = wire_input_.size() + SSL_pending(ssl_.get())) {
-    const std::span<char> buffer = plaintext.ReserveBytes(available_size);
-    std::size_t size = 0;
-    const int result = SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size);
-    if (result <= 0) return HandleIncompleteCall(result);
-    plaintext.CommitBytes(size);
-  }
-  return {};
-}
-
-Result<void, std::string> TlsSession::EncryptOutput(std::string_view plaintext) {
-  const std::size_t record_count = plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
-  wire_output_.ReserveBytes(plaintext.size() + record_count * SSL3_RT_SEND_MAX_ENCRYPTED_OVERHEAD);
-  std::size_t size = 0;
-  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};
-  return Fail("TLS: " + TakeOpenSslError());
-}
-
-void TlsSession::SendCloseNotify() {
-  if (SSL_shutdown(ssl_.get()) < 0) ERR_clear_error();
-}
-
-std::optional<NodeId> TlsSession::GetPeerNodeId() const {
-  const X509* const certificate = SSL_get0_peer_certificate(ssl_.get());
-  return certificate == nullptr ? std::nullopt : GetCertificateNodeId(*certificate);
-}
-
-Result<void, std::string> TlsSession::HandleIncompleteCall(int result) {
-  wire_input_ = {};
-  const int error = SSL_get_error(ssl_.get(), result);
-  has_received_close_notify_ = error == SSL_ERROR_ZERO_RETURN;
-  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) return {};
+  ERR_clear_error();
+  handshake_->wire_input = ciphertext;
+  const int result = SSL_do_handshake(ssl);
+  ciphertext = std::exchange(handshake_->wire_input, {});
+  if (result == 1) FinishHandshake();
+  if (result == 1 || SSL_get_error(ssl, result) == SSL_ERROR_WANT_READ) return {};
   std::string message = "TLS: " + TakeOpenSslError();
-  if (const auto verification = SSL_get_verify_result(ssl_.get()); verification != X509_V_OK) {
+  if (const auto verification = SSL_get_verify_result(ssl); verification != X509_V_OK) {
     message += fmt::format(": {}", X509_verify_cert_error_string(verification));
   }
   return Fail(std::move(message));
+}
+
+void TlsSession::FinishHandshake() {
+  const SSL* const ssl = handshake_->ssl.get();
+  // A session ticket would have used the first nonce of the server's traffic key.
+  GODWIT_CHECK(SSL_get_num_tickets(ssl) == 0 && SSL_has_pending(ssl) == 0,
+               "OpenSSL has sent or buffered a record that follows the handshake");
+  records_.emplace(SSL_is_server(ssl) == 1 ? Role::kServer : Role::kClient,
+                   *SSL_get_current_cipher(ssl), handshake_->secrets, handshake_->wire_output);
+  if (const X509* const certificate = SSL_get0_peer_certificate(ssl)) {
+    peer_node_id_ = GetCertificateNodeId(*certificate);
+  }
+  handshake_.reset();
 }
 
 }  // namespace godwit::platform

@@ -10,14 +10,19 @@
 #include "platform/byte_queue.h"
 #include "platform/openssl.h"
 #include "platform/tls_context.h"
+#include "platform/tls_record_layer.h"
 
 namespace godwit::platform {
 
 // The TLS state of one connection. It converts between memory buffers and makes no system call.
+// OpenSSL runs the handshake, and a TlsRecordLayer continues with its traffic secrets.
 // After an error, only the destructor may be called.
 class TlsSession {
  public:
-  enum class Role : std::uint8_t { kClient, kServer };
+  using Role = TlsRecordLayer::Role;
+
+  // The key log callback of every TlsContext: OpenSSL's only way to export the traffic secrets.
+  static void StoreSecret(const SSL* ssl, const char* key_log_line);
 
   // Every method appends the ciphertext that it produces to `wire_output`.
   TlsSession(const TlsContext& context, Role role, ByteQueue& wire_output);
@@ -27,26 +32,34 @@ class TlsSession {
   // Consumes all of `ciphertext`: advances the handshake, then appends to `plaintext`. A client
   // starts its handshake with an empty `ciphertext`.
   Result<void, std::string> DecryptInput(std::string_view ciphertext, ByteQueue& plaintext);
-  // Requires: IsEstablished(), and `plaintext` is not empty.
-  Result<void, std::string> EncryptOutput(std::string_view plaintext);
-  // Requires: IsEstablished().
-  void SendCloseNotify();
+  // These two require IsEstablished().
+  void EncryptOutput(std::string_view plaintext) { records_->EncryptOutput(plaintext); }
+  void SendCloseNotify() { records_->SendCloseNotify(); }
 
-  bool IsEstablished() const { return is_established_; }
-  bool HasReceivedCloseNotify() const { return has_received_close_notify_; }
-  std::optional<NodeId> GetPeerNodeId() const;
+  bool IsEstablished() const { return handshake_ == nullptr; }
+  bool HasReceivedCloseNotify() const {
+    return IsEstablished() && records_->HasReceivedCloseNotify();
+  }
+  std::optional<NodeId> GetPeerNodeId() const { return peer_node_id_; }
 
  private:
-  static BIO* CreateBio(TlsSession& session);
+  struct Handshake {
+    OpenSslPointer<SSL, SSL_free> ssl;
+    ByteQueue& wire_output;
+    std::string_view wire_input;
+    TlsRecordLayer::Secrets secrets;
+  };
 
-  // Interprets a call that returned `result` <= 0.
-  Result<void, std::string> HandleIncompleteCall(int result);
+  static BIO* CreateBio(Handshake& handshake);
 
-  OpenSslPointer<SSL, SSL_free> ssl_;
-  std::string_view wire_input_;
-  ByteQueue& wire_output_;
-  bool is_established_ = false;
-  bool has_received_close_notify_ = false;
+  // Removes the handshake's records from the start of `ciphertext`.
+  Result<void, std::string> AdvanceHandshake(std::string_view& ciphertext);
+  void FinishHandshake();
+
+  // Exactly one of these two exists.
+  std::unique_ptr<Handshake> handshake_;
+  std::optional<TlsRecordLayer> records_;
+  std::optional<NodeId> peer_node_id_;
 };
 
 }  // namespace godwit::platform

@@ -9,3 +9,4 @@ godwit_add_fuzzer(smb
   SOURCES ../unit/files/file_cluster.cc smb_fuzzer.cc
   DEPENDS godwit::recovery godwit::simulation godwit::smb_frontend GTest::gmock)
 godwit_add_fuzzer(smb_token SOURCES smb_token_fuzzer.cc DEPENDS godwit::smb_frontend)
+godwit_add_fuzzer(tls_record SOURCES tls_record_fuzzer.cc DEPENDS godwit::network)

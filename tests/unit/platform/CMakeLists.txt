@@ -1,6 +1,6 @@
 godwit_add_test(network
   SOURCES certificates_test.cc connection_test.cc endpoint_test.cc
-          event_loop_test.cc
+          event_loop_test.cc tls_record_layer_test.cc tls_session_test.cc
   DEPENDS godwit::network)
 godwit_add_test(platform
   SOURCES file_system_test.cc inline_storage_test.cc linux_host_test.cc thread_pool_storage_test.cc

@@ -71,13 +71,7 @@ class ClaimTable {
 
   template <typename Visitor>
   void VisitFiles(const Visitor& visitor) const {
-    // Each file is a cache miss, which would dominate a recovery if they did not overlap.
-    constexpr std::size_t kPrefetchDistance = 16;
-    auto upcoming = std::next(files_.begin(), std::min(files_.size(), kPrefetchDistance));
-    for (const auto& [key, file] : files_) {
-      if (upcoming != files_.end()) __builtin_prefetch((upcoming++)->second.get());
-      visitor(*file);
-    }
+    for (const auto& [key, file] : files_) visitor(key, *file);
   }
 
  private:

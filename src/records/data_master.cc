@@ -21,7 +21,6 @@ DataMaster::DataMaster(Environment environment, const Options& options, const Cl
 
 void DataMaster::StartGeneration(Generation generation) {
   generation_ = generation;
-  store_.Clear();
   vacuum_timer_.Cancel();
   pindowns_.clear();
 }

@@ -22,7 +22,7 @@ class DataMaster {
              Outbox& outbox, MigrationPolicy& policy, RecordLocator& locator,
              ResolutionHandler resolution_handler, RequestHandler deferred_request_handler);
 
-  // Discards all records.
+  // The records are invalid until the recovery has rebuilt the store.
   void StartGeneration(Generation generation);
   Generation GetGeneration() const { return generation_; }
   RecordStore& GetStore() { return store_; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace godwit::records {
 
 std::pair<Location, bool> LocationDirectory::FindOrCreate(const RecordKey& key, NodeId requester,
@@ -24,7 +26,9 @@ void LocationDirectory::HandleVacuum(const RecordKey& key, SequenceNumber sequen
 }
 
 void LocationDirectory::Restore(const RecordKey& key, NodeId data_master) {
-  locations_.emplace(key, Location{.data_master = data_master});
+  const auto [entry, is_new] = locations_.try_emplace(key, Location{.data_master = data_master});
+  GODWIT_CHECK(is_new, "the record of inode={} has the data masters {} and {}", key.inode,
+               entry->second.data_master, data_master);
 }
 
 void LocationDirectory::Clear() {

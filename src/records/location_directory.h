@@ -24,7 +24,7 @@ class LocationDirectory {
   void HandleMigration(const RecordKey& key, const Location& location);
   void HandleVacuum(const RecordKey& key, SequenceNumber sequence_number);
 
-  // Adds the data master that a recovery selected.
+  // Adds the data master that a recovery selected. Requires: `key` is absent.
   void Restore(const RecordKey& key, NodeId data_master);
   void Clear();
 

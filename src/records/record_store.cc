@@ -31,6 +31,18 @@ void RecordStore::Clear() {
   recent_keys_.clear();
 }
 
+void RecordStore::RetainClaimedKeys(absl::FunctionRef<void(const RecordKey&)> visitor) {
+  boost::unordered::erase_if(records_, [&](auto& entry) {
+    auto& [key, record] = entry;
+    if (claims_.Find(key) == nullptr) return true;
+    record.reset();
+    visitor(key);
+    return false;
+  });
+  highest_implied_ = {};
+  recent_keys_.clear();
+}
+
 std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
   std::vector<std::pair<RecordKey, SequenceNumber>> removed;
   const std::size_t target_size =

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "records/claim_table.h"
@@ -30,6 +31,10 @@ class RecordStore {
 
   void Erase(const RecordKey& key) { records_.erase(key); }
   void Clear();
+  // Makes the records that this node claims implied, and passes their keys to `visitor`. Removes
+  // the others.
+  void RetainClaimedKeys(absl::FunctionRef<void(const RecordKey&)> visitor);
+  bool Contains(const RecordKey& key) const { return records_.contains(key); }
   std::size_t GetSize() const { return records_.size(); }
 
   bool NeedsVacuum() const { return recent_keys_.size() > recent_record_capacity_; }

@@ -36,6 +36,8 @@ void VisitAssignments(const wire::Assignments& assignments, const Visitor& visit
 }  // namespace
 
 void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
+  for (int index = 0; index < message.retained_keys().inodes_size(); ++index)
+    locator_.GetDirectory().Restore(GetKey(message.retained_keys(), index), sender);
   if (message.has_report()) HandleReport(sender, message.report());
   VisitAssignments(message.directory_entries(), [&](const RecordKey& key, NodeId data_master) {
     locator_.GetDirectory().Restore(key, data_master);
@@ -55,13 +57,17 @@ void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
 }
 
 void Rebuild::SendReports() {
-  // A selector gets about as many keys as an average member reports.
-  candidate_indexes_.reserve(records_.GetClaims().GetFileCount());
-  records_.GetClaims().VisitFiles([&](const records::FileClaims& file) {
+  if (central_selector_) store_.Clear();
+  // These loops read only the hash tables for a retained key: its claims would be a cache miss.
+  store_.RetainClaimedKeys([&](const RecordKey& key) {
+    AddKey(key, *exchange_.AddItems(locator_.GetLocationMaster(key)).mutable_retained_keys());
+  });
+  records_.GetClaims().VisitFiles([&](const RecordKey& key, const records::FileClaims& file) {
+    if (store_.Contains(key)) return;
     const NodeId selector =
-        central_selector_ ? *central_selector_ : locator_.GetLocationMaster(file.key);
+        central_selector_ ? *central_selector_ : locator_.GetLocationMaster(key);
     wire::Report& report = *exchange_.AddItems(selector).mutable_report();
-    AddKey(file.key, *report.mutable_keys());
+    AddKey(key, *report.mutable_keys());
     report.add_generations(ToInteger(file.highest_version.generation));
     report.add_sequence_numbers(ToInteger(file.highest_version.sequence_number));
   });
@@ -86,6 +92,10 @@ void Rebuild::HandleReport(NodeId claimant, const wire::Report& report) {
 }
 
 void Rebuild::SendAssignments() {
+  for (Candidate& candidate : best_candidates_) {
+    if (const records::Location* retained = locator_.GetDirectory().Find(candidate.key))
+      candidate.node = retained->data_master;
+  }
   for (const auto& [claimant, indexes] : reported_indexes_) {
     for (const std::uint32_t index : indexes) {
       const auto& [key, version, data_master] = best_candidates_[index];

@@ -30,10 +30,12 @@ class Rebuild {
   // Handles the items of any step. On an assignment, it sends the claims to their data master.
   void HandleItems(NodeId sender, const wire::RecoveryMessage& message);
 
-  // Reports each claimed key to its selector.
+  // Reports each claimed key to its selector. With distributed selection, this node *retains* the
+  // keys of which it is already the data master, and needs no assignment for them.
   void SendReports();
 
-  // Requires: all reports were handled. Gives each key to the claimant with the highest version.
+  // Requires: all reports were handled. Gives each key that no member has retained to the claimant
+  // with the highest version.
   void SendAssignments();
 
   // Requires: all claims were handled. Sends the waiters, and the link states that the merge chose.

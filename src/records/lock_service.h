@@ -85,7 +85,7 @@ class LockService {
 
   // Acquires all of `locks` or none. Without `wait`, a conflict fails with kLockNotGranted. With
   // it, the request queues, and can fail with kLockNotGranted (timeout), kCancelled,
-  // kRangeNotLocked (handle closed) or kRetry (the last step of a recovery).
+  // kRangeNotLocked (handle closed) or kRetry (a recovery interrupted the timeout).
   // Requires: at least one lock, exactly one with `wait`; valid ranges; no reservation modes.
   Task<Result<Version>> Lock(HandleClaim& handle, std::span<const locking::RangeLock> locks,
                              LockWait* wait = nullptr);

@@ -14,7 +14,7 @@ namespace godwit::records {
 // A waiter's position in its queue. Its origin keeps it, so the order survives any failure.
 struct Ticket {
   // The record's version when the request was queued. A request that reached no data master
-  // follows all those of its origin's last thawed generation.
+  // follows all those of the last generation in which a member thawed.
   Version version;
   Duration arrival_time{};  // Orders such requests, by the ClusterClock.
 

@@ -11,6 +11,8 @@ namespace {
 using locking::EntryId;
 
 constexpr SequenceNumber kAfterAllSequenceNumbers{std::numeric_limits<std::uint64_t>::max()};
+// In a ticket that a handover exports before the members have agreed on the thawed generation.
+constexpr Generation kUndecidedGeneration{};
 
 wire::Operation MakeRelease(const locking::RangeEntry& entry) {
   wire::Operation operation;
@@ -38,10 +40,6 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
                                                           LockWait* wait) {
   const bool is_blocking = wait != nullptr;
   if (is_blocking && wait->is_cancelled_) co_return Fail(Status::kCancelled);
-  if (is_blocking && is_sealed_ && !wait->imported_ticket_) {
-    environment_.counters.Increment("records.refused_while_sealed");
-    co_return Fail(Status::kRetry);
-  }
   Scheduler& scheduler = environment_.scheduler;
   Request request{.handle = handle,
                   .ranges = {claims_.AllocateIds(locks.size()),
@@ -60,7 +58,14 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   verifier_.AddPendingRequest(request.ranges.id, locks.size());
   if (is_blocking) {
     request.arrival_time = scheduler.GetTime();
-    if (wait->imported_ticket_) request.ticket = wait->imported_ticket_;
+    if (wait->imported_ticket_) {
+      request.ticket = wait->imported_ticket_;
+      ObserveThawedGeneration(request.ticket->version.generation);
+    }
+    if (late_waiter_handler_) {
+      late_waiter_handler_(
+          {handle.file->key, MakeArrivalTicket(request, thawed_generation_), request.ranges});
+    }
     wait->request_id_ = request.ranges.id;
     wait->on_cancel_ = [this, &request] { StartCancel(request, Status::kCancelled); };
     if (wait->timeout_) {
@@ -121,6 +126,7 @@ std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
 }
 
 void RangeRequests::HandleFreeze() {
+  late_waiter_handler_ = nullptr;
   for (const EntryId id : GetSortedIds()) {
     Request& request = *FindRequest(id);
     if (!request.is_queued) continue;
@@ -137,19 +143,38 @@ void RangeRequests::HandleFreeze() {
   }
 }
 
-std::vector<WaiterClaim> RangeRequests::SealWaiters() {
-  is_sealed_ = true;
+void RangeRequests::ObserveThawedGeneration(Generation generation) {
+  thawed_generation_ = std::max(thawed_generation_, generation);
+}
+
+std::vector<WaiterClaim> RangeRequests::SealWaiters(LateWaiterHandler late_waiter_handler) {
+  late_waiter_handler_ = std::move(late_waiter_handler);
   for (const auto& [id, request] : requests_) {
-    if (request->wait == nullptr || request->ticket) continue;
-    request->ticket = GetTicket(*request);
+    if (request->wait == nullptr) continue;
+    if (!request->ticket) request->ticket = MakeArrivalTicket(*request, kUndecidedGeneration);
+    if (request->ticket->version.generation != kUndecidedGeneration) continue;
+    request->ticket->version.generation = thawed_generation_;
     environment_.counters.Increment("records.ticket_from_recovery");
   }
   return ListWaiters();
 }
 
+void RangeRequests::AcceptLateWaiter(const WaiterClaim& waiter) {
+  Request* request = FindRequest(waiter.request.id);
+  if (request == nullptr) return;
+  request->ticket = waiter.ticket;
+  if (!router_.IsFrozen()) HandleQueued(*request);
+}
+
+void RangeRequests::ResubmitLateWaiter(const WaiterClaim& waiter) {
+  if (Request* request = FindRequest(waiter.request.id)) Submit(*request);
+}
+
 WaiterClaim RangeRequests::GetWaiterClaim(const LockWait& wait) const {
   const Request& request = *requests_.at(wait.request_id_);
-  return {request.handle.file->key, GetTicket(request), request.ranges};
+  return {request.handle.file->key,
+          request.ticket.value_or(MakeArrivalTicket(request, kUndecidedGeneration)),
+          request.ranges};
 }
 
 std::optional<Duration> RangeRequests::GetRemainingTime(const LockWait& wait) const {
@@ -160,7 +185,7 @@ std::optional<Duration> RangeRequests::GetRemainingTime(const LockWait& wait) co
 
 void RangeRequests::HandleThaw() {
   thawed_generation_ = router_.GetGeneration();
-  is_sealed_ = false;
+  late_waiter_handler_ = nullptr;
   thaw_.NotifyAll();
   for (const EntryId id : GetSortedIds()) {
     // The cancel of an earlier request can complete this one.
@@ -174,9 +199,8 @@ Task<> RangeRequests::WaitUntilThawed() {
   while (router_.IsFrozen()) co_await thaw_.Wait();
 }
 
-Ticket RangeRequests::GetTicket(const Request& request) const {
-  return request.ticket.value_or(Ticket{{thawed_generation_, kAfterAllSequenceNumbers},
-                                        clock_.ConvertTime(request.arrival_time)});
+Ticket RangeRequests::MakeArrivalTicket(const Request& request, Generation generation) const {
+  return {{generation, kAfterAllSequenceNumbers}, clock_.ConvertTime(request.arrival_time)};
 }
 
 void RangeRequests::Submit(Request& request) {

@@ -56,9 +56,21 @@ class RangeRequests {
 
   void HandleFreeze();
 
-  // Gives every blocking request a ticket and returns them all. From then until HandleThaw, new
-  // ones fail with kRetry: a node that thaws earlier could otherwise overtake them.
-  std::vector<WaiterClaim> SealWaiters();
+  // The latest generation in which any member is known to have thawed. No ticket has a later one.
+  Generation GetThawedGeneration() const { return thawed_generation_; }
+  void ObserveThawedGeneration(Generation generation);
+
+  // Gives every blocking request a ticket and returns them all. Each one that arrives afterwards,
+  // before the thaw or another freeze, is a *late waiter*. `late_waiter_handler` must send it to its
+  // data master at once, because a node that thaws earlier could otherwise overtake it.
+  // Requires: every member's thawed generation was observed.
+  using LateWaiterHandler = Function<void(const WaiterClaim&)>;
+  std::vector<WaiterClaim> SealWaiters(LateWaiterHandler late_waiter_handler);
+
+  // The data master was still frozen, so the ticket is valid.
+  void AcceptLateWaiter(const WaiterClaim& waiter);
+  // The data master had thawed. Requires: this node has too.
+  void ResubmitLateWaiter(const WaiterClaim& waiter);
 
   // Both require that the request of `wait` has no outcome.
   WaiterClaim GetWaiterClaim(const LockWait& wait) const;
@@ -70,7 +82,7 @@ class RangeRequests {
  private:
   struct Request;
 
-  Ticket GetTicket(const Request& request) const;
+  Ticket MakeArrivalTicket(const Request& request, Generation generation) const;
   void Submit(Request& request);
   void HandleResult(locking::EntryId id, const wire::OperationResult& result);
   void HandleRefusal(Request& request, std::optional<locking::EntryId> blocker);
@@ -88,7 +100,7 @@ class RangeRequests {
   const ClusterClock& clock_;
   boost::unordered_flat_map<locking::EntryId, Request*> requests_;  // Owned by their tasks.
   Generation thawed_generation_{};
-  bool is_sealed_ = false;
+  LateWaiterHandler late_waiter_handler_;
   WaitQueue thaw_;
 };
 

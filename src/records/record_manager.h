@@ -27,6 +27,7 @@ class RecordManager {
 
   // Drops a message of an earlier generation, and holds one of the current generation until Thaw.
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
+  bool HasHeldMessages() const { return !held_messages_.empty(); }
 
   // Only claims and pending requests survive a freeze. It can be repeated without a thaw.
   void Freeze(Generation generation, std::span<const Member> members);

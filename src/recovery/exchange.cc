@@ -3,10 +3,10 @@
 namespace godwit::recovery {
 
 Exchange::Exchange(const cluster_log::View& view, PeerSender<wire::RecoveryMessage>& sender,
-                   const records::ClusterClock& clock, const Options& options)
+                   records::RecordManager& records, const Options& options)
     : generation_(view.generation),
       sender_(sender),
-      clock_(clock),
+      records_(records),
       options_(options),
       peers_(ToInteger(view.members.back().id) + 1) {}
 
@@ -30,7 +30,8 @@ void Exchange::AnnounceWithheldReport(NodeId recipient) {
 void Exchange::SendChunk(NodeId recipient) {
   Peer& peer = peers_[ToInteger(recipient)];
   peer.message.set_generation(ToInteger(generation_));
-  peer.message.set_clock(clock_.GetTime().count());
+  peer.message.set_clock(records_.GetClock().GetTime().count());
+  peer.message.set_thawed_generation(ToInteger(records_.GetRangeRequests().GetThawedGeneration()));
   peer.message.set_is_centralized(IsCentralized());
   peer.item_count = 0;
   sender_(recipient, std::exchange(peer.message, {}));

@@ -5,7 +5,7 @@
 #include "cluster_log/view.h"
 #include "effects/transport.h"
 #include "godwit/proto/recovery.pb.h"
-#include "records/cluster_clock.h"
+#include "records/record_manager.h"
 #include "recovery/options.h"
 
 namespace godwit::recovery {
@@ -17,7 +17,7 @@ namespace wire = proto::recovery;
 class Exchange {
  public:
   Exchange(const cluster_log::View& view, PeerSender<wire::RecoveryMessage>& sender,
-           const records::ClusterClock& clock, const Options& options);
+           records::RecordManager& records, const Options& options);
 
   // Returns the message to which the caller adds `item_count` items.
   wire::RecoveryMessage& AddItems(NodeId recipient, std::size_t item_count = 1);
@@ -43,7 +43,7 @@ class Exchange {
 
   Generation generation_;
   PeerSender<wire::RecoveryMessage>& sender_;
-  const records::ClusterClock& clock_;
+  records::RecordManager& records_;
   Options options_;
   std::vector<Peer> peers_;  // By node ID.
 };

@@ -35,6 +35,21 @@ void VisitAssignments(const wire::Assignments& assignments, const Visitor& visit
 
 }  // namespace
 
+wire::Waiter EncodeWaiter(const records::WaiterClaim& claim) {
+  wire::Waiter waiter;
+  Encode(claim.key, *waiter.mutable_key());
+  Encode(claim.request, *waiter.mutable_request());
+  Encode(claim.ticket.version, *waiter.mutable_ticket_version());
+  waiter.set_ticket_time(claim.ticket.arrival_time.count());
+  return waiter;
+}
+
+records::WaiterClaim DecodeWaiter(const wire::Waiter& waiter) {
+  return {.key = Decode(waiter.key()),
+          .ticket = {Decode(waiter.ticket_version()), Duration(waiter.ticket_time())},
+          .request = Decode(waiter.request())};
+}
+
 void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
   for (int index = 0; index < message.retained_keys().inodes_size(); ++index)
     locator_.GetDirectory().Restore(GetKey(message.retained_keys(), index), sender);
@@ -49,11 +64,7 @@ void Rebuild::HandleItems(NodeId sender, const wire::RecoveryMessage& message) {
     MergeClaims(Decode(claims.key()), Decode(claims.contents()));
   for (const auto& notice : message.link_notices())
     records_.GetLinkPropagator().StoreNotice(notice);
-  for (const wire::Waiter& waiter : message.waiters()) {
-    waiters_.push_back({.key = Decode(waiter.key()),
-                        .ticket = {Decode(waiter.ticket_version()), Duration(waiter.ticket_time())},
-                        .request = Decode(waiter.request())});
-  }
+  for (const wire::Waiter& waiter : message.waiters()) AddWaiter(DecodeWaiter(waiter));
 }
 
 void Rebuild::SendReports() {
@@ -136,15 +147,15 @@ void Rebuild::MergeClaims(const RecordKey& key, const locking::TableContents& co
   if (!table.GetOpens().GetLinkStates().empty()) keys_with_links_.insert(key);
 }
 
-void Rebuild::SendWaitersAndLinks() {
-  for (const records::WaiterClaim& claim : records_.GetRangeRequests().SealWaiters()) {
-    const auto remote = remote_data_masters_.find(claim.key);
-    const NodeId data_master = remote == remote_data_masters_.end() ? self_ : remote->second;
-    wire::Waiter& waiter = *exchange_.AddItems(data_master).add_waiters();
-    Encode(claim.key, *waiter.mutable_key());
-    Encode(claim.request, *waiter.mutable_request());
-    Encode(claim.ticket.version, *waiter.mutable_ticket_version());
-    waiter.set_ticket_time(claim.ticket.arrival_time.count());
+NodeId Rebuild::GetDataMaster(const RecordKey& key) const {
+  const auto remote = remote_data_masters_.find(key);
+  return remote == remote_data_masters_.end() ? self_ : remote->second;
+}
+
+void Rebuild::SendWaitersAndLinks(records::RangeRequests::LateWaiterHandler late_waiter_handler) {
+  for (const records::WaiterClaim& claim :
+       records_.GetRangeRequests().SealWaiters(std::move(late_waiter_handler))) {
+    *exchange_.AddItems(GetDataMaster(claim.key)).add_waiters() = EncodeWaiter(claim);
   }
   for (const RecordKey& key : keys_with_links_) {
     const records::Record& record = *store_.Find(key);

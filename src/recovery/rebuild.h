@@ -13,6 +13,9 @@
 
 namespace godwit::recovery {
 
+wire::Waiter EncodeWaiter(const records::WaiterClaim& claim);
+records::WaiterClaim DecodeWaiter(const wire::Waiter& waiter);
+
 // One member's work in one attempt to rebuild the records: as a claimant, as the selector of data
 // masters for some keys, and as a data master. It only reads claims, so it can be abandoned.
 class Rebuild {
@@ -39,7 +42,12 @@ class Rebuild {
   void SendAssignments();
 
   // Requires: all claims were handled. Sends the waiters, and the link states that the merge chose.
-  void SendWaitersAndLinks();
+  void SendWaitersAndLinks(records::RangeRequests::LateWaiterHandler late_waiter_handler);
+
+  // Requires: all assignments were handled, and this node has claimed `key` since its report.
+  NodeId GetDataMaster(const records::RecordKey& key) const;
+
+  void AddWaiter(records::WaiterClaim waiter) { waiters_.push_back(std::move(waiter)); }
 
   // Requires: all waiters were handled. Queues or grants them in ticket order.
   void RestoreWaiters();

@@ -1,6 +1,7 @@
 #include "recovery/recovery.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <string_view>
 
@@ -20,7 +21,7 @@ constexpr std::array<std::string_view, kStepCount> kStepCounters = {
 struct Recovery::Attempt {
   Attempt(Recovery& recovery, const cluster_log::View& view)
       : summary{.view = view},
-        exchange(view, recovery.sender_, recovery.records_.GetClock(), recovery.options_),
+        exchange(view, recovery.sender_, recovery.records_, recovery.options_),
         rebuild(recovery.environment_.self.id,
                 exchange.IsCentralized() ? std::optional(view.recovery_master) : std::nullopt,
                 recovery.records_, exchange),
@@ -75,7 +76,10 @@ void Recovery::ReportClaims() {
 }
 
 void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message) {
-  if (!attempt_ || Generation{message.generation()} != attempt_->summary.view.generation) return;
+  if (Generation{message.generation()} != records_.GetRouter().GetGeneration()) return;
+  if (message.late_waiter_case() != wire::RecoveryMessage::LATE_WAITER_NOT_SET)
+    return HandleLateWaiter(sender, message);
+  if (!attempt_) return;
   if (message.is_centralized() != attempt_->exchange.IsCentralized())
     return HandleModeMismatch(sender);
   if (message.is_report_withheld()) {
@@ -85,6 +89,7 @@ void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message
   attempt_->withholding_members.erase(sender);
   if (progress_timer_.IsPending()) RestartProgressTimer();
   records_.GetClock().ObserveTime(Duration(message.clock()));
+  records_.GetRangeRequests().ObserveThawedGeneration(Generation{message.thawed_generation()});
   attempt_->rebuild.HandleItems(sender, message);
   if (!message.is_step_complete()) return;
   attempt_->exchange.CountMark(sender);
@@ -99,6 +104,36 @@ void Recovery::HandleModeMismatch(NodeId sender) {
                            sender);
   options_.selection_mode = SelectionMode::kDistributed;
   handlers_.request_new_view(attempt_->summary.view.generation);
+}
+
+void Recovery::OfferLateWaiter(const records::WaiterClaim& waiter) {
+  wire::RecoveryMessage message;
+  message.set_generation(ToInteger(attempt_->summary.view.generation));
+  *message.mutable_offered_waiter() = EncodeWaiter(waiter);
+  sender_(attempt_->rebuild.GetDataMaster(waiter.key), std::move(message));
+}
+
+void Recovery::HandleLateWaiter(NodeId sender, const wire::RecoveryMessage& message) {
+  // Another member's thaw proves the recovery master's decision, whose message may never arrive.
+  if (attempt_ && (message.has_rejected_waiter() || records_.HasHeldMessages())) FinishStep();
+  records::RangeRequests& requests = records_.GetRangeRequests();
+  if (message.has_accepted_waiter()) {
+    environment_.counters.Increment("recovery.late_waiter_accepted");
+    return requests.AcceptLateWaiter(DecodeWaiter(message.accepted_waiter()));
+  }
+  if (message.has_rejected_waiter()) {
+    environment_.counters.Increment("recovery.late_waiter_rejected");
+    return requests.ResubmitLateWaiter(DecodeWaiter(message.rejected_waiter()));
+  }
+  wire::RecoveryMessage answer;
+  answer.set_generation(message.generation());
+  if (attempt_) {
+    attempt_->rebuild.AddWaiter(DecodeWaiter(message.offered_waiter()));
+    *answer.mutable_accepted_waiter() = message.offered_waiter();
+  } else {
+    *answer.mutable_rejected_waiter() = message.offered_waiter();
+  }
+  sender_(sender, std::move(answer));
 }
 
 bool Recovery::IsRecoveryMaster() const {
@@ -143,7 +178,7 @@ void Recovery::StartStep(Step step) {
     case Step::kMerge:  // The claims were sent as their assignments arrived.
       break;
     case Step::kQueue:
-      attempt_->rebuild.SendWaitersAndLinks();
+      attempt_->rebuild.SendWaitersAndLinks(std::bind_front(&Recovery::OfferLateWaiter, this));
       break;
     case Step::kThaw:
       attempt_->exchange.CompleteStep(view.recovery_master);

@@ -76,6 +76,8 @@ class Recovery {
   void FinishRecovery();
   void RestartProgressTimer(int expiry_number = 1);
   void HandleModeMismatch(NodeId sender);
+  void OfferLateWaiter(const records::WaiterClaim& waiter);
+  void HandleLateWaiter(NodeId sender, const wire::RecoveryMessage& message);
 
   Environment environment_;
   records::RecordManager& records_;

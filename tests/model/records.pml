@@ -15,6 +15,7 @@
 #define UNORDERED_NOTICES 3
 #define NO_HIGH_WATER_MARK 4
 #define VACUUM_NONEMPTY 5
+#define RETAINED_KEY_REASSIGNED 6
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -258,6 +259,7 @@ inline DiscardVolatileState() {
 
 /* The node that runs this becomes the data master. */
 inline MergeClaims() {
+  for (index : 0 .. NODE_COUNT - 1) { assert(index == self || !has_record[index]) }
   has_record[self] = true;
   directory_node[latest_generation] = self;
 #if MUTATION != DROPPED_CLAIM
@@ -286,6 +288,7 @@ inline MergeClaims() {
 }
 
 #define IS_READY(node) (is_dead[node] || generation[node] == latest_generation)
+#define IS_RETAINED (has_record[0] || has_record[1] || has_record[2])
 #define IS_SERVING (!is_dead[self] && !is_frozen[self])
 #define CAN_RECEIVE(sender) (IS_SERVING && len(LINK(sender, self)) > 0)
 #define CAN_MIGRATE(sender) (CAN_RECEIVE(sender) && has_record[self] && \
@@ -348,9 +351,12 @@ end:
        generation[self] = latest_generation;
        is_frozen[self] = true;
        merged_claim[self] = claim[self];
-       DiscardVolatileState() }
-  :: d_step { !is_dead[self] && !is_merged && IS_READY(0) && IS_READY(1) && IS_READY(2) ->
-       MergeClaims() }
+       digit = has_record[self] && claim[self] != IDLE; /* The data master retains the key. */
+       DiscardVolatileState();
+       has_record[self] = digit;
+       ClearTemporaries() }
+  :: d_step { !is_dead[self] && !is_merged && IS_READY(0) && IS_READY(1) && IS_READY(2) &&
+       (has_record[self] || !IS_RETAINED || MUTATION == RETAINED_KEY_REASSIGNED) -> MergeClaims() }
   :: d_step { !is_dead[self] && is_frozen[self] && is_merged -> is_frozen[self] = false }
   od
 }

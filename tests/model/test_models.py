@@ -8,7 +8,10 @@ import pytest
 MUTATIONS = {
     "records": [
         "NO_GENERATION_CHECK", "DROPPED_CLAIM", "UNORDERED_NOTICES", "NO_HIGH_WATER_MARK",
-        "VACUUM_NONEMPTY"],
+        "VACUUM_NONEMPTY", "RETAINED_KEY_REASSIGNED"],
+    "waiter_order": [
+        "LATE_WAITER_HELD_UNTIL_THAW", "UNCONFIRMED_TICKET", "LOCAL_THAWED_GENERATION",
+        "NO_THAW_ON_REJECTION", "NO_THAW_ON_HELD_MESSAGE"],
     "fencing": [
         "NO_LEASE_WAIT", "TIME_NOTED_AFTER_TAIL_READ", "COUNTER_ADVANCED_AFTER_TAIL_READ",
         "COUNTER_READ_BEFORE_EVICTION", "NO_KILL_TIMER", "POSTPONED_WITH_WRITE_IN_FLIGHT",
@@ -29,6 +32,7 @@ def run_verifier(directory, model, definitions):
 @pytest.mark.parametrize("model, definitions", [
     ("records", ["LOCK_COUNT=3", "RECOVERY_COUNT=1"]),
     ("records", ["LOCK_COUNT=2", "RECOVERY_COUNT=2"]),
+    ("waiter_order", []),
     ("fencing", []),
 ])
 def test_model_has_no_violation(tmp_path, model, definitions):

@@ -19,7 +19,29 @@ class WaiterOrderTest : public RecordClusterInEveryMode {
     ASSERT_TRUE(IsDataMaster(0));
   }
 
-  std::vector<Handle> handles;
+  // Starts a recovery in which the link is held from when `observed_node` enters the last step.
+  void StartRecoveryAndHoldThaw(int observed_node, int sender, int recipient) {
+    GetCounters(observed_node).SetObserver([=, this](std::string_view name) {
+      if (name == "recovery.thaw") HoldLink(sender, recipient);
+    });
+    StartRecovery();
+    RunUntilIdle();
+    GetCounters(observed_node).SetObserver(nullptr);
+    ASSERT_TRUE(GetRecords(observed_node).IsFrozen());
+  }
+
+  // Afterwards the recovery master, node 0, does not use the file.
+  void PassLockTo(int node) {
+    for (const Handle& handle : handles) Close(handle);
+    handles.clear();
+    const Handle holder = Open(node);
+    handles.push_back(holder);
+    for (int other = 1; other < kNodeCount; ++other) handles.push_back(Open(other));
+    ASSERT_TRUE(TryLock(holder));
+    ASSERT_TRUE(IsDataMaster(node));
+  }
+
+  std::vector<Handle> handles;  // The first holds the lock.
 };
 INSTANTIATE_TEST_SUITE_P(, WaiterOrderTest, WaiterOrderTest::GetModes());
 
@@ -48,19 +70,74 @@ TEST_P(WaiterOrderTest, DeadLocationMasterDelaysNoLockRequest) {
   ExpectGrantOrder(waiters);
 }
 
-TEST_P(WaiterOrderTest, RefusesWaitersFromTheQueueStepUntilThawAcrossAttempts) {
-  GetCounters(1).SetObserver([&](std::string_view name) {
-    if (name == "recovery.thaw") HoldLink(0, 1);
-  });
-  StartRecovery();
+TEST_P(WaiterOrderTest, KeepsRequestOrderAfterTheQueueStep) {
+  std::vector<Waiter*> waiters = {&StartWaiter(handles[2])};
+  MoveRecordToHolder();
+  StartRecoveryAndHoldThaw(1, 1, 0);
+  for (const int node : {4, 0, 2, 3, 4, 0}) waiters.push_back(&StartWaiter(handles[node]));
+  ReleaseLink(1, 0);
   RunUntilIdle();
-  GetCounters(1).SetObserver(nullptr);
-  EXPECT_EQ(StartWaiter(handles[1]).GetStatus(), Status::kRetry);
+  for (const Waiter* waiter : waiters) EXPECT_EQ(waiter->interim_answer_count, 1);
+  waiters.push_back(&StartWaiter(handles[1]));
+  Recover();
+  Unlock(handles[0]);
+  ExpectGrantOrder(waiters);
+}
+
+TEST_P(WaiterOrderTest, KeepsRequestOrderWhenTheDataMasterFailsAfterTheQueueStep) {
+  StartRecoveryAndHoldThaw(1, 1, 0);
+  std::vector<Waiter*> waiters;
+  for (const int node : {3, 1, 2}) waiters.push_back(&StartWaiter(handles[node]));
+  CrashNode(0);
+  for (const int node : {4, 2}) waiters.push_back(&StartWaiter(handles[node]));
+  Recover();
+  ExpectGrantOrder(waiters);
+}
+
+TEST_P(WaiterOrderTest, NodeThatThawsLateKeepsItsWaitersPositions) {
+  PassLockTo(2);
+  StartRecoveryAndHoldThaw(1, 0, 1);
+  std::vector<Waiter*> waiters;
+  for (const int node : {2, 1, 3, 1}) waiters.push_back(&StartWaiter(handles[node]));
+  ReleaseLink(0, 1);
+  Recover();
+  Unlock(handles[0]);
+  ExpectGrantOrder(waiters);
+}
+
+TEST_P(WaiterOrderTest, DataMasterThatThawsLateKeepsRequestOrder) {
+  PassLockTo(1);
+  StartRecoveryAndHoldThaw(1, 0, 1);
+  std::vector<Waiter*> waiters;
+  for (const int node : {1, 2, 1, 3}) waiters.push_back(&StartWaiter(handles[node]));
+  ReleaseLink(0, 1);
+  Unlock(handles[0]);
+  ExpectGrantOrder(waiters);
+}
+
+TEST_P(WaiterOrderTest, NodeThatMissedAThawOvertakesNoWaiterOfThatGeneration) {
+  StartRecoveryAndHoldThaw(1, 0, 1);
+  std::vector<Waiter*> waiters = {&StartWaiter(handles[2]), &StartWaiter(handles[1])};
   StartRecovery();
-  EXPECT_EQ(StartWaiter(handles[1]).GetStatus(), Status::kRetry);
+  waiters.push_back(&StartWaiter(handles[1]));
   ReleaseLink(0, 1);
   RunUntilIdle();
-  EXPECT_EQ(StartWaiter(handles[1]).GetStatus(), Status::kPending);
+  Unlock(handles[0]);
+  ExpectGrantOrder(waiters);
+}
+
+TEST_P(WaiterOrderTest, LateWaiterCanBeCancelledOrClosed) {
+  StartRecoveryAndHoldThaw(1, 1, 0);
+  Waiter& cancelled = StartWaiter(handles[2]);
+  Waiter& closed = StartWaiter(handles[3]);
+  cancelled.wait.Cancel();
+  const simulation::Future close(StartClose(handles[3]));
+  ReleaseLink(1, 0);
+  RunUntilIdle();
+  EXPECT_EQ(cancelled.GetStatus(), Status::kCancelled);
+  EXPECT_EQ(closed.GetStatus(), Status::kRangeNotLocked);
+  Unlock(handles[0]);
+  EXPECT_TRUE(TryLock(handles[4]));
 }
 
 TEST_P(WaiterOrderTest, GrantThatRacesWithCancelIsHeld) {

@@ -13,6 +13,11 @@ constexpr Duration kApplicantTimeout = 1s;
 constexpr Duration kGroupIdleDelay = 150ms;
 constexpr Duration kMaxGroupDelay = 600ms;
 
+// After a recovery that removed a member, the survivors have a backlog and that member's clients
+// reconnect. The next freeze waits for this multiple of its duration, which grows with the load.
+constexpr int kFailoverDelayFactor = 30;
+constexpr Duration kMaxFailoverDelay = 1500ms;
+
 // The readmission delay doubles with each further removal within the window.
 constexpr Duration kBackoffWindow = 60s;
 constexpr std::size_t kFreeRemovalCount = 2;
@@ -23,6 +28,9 @@ constexpr std::size_t kMaxDoublingCount = 3;
 
 void Admission::HandleView(const cluster_log::View& previous_view) {
   const cluster_log::View& view = context_.GetView();
+  if (failover_start_time_ || !std::ranges::includes(view.members, previous_view.members)) {
+    failover_start_time_ = context_.GetTime();
+  }
   for (const Member member : previous_view.members) {
     if (!view.HasMember(member)) RecordRemoval(member.id);
   }
@@ -31,6 +39,13 @@ void Admission::HandleView(const cluster_log::View& previous_view) {
   }
   // Readiness refers to the members of one view.
   for (auto& [id, applicant] : applicants_) applicant.ready_time.reset();
+}
+
+void Admission::HandleRecoveryCompletion() {
+  const std::optional<Time> start_time = std::exchange(failover_start_time_, std::nullopt);
+  if (!start_time) return;
+  const Time now = context_.GetTime();
+  admission_time_ = now + std::min(kFailoverDelayFactor * (now - *start_time), kMaxFailoverDelay);
 }
 
 void Admission::HandleTick() {
@@ -93,7 +108,7 @@ std::vector<Member> Admission::SelectJoiners() const {
   const bool is_due = members.size() + joiners.size() >= context_.options.node_ids.size() ||
                       last_ready_time <= now - kGroupIdleDelay ||
                       first_ready_time <= now - kMaxGroupDelay;
-  if (!is_due) joiners.clear();
+  if (!is_due || now < admission_time_) joiners.clear();
   return joiners;
 }
 

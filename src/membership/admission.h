@@ -16,6 +16,7 @@ class Admission {
   explicit Admission(const Context& context) : context_(context) {}
 
   void HandleView(const cluster_log::View& previous_view);
+  void HandleRecoveryCompletion();
   void HandleTick();
   void HandleRequest(Member sender, const proto::MembershipMessage& message);
   void RemoveApplicant(NodeId id);
@@ -50,6 +51,8 @@ class Admission {
   const Context& context_;
   std::map<NodeId, Applicant> applicants_;
   std::map<NodeId, Backoff> backoffs_;
+  std::optional<Time> failover_start_time_;  // The latest view of a recovery that removes a member.
+  Time admission_time_ = Time::min();
   ThrottledWarning warning_;
   TaskScope tasks_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster_log/cluster_log.h"
+#include "cluster_log/encoding.h"
 #include "membership/status_report.h"
 #include "membership/timing.h"
 
@@ -57,6 +58,7 @@ void Membership::HandleConnectionLoss(NodeId peer) {
 
 void Membership::HandleRecoveryCompletion(Generation generation) {
   if (!IsCurrent(generation)) return;
+  admission_.HandleRecoveryCompletion();
   election_.HandleRecoveryCompletion();
   election_.ProposeIfDue();
 }
@@ -175,8 +177,9 @@ void Membership::UpdateOverload() {
 }
 
 void Membership::HandleState(ClusterState state) {
-  if (context_.is_stopped) return;
-  const View previous_view = std::exchange(context_.state, std::move(state)).view;
+  if (context_.is_stopped || state.index < context_.state.index) return;
+  const ClusterState previous_state = std::exchange(context_.state, std::move(state));
+  const View& previous_view = previous_state.view;
   const View& view = context_.GetView();
   if (view.generation == previous_view.generation) return;
   detector_.HandleView();
@@ -194,6 +197,7 @@ void Membership::HandleState(ClusterState state) {
                        view.generation, view.recovery_master, FormatNodeIds(view.members),
                        FormatNodeIds(view.evicted));
   context_.counters.Increment("membership.view");
+  if (context_.IsMaster()) AnnounceView(previous_state);
   listener_.handle_view(view);
   if (!was_member) tasks_.Spawn(RemovePredecessorFiles());
   if (context_.IsMaster()) {
@@ -203,6 +207,21 @@ void Membership::HandleState(ClusterState state) {
   }
   // Its successor proves its death, so no fence agent has to run.
   if (view.IsExcluded(context_.self.id)) RestartProcess("an administrator banned or removed it");
+}
+
+void Membership::AnnounceView(const ClusterState& previous_state) {
+  proto::MembershipMessage message;
+  message.mutable_view_announcement()->set_entry(cluster_log::EncodeState(
+      {previous_state.index, previous_state.view.generation}, context_.state));
+  BroadcastMessage(std::move(message));
+}
+
+// A node that is joining, or has missed a view, reads the log instead.
+void Membership::HandleViewAnnouncement(const proto::MembershipMessage& message) {
+  auto linked = cluster_log::DecodeEntry(message.generation(), message.view_announcement().entry());
+  if (!linked || !IsCurrent(linked->previous_state.generation)) return;
+  context_.counters.Increment("membership.view_from_announcement");
+  HandleState(std::get<ClusterState>(std::move(linked->entry.content)));
 }
 
 void Membership::HandleLease(Time expiry) {
@@ -225,6 +244,7 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
                               sender.id, message.cluster_id(), context_.options.cluster_directory,
                               context_.state.cluster_id));
   }
+  if (message.has_view_announcement()) HandleViewAnnouncement(message);
   if (Generation{message.generation()} > context_.GetView().generation) {
     lease_keeper_.RequestRenewal();
   }
@@ -242,6 +262,7 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
       return joiner_.HandleChallenge(sender, message.join_challenge());
     case proto::MembershipMessage::kViewRequest:
       return HandleViewRequest(Generation{message.generation()}, message.view_request());
+    case proto::MembershipMessage::kViewAnnouncement:
     case proto::MembershipMessage::CONTENT_NOT_SET:
       return;
   }
@@ -281,7 +302,11 @@ void Membership::BroadcastHeartbeat() {
   // The tick nearest to the interval's end sends the next one.
   next_heartbeat_time_ = context_.GetTime() - kTickInterval / 2 +
                          GetHeartbeatInterval(context_.GetView().members.size());
-  const std::string payload = context_.EncodeMessage(BuildHeartbeat());
+  BroadcastMessage(BuildHeartbeat());
+}
+
+void Membership::BroadcastMessage(proto::MembershipMessage message) {
+  const std::string payload = context_.EncodeMessage(std::move(message));
   for (const auto& [member, peer] : detector_.GetPeers()) {
     context_.transport.Send(member.id, payload);
   }

@@ -83,6 +83,8 @@ class Membership {
   void HandleTick();
   void UpdateOverload();
   void HandleState(cluster_log::ClusterState state);
+  void AnnounceView(const cluster_log::ClusterState& previous_state);
+  void HandleViewAnnouncement(const proto::MembershipMessage& message);
   void HandleLease(Time expiry);
   void HandleMessage(Member sender, std::string_view payload);
   void HandleHeartbeat(Member sender, const proto::MembershipMessage& message);
@@ -90,6 +92,7 @@ class Membership {
 
   proto::MembershipMessage BuildHeartbeat() const;
   void BroadcastHeartbeat();
+  void BroadcastMessage(proto::MembershipMessage message);
   void SendHeartbeat(NodeId recipient);
   void SendEvictionNotice(Member recipient);
 

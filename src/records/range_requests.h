@@ -61,8 +61,8 @@ class RangeRequests {
   void ObserveThawedGeneration(Generation generation);
 
   // Gives every blocking request a ticket and returns them all. Each one that arrives afterwards,
-  // before the thaw or another freeze, is a *late waiter*. `late_waiter_handler` must send it to its
-  // data master at once, because a node that thaws earlier could otherwise overtake it.
+  // before the thaw or another freeze, is a *late waiter*. `late_waiter_handler` must send it to
+  // its data master at once, because a node that thaws earlier could otherwise overtake it.
   // Requires: every member's thawed generation was observed.
   using LateWaiterHandler = Function<void(const WaiterClaim&)>;
   std::vector<WaiterClaim> SealWaiters(LateWaiterHandler late_waiter_handler);

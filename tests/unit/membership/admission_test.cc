@@ -185,6 +185,29 @@ TEST(AdmissionTest, AdmitsNoJoinerDuringRecovery) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 50ms));
 }
 
+TEST(AdmissionTest, DelaysReadmissionInProportionToTheFailover) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  cluster.completes_recoveries = false;
+  cluster.CrashNode(2);
+  ASSERT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
+  cluster.StartNode(2);
+  cluster.RunFor(30ms);
+  cluster.GetDaemon(0).membership->HandleRecoveryCompletion(cluster.latest_view.generation);
+  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 850ms));
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 500ms));
+}
+
+TEST(AdmissionTest, MemberLearnsOfAViewWithoutReadingTheStorage) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  const auto stall = cluster.StallStorage(NodeId{1});
+  cluster.CrashNode(2);
+  cluster.RunFor(500ms);
+  EXPECT_EQ(cluster.GetDaemon(1).view.members.size(), 2);
+  cluster.EndStall(stall);
+}
+
 TEST(AdmissionTest, ReadmitsFlappingNodeWithBackoff) {
   TestCluster cluster(3);
   cluster.StartAllNodes();

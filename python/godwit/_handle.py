@@ -41,10 +41,10 @@ class PendingLock:
         self._wait_until(lambda: self._call.is_queued or self._has_outcome(), timeout)
         return self._call.is_queued
 
-    def result(self, timeout: float | None = None) -> FencingToken:
+    def result(self, timeout: float | None = None) -> FencingToken | None:
         """Waits for the final answer, and returns or raises as `Handle.lock` does."""
         self._wait_until(self._has_outcome, timeout)
-        return decode_fencing_token(self.handle._get_response(self._call).lock.fencing_token)
+        return decode_fencing_token(self.handle._get_response(self._call).lock)
 
     def done(self) -> bool:
         """Returns True if the final answer has arrived."""
@@ -98,8 +98,8 @@ class Handle:
         return decode_file_info(self._open_response.info)
 
     @property
-    def fencing_token(self) -> FencingToken:
-        return decode_fencing_token(self._open_response.fencing_token)
+    def fencing_token(self) -> FencingToken | None:
+        return decode_fencing_token(self._open_response)
 
     def close(self) -> None:
         """Saves written data, and releases the locks and the share mode. Does nothing if the
@@ -150,7 +150,7 @@ class Handle:
 
     def lock(
         self, offset: int, length: int, exclusive: bool = True, timeout: float | None = 0
-    ) -> FencingToken:
+    ) -> FencingToken | None:
         """Locks a range, or raises `LockNotGranted` after `timeout` seconds; None waits forever."""
         return self.lock_ranges([(offset, length, exclusive)], timeout)
 
@@ -163,10 +163,10 @@ class Handle:
 
     def lock_ranges(
         self, ranges: Iterable[tuple[int, int, bool]], timeout: float | None = 0
-    ) -> FencingToken:
+    ) -> FencingToken | None:
         """Locks every (offset, length, exclusive), or none. Only a single range can wait."""
         response = self._execute(self._make_lock_request(ranges, timeout))
-        return decode_fencing_token(response.lock.fencing_token)
+        return decode_fencing_token(response.lock)
 
     def unlock(self, offset: int, length: int) -> None:
         """Releases one lock on exactly this range."""

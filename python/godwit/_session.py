@@ -114,6 +114,7 @@ class Session:
         directory: bool | None = None,
         delete_on_close: bool = False,
         write_through: bool = False,
+        fencing_tokens: bool = False,
     ) -> Handle:
         """Opens or creates `path`.
 
@@ -121,7 +122,8 @@ class Session:
         and m (change times and attributes, which w includes). `share_mode` has those of r, w and d
         that other handles may have. `disposition` is "open", "create", "open_if", "overwrite",
         "overwrite_if" or "supersede". `directory` requires or creates a directory if it is True,
-        and requires a regular file if it is False.
+        and requires a regular file if it is False. With `fencing_tokens`, the open and each lock
+        of the handle have a `FencingToken`.
         """
         if disposition not in _DISPOSITIONS:
             raise ValueError(
@@ -138,6 +140,7 @@ class Session:
             kind=_KINDS[directory],
             delete_on_close=delete_on_close,
             write_through=write_through,
+            fencing_tokens=fencing_tokens,
         )
         return Handle(self, self._channel, call)
 

@@ -49,5 +49,9 @@ def decode_file_info(info: messages.FileInfo) -> FileInfo:
     return FileInfo(*[getattr(info, name) for name in _FILE_INFO_FIELDS])
 
 
-def decode_fencing_token(token: messages.FencingToken) -> FencingToken:
-    return FencingToken(token.generation, token.sequence_number)
+def decode_fencing_token(
+    response: messages.OpenResponse | messages.LockResponse,
+) -> FencingToken | None:
+    if not response.HasField("fencing_token"):
+        return None
+    return FencingToken(response.fencing_token.generation, response.fencing_token.sequence_number)

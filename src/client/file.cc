@@ -112,7 +112,7 @@ Task<Result<void, Error>> File::Flush() const {
   return SendRequest(std::move(request));
 }
 
-Task<Result<Version, Error>> File::Lock(LockOptions options) const {
+Task<LockResult> File::Lock(LockOptions options) const {
   co_return GetLockResult(co_await StartLock(std::move(options)));
 }
 
@@ -179,9 +179,10 @@ Task<Result<void, Error>> File::SendRequest(proto::Request request) const {
   co_return CheckResponse(co_await Call(*session_, std::move(request), {.handle = handle_}));
 }
 
-Result<Version, Error> GetLockResult(const proto::Response& response) {
+LockResult GetLockResult(const proto::Response& response) {
   const proto::FencingToken& token = response.lock().fencing_token();
-  return CheckResponse(response).map([&] {
+  return CheckResponse(response).map([&]() -> std::optional<Version> {
+    if (!response.lock().has_fencing_token()) return std::nullopt;
     return Version{Generation{token.generation()}, SequenceNumber{token.sequence_number()}};
   });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,9 @@ struct LockOptions {
   Duration timeout{};       // Zero does not wait. A conflict or a timeout gives kLockNotGranted.
   Callback queued_handler;  // See CallOptions.
 };
+
+// A grant has a fencing token if its file was opened with OpenOptions::fencing_tokens.
+using LockResult = Result<std::optional<Version>, Error>;
 
 // An open file or directory, from Share::Open. It stays open until Close or the end of the session.
 // Once it is lost, every operation fails with kSessionLost. client.proto describes the operations.
@@ -45,8 +49,7 @@ class File {
 
   Task<Result<void, Error>> Flush() const;
 
-  // Returns the grant's fencing token.
-  Task<Result<Version, Error>> Lock(LockOptions options) const;
+  Task<LockResult> Lock(LockOptions options) const;
   // The same as a Call, which can be cancelled. Pass its response to GetLockResult.
   Call StartLock(LockOptions options) const;
   Task<Result<void, Error>> Unlock(std::uint64_t offset, std::uint64_t length) const;
@@ -69,6 +72,6 @@ class File {
   proto::OpenResponse open_response_;
 };
 
-Result<Version, Error> GetLockResult(const proto::Response& response);
+LockResult GetLockResult(const proto::Response& response);
 
 }  // namespace godwit::client

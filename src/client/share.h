@@ -17,6 +17,7 @@ struct OpenOptions {
   proto::OpenRequest::Kind kind = proto::OpenRequest::ANY;
   bool delete_on_close = false;
   bool write_through = false;
+  bool fencing_tokens = false;
 };
 
 // The operations on the paths of one share. Paths are UTF-8, relative to the share's root and

@@ -166,7 +166,8 @@ class OpenAttempt {
 
   Task<Result<OpenResult>> OpenExistingFile() {
     name_lock_ = {};
-    records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata)};
+    records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata),
+                                 .needs_versions = options_.needs_versions};
     if (options_.disposition == Disposition::kCreate) {
       const Status status = co_await context_.locks.ProbeOpen(location_.GetFileKey(), request);
       co_return Fail(co_await VerifyRefusal(
@@ -211,7 +212,8 @@ class OpenAttempt {
     if (!options_.is_created_read_only) permit_.AllowRevocation();
 
     const records::OpenRequest request{.mode = {GetAccessClasses(options_.access), options_.share},
-                                       .name = location_.GetLinkHash(*location_.metadata)};
+                                       .name = location_.GetLinkHash(*location_.metadata),
+                                       .needs_versions = options_.needs_versions};
     auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
     // A refusal comes from a deleted file with this inode number, whose close is in progress.
     for (int attempt_count = 1; !grant && attempt_count < kMaxAttemptCount; ++attempt_count) {

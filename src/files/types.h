@@ -112,6 +112,7 @@ struct OpenOptions {
   FileKind kind = FileKind::kAny;
   bool is_delete_on_close = false;
   bool is_write_through = false;
+  bool needs_versions = false;        // See records::OpenRequest.
   bool is_created_read_only = false;  // The attribute of a file that the open creates or truncates.
   // If present, likewise. It also makes each FileInfo of the handle include the stored DOS
   // attributes and creation time, instead of their defaults, for one more system call.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 
@@ -30,6 +31,9 @@ constexpr bool HasOverlap(ByteRange left, ByteRange right) {
 // kShared and kExclusive are clients' locks. kRead and kWrite are reservations, which last for one
 // I/O call.
 enum class RangeMode : std::uint8_t { kShared, kExclusive, kRead, kWrite };
+
+inline constexpr std::array kRangeModes = {RangeMode::kShared, RangeMode::kExclusive,
+                                           RangeMode::kRead, RangeMode::kWrite};
 
 constexpr bool IsReservation(RangeMode mode) {
   return mode == RangeMode::kRead || mode == RangeMode::kWrite;

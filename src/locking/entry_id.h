@@ -4,7 +4,7 @@
 
 namespace godwit::locking {
 
-// Identifies one open, lock or reservation. The requester assigns it.
+// Identifies one open, lock or reservation. The requester assigns it; zero is never used.
 enum class EntryId : std::uint64_t {};
 
 constexpr auto format_as(EntryId id) { return static_cast<std::uint64_t>(id); }

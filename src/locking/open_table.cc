@@ -140,11 +140,7 @@ std::optional<EntryId> OpenTable::FindConflictingOpen(std::optional<NameHash> na
   const auto link = name ? std::optional(ResolveLink(*name)) : std::nullopt;
   for (const auto& [id, held] : opens_) {
     if (held.state == OpenState::kClosing || (link && held.link != link)) continue;
-    if (state == OpenState::kReplacing) return id;
-    if (held.mode.access == Access::kNone) continue;
-    if ((mode.access & held.mode.share) != mode.access ||
-        (held.mode.access & mode.share) != held.mode.access)
-      return id;
+    if (state == OpenState::kReplacing || HasModeConflict(mode, held.mode)) return id;
   }
   return std::nullopt;
 }

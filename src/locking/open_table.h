@@ -60,6 +60,7 @@ class OpenTable {
   void Restore(const LinkState& link);
 
   std::size_t GetSize() const { return opens_.size(); }
+  bool Contains(EntryId id) const { return opens_.contains(id); }
   std::vector<OpenEntry> GetEntries() const;
   const std::forward_list<LinkState>& GetLinkStates() const { return links_; }
 

@@ -24,6 +24,15 @@ void RangeIndex::Insert(const Entry& entry) { Insert(root_, entry); }
 
 bool RangeIndex::Erase(ByteRange range, EntryId id) { return Erase(root_, {range, id}); }
 
+bool RangeIndex::Contains(ByteRange range, EntryId id) const {
+  for (const Node* node = root_.get(); node != nullptr;) {
+    const auto order = CompareEntries({range, id}, node->entry);
+    if (order == 0) return true;
+    node = (order < 0 ? node->left : node->right).get();
+  }
+  return false;
+}
+
 const RangeIndex::Entry* RangeIndex::FindExact(ByteRange range) const {
   const Node* node = root_.get();
   while (node != nullptr && node->entry.range != range) {

@@ -23,6 +23,7 @@ class RangeIndex {
   bool Erase(ByteRange range, EntryId id);
 
   bool IsEmpty() const { return root_ == nullptr; }
+  bool Contains(ByteRange range, EntryId id) const;
 
   // Returns an entry with exactly this range, or null.
   const Entry* FindExact(ByteRange range) const;

@@ -29,8 +29,12 @@ bool RangeSet::Erase(const RangeEntry& entry) {
   return true;
 }
 
+bool RangeSet::Contains(const RangeEntry& entry) const {
+  return GetIndex(entry.lock.mode).Contains(entry.lock.range, entry.id);
+}
+
 void RangeSet::AppendEntries(std::vector<RangeEntry>& entries) const {
-  for (const RangeMode mode : {kShared, kExclusive, kRead, kWrite}) {
+  for (const RangeMode mode : kRangeModes) {
     GetIndex(mode).VisitEntries([&](const RangeIndex::Entry& entry) {
       entries.push_back({entry.id, entry.owner, {entry.range, mode}});
     });

@@ -30,6 +30,7 @@ class RangeSet {
   bool Erase(const RangeEntry& entry);
 
   std::size_t GetSize() const { return size_; }
+  bool Contains(const RangeEntry& entry) const;
   void AppendEntries(std::vector<RangeEntry>& entries) const;
 
   // Returns a lock on exactly `range`, an exclusive one if there is one.

@@ -23,6 +23,12 @@ bool HasConflict(const RangeRequest& request, const RangeRequest& earlier) {
   return false;
 }
 
+bool IsWaitingFor(const RangeRequest& request, const RangeEntry& held) {
+  const RangeLock& lock = request.locks.front();
+  return request.is_blocking && HasOverlap(lock.range, held.lock.range) &&
+         HasModeConflict(lock.mode, held.lock.mode, request.owner == held.owner);
+}
+
 }  // namespace
 
 RangeOutcome RangeTable::Acquire(RangeRequest request) {
@@ -67,6 +73,13 @@ std::optional<EntryId> RangeTable::FindConflictingLock(const RangeRequest& reque
     if (const auto id = granted_.FindConflictingLock(request.owner, lock)) return id;
   }
   return std::nullopt;
+}
+
+bool RangeTable::IsUncontended(RangeLock lock) const {
+  const RangeRequest request{.locks = {lock}};
+  return !granted_.HasForeignConflict(request.GetEntry(0)) &&
+         std::ranges::none_of(
+             waiters_, [&](const Waiter& waiter) { return HasConflict(request, waiter.request); });
 }
 
 std::vector<RangeRequest> RangeTable::GetWaiters() const {
@@ -116,12 +129,18 @@ bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<Entr
 
 // One pass suffices, because a grant never changes the obstacle of an earlier waiter.
 void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
+  std::optional<RangeEntry> last_grant;  // In a long queue it usually blocks all later waiters.
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    if (last_grant && IsWaitingFor(waiter->request, *last_grant)) {
+      waiter++->obstacle = Obstacle::kBlocked;
+      continue;
+    }
     const RangeOutcome outcome = TryGrant(*waiter, waiter);
     if (outcome == RangeOutcome::kWaiting) {
       ++waiter;
     } else {
       const bool is_granted = outcome == RangeOutcome::kGranted;
+      if (is_granted && !waiter->request.IsReservation()) last_grant = waiter->request.GetEntry(0);
       resolutions.push_back({waiter->request.id, is_granted,
                              is_granted ? std::nullopt : FindConflictingLock(waiter->request)});
       waiter = waiters_.erase(waiter);

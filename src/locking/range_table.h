@@ -63,6 +63,8 @@ class RangeTable {
   void Restore(const RangeEntry& entry);
 
   std::optional<EntryId> FindConflictingLock(const RangeRequest& request) const;
+  // Returns true if a handle without locks could have `lock` without affecting any range or waiter.
+  bool IsUncontended(RangeLock lock) const;
   std::size_t GetSize() const { return granted_.GetSize() + waiters_.size(); }
   const RangeSet& GetGranted() const { return granted_; }
   std::vector<RangeRequest> GetWaiters() const;

@@ -16,6 +16,10 @@ constexpr Access operator&(Access left, Access right) {
 }
 
 constexpr bool HasAny(Access set, Access classes) { return (set & classes) != Access::kNone; }
+constexpr bool HasAll(Access set, Access classes) { return (set & classes) == classes; }
+
+// A handle needs one of these to lock a range.
+inline constexpr Access kDataAccess = Access::kRead | Access::kWrite;
 
 struct ShareMode {
   Access access = Access::kNone;  // kNone is an attribute-only open, which conflicts with nothing.
@@ -23,5 +27,10 @@ struct ShareMode {
 
   friend bool operator==(const ShareMode&, const ShareMode&) = default;
 };
+
+constexpr bool HasModeConflict(ShareMode left, ShareMode right) {
+  return left.access != Access::kNone && right.access != Access::kNone &&
+         (!HasAll(left.share, right.access) || !HasAll(right.share, left.access));
+}
 
 }  // namespace godwit::locking

@@ -4,6 +4,9 @@ godwit_add_library(records
     claim_transfer.cc
     codec.cc
     data_master.cc
+    delegate.cc
+    delegation_policy.cc
+    delegator.cc
     link_propagator.cc
     location_directory.cc
     location_map.cc

@@ -21,6 +21,7 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   std::unique_ptr<locking::RangeSet> ranges;  // Null while it would be empty.
   std::uint32_t pending_request_count = 0;
   bool is_open_granted = false;  // False for a pending open and for a name lock.
+  bool needs_versions = false;   // See OpenRequest.
 
   void AddRange(const locking::RangeEntry& entry);
   void RemoveRange(const locking::RangeEntry& entry);

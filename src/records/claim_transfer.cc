@@ -14,6 +14,7 @@ void LockService::ExportClaim(const HandleClaim& handle, proto::handover::Claim&
   Encode(handle.file->key, *state.mutable_key());
   Encode(handle.file->highest_version, *state.mutable_highest_version());
   Encode(handle.open, *state.mutable_open());
+  state.set_needs_versions(handle.needs_versions);
   if (const locking::LinkState* link = FindLinkState(handle)) Encode(*link, *state.mutable_link());
   if (!handle.ranges) return;
   std::vector<locking::RangeEntry> ranges;
@@ -45,6 +46,7 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
   file.ObserveVersion(Decode(state.highest_version()));
   handle.open = open;
   handle.is_open_granted = true;
+  handle.needs_versions = state.needs_versions();
   for (const wire::RangeEntry& range : state.ranges()) {
     handle.AddRange({claims_.AllocateIds(1), open.id, Decode(range).lock});
   }

@@ -105,4 +105,19 @@ locking::TableContents Decode(const wire::TableContents& message) {
           .waiters = DecodeAll(message.waiters())};
 }
 
+void Encode(const locking::DelegationScope& scope, wire::Delegation& message) {
+  if (const auto* open = std::get_if<locking::OpenScope>(&scope)) {
+    message.mutable_open()->set_name(ToInteger(open->name));
+    EncodeShareMode(open->mode, *message.mutable_open());
+  } else {
+    Encode({.lock = std::get<locking::RangeLock>(scope)}, *message.mutable_range());
+  }
+}
+
+locking::DelegationScope Decode(const wire::Delegation& message) {
+  if (message.has_range()) return Decode(message.range()).lock;
+  return locking::OpenScope{locking::NameHash{message.open().name()},
+                            DecodeShareMode(message.open())};
+}
+
 }  // namespace godwit::records

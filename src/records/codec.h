@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "godwit/proto/records.pb.h"
+#include "locking/delegation_set.h"
 #include "locking/lock_table.h"
 #include "records/record_key.h"
 
@@ -19,6 +20,7 @@ void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message);
 void Encode(const locking::RangeEntry& entry, wire::RangeEntry& message);
 void Encode(const locking::RangeRequest& request, wire::RangeRequest& message);
 void Encode(const locking::TableContents& contents, wire::TableContents& message);
+void Encode(const locking::DelegationScope& scope, wire::Delegation& message);
 
 RecordKey Decode(const wire::RecordKey& message);
 Version Decode(const wire::Version& message);
@@ -28,6 +30,7 @@ locking::OpenEntry Decode(const wire::OpenEntry& message);
 locking::RangeEntry Decode(const wire::RangeEntry& message);
 locking::RangeRequest Decode(const wire::RangeRequest& message);
 locking::TableContents Decode(const wire::TableContents& message);
+locking::DelegationScope Decode(const wire::Delegation& message);
 
 template <typename Message>
 void EncodeShareMode(locking::ShareMode mode, Message& message) {

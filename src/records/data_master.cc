@@ -17,6 +17,7 @@ DataMaster::DataMaster(Environment environment, const Options& options, const Cl
       resolution_handler_(std::move(resolution_handler)),
       deferred_request_handler_(std::move(deferred_request_handler)),
       store_(claims, options.recent_record_capacity),
+      delegator_(environment, options, outbox),
       vacuum_timer_(environment.scheduler) {}
 
 void DataMaster::StartGeneration(Generation generation) {
@@ -42,32 +43,36 @@ void DataMaster::RestoreWaiter(const RecordKey& key, locking::RangeRequest reque
   }
 }
 
-wire::OperationResult DataMaster::ExecuteLocalOperation(Record& record,
-                                                        const wire::Operation& operation) {
+std::optional<wire::OperationResult> DataMaster::TryLocalOperation(
+    const RecordKey& key, Record& record, const wire::Operation& operation) {
+  delegator_.RecallConflicts(key, record, operation);
+  if (record.HasRecalls()) return std::nullopt;
   policy_.CountLocalOperation(record);
   return ExecuteOperation(record, operation);
 }
 
-void DataMaster::ServeRequest(const RecordKey& key, Record& record,
-                              const wire::BatchRequest& request) {
+bool DataMaster::TryServeRequest(const RecordKey& key, Record& record,
+                                 const wire::BatchRequest& request) {
   if (const auto pindown = pindowns_.find(key); pindown != pindowns_.end()) {
     pindown->second.deferred_requests.push_back(request);
     environment_.counters.Increment("records.deferred_by_pindown");
-    return;
+    return true;
   }
-  if (policy_.ShouldMigrate(record, request)) {
-    MigrateRecord(key, record, request);
-    return;
-  }
-  wire::BatchReply reply;
-  Encode(key, *reply.mutable_key());
   for (const wire::Operation& operation : request.operations()) {
-    *reply.add_results() = ExecuteOperation(record, operation);
+    delegator_.RecallConflicts(key, record, operation);
   }
-  const auto requester = static_cast<NodeId>(request.requester());
-  if (record.usage) record.usage->last_batch_ids[requester] = request.batch_id();
-  *outbox_.GetMessage(requester).add_replies() = std::move(reply);
-  environment_.counters.Increment("records.forwarded_operations", request.operations_size());
+  if (record.HasRecalls()) return false;
+  if (!policy_.ShouldMigrate(record, request)) {
+    ExecuteBatch(key, record, request);
+    return true;
+  }
+  if (record.delegations) {
+    record.usage->next_data_master = static_cast<NodeId>(request.requester());
+    delegator_.RecallAll(key, record);
+    return false;
+  }
+  MigrateRecord(key, record, request);
+  return true;
 }
 
 void DataMaster::HandleResolutions(const wire::RecordMessage& message) {
@@ -75,6 +80,23 @@ void DataMaster::HandleResolutions(const wire::RecordMessage& message) {
     resolution_handler_(
         {locking::EntryId{resolution.id()}, resolution.is_granted(), DecodeBlocker(resolution)},
         {generation_, SequenceNumber{resolution.sequence_number()}});
+  }
+}
+
+void DataMaster::ExecuteBatch(const RecordKey& key, Record& record,
+                              const wire::BatchRequest& request) {
+  wire::BatchReply reply;
+  Encode(key, *reply.mutable_key());
+  for (const wire::Operation& operation : request.operations()) {
+    *reply.add_results() = ExecuteOperation(record, operation);
+  }
+  const auto requester = static_cast<NodeId>(request.requester());
+  *outbox_.GetMessage(requester).add_replies() = std::move(reply);
+  environment_.counters.Increment("records.forwarded_operations", request.operations_size());
+  if (!record.usage) return;
+  record.usage->last_batch_ids[requester] = request.batch_id();
+  for (const wire::Operation& operation : request.operations()) {
+    delegator_.OfferDelegations(key, record, requester, operation);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "records/delegator.h"
 #include "records/migration_policy.h"
 #include "records/record_locator.h"
 #include "records/record_store.h"
@@ -32,9 +33,12 @@ class DataMaster {
   // A recovery calls this last, in queue order.
   void RestoreWaiter(const RecordKey& key, locking::RangeRequest request);
 
-  wire::OperationResult ExecuteLocalOperation(Record& record, const wire::Operation& operation);
+  // These fail if delegations must be returned first; repeat them when Record::HasRecalls is false.
+  std::optional<wire::OperationResult> TryLocalOperation(const RecordKey& key, Record& record,
+                                                         const wire::Operation& operation);
   // Answers another node with the results or with the record.
-  void ServeRequest(const RecordKey& key, Record& record, const wire::BatchRequest& request);
+  bool TryServeRequest(const RecordKey& key, Record& record, const wire::BatchRequest& request);
+
   // Delivers what another data master has decided for this node's waiters.
   void HandleResolutions(const wire::RecordMessage& message);
 
@@ -46,6 +50,7 @@ class DataMaster {
     std::vector<wire::BatchRequest> deferred_requests;
   };
 
+  void ExecuteBatch(const RecordKey& key, Record& record, const wire::BatchRequest& request);
   void MigrateRecord(const RecordKey& key, Record& record, const wire::BatchRequest& request);
   void StartPindown(const RecordKey& key);
   wire::OperationResult ExecuteOperation(Record& record, const wire::Operation& operation);
@@ -62,6 +67,7 @@ class DataMaster {
 
   Generation generation_{};
   RecordStore store_;
+  Delegator delegator_;
   Timer vacuum_timer_;
   std::map<RecordKey, Pindown> pindowns_;
 };

@@ -1,6 +1,7 @@
 #include "records/lock_service.h"
 
 #include "records/claim_table.h"
+#include "records/delegate.h"
 #include "records/link_propagator.h"
 #include "records/range_requests.h"
 #include "records/router.h"
@@ -19,11 +20,11 @@ void EncodeOpen(const OpenRequest& request, wire::Operation::Open& message) {
   message.set_is_replacing(request.is_replacing);
 }
 
-void StoreOpen(HandleClaim& handle, const wire::OperationResult& result, Version version) {
+void StoreOpen(HandleClaim& handle, locking::LinkId link_id, bool has_link_state, Version version) {
   handle.is_open_granted = true;
-  handle.open.link = locking::LinkId{result.link()};
+  handle.open.link = link_id;
   handle.file->ObserveVersion(version);
-  if (result.has_link_state()) return;
+  if (has_link_state) return;
   // An older copy belongs to an earlier use of the link ID. A newer one overtook this grant.
   handle.file->links.remove_if([&](const LinkClaim& link) {
     return link.state.id == handle.open.link && link.state.version < version;
@@ -39,8 +40,13 @@ std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::
 Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   OpenGrant grant{.claim = &claims_.AddHandle(key)};
   HandleClaim& handle = *grant.claim;
+  handle.needs_versions = request.needs_versions;
   handle.open.mode = request.mode;
   handle.open.state = request.is_replacing ? OpenState::kReplacing : OpenState::kOpen;
+  if (const auto version = delegate_.TryOpen(handle, request.name)) {
+    StoreOpen(handle, locking::LinkId{ToInteger(request.name)}, /*has_link_state=*/false, *version);
+    co_return grant;
+  }
 
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_open());
@@ -52,8 +58,9 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
         verifier_.RemovePendingRequest(handle.open.id);
         blocker = DecodeBlocker(result);
         if (Status{result.status()} != Status::kSuccess) return;
-        grant.version = router_.GetVersion(result);
-        StoreOpen(*grant.claim, result, grant.version);
+        const Version version = router_.GetVersion(result);
+        if (handle.needs_versions) grant.version = version;
+        StoreOpen(handle, locking::LinkId{result.link()}, result.has_link_state(), version);
         links_.StartPropagation(*grant.claim, result);
       });
   if (status != Status::kSuccess) {
@@ -80,6 +87,7 @@ Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
 
 Task<> LockService::ReduceAccess(HandleClaim& handle, Access access) {
   handle.open.mode.access = access;
+  if (delegate_.HasGrant(handle.open.id)) co_return;
   wire::Operation operation;
   operation.mutable_reduce_access()->set_id(ToInteger(handle.open.id));
   operation.mutable_reduce_access()->set_access(ToInteger(access));
@@ -90,7 +98,13 @@ Task<Status> LockService::Close(HandleClaim& handle,
                                 Function<Task<Status>(const locking::LinkState&)> unlink) {
   const RecordKey key = handle.file->key;
   const auto id = ToInteger(handle.open.id);
-  ranges_.ReleaseAll(handle);
+  if (ranges_.ReleaseAll(handle) && delegate_.HasGrant(handle.open.id)) {
+    std::ignore = co_await ProbeOpen(key, {});  // Its answer follows those of the releases.
+  }
+  if (delegate_.TryClose(handle.open.id)) {
+    claims_.RemoveHandle(handle);
+    co_return Status::kSuccess;
+  }
   // The claim no longer conflicts with anything, but still carries the link state: if the other
   // handles are lost with their nodes, the repeated close gets the duty to unlink.
   handle.open.mode = {};
@@ -135,8 +149,9 @@ Task<Result<Version>> LockService::Lock(HandleClaim& handle,
 Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range) {
   const auto entry = FindLock(handle, range);
   if (!entry) co_return Status::kRangeNotLocked;
-  co_return co_await router_.Execute(handle.file->key,
-                                     RangeRequests::PrepareRelease(handle, *entry));
+  std::optional<wire::Operation> release = ranges_.PrepareRelease(handle, *entry);
+  if (!release) co_return Status::kSuccess;
+  co_return co_await router_.Execute(handle.file->key, *std::move(release));
 }
 
 Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,
@@ -147,14 +162,14 @@ Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,
       co_return Fail(Status::kFileLockConflict);
     if (handle.ranges->HasCoveringLock(reservation.range)) co_return ScopedLock();
   }
-  // Only a handle with read or write access can lock.
-  if (!HasAny(handle.open.mode.share, Access::kRead | Access::kWrite)) co_return ScopedLock();
+  if (!HasAny(handle.open.mode.share, locking::kDataAccess)) co_return ScopedLock();
 
   const auto grant = co_await ranges_.Acquire(handle, {&reservation, 1}, nullptr);
   if (!grant) co_return Fail(grant.error());
   co_return ScopedLock([this, &handle, id = grant->id, reservation] {
-    router_.Submit(handle.file->key,
-                   RangeRequests::PrepareRelease(handle, {id, handle.open.id, reservation}));
+    if (auto release = ranges_.PrepareRelease(handle, {id, handle.open.id, reservation})) {
+      router_.Submit(handle.file->key, *std::move(release));
+    }
   });
 }
 

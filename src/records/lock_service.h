@@ -23,6 +23,7 @@ namespace godwit::records {
 struct HandleClaim;
 
 class ClaimTable;
+class Delegate;
 class LinkPropagator;
 class RangeRequests;
 class RefusalVerifier;
@@ -34,6 +35,9 @@ struct OpenRequest {
   // For the target of a replacing rename: fails with kAccessDenied if the file has any handle,
   // even an attribute-only one. While it is held, other opens fail with kRetry.
   bool is_replacing = false;
+  // The open and the handle's locks return their versions instead of zero. Only the data master
+  // assigns those, so such grants are never delegated.
+  bool needs_versions = false;
 };
 
 struct OpenGrant {
@@ -60,13 +64,18 @@ class [[nodiscard]] ScopedLock {
 };
 
 // The cluster-wide lock table, as the sessions of one node use it. Operations are linearizable,
-// and those on one key take effect in call order. During a recovery they wait. The service does
+// and those of one handle take effect in call order. During a recovery they wait. The service does
 // not check the lease: the caller does, before it answers a client.
 class LockService {
  public:
-  LockService(Router& router, ClaimTable& claims, RangeRequests& ranges, LinkPropagator& links,
-              RefusalVerifier& verifier)
-      : router_(router), claims_(claims), ranges_(ranges), links_(links), verifier_(verifier) {}
+  LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
+              LinkPropagator& links, RefusalVerifier& verifier)
+      : router_(router),
+        delegate_(delegate),
+        claims_(claims),
+        ranges_(ranges),
+        links_(links),
+        verifier_(verifier) {}
 
   // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing describes.
   Task<Result<OpenGrant>> Open(RecordKey key, OpenRequest request);
@@ -80,7 +89,7 @@ class LockService {
   // Ends the handle's pending lock requests with kRangeNotLocked, and releases its locks and share
   // mode. If it was the last handle of a delete-pending link, awaits `unlink`, during which opens
   // of the link still fail, and returns its status.
-  // Requires: the handle has no reservation, and no call in progress other than Lock and Unlock.
+  // Requires: the handle has no reservation, and no call in progress other than Lock.
   Task<Status> Close(HandleClaim& handle, Function<Task<Status>(const locking::LinkState&)> unlink);
 
   // Acquires all of `locks` or none. Without `wait`, a conflict fails with kLockNotGranted. With
@@ -136,6 +145,7 @@ class LockService {
   ScopedLock ReleaseOnExit(HandleClaim& name_handle);
 
   Router& router_;
+  Delegate& delegate_;
   ClaimTable& claims_;
   RangeRequests& ranges_;
   LinkPropagator& links_;

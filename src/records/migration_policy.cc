@@ -16,21 +16,33 @@ bool IsAcquiring(const wire::BatchRequest& request) {
   });
 }
 
+bool HasOtherUser(const Record& record, NodeId node) {
+  return HasOtherOpener(record, node) ||
+         (record.delegations && record.delegations->scopes.HasOtherHolder(node));
+}
+
+// Returns what a migration costs, in operations: a record is sent whole, and each of its
+// delegations is recalled, returned and granted again.
+std::size_t GetMigrationCost(const Record& record) {
+  return record.table.GetSize() +
+         (record.delegations ? 3 * record.delegations->scopes.GetSize() : 0);
+}
+
 }  // namespace
 
 bool MigrationPolicy::ShouldMigrate(Record& record, const wire::BatchRequest& request) {
   if (options_.migration_mode != MigrationMode::kAdaptive) return true;
   const auto requester = static_cast<NodeId>(request.requester());
-  if (!HasOtherOpener(record, requester)) return IsAcquiring(request);
+  if (!HasOtherUser(record, requester)) return IsAcquiring(request);
 
   if (!record.usage) {
     record.usage = std::make_unique<RecordUsage>();
     environment_.counters.Increment("records.pinned");
   }
   RecordUsage& usage = *record.usage;
+  if (usage.next_data_master == requester) return true;
   UpdateDominance(usage, requester, request.operations_size());
-  // A larger record costs more to send, so it takes more evidence.
-  if (std::cmp_greater(usage.dominance, options_.dominance_threshold + record.table.GetSize())) {
+  if (std::cmp_greater(usage.dominance, options_.dominance_threshold + GetMigrationCost(record))) {
     environment_.counters.Increment("records.migrated_to_dominant_node");
     return true;
   }
@@ -55,7 +67,7 @@ void MigrationPolicy::UpdateDominance(RecordUsage& usage, NodeId node, int opera
 }
 
 // The record's own load does not count as imbalance; otherwise a single hot record would circulate.
-bool MigrationPolicy::TryShedLoad(const RecordUsage& usage, NodeId requester) {
+bool MigrationPolicy::TryShedLoad(RecordUsage& usage, NodeId requester) {
   const std::uint32_t record_load = usage.load.GetLoad();
   std::uint32_t& requester_load = peer_loads_[ToInteger(requester)];
   const std::uint32_t tolerance = options_.load_imbalance_threshold + requester_load / 2;
@@ -63,7 +75,7 @@ bool MigrationPolicy::TryShedLoad(const RecordUsage& usage, NodeId requester) {
       load_.GetLoad() - record_load < requester_load + record_load / 2 + tolerance) {
     return false;
   }
-  load_.Subtract(usage.load);
+  load_.Subtract(std::exchange(usage.load, {}));
   requester_load += record_load;
   environment_.counters.Increment("records.migrated_for_balance");
   return true;

@@ -28,7 +28,7 @@ class MigrationPolicy {
 
  private:
   static void UpdateDominance(RecordUsage& usage, NodeId node, int operation_count);
-  bool TryShedLoad(const RecordUsage& usage, NodeId requester);
+  bool TryShedLoad(RecordUsage& usage, NodeId requester);
 
   Environment environment_;
   Options options_;

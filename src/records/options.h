@@ -30,6 +30,15 @@ struct Options {
   std::uint32_t dominance_threshold = 32;
   // A node sheds pinned records while its load exceeds a requester's by more than this.
   std::uint32_t load_imbalance_threshold = 200;
+  // Whether a pinned record lets other nodes grant opens and ranges. See DelegationPolicy.
+  bool has_delegations = true;
+  std::int32_t delegation_threshold = 8;
+  std::int32_t recall_penalty = 64;
+  // A lock is delegated to a node that has released it this many times in a row.
+  std::uint32_t lock_streak_length = 3;
+  std::size_t lock_streak_capacity = 32768;
+  // A node returns a delegation that it has not used for one to two times this long.
+  Duration delegation_idle_time = 5s;
   // Recently used records that a data master keeps even if empty, so that a reopen is local.
   std::size_t recent_record_capacity = 8192;
   std::size_t location_cache_capacity = 65536;

@@ -40,12 +40,16 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
                                                           LockWait* wait) {
   const bool is_blocking = wait != nullptr;
   if (is_blocking && wait->is_cancelled_) co_return Fail(Status::kCancelled);
+  const EntryId id = claims_.AllocateIds(locks.size());
+  if (const locking::RangeEntry entry{id, handle.open.id, locks.front()};
+      locks.size() == 1 && delegate_.TryAcquire(handle, entry)) {
+    handle.AddRange(entry);
+    if (is_blocking) wait->outcome_ = Version{};
+    co_return Grant{id};
+  }
   Scheduler& scheduler = environment_.scheduler;
   Request request{.handle = handle,
-                  .ranges = {claims_.AllocateIds(locks.size()),
-                             handle.open.id,
-                             {locks.begin(), locks.end()},
-                             is_blocking},
+                  .ranges = {id, handle.open.id, {locks.begin(), locks.end()}, is_blocking},
                   .wait = wait,
                   .completion = WaitQueue(scheduler),
                   .timeout = Timer(scheduler)};
@@ -79,13 +83,14 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   co_return *request.result;
 }
 
-wire::Operation RangeRequests::PrepareRelease(HandleClaim& handle,
-                                              const locking::RangeEntry& entry) {
+std::optional<wire::Operation> RangeRequests::PrepareRelease(HandleClaim& handle,
+                                                             const locking::RangeEntry& entry) {
   handle.RemoveRange(entry);
+  if (delegate_.TryRelease(entry)) return std::nullopt;
   return MakeRelease(entry);
 }
 
-void RangeRequests::ReleaseAll(HandleClaim& handle) {
+bool RangeRequests::ReleaseAll(HandleClaim& handle) {
   std::vector<locking::RangeEntry> entries;
   auto next = handle.pending_request_count > 0 ? requests_.begin() : requests_.end();
   while (handle.pending_request_count > 0) {
@@ -98,8 +103,10 @@ void RangeRequests::ReleaseAll(HandleClaim& handle) {
     Complete(request, Fail(Status::kRangeNotLocked));
   }
   if (const auto ranges = std::move(handle.ranges)) ranges->AppendEntries(entries);
+  std::erase_if(entries, [this](const auto& entry) { return delegate_.TryRelease(entry); });
   for (const locking::RangeEntry& entry : entries)
     router_.Submit(handle.file->key, MakeRelease(entry));
+  return !entries.empty();
 }
 
 void RangeRequests::HandleResolution(locking::Resolution resolution, Version version) {
@@ -113,7 +120,7 @@ void RangeRequests::HandleResolution(locking::Resolution resolution, Version ver
     request->handle.AddRange(request->ranges.GetEntry(index));
   }
   request->handle.file->ObserveVersion(version);
-  Complete(*request, Grant{resolution.id, version});
+  Complete(*request, Grant{resolution.id, request->handle.needs_versions ? version : Version{}});
 }
 
 std::vector<WaiterClaim> RangeRequests::ListWaiters() const {

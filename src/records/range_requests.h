@@ -9,6 +9,7 @@
 #include "effects/wait_queue.h"
 #include "records/claim_table.h"
 #include "records/cluster_clock.h"
+#include "records/delegate.h"
 #include "records/lock_wait.h"
 #include "records/refusal_verifier.h"
 #include "records/router.h"
@@ -25,10 +26,11 @@ struct WaiterClaim {
 // a grant and a timeout or cancel, so a request has exactly one outcome.
 class RangeRequests {
  public:
-  RangeRequests(Environment environment, Router& router, ClaimTable& claims,
+  RangeRequests(Environment environment, Router& router, Delegate& delegate, ClaimTable& claims,
                 RefusalVerifier& verifier, const ClusterClock& clock)
       : environment_(environment),
         router_(router),
+        delegate_(delegate),
         claims_(claims),
         verifier_(verifier),
         clock_(clock),
@@ -43,11 +45,13 @@ class RangeRequests {
   Task<Result<Grant>> Acquire(HandleClaim& handle, std::span<const locking::RangeLock> locks,
                               LockWait* wait);
 
-  // Removes the claim, and returns the operation that releases it.
-  static wire::Operation PrepareRelease(HandleClaim& handle, const locking::RangeEntry& entry);
+  // Removes the claim, and returns the operation that releases it, unless it was delegated.
+  std::optional<wire::Operation> PrepareRelease(HandleClaim& handle,
+                                                const locking::RangeEntry& entry);
 
-  // Ends the handle's requests with kRangeNotLocked, then releases its ranges.
-  void ReleaseAll(HandleClaim& handle);
+  // Ends the handle's requests with kRangeNotLocked, then releases its ranges. Returns true if that
+  // submitted an operation.
+  bool ReleaseAll(HandleClaim& handle);
 
   void HandleResolution(locking::Resolution resolution, Version version);
 
@@ -95,6 +99,7 @@ class RangeRequests {
 
   Environment environment_;
   Router& router_;
+  Delegate& delegate_;
   ClaimTable& claims_;
   RefusalVerifier& verifier_;
   const ClusterClock& clock_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "locking/lock_table.h"
 #include "records/codec.h"
@@ -11,11 +12,18 @@
 
 namespace godwit::records {
 
-// The recent traffic of a pinned record. See MigrationPolicy.
+struct RecordDelegations {
+  locking::DelegationSet scopes;
+  boost::unordered_flat_set<locking::EntryId> recalled_ids;
+};
+
+// The recent traffic of a pinned record. See MigrationPolicy and DelegationPolicy.
 struct RecordUsage {
   NodeId dominant_node{};
   std::int64_t dominance = 0;
   LoadMeter load;
+  std::optional<NodeId> next_data_master;  // Gets the record once its delegations are returned.
+  std::int32_t delegation_credit = 0;
   boost::container::flat_map<NodeId, std::uint32_t> last_batch_ids;  // Executed here, by requester.
 };
 
@@ -23,9 +31,11 @@ struct RecordUsage {
 struct Record {
   locking::LockTable table;
   SequenceNumber sequence_number{};
-  std::unique_ptr<RecordUsage> usage;  // Null until the record is pinned.
-  bool is_recent = false;              // Awaits a visit by RecordStore::Vacuum.
+  std::unique_ptr<RecordUsage> usage;              // Null until the record is pinned.
+  std::unique_ptr<RecordDelegations> delegations;  // Null while there are none.
+  bool is_recent = false;                          // Awaits a visit by RecordStore::Vacuum.
 
+  bool HasRecalls() const { return delegations && !delegations->recalled_ids.empty(); }
   void IncrementSequenceNumber() {
     sequence_number = SequenceNumber{ToInteger(sequence_number) + 1};
   }

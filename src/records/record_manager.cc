@@ -12,12 +12,13 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       outbox_(environment.scheduler, std::bind_front(&RecordManager::SendMessage, this)),
       policy_(environment, options),
       claims_(environment.self.id),
+      delegate_(environment, options, outbox_),
       router_(environment, options, claims_, outbox_, policy_,
               std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
       verifier_(environment, claims_, outbox_),
-      ranges_(environment, router_, claims_, verifier_, clock_),
+      ranges_(environment, router_, delegate_, claims_, verifier_, clock_),
       links_(environment, claims_, outbox_),
-      lock_service_(router_, claims_, ranges_, links_, verifier_) {}
+      lock_service_(router_, delegate_, claims_, ranges_, links_, verifier_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   // The generation is never a later one: no member thaws before all have frozen.
@@ -34,12 +35,14 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
   policy_.SetPeerLoad(sender, message.load());
   verifier_.HandleMessage(sender, message);
   links_.HandleMessage(sender, message);
+  delegate_.HandleMessage(sender, message);
   router_.HandleMessage(sender, message);
 }
 
 void RecordManager::Freeze(Generation generation, std::span<const Member> members) {
   held_messages_.clear();
   outbox_.Clear();
+  delegate_.HandleFreeze();
   router_.Freeze(generation, members);
   verifier_.HandleFreeze();  // First, because a request that the freeze ends confirms nothing.
   ranges_.HandleFreeze();

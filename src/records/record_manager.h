@@ -8,6 +8,7 @@
 #include "effects/transport.h"
 #include "records/claim_table.h"
 #include "records/cluster_clock.h"
+#include "records/delegate.h"
 #include "records/link_propagator.h"
 #include "records/lock_service.h"
 #include "records/options.h"
@@ -49,6 +50,7 @@ class RecordManager {
   Outbox outbox_;
   MigrationPolicy policy_;
   ClaimTable claims_;
+  Delegate delegate_;
   Router router_;
   RefusalVerifier verifier_;
   RangeRequests ranges_;

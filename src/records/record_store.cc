@@ -52,6 +52,7 @@ std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
     if (entry == records_.end() || !entry->second) continue;
     auto& [key, record] = *entry;
     record->is_recent = false;
+    if (record->delegations) continue;
     if (record->table.GetSize() == 0) {
       removed.emplace_back(key, record->sequence_number);
       records_.erase(entry);

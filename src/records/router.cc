@@ -20,7 +20,7 @@ Router::Router(Environment environment, const Options& options, const ClaimTable
 void Router::Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler) {
   PendingOperation pending{std::move(operation), std::move(handler)};
   if (Record* record = is_frozen_ ? nullptr : GetStore().Find(key)) {
-    ExecuteLocally(*record, pending);
+    ExecuteLocally(key, *record, pending);
     return;
   }
   OperationQueue& queue = queues_[key];
@@ -54,6 +54,7 @@ void Router::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   }
   for (const wire::BatchRejection& rejection : message.rejections()) HandleRejection(rejection);
   data_master_.HandleResolutions(message);
+  for (const wire::DelegationReturn& entry : message.returns()) HandleReturn(entry);
   for (const wire::BatchRequest& request : message.requests()) HandleRequest(request);
 }
 
@@ -62,6 +63,13 @@ void Router::Freeze(Generation generation, std::span<const Member> members) {
   locator_.SetMembers(members);
   data_master_.StartGeneration(generation);
   unsent_keys_.clear();
+  for (auto& [key, items] : std::exchange(deferred_work_, {})) {
+    for (DeferredWork& work : items) {
+      if (auto* pending = std::get_if<PendingOperation>(&work)) {
+        queues_[key].operations.push_back(std::move(*pending));
+      }
+    }
+  }
   boost::unordered::erase_if(queues_, [](auto& entry) {
     OperationQueue& queue = entry.second;
     queue.batches.clear();
@@ -168,14 +176,33 @@ void Router::HandleRecord(const wire::BatchReply& reply) {
   locator_.GetCache().Erase(key);
 
   Record& record = data_master_.ImportRecord(key, reply);
-  for (PendingOperation& pending : queue.operations) ExecuteLocally(record, pending);
+  for (PendingOperation& pending : queue.operations) ExecuteLocally(key, record, pending);
   for (const wire::BatchRequest& request : queue.early_requests) HandleRequest(request);
 }
 
-void Router::ExecuteLocally(Record& record, PendingOperation& pending) {
-  const wire::OperationResult result =
-      data_master_.ExecuteLocalOperation(record, pending.operation);
-  if (pending.handler) pending.handler(result);
+void Router::HandleReturn(const wire::DelegationReturn& message) {
+  const RecordKey key = Decode(message.key());
+  Record& record = *GetStore().Find(key);
+  Delegator::HandleReturn(record, message);
+  if (record.HasRecalls()) return;
+  auto deferred = deferred_work_.extract(key);
+  if (!deferred) return;
+  for (DeferredWork& work : deferred.mapped()) {
+    if (auto* pending = std::get_if<PendingOperation>(&work)) {
+      Submit(key, std::move(pending->operation), std::move(pending->handler));
+    } else {
+      HandleRequest(std::get<wire::BatchRequest>(work));
+    }
+  }
+}
+
+void Router::ExecuteLocally(const RecordKey& key, Record& record, PendingOperation& pending) {
+  const auto result = data_master_.TryLocalOperation(key, record, pending.operation);
+  if (!result) {
+    deferred_work_[key].emplace_back(std::move(pending));
+  } else if (pending.handler) {
+    pending.handler(*result);
+  }
 }
 
 void Router::HandleRequest(const wire::BatchRequest& request) {
@@ -190,7 +217,9 @@ void Router::HandleRequest(const wire::BatchRequest& request) {
     return;
   }
   if (record != nullptr) {
-    data_master_.ServeRequest(key, *record, request);
+    if (!data_master_.TryServeRequest(key, *record, request)) {
+      deferred_work_[key].emplace_back(request);
+    }
     return;
   }
   const auto queue = request.transfer_batch_id() == 0 ? queues_.end() : queues_.find(key);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -75,12 +77,15 @@ class Router {
     std::vector<wire::BatchRequest> early_requests;  // Arrived before the record that they follow.
   };
 
+  using DeferredWork = std::variant<PendingOperation, wire::BatchRequest>;
+
   void ScheduleBatch(const RecordKey& key);
   void SendBatch(const RecordKey& key);
   void HandleResults(NodeId data_master, const wire::BatchReply& reply);
   void HandleRejection(const wire::BatchRejection& rejection);
   void HandleRecord(const wire::BatchReply& reply);
-  void ExecuteLocally(Record& record, PendingOperation& pending);
+  void HandleReturn(const wire::DelegationReturn& message);
+  void ExecuteLocally(const RecordKey& key, Record& record, PendingOperation& pending);
   void HandleRequest(const wire::BatchRequest& request);
   void RouteRequest(const RecordKey& key, const wire::BatchRequest& request);
 
@@ -94,6 +99,7 @@ class Router {
   // While the router is thawed, no key is in both the store and `queues_`.
   boost::unordered_flat_map<RecordKey, OperationQueue> queues_;
   std::vector<RecordKey> unsent_keys_;
+  std::map<RecordKey, std::vector<DeferredWork>> deferred_work_;  // Of the records with recalls.
   std::uint32_t last_batch_id_ = 0;
 };
 

@@ -12,6 +12,9 @@ MUTATIONS = {
     "waiter_order": [
         "LATE_WAITER_HELD_UNTIL_THAW", "UNCONFIRMED_TICKET", "LOCAL_THAWED_GENERATION",
         "NO_THAW_ON_REJECTION", "NO_THAW_ON_HELD_MESSAGE"],
+    "delegation": [
+        "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
+        "DELEGATION_SURVIVES_FREEZE"],
     "fencing": [
         "NO_LEASE_WAIT", "TIME_NOTED_AFTER_TAIL_READ", "COUNTER_ADVANCED_AFTER_TAIL_READ",
         "COUNTER_READ_BEFORE_EVICTION", "NO_KILL_TIMER", "POSTPONED_WITH_WRITE_IN_FLIGHT",
@@ -33,6 +36,7 @@ def run_verifier(directory, model, definitions):
     ("records", ["LOCK_COUNT=3", "RECOVERY_COUNT=1"]),
     ("records", ["LOCK_COUNT=2", "RECOVERY_COUNT=2"]),
     ("waiter_order", []),
+    ("delegation", []),
     ("fencing", []),
 ])
 def test_model_has_no_violation(tmp_path, model, definitions):

@@ -38,7 +38,8 @@ Task<Result<client::File, Error>> OpenLockFile(client::Session& session,
   // Delete access is denied: if the file were replaced, another client could lock the new one.
   client::OpenOptions options{.share_access = proto::SHARE_ACCESS_READ | proto::SHARE_ACCESS_WRITE,
                               .disposition = proto::OpenRequest::OPEN_IF,
-                              .kind = proto::OpenRequest::REGULAR_FILE};
+                              .kind = proto::OpenRequest::REGULAR_FILE,
+                              .fencing_tokens = true};
   if (!arguments.is_shared) options.access |= proto::ACCESS_RIGHT_WRITE_DATA;
   co_return co_await remote.GetShare(session).Open(remote.path, options);
 }
@@ -50,9 +51,10 @@ CommandTask RunUnderLock(Context& context, const LockArguments& arguments) {
   if (!options) co_return Fail(options.error());
   const auto file = co_await OpenLockFile(context.session, arguments);
   if (!file) co_return FailOperation("open", arguments.path, file.error());
-  const auto token = co_await file->Lock(std::move(*options));
-  if (!token) co_return FailOperation("lock", arguments.path, token.error());
-  const std::string token_text = fmt::format("{}:{}", token->generation, token->sequence_number);
+  const auto grant = co_await file->Lock(std::move(*options));
+  if (!grant) co_return FailOperation("lock", arguments.path, grant.error());
+  const Version token = grant->value();
+  const std::string token_text = fmt::format("{}:{}", token.generation, token.sequence_number);
   setenv("GODWIT_FENCING_TOKEN", token_text.c_str(), 1);
 
   const auto exit_code = co_await GuardedProcess(*file).RunCommand(arguments.command);

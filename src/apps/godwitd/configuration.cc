@@ -151,6 +151,9 @@ void ReadRecords(const Setting& table, records::Options& options) {
   if (const Setting depth = table["pipeline_depth"]; depth.IsPresent()) {
     options.pipeline_depth = depth.GetInteger(1, 64);
   }
+  if (const Setting delegations = table["delegations"]; delegations.IsPresent()) {
+    options.has_delegations = delegations.GetBoolean();
+  }
 }
 
 void ReadRecovery(const Setting& table, recovery::Options& options) {

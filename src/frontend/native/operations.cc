@@ -58,7 +58,10 @@ void EncodeFileInfo(const files::FileInfo& info, proto::FileInfo& message) {
   message.set_change_time(info.change_time.time_since_epoch().count());
 }
 
-void EncodeFencingToken(Version version, proto::FencingToken& message) {
+template <typename Response>
+void EncodeFencingToken(Version version, Response& response) {
+  if (version == Version{}) return;
+  proto::FencingToken& message = *response.mutable_fencing_token();
   message.set_generation(ToInteger(version.generation));
   message.set_sequence_number(ToInteger(version.sequence_number));
 }
@@ -80,13 +83,14 @@ Task<Status> OpenFile(Session& session, Exchange& exchange) {
                              .disposition = kDispositions[disposition],
                              .kind = kKinds[kind],
                              .is_delete_on_close = request.delete_on_close(),
-                             .is_write_through = request.write_through()});
+                             .is_write_through = request.write_through(),
+                             .needs_versions = request.fencing_tokens()});
   if (!opened) co_return opened.error();
   proto::OpenResponse& response = *exchange.GetResponse().mutable_open();
   response.set_handle_id(ToInteger(opened->handle_id));
   response.set_action(kActions[ToInteger(opened->action)]);
   EncodeFileInfo(opened->info, *response.mutable_info());
-  EncodeFencingToken(opened->version, *response.mutable_fencing_token());
+  EncodeFencingToken(opened->version, response);
   co_return Status::kSuccess;
 }
 
@@ -137,7 +141,7 @@ Task<Status> LockRanges(Session& session, Exchange& exchange) {
                                                     {elements.data(), elements.size()},
                                                     GetWaitOptions(session, request));
   if (!version) co_return version.error();
-  EncodeFencingToken(*version, *exchange.GetResponse().mutable_lock()->mutable_fencing_token());
+  EncodeFencingToken(*version, *exchange.GetResponse().mutable_lock());
   co_return Status::kSuccess;
 }
 

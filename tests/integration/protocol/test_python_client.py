@@ -65,7 +65,8 @@ def test_close_releases_handles_before_it_returns(cluster, path, is_file_open):
 
 
 def test_other_thread_uses_session_during_lock_wait(session, path):
-    holder, waiter = (session.open("data", path, "rw", "rw", "open_if") for _ in range(2))
+    holder, waiter = (
+        session.open("data", path, "rw", "rw", "open_if", fencing_tokens=True) for _ in range(2))
     first_token = holder.lock(0, 1)
     timer = threading.Timer(0.2, lambda: (holder.write(1, bytes(8 * MIB)), holder.unlock(0, 1)))
     timer.start()

@@ -100,10 +100,10 @@ def test_short_pause_loses_nothing(fresh_cluster, connect):
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
 def test_node_failure_loses_handles_but_not_session_object(fresh_cluster, connect, fault):
     client = connect(fresh_cluster, 1)
-    lost_handle = client.open("data", "file", "rw", "", "create")
+    lost_handle = client.open("data", "file", "rw", "", "create", fencing_tokens=True)
     getattr(fresh_cluster, fault)(1)
 
-    with client.open("data", "file", "rw", "") as new_handle:
+    with client.open("data", "file", "rw", "", fencing_tokens=True) as new_handle:
         assert client.node_id != 1
         assert new_handle.id == lost_handle.id
         assert new_handle.fencing_token > lost_handle.fencing_token

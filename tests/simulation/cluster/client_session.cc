@@ -41,8 +41,11 @@ bool IsPossibleStatus(Request::BodyCase type, Status status) {
   }
 }
 
-Version DecodeToken(const proto::FencingToken& token) {
-  return {Generation{token.generation()}, SequenceNumber{token.sequence_number()}};
+template <typename Response>
+std::optional<Version> DecodeToken(const Response& response) {
+  if (!response.has_fencing_token()) return std::nullopt;
+  const proto::FencingToken& token = response.fencing_token();
+  return Version{Generation{token.generation()}, SequenceNumber{token.sequence_number()}};
 }
 
 Status GetStatus(const proto::Response& response) { return Status{response.status()}; }
@@ -94,6 +97,8 @@ Task<Result<ClientHandle>> ClientSession::Open(OpenArguments arguments) {
   body.set_share_access(arguments.share);
   body.set_disposition(arguments.disposition);
   body.set_delete_on_close(arguments.delete_on_close);
+  body.set_fencing_tokens(
+      simulation_.GetRandom().DrawBool(cluster_.GetScenario().fencing_token_probability));
   Acquisition& open = history_.emplace_back(Acquisition{.type = Type::kOpen,
                                                         .session = &connection_.GetHistory(),
                                                         .file_id = arguments.file_id,
@@ -104,7 +109,7 @@ Task<Result<ClientHandle>> ClientSession::Open(OpenArguments arguments) {
   if (GetStatus(response) != kSuccess) co_return Fail(GetStatus(response));
   open.file_id = response.open().info().file_id();
   open.handle_id = response.open().handle_id();
-  open.fencing_token = DecodeToken(response.open().fencing_token());
+  open.fencing_token = DecodeToken(response.open());
   co_return ClientHandle{.open = &open};
 }
 
@@ -144,7 +149,10 @@ Task<Status> ClientSession::Lock(ClientHandle& handle, LockArguments arguments) 
   const proto::Response response = co_await Call(std::move(request), &lock);
   const Status status = GetStatus(response);
   if (status == kSuccess) {
-    lock.fencing_token = DecodeToken(response.lock().fencing_token());
+    lock.fencing_token = DecodeToken(response.lock());
+    if (lock.fencing_token.has_value() != handle.open->fencing_token.has_value()) {
+      cluster_.ReportViolation("only one of a lock and its open has a fencing token");
+    }
   } else {
     std::erase(handle.locks, &lock);
   }

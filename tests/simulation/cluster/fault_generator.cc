@@ -18,6 +18,8 @@ constexpr std::array kRecoveryTriggers = {
 constexpr std::array kRequestTriggers = {"records.migrated",
                                          "records.vacuumed",
                                          "records.pinned",
+                                         "records.delegated_grants",
+                                         "records.recalls",
                                          "records.forwarded_operations",
                                          "records.link_notices",
                                          "files.creations",

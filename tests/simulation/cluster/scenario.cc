@@ -28,8 +28,13 @@ node::Options DrawNodeOptions(Random& random) {
   }
 
   using enum records::MigrationMode;
-  options.records.migration_mode = random.DrawOneOf({kAlways, kSticky, kAdaptive, kAdaptive});
+  options.records.migration_mode =
+      random.DrawOneOf({kAlways, kSticky, kAdaptive, kAdaptive, kAdaptive});
   options.records.pindown_time = random.DrawOneOf({1ms, 50ms});
+  options.records.has_delegations = random.DrawBool(0.8);
+  options.records.recall_penalty = random.DrawOneOf({0, 0, 2, 64});
+  options.records.lock_streak_length = random.DrawOneOf({1, 1, 3});
+  options.records.delegation_idle_time = random.DrawOneOf({20ms, 500ms, 5000ms});
   using enum recovery::SelectionMode;
   options.recovery.selection_mode = random.DrawOneOf({kCentralized, kDistributed});
   options.persistent.max_compaction_interval = random.DrawOneOf({1, 50'000, 1'000'000});
@@ -40,6 +45,8 @@ node::Options DrawNodeOptions(Random& random) {
   };
   shrink_limit(options.records.dominance_threshold);
   shrink_limit(options.records.pipeline_depth);
+  shrink_limit(options.records.delegation_threshold);
+  shrink_limit(options.records.lock_streak_capacity);
   shrink_limit(options.records.load_imbalance_threshold);
   shrink_limit(options.records.recent_record_capacity);
   shrink_limit(options.records.location_cache_capacity);
@@ -59,6 +66,7 @@ Scenario DrawScenario(Random& random) {
     scenario.has_kill_timer = random.DrawBool(0.4);
     scenario.is_fence_agent_inert = !scenario.has_kill_timer && random.DrawBool(0.5);
   }
+  scenario.fencing_token_probability = random.DrawOneOf({0.0, 0.5, 1.0});
   scenario.has_birth_times = random.DrawBool(0.7);
   scenario.max_network_latency = random.DrawOneOf<Duration>({200us, 2ms, 20ms});
   scenario.max_storage_latency = random.DrawOneOf<Duration>({20us, 500us, 3ms});

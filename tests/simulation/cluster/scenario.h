@@ -26,6 +26,7 @@ struct Scenario {
   // The agent reports success and leaves the node running, which then must grant nothing and
   // start no write. No fault then delays a write that has passed its lease check.
   bool is_fence_agent_inert = false;
+  double fencing_token_probability = 1;  // That a handle asks for tokens.
   bool has_birth_times = true;
   Duration max_network_latency{};
   Duration max_storage_latency{};

@@ -98,7 +98,7 @@ TEST_F(MigrationTest, RequestThatRacesWithVacuumGetsAHigherVersion) {
   const Handle handle = Open(0);
   HoldLink(0, kLocationMaster);
   Close(handle);
-  Future open(GetRecords(1).GetLockService().Open(key, {kDenyAll}));
+  Future open(GetRecords(1).GetLockService().Open(key, {.mode = kDenyAll, .needs_versions = true}));
   RunUntilIdle();
   ReleaseLink(0, kLocationMaster);
   RunUntilIdle();

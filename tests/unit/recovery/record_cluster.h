@@ -75,6 +75,7 @@ class RecordCluster : public testing::Test {
 
   simulation::Simulation simulation;
   records::RecordKey key;
+  bool needs_versions = true;  // For the next Open.
   int record_message_count = 0;
   int unlink_count = 0;
   int view_request_count = 0;

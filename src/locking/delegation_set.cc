@@ -1,0 +1,98 @@
+#include "locking/delegation_set.h"
+
+#include <algorithm>
+
+#include "locking/range_set.h"
+
+namespace godwit::locking {
+
+using enum RangeMode;
+
+void DelegationSet::Insert(EntryId id, NodeId holder, const DelegationScope& scope) {
+  if (const auto* lock = std::get_if<RangeLock>(&scope)) {
+    ranges_[id] = {holder, *lock};
+    range_indexes_[ToInteger(lock->mode)].Insert({lock->range, id, EntryId{ToInteger(holder)}});
+  } else {
+    opens_[id] = {holder, std::get<OpenScope>(scope)};
+  }
+}
+
+void DelegationSet::Erase(EntryId id) {
+  if (opens_.erase(id) > 0) return;
+  const RangeLock lock = ranges_.at(id).scope;
+  range_indexes_[ToInteger(lock.mode)].Erase(lock.range, id);
+  ranges_.erase(id);
+}
+
+NodeId DelegationSet::GetHolder(EntryId id) const {
+  const auto open = opens_.find(id);
+  return open != opens_.end() ? open->second.holder : ranges_.at(id).holder;
+}
+
+bool DelegationSet::HasOtherHolder(NodeId holder) const {
+  const auto is_other = [holder](const auto& entry) { return entry.second.holder != holder; };
+  return std::ranges::any_of(opens_, is_other) || std::ranges::any_of(ranges_, is_other);
+}
+
+std::optional<EntryId> DelegationSet::FindCovering(NodeId holder,
+                                                   const DelegationScope& requested) const {
+  const auto* lock = std::get_if<RangeLock>(&requested);
+  return lock != nullptr ? FindCoveringRange(holder, *lock)
+                         : FindCoveringOpen(holder, std::get<OpenScope>(requested));
+}
+
+void DelegationSet::AppendConflicts(ShareMode requested, std::vector<EntryId>& ids) const {
+  for (const auto& [id, delegation] : opens_) {
+    if (HasModeConflict(requested, delegation.scope.mode)) ids.push_back(id);
+  }
+}
+
+void DelegationSet::AppendConflicts(RangeLock requested, std::vector<EntryId>& ids) const {
+  for (const RangeMode mode : kRangeModes) {
+    if (!HasModeConflict(requested.mode, mode, /*is_same_owner=*/false)) continue;
+    range_indexes_[ToInteger(mode)].HasOverlapping(requested.range,
+                                                   [&](const RangeIndex::Entry& entry) {
+                                                     ids.push_back(entry.id);
+                                                     return false;
+                                                   });
+  }
+}
+
+void DelegationSet::AppendOpenDelegations(std::vector<EntryId>& ids) const {
+  for (const auto& [id, delegation] : opens_) ids.push_back(id);
+}
+
+void DelegationSet::AppendRangeDelegations(std::vector<EntryId>& ids) const {
+  for (const auto& [id, delegation] : ranges_) ids.push_back(id);
+}
+
+std::optional<EntryId> DelegationSet::FindCoveringOpen(NodeId holder,
+                                                       const OpenScope& requested) const {
+  for (const auto& [id, delegation] : opens_) {
+    const auto& [name, mode] = delegation.scope;
+    if (delegation.holder == holder && name == requested.name &&
+        HasAll(mode.access, requested.mode.access) &&
+        (requested.mode.access == Access::kNone || HasAll(requested.mode.share, mode.share))) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<EntryId> DelegationSet::FindCoveringRange(NodeId holder, RangeLock requested) const {
+  std::optional<EntryId> id;
+  const auto is_covering = [&](const RangeIndex::Entry& entry) {
+    if (entry.owner == EntryId{ToInteger(holder)} && entry.range.Contains(requested.range))
+      id = entry.id;
+    return id.has_value();
+  };
+  for (const RangeMode mode : kRangeModes) {
+    if ((mode == requested.mode || mode == kExclusive || requested.mode == kRead) &&
+        range_indexes_[ToInteger(mode)].HasOverlapping(requested.range, is_covering)) {
+      break;
+    }
+  }
+  return id;
+}
+
+}  // namespace godwit::locking

@@ -1,0 +1,166 @@
+#include "records/delegate.h"
+
+#include <algorithm>
+
+namespace godwit::records {
+namespace {
+
+using locking::EntryId;
+
+// Returns share messages if checks are this far apart, and are too few to delay requests.
+constexpr Duration kMinIdleCheckInterval = 20ms;
+
+}  // namespace
+
+Delegate::Delegate(Environment environment, const Options& options, Outbox& outbox)
+    : environment_(environment),
+      idle_time_(options.delegation_idle_time),
+      outbox_(outbox),
+      idle_timer_(environment.scheduler) {}
+
+void Delegate::HandleFreeze() {
+  files_.clear();
+  delegations_by_grant_.clear();
+  idle_checks_.clear();
+  idle_timer_.Cancel();
+}
+
+std::optional<Version> Delegate::TryOpen(const HandleClaim& handle, locking::NameHash name) {
+  if (handle.needs_versions || handle.open.state != locking::OpenState::kOpen) return std::nullopt;
+  Delegation* delegation =
+      FindCovering(handle.file->key, locking::OpenScope{name, handle.open.mode});
+  if (delegation == nullptr) return std::nullopt;
+  delegation->opens.emplace(handle.open.id, &handle);
+  AddGrant(*delegation, handle.open.id);
+  return delegation->version;
+}
+
+bool Delegate::TryAcquire(const HandleClaim& handle, const locking::RangeEntry& entry) {
+  if (handle.needs_versions && !IsReservation(entry.lock.mode)) return false;
+  // The handle's earlier requests take effect first. None of them can affect its reads.
+  if (handle.pending_request_count > 0 && entry.lock.mode != locking::RangeMode::kRead) {
+    return false;
+  }
+  Delegation* delegation = FindCovering(handle.file->key, entry.lock);
+  if (delegation == nullptr || delegation->ranges.HasLockConflict(entry.owner, entry.lock) ||
+      delegation->ranges.HasReservationConflict(entry.owner, entry.lock)) {
+    return false;
+  }
+  delegation->ranges.Insert(entry);
+  AddGrant(*delegation, entry.id);
+  return true;
+}
+
+bool Delegate::TryClose(EntryId id) {
+  Delegation* delegation = RemoveGrant(id);
+  return delegation != nullptr && delegation->opens.erase(id) > 0;
+}
+
+bool Delegate::TryRelease(const locking::RangeEntry& entry) {
+  Delegation* delegation = RemoveGrant(entry.id);
+  return delegation != nullptr && delegation->ranges.Erase(entry);
+}
+
+void Delegate::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
+  for (const wire::Delegation& delegation : message.delegations()) {
+    StoreDelegation(sender, Generation{message.generation()}, delegation);
+  }
+  for (const wire::Recall& recall : message.recalls()) {
+    const RecordKey key = Decode(recall.key());
+    if (FindDelegation(key, EntryId{recall.id()}) != nullptr) {
+      ReturnDelegation(key, EntryId{recall.id()});
+    } else {
+      environment_.counters.Increment("records.recall_crossed_return");
+    }
+  }
+}
+
+Delegate::File* Delegate::FindFile(const RecordKey& key) const {
+  const auto entry = files_.find(key);
+  return entry == files_.end() ? nullptr : entry->second.get();
+}
+
+Delegate::Delegation* Delegate::FindDelegation(const RecordKey& key, EntryId id) const {
+  File* file = FindFile(key);
+  if (file == nullptr) return nullptr;
+  const auto entry = file->delegations.find(id);
+  return entry == file->delegations.end() ? nullptr : &entry->second;
+}
+
+Delegate::Delegation* Delegate::FindCovering(const RecordKey& key,
+                                             const locking::DelegationScope& requested) const {
+  File* file = FindFile(key);
+  if (file == nullptr) return nullptr;
+  const auto id = file->scopes.FindCovering(environment_.self.id, requested);
+  return id ? &file->delegations.at(*id) : nullptr;
+}
+
+void Delegate::AddGrant(Delegation& delegation, EntryId id) {
+  delegations_by_grant_.emplace(id, &delegation);
+  delegation.is_used = true;
+  environment_.counters.Increment("records.delegated_grants");
+}
+
+Delegate::Delegation* Delegate::RemoveGrant(EntryId id) {
+  const auto entry = delegations_by_grant_.find(id);
+  if (entry == delegations_by_grant_.end()) return nullptr;
+  Delegation* delegation = entry->second;
+  delegations_by_grant_.erase(entry);
+  return delegation;
+}
+
+void Delegate::StoreDelegation(NodeId data_master, Generation generation,
+                               const wire::Delegation& message) {
+  const RecordKey key = Decode(message.key());
+  const EntryId id{message.sequence_number()};
+  std::unique_ptr<File>& file = files_[key];
+  if (!file) file = std::make_unique<File>(data_master);
+  file->scopes.Insert(id, environment_.self.id, Decode(message));
+  file->delegations[id].version = {generation, SequenceNumber{message.sequence_number()}};
+  ScheduleIdleCheck(key, id);
+  if (!idle_timer_.IsPending()) idle_timer_.Start(idle_time_, [this] { ReturnIdleDelegations(); });
+}
+
+void Delegate::ReturnDelegation(const RecordKey& key, EntryId id) {
+  File& file = *files_.at(key);
+  const auto delegation = file.delegations.extract(id);
+  locking::TableContents grants;
+  for (const auto& [open_id, handle] : delegation.mapped().opens) {
+    grants.opens.push_back(handle->open);
+    delegations_by_grant_.erase(open_id);
+  }
+  delegation.mapped().ranges.AppendEntries(grants.ranges);
+  for (const locking::RangeEntry& range : grants.ranges) delegations_by_grant_.erase(range.id);
+
+  wire::DelegationReturn& message = *outbox_.GetMessage(file.data_master).add_returns();
+  Encode(key, *message.mutable_key());
+  message.set_id(ToInteger(id));
+  Encode(grants, *message.mutable_grants());
+
+  file.scopes.Erase(id);
+  if (file.delegations.empty()) files_.erase(key);
+}
+
+void Delegate::ScheduleIdleCheck(const RecordKey& key, EntryId id) {
+  idle_checks_.push_back({environment_.scheduler.GetTime() + idle_time_, key, id});
+}
+
+void Delegate::ReturnIdleDelegations() {
+  const Time now = environment_.scheduler.GetTime();
+  while (!idle_checks_.empty() && idle_checks_.front().time <= now) {
+    const auto [time, key, id] = idle_checks_.front();
+    idle_checks_.pop_front();
+    Delegation* delegation = FindDelegation(key, id);
+    if (delegation == nullptr) continue;
+    if (std::exchange(delegation->is_used, false)) {
+      ScheduleIdleCheck(key, id);
+    } else {
+      ReturnDelegation(key, id);
+    }
+  }
+  if (idle_checks_.empty()) return;
+  idle_timer_.Start(std::max(idle_checks_.front().time - now, kMinIdleCheckInterval),
+                    [this] { ReturnIdleDelegations(); });
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include <boost/container/static_vector.hpp>
+
+#include "records/options.h"
+#include "records/record.h"
+
+namespace godwit::records {
+
+// Decides which delegations are worth their risk of a recall. The choice affects only speed.
+//
+// A record earns one credit per operation that it executes for another node, and delegates at
+// Options::delegation_threshold. Each recall costs Options::recall_penalty, which bounds the
+// recalls of any access pattern to a small fraction of its round trips.
+class DelegationPolicy {
+ public:
+  using Scopes = boost::container::static_vector<locking::DelegationScope, 2>;
+
+  explicit DelegationPolicy(const Options& options) : options_(options) {}
+
+  // Counts an operation of `requester`, and returns the scopes that would save its next ones.
+  Scopes SelectScopes(const RecordKey& key, RecordUsage& usage, NodeId requester,
+                      const wire::Operation& operation);
+
+  void CountRecall(RecordUsage& usage) const { usage.delegation_credit -= options_.recall_penalty; }
+
+ private:
+  struct LockStreak {
+    std::uint32_t tag = 0;  // Identifies the lock among those that share this slot.
+    NodeId node{};
+    std::uint16_t count = 0;
+  };
+
+  // Returns how many times in a row `node` has now released `lock`.
+  std::uint32_t CountRelease(const RecordKey& key, locking::RangeLock lock, NodeId node);
+
+  Options options_;
+  std::vector<LockStreak> streaks_;  // Direct-mapped; allocated on first use.
+};
+
+}  // namespace godwit::records

@@ -38,6 +38,22 @@ moved into the part of the directory that was already read. tmpfs missed none of
 now grows its buffer until one `getdents64` call, which holds the directory's lock, returns
 everything. Creations were never affected, because they hold the name lock.
 
+## Lookups that race with renames
+
+The test of that case once timed out under TSan. A lookup scans, then opens the name that it found,
+and a rename between the two sends it back to the scan. A simulation in which every rename wins
+(`CaseChangeTest`) showed that the timeout was no accident, and reading the code found two wrong answers:
+
+| Defect | Fix |
+|---|---|
+| A lookup starved: after 64 scans it failed with the retryable error | After one lost race it takes the name lock, shared. The lock's key ignores case, so one more scan suffices |
+| In a large directory a name that was renamed and renamed back was not found: both spellings had been tried | The name is absent only if no spelling was added while they were tried |
+| In a large directory, creating `FILE` after deleting `file` created `file`, the last spelling tried | An absent entry gets the requested spelling back |
+
+Scanning and opening in one job was rejected: a rename that waits for the kernel's directory lock runs
+right after the scan. A lookup that already holds a name lock takes no second one, since that could
+deadlock; only a parent directory's case can change under it.
+
 ## What it does not solve
 
 The first guess was that a per-node cache would serve `office-peak`. By arithmetic it cannot, if

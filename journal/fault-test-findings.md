@@ -27,8 +27,11 @@ in every rename would make each save wait for a silent node. The fix costs only 
 
 - An open that was granted on the renamed link succeeds, and follows the file.
 - An open that is granted later is on another link. A request that conflicts only with other links
-  waits for the opens in progress on all nodes, and tries once more. A true conflict between hard
-  links pays for that round too. A second rename within that round could still produce the refusal.
+  waits for the opens in progress on all nodes, and tries again. A true conflict between hard
+  links pays for that round too.
+- At first the second refusal was final, but another rename during the round can produce a new stale
+  open. A refusal is now final only if the same blocker has outlasted a round. The file's link count
+  cannot replace that test, because a file with hard links has the race too.
 
 The first version followed any link that had been renamed. Simulator seed 120 showed that it could
 open a file that was then also deleted, so the link must be found on the storage. Tests:

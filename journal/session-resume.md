@@ -58,4 +58,14 @@ written file open, and the next deletes and recreates it while the old handle's 
 | Release first, then sync in the background | Not built. It needs descriptors without a handle, for data that nobody was told is saved |
 | **No sync when no client receives the status** | Chosen: 0 failures in 60 runs. The next holder sees unsynced data, as after an unlock, and its own flush covers it |
 
-The release is still asynchronous, so a client that reconnects within that time can meet its old handle.
+The release still waits for the handle's I/O in progress, so a client that reconnected could meet its
+old handle (`HandleOfADisconnectedClientRefusesNoOpen`).
+
+| Option | Result |
+|---|---|
+| A logon waits for the user's disconnected sessions | Not built. One blocked write would keep the user from every file |
+| Each open waits for the file's abandoned handles | Not built. Most sessions have the share's root open, with the same effect |
+| A refusal asks all nodes for abandoned handles | Not built. A silent node would delay every refusal, and a disconnect can still be on its way |
+| **A refused open waits for this node's abandoned handles of the file, and tries again** | Chosen |
+
+Nothing orders a disconnect before a request through another node. A client that needs that logs off.

@@ -1,6 +1,7 @@
 godwit_add_library(files
   SOURCES
     activity_profiler.cc
+    attempt_sequence.cc
     attributes.cc
     close.cc
     descriptor_budget.cc

@@ -95,8 +95,8 @@ Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view 
   if (!normalized_path) co_return Fail(normalized_path.error());
   DescriptorBudget::Permit permit(context_->budget, Location::kDescriptorCount);
   co_await permit.Acquire();
-  const auto location =
-      co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path), {});
+  const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
+                                                                {.revocable_permit = &permit});
   if (!location) co_return Fail(location.error());
   if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
   co_return ToFileInfo(*location->metadata);

@@ -1,4 +1,4 @@
-// FileService::Close and FileService::SetDeletePending.
+// FileService::Close, AbandonHandle and SetDeletePending.
 
 #include "files/context.h"
 #include "files/durability.h"
@@ -75,14 +75,19 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
                                                 {.is_delete_pending = is_delete_pending});
 }
 
-Task<Status> FileService::Close(Handle& handle, CloseMode mode) {
+void FileService::AbandonHandle(Handle& handle) {
+  handle.is_abandoned = true;
+  context_->abandoned.AddHandle(GetFileKey(handle));
+}
+
+Task<Status> FileService::Close(Handle& handle) {
   Context& context = *context_;
   handle.is_closing = true;
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();
 
   // The sync precedes the release, so that the next editor builds on durable data.
   Status sync_status = Status::kSuccess;
-  if (handle.is_modified && mode == CloseMode::kDurable) {
+  if (handle.is_modified && !handle.is_abandoned) {
     sync_status = co_await SyncHandle(context, handle);
   }
   Status delete_status = Status::kSuccess;
@@ -102,6 +107,7 @@ Task<Status> FileService::Close(Handle& handle, CloseMode mode) {
         return RemoveLink(context, handle, GetCandidatePaths(handle, &link), removed.permit,
                           removed.location);
       });
+  if (handle.is_abandoned) context.abandoned.RemoveHandle(GetFileKey(handle));
 
   if (sync_status != Status::kSuccess) co_return sync_status;
   if (delete_status == Status::kSuccess) delete_status = unlink_status;

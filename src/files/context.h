@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-
+#include "files/abandoned_handles.h"
 #include "files/activity_profiler.h"
 #include "files/descriptor_cache.h"
 #include "files/directory_cache.h"
@@ -38,27 +37,18 @@ struct Context {
   DescriptorCloser closer{environment.scheduler, storage, budget};
   ShareRoots roots{storage, closer};
   HandleTable handles{environment.scheduler, locks};
+  AbandonedHandles abandoned{environment.scheduler};
   LinkLocator locator{environment, storage, closer, locks};
   DescriptorCache descriptors{environment, storage, handles,
                               locator,     budget,  options.max_idle_descriptor_count};
   NameChangeLog changes{environment.scheduler, storage, poll};
   DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
                              options.large_directory_entry_count};
-  PathResolver resolver{storage, closer, directories};
+  PathResolver resolver{storage, closer, directories, locks};
   RenameBarriers barriers{environment, poll, [this](std::string_view directory) {
                             return roots.HasRootAtOrBelow(directory) ||
                                    handles.HasHandleBelow(directory);
                           }};
 };
-
-// An operation that loses a race for a name starts again. The client gets kRetry after this number
-// of attempts.
-inline constexpr int kMaxAttemptCount = 24;
-
-inline Task<> DelayNextAttempt(Context& context, int attempt_count) {
-  context.environment.counters.Increment("files.retries");
-  return SleepFor(context.environment.scheduler,
-                  50us * ((1 << std::min(attempt_count - 1, 10)) - 1));
-}
 
 }  // namespace godwit::files

@@ -52,7 +52,7 @@ void DescriptorBudget::RevokeOverduePermits() {
   while (!revocable_permits_.empty() && revocable_permits_.front().is_overdue_) {
     Permit& permit = revocable_permits_.front();
     environment_.counters.Increment("files.descriptor_revocations");
-    permit.close_descriptors_();
+    if (permit.close_descriptors_) permit.close_descriptors_();
     permit.Release();
   }
   for (Permit& permit : revocable_permits_) permit.is_overdue_ = true;

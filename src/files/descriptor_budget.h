@@ -27,7 +27,7 @@ class DescriptorBudget {
       Permit& permit;
     };
 
-    // `close_descriptors` runs when the permit is revoked.
+    // `close_descriptors`, if any, runs when the permit is revoked.
     Permit(DescriptorBudget& budget, std::size_t descriptor_count,
            Callback close_descriptors = nullptr)
         : budget_(budget),

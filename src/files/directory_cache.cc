@@ -43,11 +43,12 @@ SystemResult<NameList> ScanDirectory(FileSystem& file_system, Descriptor directo
 Task<Result<DirectoryCache::Equivalents>> DirectoryCache::FindEquivalents(
     const Directory& directory, std::string_view name) {
   Entry& entry = GetEntry(directory);
+  const std::uint64_t arrival_index = entry.refresh_count;
   const Status status = co_await Validate(entry, directory, Purpose::kLookup);
   if (status != Status::kSuccess) co_return Fail(status);
-  Equivalents equivalents{
-      .names = entry.additions.names.FindEquivalents(name),
-      .may_include_removed = entry.additions.refresh_index > entry.scan.refresh_index};
+  Equivalents equivalents{.names = entry.additions.names.FindEquivalents(name),
+                          .may_include_removed = !IsScanValid(entry, directory, arrival_index),
+                          .scan_index = entry.scan.refresh_index};
   std::ranges::move(entry.scan.names->FindEquivalents(name), std::back_inserter(equivalents.names));
   co_return equivalents;
 }
@@ -80,15 +81,19 @@ DirectoryCache::Entry& DirectoryCache::GetEntry(const Directory& directory) {
   return *entry;
 }
 
+bool DirectoryCache::IsScanValid(const Entry& entry, const Directory& directory,
+                                 std::uint64_t arrival_index) {
+  return entry.scan.refresh_index > arrival_index ||
+         (entry.scan.is_settled && entry.scan.change_time == directory.metadata.change_time);
+}
+
 // Concurrent callers share one refresh, which must have begun after they arrived.
 Task<Status> DirectoryCache::Validate(Entry& entry, const Directory& directory, Purpose purpose) {
   const auto is_valid = [&, arrival_index = entry.refresh_count] {
-    const WallTime change_time = directory.metadata.change_time;
-    const bool is_scan_valid = entry.scan.refresh_index > arrival_index ||
-                               (entry.scan.is_settled && entry.scan.change_time == change_time);
+    const bool is_scan_valid = IsScanValid(entry, directory, arrival_index);
     if (purpose == Purpose::kListing) return is_scan_valid && entry.scan.is_sorted;
     return is_scan_valid || (entry.additions.refresh_index > arrival_index &&
-                             entry.additions.change_time >= change_time);
+                             entry.additions.change_time >= directory.metadata.change_time);
   };
 
   Status status = Status::kSuccess;

@@ -24,8 +24,12 @@ namespace godwit::files {
 class DirectoryCache {
  public:
   struct Equivalents {
-    std::vector<std::string> names;
+    std::vector<std::string> names;  // Once from the scan, and once for each later addition.
     bool may_include_removed = false;
+    std::uint64_t scan_index = 0;
+
+    // If two answers that may include removed names are equal, none was added between them.
+    friend bool operator==(const Equivalents&, const Equivalents&) = default;
   };
 
   DirectoryCache(Environment environment, Storage& storage, MemberPoll& poll,
@@ -93,6 +97,9 @@ class DirectoryCache {
   };
 
   Entry& GetEntry(const Directory& directory);
+  // `arrival_index` is the entry's `refresh_count` when the caller arrived.
+  static bool IsScanValid(const Entry& entry, const Directory& directory,
+                          std::uint64_t arrival_index);
   Task<Status> Validate(Entry& entry, const Directory& directory, Purpose purpose);
   Task<Status> Refresh(Entry& entry, const Directory& directory, Purpose purpose);
   Task<std::optional<LoggedChanges>> ReadChangeLogs(const Entry& entry);

@@ -51,9 +51,13 @@ class FileService {
   Task<Result<OpenResult>> Open(const Tree& tree, std::string_view path, OpenOptions options);
 
   // Waits for the handle's other calls, except pending locks, which fail with kRangeNotLocked.
-  // kDurable syncs a written or created file. The handle is closed even if the status is an error.
+  // Syncs a written or created file. The handle is closed even if the status is an error.
   // Requires: no call on the handle starts after this one.
-  Task<Status> Close(Handle& handle, CloseMode mode = CloseMode::kDurable);
+  Task<Status> Close(Handle& handle);
+
+  // Announces a Close whose status no client will receive. It confirms no data as saved, so it does
+  // not sync. Until it completes, this node's opens of the file wait instead of being refused.
+  void AbandonHandle(Handle& handle);
 
   // Returns the byte count, which is below `buffer.size()` only at the end of the file. Fails
   // with kEndOfFile if `buffer` is not empty and there is no byte at `offset`.

@@ -51,6 +51,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_modified = false;  // It created or wrote the file.
   bool is_name_durable = false;
   bool is_unlocking : 1 = false;
+  bool is_abandoned : 1 = false;
   bool is_closing : 1 = false;
   bool reads_stored_attributes : 1 = false;
 };

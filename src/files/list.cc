@@ -133,8 +133,8 @@ Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view 
   // For the directory and for the target of one symbolic link.
   DescriptorBudget::Permit permit(context_->budget, 2 * Location::kDescriptorCount);
   co_await permit.Acquire();
-  const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
-                                                                {.mode = OpenMode::kRead});
+  const auto location = co_await context_->resolver.ResolvePath(
+      tree, std::move(*normalized_path), {.mode = OpenMode::kRead, .revocable_permit = &permit});
   if (!location) co_return Fail(location.error());
   if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
   if (!IsDirectory(*location->metadata)) co_return Fail(Status::kNotADirectory);

@@ -1,5 +1,6 @@
 // FileService::Open.
 
+#include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/stored_attributes.h"
@@ -85,10 +86,11 @@ Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& locatio
 // One attempt to open a file. It fails with kRetry if it loses a race for the name.
 class OpenAttempt {
  public:
-  OpenAttempt(FileService& service, Context& context, const Tree& tree, const std::string& path,
-              const OpenOptions& options)
+  OpenAttempt(FileService& service, Context& context, AttemptSequence& attempts, const Tree& tree,
+              const std::string& path, const OpenOptions& options)
       : service_(service),
         context_(context),
+        attempts_(attempts),
         tree_(tree),
         path_(path),
         options_(options),
@@ -99,7 +101,8 @@ class OpenAttempt {
   Task<Result<OpenResult>> Run() {
     const bool can_create = CanCreate(options_.disposition);
     co_await permit_.Acquire();
-    auto location = co_await ResolvePath(/*needs_proof_of_absence=*/!can_create);
+    auto location =
+        co_await ResolvePath({.needs_proof_of_absence = !can_create, .revocable_permit = &permit_});
     if (!location) co_return Fail(location.error());
 
     // A creator holds the name lock until its open is granted, so that no other open precedes it.
@@ -122,15 +125,13 @@ class OpenAttempt {
   }
 
  private:
-  Task<Result<Location>> ResolvePath(bool needs_proof_of_absence) {
+  Task<Result<Location>> ResolvePath(ResolveOptions options) {
     const Access access =
         options_.disposition == Disposition::kCreate ? Access::kNone : GetInitialAccess(options_);
     const bool denies_read = access != Access::kNone && !HasAny(options_.share, Access::kRead);
-    return context_.resolver.ResolvePath(
-        tree_, path_,
-        {.mode = GetOpenMode(access),
-         .needs_permissions = denies_read || HasAny(access, Access::kDelete),
-         .needs_proof_of_absence = needs_proof_of_absence});
+    options.mode = GetOpenMode(access);
+    options.needs_permissions = denies_read || HasAny(access, Access::kDelete);
+    return context_.resolver.ResolvePath(tree_, path_, options);
   }
 
   // The lock is exclusive if the name does not exist. Those who lose a race to create it share the
@@ -153,7 +154,7 @@ class OpenAttempt {
 
   Task<Result<Location>> ResolveLockedName(records::RecordKey name_key) {
     co_await permit_.Acquire();
-    auto location = co_await ResolvePath(/*needs_proof_of_absence=*/true);
+    auto location = co_await ResolvePath({});
     if (location && location->GetNameKey() != name_key) co_return Fail(Status::kRetry);
     co_return location;
   }
@@ -166,12 +167,13 @@ class OpenAttempt {
 
   Task<Result<OpenResult>> OpenExistingFile() {
     name_lock_ = {};
+    has_abandoned_handle_ = context_.abandoned.HasHandle(location_.GetFileKey());
     records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata),
                                  .needs_versions = options_.needs_versions};
     if (options_.disposition == Disposition::kCreate) {
       const Status status = co_await context_.locks.ProbeOpen(location_.GetFileKey(), request);
       co_return Fail(co_await VerifyRefusal(
-          status == Status::kSuccess ? Status::kObjectNameCollision : status));
+          request, status == Status::kSuccess ? Status::kObjectNameCollision : status));
     }
     if (const Status status = CheckExistingFile(location_, options_); status != Status::kSuccess) {
       co_return Fail(status);
@@ -185,13 +187,20 @@ class OpenAttempt {
     context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
                                    location_.path);
     const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
-    if (!grant) co_return Fail(co_await VerifyRefusal(grant.error()));
+    if (!grant) co_return Fail(co_await VerifyRefusal(request, grant.error()));
     co_return co_await CompleteOpen(*grant, request.mode.access,
                                     GetActionOnExistingFile(options_.disposition));
   }
 
-  // A refusal by a file that has lost the name is no answer for that name.
-  Task<Status> VerifyRefusal(Status refusal) {
+  // A refusal is no answer if its cause may be a handle that no client holds, or if the file has
+  // lost the name.
+  Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
+    const records::RecordKey key = location_.GetFileKey();
+    if (has_abandoned_handle_) co_return attempts_.YieldToAbandonedHandles(key);
+    if (refusal == Status::kOtherLinkConflict) {
+      refusal = co_await attempts_.HandleOtherLinkConflict(key, request);
+    }
+    if (refusal == Status::kRetry) co_return refusal;
     const Status status = co_await RestoreDescriptors(std::nullopt);
     if (status != Status::kSuccess) co_return status;
     co_return co_await context_.storage.Run(
@@ -216,8 +225,8 @@ class OpenAttempt {
                                        .needs_versions = options_.needs_versions};
     auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
     // A refusal comes from a deleted file with this inode number, whose close is in progress.
-    for (int attempt_count = 1; !grant && attempt_count < kMaxAttemptCount; ++attempt_count) {
-      co_await DelayNextAttempt(context_, attempt_count);
+    for (AttemptSequence attempts(context_); !grant && attempts.HasNextAttempt();) {
+      co_await attempts.WaitForNextAttempt();
       grant = co_await context_.locks.Open(location_.GetFileKey(), request);
     }
     // The file exists now, so neither kRetry nor a conflict status would be true.
@@ -372,6 +381,7 @@ class OpenAttempt {
 
   FileService& service_;
   Context& context_;
+  AttemptSequence& attempts_;
   const Tree& tree_;
   const std::string& path_;
   const OpenOptions& options_;
@@ -379,6 +389,7 @@ class OpenAttempt {
   DescriptorBudget::Permit permit_;
   Location location_;
   records::ScopedLock name_lock_;
+  bool has_abandoned_handle_ = false;  // The file had one before this attempt's record operation.
   bool follows_rename_ = false;
 };
 
@@ -396,21 +407,13 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   while (options.disposition != Disposition::kOpen && context.descriptors.IsCongested()) {
     co_await context.descriptors.WaitForSync();
   }
-  Result<OpenResult> result;
-  for (int attempt_count = 1;; ++attempt_count) {
-    result = co_await OpenAttempt(*this, context, tree, *normalized_path, options).Run();
-    if (!result && result.error() == Status::kOtherLinkConflict) {
-      // Unless the other name is a hard link, its open looked it up before a rename and will fail.
-      co_await context.barriers.DrainOperations();
-      result = co_await OpenAttempt(*this, context, tree, *normalized_path, options).Run();
-      if (!result && result.error() == Status::kOtherLinkConflict) {
-        result = Fail(Status::kSharingViolation);
-      }
-    }
-    if (result || result.error() != Status::kRetry || attempt_count == kMaxAttemptCount) break;
-    co_await DelayNextAttempt(context, attempt_count);
+  AttemptSequence attempts(context);
+  while (true) {
+    const auto result =
+        co_await OpenAttempt(*this, context, attempts, tree, *normalized_path, options).Run();
+    if (result || result.error() != Status::kRetry || !attempts.HasNextAttempt()) co_return result;
+    co_await attempts.WaitForNextAttempt();
   }
-  co_return result;
 }
 
 }  // namespace godwit::files

@@ -125,6 +125,35 @@ class ExactLookup {
   std::string link_target_;
 };
 
+// Chooses the spellings to look up after a last name was absent in the requested one.
+class SpellingSearch {
+ public:
+  explicit SpellingSearch(std::string_view requested_name) : requested_name_(requested_name) {}
+
+  // Returns nullopt if the name is absent. `equivalents` was read after the last failed lookup.
+  std::optional<std::string> SelectNextName(DirectoryCache::Equivalents equivalents) {
+    if (!equivalents.may_include_removed || equivalents != equivalents_) {
+      has_lost_race_ = !attempted_names_.empty();
+      attempted_names_.clear();
+      equivalents_ = equivalents;
+    }
+    std::erase_if(equivalents.names,
+                  [this](const std::string& name) { return attempted_names_.contains(name); });
+    if (equivalents.names.empty()) return std::nullopt;
+    // If the storage has several, every node chooses the same.
+    return *attempted_names_.insert(std::ranges::min(equivalents.names)).first;
+  }
+
+  const std::string& GetRequestedName() const { return requested_name_; }
+  bool HasLostRace() const { return has_lost_race_; }
+
+ private:
+  std::string requested_name_;
+  DirectoryCache::Equivalents equivalents_;
+  std::set<std::string> attempted_names_;  // Since `equivalents_` last changed.
+  bool has_lost_race_ = false;
+};
+
 }  // namespace
 
 Task<Status> PathResolver::ReopenLocation(const Tree& tree, Location& location,
@@ -147,7 +176,8 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
   using Outcome = ExactLookup::Outcome;
   int own_link_count = 0;
   int& link_count = outer_link_count != nullptr ? *outer_link_count : own_link_count;
-  std::set<std::string> attempted_names;
+  std::optional<SpellingSearch> search;
+  std::optional<records::ScopedLock> name_lock;  // Not held during a nested resolution.
 
   // Each iteration corrects one part of `path`.
   for (int lookup_count = 0; lookup_count < kMaxLookupCount; ++lookup_count) {
@@ -160,7 +190,10 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
 
     if (*outcome == Outcome::kParentUnresolved) {
       if (path.empty()) co_return Fail(Status::kObjectPathNotFound);
-      const auto parent = co_await Resolve(tree, std::string(GetParentPath(path)), {}, &link_count);
+      name_lock.reset();
+      const auto parent =
+          co_await Resolve(tree, std::string(GetParentPath(path)),
+                           {.revocable_permit = options.revocable_permit}, &link_count);
       if (!parent) co_return Fail(parent.error());
       if (!parent->metadata) co_return Fail(Status::kObjectPathNotFound);
       path = JoinPath(parent->path, GetLastName(path)).substr(tree.root->path.size());
@@ -168,6 +201,7 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
       auto target = lookup.GetLinkTarget();
       if (!target || ++link_count > kMaxSymbolicLinkCount) co_return Fail(Status::kAccessDenied);
       location.CloseDescriptors();
+      name_lock.reset();
       auto resolved = co_await Resolve(tree, std::move(*target), options, &link_count);
       if (resolved) resolved->is_symbolic_link_target = true;
       co_return resolved;
@@ -176,15 +210,20 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
     } else {
       auto equivalents = co_await directories_.FindEquivalents(location.parent, GetLastName(path));
       if (!equivalents) co_return Fail(equivalents.error());
-      if (equivalents->may_include_removed) {
-        std::erase_if(equivalents->names,
-                      [&](const std::string& name) { return attempted_names.contains(name); });
+      if (!search) search.emplace(GetLastName(path));
+      const std::optional<std::string> name = search->SelectNextName(std::move(*equivalents));
+      if (!name) {
+        location.path.resize(GetParentPath(location.path).size() + 1);
+        location.path += search->GetRequestedName();
+        co_return std::move(location);
       }
-      if (equivalents->names.empty()) co_return std::move(location);
-      // If the storage has several, every node chooses the same.
-      const std::string& name = *std::ranges::min_element(equivalents->names);
-      attempted_names.insert(name);
-      path = JoinPath(GetParentPath(path), name);
+      path = JoinPath(GetParentPath(path), *name);
+      if (search->HasLostRace() && !name_lock && options.revocable_permit != nullptr) {
+        location.CloseDescriptors();
+        options.revocable_permit->AllowRevocation();
+        name_lock = co_await locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
+        co_await options.revocable_permit->Acquire();
+      }
     }
   }
   co_return Fail(Status::kRetry);

@@ -6,6 +6,7 @@
 #include "files/directory_cache.h"
 #include "files/location.h"
 #include "files/tree.h"
+#include "records/lock_service.h"
 
 namespace godwit::files {
 
@@ -15,6 +16,9 @@ struct ResolveOptions {
   bool needs_permissions = false;
   // If false, an absent entry may still exist under a last name that differs in case.
   bool needs_proof_of_absence = true;
+  // The caller's permit, if it holds no name lock and no descriptor. A lookup that loses a race
+  // with a rename then waits for the name lock, so further renames cannot starve it.
+  DescriptorBudget::Permit* revocable_permit = nullptr;
 };
 
 // Finds the directory entry that a client's path names, with the client's credentials. It ignores
@@ -22,8 +26,9 @@ struct ResolveOptions {
 // without symbolic links takes one storage job.
 class PathResolver {
  public:
-  PathResolver(Storage& storage, DescriptorCloser& closer, DirectoryCache& directories)
-      : storage_(storage), closer_(closer), directories_(directories) {}
+  PathResolver(Storage& storage, DescriptorCloser& closer, DirectoryCache& directories,
+               records::LockService& locks)
+      : storage_(storage), closer_(closer), directories_(directories), locks_(locks) {}
 
   // `path` is from NormalizePath. Succeeds if the entry's parent exists.
   // Requires: a permit for Location::kDescriptorCount descriptors.
@@ -43,6 +48,7 @@ class PathResolver {
   Storage& storage_;
   DescriptorCloser& closer_;
   DirectoryCache& directories_;
+  records::LockService& locks_;
 };
 
 }  // namespace godwit::files

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
 
@@ -26,8 +27,10 @@ locking::LinkName GetLinkName(const Location& location) {
 // name.
 class NamingAttempt {
  public:
-  NamingAttempt(Context& context, Handle& handle, const NamingRequest& request)
+  NamingAttempt(Context& context, AttemptSequence& attempts, Handle& handle,
+                const NamingRequest& request)
       : context_(context),
+        attempts_(attempts),
         handle_(handle),
         tree_(*handle.tree),
         request_(request),
@@ -135,8 +138,11 @@ class NamingAttempt {
   }
 
   Task<Status> ReplaceTarget() {
-    const auto grant = co_await context_.locks.Open(
-        target_.GetFileKey(), {.name = target_.GetNameHash(), .is_replacing = true});
+    const records::OpenRequest request{.name = target_.GetNameHash(), .is_replacing = true};
+    const auto grant = co_await context_.locks.Open(target_.GetFileKey(), request);
+    if (!grant && grant.error() == Status::kOtherLinkConflict) {
+      co_return co_await attempts_.HandleOtherLinkConflict(target_.GetFileKey(), request);
+    }
     if (!grant) co_return grant.error();
     const Status status = co_await AssignName();
     // The link had no other handle, so it cannot have become delete-pending.
@@ -254,6 +260,7 @@ class NamingAttempt {
   }
 
   Context& context_;
+  AttemptSequence& attempts_;
   Handle& handle_;
   const Tree& tree_;
   const NamingRequest& request_;
@@ -273,15 +280,11 @@ Task<Status> AddName(Context& context, Handle& handle, NamingRequest request) {
   }
 
   const HandleTable::Call call(context.handles, handle);
-  for (int attempt_count = 1;; ++attempt_count) {
-    Status status = co_await NamingAttempt(context, handle, request).Run();
-    if (status == Status::kOtherLinkConflict) {  // See FileService::Open.
-      co_await context.barriers.DrainOperations();
-      status = co_await NamingAttempt(context, handle, request).Run();
-      if (status == Status::kOtherLinkConflict) status = Status::kAccessDenied;
-    }
-    if (status != Status::kRetry || attempt_count == kMaxAttemptCount) co_return status;
-    co_await DelayNextAttempt(context, attempt_count);
+  AttemptSequence attempts(context);
+  while (true) {
+    const Status status = co_await NamingAttempt(context, attempts, handle, request).Run();
+    if (status != Status::kRetry || !attempts.HasNextAttempt()) co_return status;
+    co_await attempts.WaitForNextAttempt();
   }
 }
 

@@ -53,10 +53,6 @@ enum class Disposition : std::uint8_t {
 // The values are those of the SMB2 CreateAction field.
 enum class CreateAction : std::uint8_t { kSuperseded, kOpened, kCreated, kOverwritten };
 
-// kUnconfirmed is for a close whose status no client receives. It confirms no data as saved, so it
-// does not hold the handle's grants for the duration of a sync.
-enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
-
 // kAny creates a regular file.
 enum class FileKind : std::uint8_t { kAny, kRegular, kDirectory };
 

@@ -85,6 +85,17 @@ Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
   co_return status;
 }
 
+Task<std::optional<locking::EntryId>> LockService::FindConflictingOpen(RecordKey key,
+                                                                       OpenRequest request) {
+  wire::Operation operation;
+  EncodeOpen(request, *operation.mutable_probe());
+  std::optional<locking::EntryId> blocker;
+  std::ignore = co_await router_.Execute(
+      key, std::move(operation),
+      [&](const wire::OperationResult& result) { blocker = DecodeBlocker(result); });
+  co_return blocker;
+}
+
 Task<> LockService::ReduceAccess(HandleClaim& handle, Access access) {
   handle.open.mode.access = access;
   if (delegate_.HasGrant(handle.open.id)) co_return;

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "locking/byte_range.h"
+#include "locking/entry_id.h"
 #include "locking/link.h"
 #include "locking/share_mode.h"
 #include "records/lock_wait.h"
@@ -82,6 +83,9 @@ class LockService {
 
   // Returns the status that Open would, without opening.
   Task<Status> ProbeOpen(RecordKey key, OpenRequest request);
+
+  // Returns an open that Open would conflict with. It may not have reached its origin yet.
+  Task<std::optional<locking::EntryId>> FindConflictingOpen(RecordKey key, OpenRequest request);
 
   // Requires: `access` is a subset of the handle's access.
   Task<> ReduceAccess(HandleClaim& handle, locking::Access access);

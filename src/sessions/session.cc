@@ -10,14 +10,13 @@ namespace {
 constexpr std::size_t kCloseBatchSize = 512;
 
 // Returns the first error.
-Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles,
-                          files::CloseMode mode) {
+Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles) {
   Status first_error = Status::kSuccess;
   std::size_t running_count = 0;
   WaitQueue completion(context.environment.scheduler);
   const auto close_handle = [&](files::Handle* handle) -> Task<> {
     ++running_count;
-    const Status status = co_await context.files.Close(*handle, mode);
+    const Status status = co_await context.files.Close(*handle);
     if (first_error == Status::kSuccess) first_error = status;
     --running_count;
     completion.NotifyAll();
@@ -60,7 +59,7 @@ Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
 
 Task<Status> Session::DisconnectTree(TreeId tree_id) {
   if (trees_.erase(tree_id) == 0) co_return Status::kNetworkNameDeleted;
-  co_return co_await CloseOrphanedHandles(files::CloseMode::kDurable);
+  co_return co_await CloseOrphanedHandles(CloseMode::kDurable);
 }
 
 bool Session::IsTreeWritable(TreeId tree_id) const {
@@ -113,7 +112,8 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
 
   if (!trees_.contains(tree_id)) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");
-    std::ignore = co_await context_.files.Close(*opened->handle, files::CloseMode::kUnconfirmed);
+    context_.files.AbandonHandle(*opened->handle);
+    std::ignore = co_await context_.files.Close(*opened->handle);
     co_return Fail(Status::kNetworkNameDeleted);
   }
   const HandleId handle_id{++last_handle_id_};
@@ -298,25 +298,26 @@ Task<> Session::CancelOrphanedWaiters() {
   }
 }
 
-Task<Status> Session::CloseOrphanedHandles(files::CloseMode mode) {
+Task<Status> Session::CloseOrphanedHandles(CloseMode mode) {
   std::vector<files::Handle*> handles;
   boost::unordered::erase_if(handles_, [&](const auto& entry) {
     if (trees_.contains(entry.second.tree_id)) return false;
     handles.push_back(entry.second.handle);
+    if (mode == CloseMode::kUnconfirmed) context_.files.AbandonHandle(*handles.back());
     AdjustTotalLockCounts(-std::ptrdiff_t{entry.second.lock_count});
     return true;
   });
   std::optional<OperationTracker::Scope> operation(std::in_place, operations_);
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await CancelOrphanedWaiters();
-  const Status status = co_await CloseHandles(context_, std::move(handles), mode);
+  const Status status = co_await CloseHandles(context_, std::move(handles));
   operation.reset();
   co_await operations_.WaitForEarlierOperations();
   co_await context_.lease.WaitUntilValid();
   co_return status;
 }
 
-Task<Status> Session::ReleaseAll(files::CloseMode mode) {
+Task<Status> Session::ReleaseAll(CloseMode mode) {
   has_ended_ = true;
   trees_.clear();
   co_return co_await CloseOrphanedHandles(mode);

@@ -30,6 +30,9 @@ enum class TreeId : std::uint32_t {};     // Chosen by the front end.
 enum class HandleId : std::uint64_t {};   // Nonzero, and never reused in its session.
 enum class RequestId : std::uint64_t {};  // Chosen by the front end.
 
+// kUnconfirmed is for closes whose status no client receives; see FileService::AbandonHandle.
+enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
+
 // What the sessions of one node share.
 struct Context {
   Environment environment;
@@ -233,8 +236,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<> CancelOrphanedWaiters();
   // Closes the handles of the trees that are no longer in `trees_`, and waits until concurrent
   // operations have released theirs.
-  Task<Status> CloseOrphanedHandles(files::CloseMode mode);
-  Task<Status> ReleaseAll(files::CloseMode mode);
+  Task<Status> CloseOrphanedHandles(CloseMode mode);
+  Task<Status> ReleaseAll(CloseMode mode);
 
   Context& context_;
   SessionId id_;

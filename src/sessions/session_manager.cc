@@ -152,7 +152,7 @@ void SessionManager::AbandonSession(Session& session) {
   tasks_.Spawn(EndSessionInBackground(&session));
 }
 
-Task<Status> SessionManager::EndSession(SessionPointer session, files::CloseMode mode) {
+Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode) {
   while (session->is_quiesced_) co_await session->state_change_.Wait();
   if (session->has_ended_) co_return Status::kSessionLost;
   sessions_.erase(session->GetId());
@@ -202,7 +202,7 @@ SessionId SessionManager::GenerateSessionId() {
 }
 
 Task<> SessionManager::EndSessionInBackground(SessionPointer session) {
-  const Status status = co_await EndSession(session, files::CloseMode::kUnconfirmed);
+  const Status status = co_await EndSession(session, CloseMode::kUnconfirmed);
   if (status != Status::kSuccess && status != Status::kSessionLost) {
     context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
                                      session->GetUser().name, session->attachment_.client_address,

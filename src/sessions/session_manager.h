@@ -62,8 +62,7 @@ class SessionManager {
 
   // Releases everything that `session` holds, waiters first, and returns the first error of closing
   // a handle. The connection stays attached until then, to receive the waiters' responses.
-  Task<Status> EndSession(SessionPointer session,
-                          files::CloseMode mode = files::CloseMode::kDurable);
+  Task<Status> EndSession(SessionPointer session, CloseMode mode = CloseMode::kDurable);
 
   // Closes the session's connection too. Fails with kSessionLost if this node does not have it.
   Task<Status> ForceCloseSession(SessionId id);

@@ -55,6 +55,13 @@ TEST_F(LargeDirectoryTest, FollowsChangesOfAllNodesWithoutRescanning) {
   EXPECT_EQ(GetScanCount(), 2);
 }
 
+TEST_F(LargeDirectoryTest, CreatesANameInTheRequestedCaseAfterAnotherWasRemoved) {
+  FillCache();
+  EXPECT_EQ(second.Delete("file"), kSuccess);
+  EXPECT_EQ(first.Create("FILE"), kSuccess);
+  EXPECT_THAT(first.ListNames(""), ElementsAre("FILE", "directory"));
+}
+
 TEST_F(LargeDirectoryTest, RescansAfterAChangeThatBypassedTheCluster) {
   FillCache();
   RunUntilIdle();
@@ -77,6 +84,35 @@ TEST_F(LargeDirectoryTest, RescansIfALogIsUnavailable) {
   EXPECT_EQ(paused.Create("paused"), kSuccess);
   paused.process.Pause();
   EXPECT_EQ(first.Stat("PAUSED"), kSuccess);
+}
+
+// Each lookup of the stored name is delayed until a rename has had time to change that name.
+TEST(CaseChangeTest, RenamesNeitherHideAFileNorStarveItsLookup) {
+  for (const std::size_t large_directory_entry_count : {2, 4096}) {
+    SCOPED_TRACE(large_directory_entry_count);
+    FileCluster cluster({.large_directory_entry_count = large_directory_entry_count});
+    Client client = cluster.Connect(0);
+    for (int index = 0; index < 2; ++index) EXPECT_EQ(client.Stat("absent"), kObjectNameNotFound);
+    OpenFile file = cluster.Connect(1).Open("file", "d");
+    const auto stall_lookup = [&](const std::string& name) {
+      return cluster.simulation.StallStorage([name](const FileCall& call) {
+        return call.caller.id == NodeId{0} && call.path == "/share/" + name;
+      });
+    };
+
+    auto stall = stall_lookup("file");
+    Future stat(client.service.StatPath(*client.tree, "File"));
+    cluster.RunUntilIdle();
+    for (int index = 0; !stat.IsReady(); ++index) {
+      const std::string new_name = index % 2 == 0 ? "FILE" : "file";
+      Future rename(file.service.Rename(file.handle, new_name, /*can_replace=*/false));
+      cluster.RunUntilIdle();
+      cluster.simulation.EndStall(std::exchange(stall, stall_lookup(new_name)));
+      cluster.RunUntilIdle();
+      ASSERT_EQ(rename.GetResult(), kSuccess);
+    }
+    EXPECT_EQ(GetStatus(stat.GetResult()), kSuccess);
+  }
 }
 
 TEST(DirectoryCacheTest, EvictsBeyondItsMemoryLimit) {

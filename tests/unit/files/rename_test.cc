@@ -201,6 +201,43 @@ TEST_F(OvertakenOpenTest, GrantAfterTheRenameRefusesNoOpen) {
   EXPECT_EQ(GetStatus(RunDuringStaleGrant(second.StartOpen("moved", MakeOptions("w")))), kSuccess);
 }
 
+// The second stale open starts after the request's drain, which therefore does not wait for it.
+TEST_F(OvertakenOpenTest, GrantAfterASecondRenameRefusesNoOpen) {
+  Client third = Connect(2);
+  // Renames `name` to `new_name` during an open's lookup, and stalls the open after its grant.
+  const auto start_stale_open = [&](Client& client, std::string_view name,
+                                    std::string_view new_name,
+                                    std::optional<Future<Result<OpenResult>>>& open) {
+    const NodeId node = client.process.GetMember().id;
+    const auto lookup_stall = simulation.StallStorage([=](const FileCall& call) {
+      return call.caller.id == node && call.operation == FileOperation::kGetMetadata &&
+             call.path.ends_with(name);
+    });
+    open.emplace(client.StartOpen(name, MakeOptions("r", "rd")));
+    RunUntilIdle();
+    EXPECT_EQ(second.Rename(name, new_name), kSuccess);
+    const auto verification_stall = simulation.StallStorage([=, &client](const FileCall& call) {
+      return call.caller.id == node && client.service.GetHandleCount() > 0;
+    });
+    simulation.EndStall(lookup_stall);
+    RunUntilIdle();
+    return verification_stall;
+  };
+
+  std::array<std::optional<Future<Result<OpenResult>>>, 2> stale_opens;
+  const auto first_stall = start_stale_open(first, "file", "moved", stale_opens[0]);
+  Future request(second.StartOpen("moved", MakeOptions("w")));
+  RunUntilIdle();
+  EXPECT_EQ(second.Rename("moved", "other"), kSuccess);
+  const auto second_stall = start_stale_open(third, "other", "moved", stale_opens[1]);
+  for (const auto stall : {first_stall, second_stall}) {
+    simulation.EndStall(stall);
+    RunUntilIdle();
+  }
+  for (auto& open : stale_opens) EXPECT_EQ(GetStatus(open->GetResult()), kObjectNameNotFound);
+  EXPECT_EQ(GetStatus(request.GetResult()), kSuccess);
+}
+
 TEST_F(OvertakenOpenTest, GrantAfterTheRenameRefusesNoReplacement) {
   ASSERT_EQ(second.Create("new"), kSuccess);
   EXPECT_EQ(RunDuringStaleGrant(second.StartRename("new", "moved", /*can_replace=*/true)),

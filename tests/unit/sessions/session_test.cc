@@ -150,6 +150,19 @@ TEST_F(SessionTest, DisconnectReleasesAWrittenFileWithoutWaitingForASync) {
   EXPECT_EQ(second.Open("file", "r").Read(), "new");
 }
 
+TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {
+  const auto stall = StallCalls(0, files::FileOperation::kWrite);
+  const Future write(session->CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new"));
+  RunUntilIdle();
+  manager.AbandonSession(*session);
+  EXPECT_EQ(first.Delete("file"), Status::kSuccess);
+  Future creation(first.StartOpen("file", MakeOptions("w", "", files::Disposition::kCreate)));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(creation.GetResult()), Status::kSuccess);
+}
+
 TEST_F(SessionTest, LogoffWaitsForAConcurrentClose) {
   const HandleId handle_id = OpenHandle();
   ASSERT_EQ(

@@ -1,0 +1,39 @@
+#include "files/attempt_sequence.h"
+
+#include <algorithm>
+
+#include "files/context.h"
+
+namespace godwit::files {
+
+Task<> AttemptSequence::WaitForNextAttempt() {
+  context_.environment.counters.Increment("files.retries");
+  if (std::exchange(needs_drain_, false)) {
+    co_await context_.barriers.DrainOperations();
+  } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
+    while (context_.abandoned.HasHandle(*key)) co_await context_.abandoned.WaitForClose();
+  } else {
+    co_await SleepFor(context_.environment.scheduler,
+                      50us * ((1 << std::min(attempt_count_ - 1, 10)) - 1));
+  }
+  ++attempt_count_;
+}
+
+Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,
+                                                      records::OpenRequest request) {
+  const auto blocker = co_await context_.locks.FindConflictingOpen(key, request);
+  if (!blocker) co_return Status::kRetry;
+  if (std::ranges::find(earlier_blockers_, *blocker) != earlier_blockers_.end()) {
+    co_return request.is_replacing ? Status::kAccessDenied : Status::kSharingViolation;
+  }
+  earlier_blockers_.push_back(*blocker);
+  needs_drain_ = true;
+  co_return Status::kRetry;
+}
+
+Status AttemptSequence::YieldToAbandonedHandles(records::RecordKey key) {
+  abandoned_file_ = key;
+  return Status::kRetry;
+}
+
+}  // namespace godwit::files

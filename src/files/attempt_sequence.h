@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "records/lock_service.h"
+
+namespace godwit::files {
+
+struct Context;
+
+// The attempts of one open or rename. An attempt that loses a race fails with kRetry, and the
+// operation starts again. The client gets kRetry from the last permitted attempt.
+class AttemptSequence {
+ public:
+  explicit AttemptSequence(Context& context) : context_(context) {}
+
+  bool HasNextAttempt() const { return attempt_count_ < kMaxAttemptCount; }
+
+  // Requires: if one of the methods below has returned kRetry, the caller holds no
+  // RenameBarriers::Operation and no name lock.
+  Task<> WaitForNextAttempt();
+
+  // Returns the status of an attempt whose `request` got kOtherLinkConflict. Its blocker may have
+  // looked up its name before a rename, and then fails. The result is therefore kRetry, unless the
+  // same blocker has outlasted the opens that were in progress after an earlier attempt.
+  Task<Status> HandleOtherLinkConflict(records::RecordKey key, records::OpenRequest request);
+
+  // Returns kRetry. The next attempt follows the close of the file's abandoned handles.
+  Status YieldToAbandonedHandles(records::RecordKey key);
+
+ private:
+  static constexpr int kMaxAttemptCount = 24;
+
+  Context& context_;
+  int attempt_count_ = 1;
+  bool needs_drain_ = false;
+  std::vector<locking::EntryId> earlier_blockers_;
+  std::optional<records::RecordKey> abandoned_file_;
+};
+
+}  // namespace godwit::files

@@ -41,7 +41,7 @@ struct Options {
   Duration delegation_idle_time = 5s;
   // Recently used records that a data master keeps even if empty, so that a reopen is local.
   std::size_t recent_record_capacity = 8192;
-  std::size_t location_cache_capacity = 65536;
+  std::size_t location_cache_capacity = 4096;
 };
 
 }  // namespace godwit::records

@@ -14,8 +14,9 @@ namespace godwit::records {
 // Tracks where records are: as the location master of some keys, and through a cache for the rest.
 class RecordLocator {
  public:
-  RecordLocator(Environment environment, Outbox& outbox, std::size_t cache_capacity)
-      : environment_(environment), outbox_(outbox), cache_(cache_capacity) {}
+  RecordLocator(Environment environment, const ClaimTable& claims, Outbox& outbox,
+                std::size_t cache_capacity)
+      : environment_(environment), outbox_(outbox), cache_(claims, cache_capacity) {}
 
   // Discards all locations.
   void SetMembers(std::span<const Member> members);

@@ -13,7 +13,7 @@ Router::Router(Environment environment, const Options& options, const ClaimTable
       pipeline_depth_(options.migration_mode == MigrationMode::kAdaptive ? options.pipeline_depth
                                                                          : 1),
       outbox_(outbox),
-      locator_(environment, outbox, options.location_cache_capacity),
+      locator_(environment, claims, outbox, options.location_cache_capacity),
       data_master_(environment, options, claims, outbox, policy, locator_,
                    std::move(resolution_handler), std::bind_front(&Router::HandleRequest, this)) {}
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "records/location_cache.h"
 #include "records/location_directory.h"
 #include "records/location_map.h"
 
@@ -21,6 +22,18 @@ TEST(LocationMapTest, SpreadsKeysEvenlyAndMovesOnlyThoseOfARemovedNode) {
     ASSERT_EQ(after.GetLocationMaster(key) == master, master != NodeId{23});
   }
   for (const int key_count : key_counts) EXPECT_NEAR(key_count, 10'000, 2'000);
+}
+
+TEST(LocationCacheTest, KeepsClaimedKeysAndOnlyTheLatestOthers) {
+  ClaimTable claims(NodeId{0});
+  claims.AddHandle(kKey);
+  LocationCache cache(claims, /*capacity=*/10);
+  for (std::uint64_t inode = 0; inode < 1000; ++inode)
+    cache.Store(MakeFileKey(1, inode), NodeId{1});
+  for (std::uint64_t inode = 0; inode < 1000; ++inode) {
+    EXPECT_EQ(cache.Find(MakeFileKey(1, inode)).has_value(), inode == kKey.inode || inode > 990)
+        << "inode=" << inode;
+  }
 }
 
 TEST(LocationDirectoryTest, IgnoresReorderedMigrationNotice) {

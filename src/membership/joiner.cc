@@ -15,7 +15,7 @@ constexpr Duration kRefusalDelay = 500ms;
 
 }  // namespace
 
-void Joiner::RequestAdmission() {
+void Joiner::RequestAdmission(bool is_ready) {
   // Admitting a node that some member cannot reach would evict one of the two.
   const std::optional<NodeId> unreachable_id = FindUnreachableMember();
   if (unreachable_id && context_.running_clock.GetElapsed() > 2 * kTakeoverTimeout) {
@@ -23,7 +23,7 @@ void Joiner::RequestAdmission() {
   }
   proto::MembershipMessage message;
   proto::JoinRequest& request = *message.mutable_join_request();
-  request.set_is_ready(is_verified_ && !unreachable_id);
+  request.set_is_ready(is_ready && is_verified_ && !unreachable_id);
   if (proof_) request.set_challenger_incarnation(ToInteger(proof_->master.incarnation));
   const std::string payload = context_.EncodeMessage(std::move(message));
 

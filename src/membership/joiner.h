@@ -18,7 +18,7 @@ class Joiner {
       : context_(context), detector_(detector), refuse_(std::move(refuse)) {}
 
   // Sends the requests that are due. Requires: this node is not a member.
-  void RequestAdmission();
+  void RequestAdmission(bool is_ready);
 
   void HandleChallenge(Member sender, const proto::JoinChallenge& challenge);
 

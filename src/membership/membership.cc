@@ -163,7 +163,7 @@ void Membership::HandleTick() {
     fencer_.HandleTick();
   } else {
     lease_keeper_.ArmJoinerKillTimer();
-    joiner_.RequestAdmission();
+    joiner_.RequestAdmission(is_ready_to_join_);
   }
   election_.ProposeIfDue();
 }

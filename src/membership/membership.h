@@ -48,6 +48,9 @@ class Membership {
   // Starts to join the cluster.
   void Start();
 
+  // While it is false, a running cluster does not admit this node.
+  void SetReadyToJoin(bool is_ready) { is_ready_to_join_ = is_ready; }
+
   // Extends Options::node_ids.
   void AddNode(NodeId id);
 
@@ -114,6 +117,7 @@ class Membership {
   Timer tick_timer_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
+  bool is_ready_to_join_ = true;
   bool is_any_member_overloaded_ = false;
   ThrottledWarning warning_;
   TaskScope tasks_;

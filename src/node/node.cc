@@ -57,7 +57,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
           dispatcher_.ConnectModule<inspection::Message>(PeerEnvelope::INSPECTION, &inspector_),
           options.membership.cluster_directory, record_loop.diagnose_host),
       handover_(CreateHandoverDependencies(), options.client_addresses) {
-  control_loop_.environment.scheduler.Post([this] { membership_.Start(); });
+  tasks_.Spawn(JoinCluster());
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
 }
 
@@ -141,6 +141,17 @@ handover::HandoverService::Dependencies Node::CreateHandoverDependencies() {
   };
   dependencies.report_claims = [this] { recovery_.ReportClaims(); };
   return dependencies;
+}
+
+// Membership starts at once, because its registration proves the previous incarnation's death.
+Task<> Node::JoinCluster() {
+  Scheduler& control_scheduler = control_loop_.environment.scheduler;
+  control_scheduler.Post([this] {
+    membership_.SetReadyToJoin(false);
+    membership_.Start();
+  });
+  co_await databases_.WaitUntilLoaded();
+  control_scheduler.Post([this] { membership_.SetReadyToJoin(true); });
 }
 
 Task<> Node::ApplyBootstrap(identity::Bootstrap bootstrap) {

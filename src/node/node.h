@@ -97,6 +97,7 @@ class Node {
   membership::Listener CreateMembershipListener(ReliableTransport& transport);
   recovery::Recovery::Handlers CreateRecoveryHandlers();
   handover::HandoverService::Dependencies CreateHandoverDependencies();
+  Task<> JoinCluster();
   Task<> ApplyBootstrap(identity::Bootstrap bootstrap);
   void RequestEviction(Generation generation, NodeId member);
   void RefuseToServe(const std::string& reason);

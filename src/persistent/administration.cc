@@ -124,6 +124,8 @@ Task<AdminResult> Administration::WriteRestoreChunk(const proto::DatabaseRestore
     co_return FailRequest(Status::kInvalidParameter, "the backup file exceeds {} bytes",
                           databases_.GetMaxBackupSize());
   }
+  // Growth would copy megabytes on the event loop. Pages that stay unused cost no memory.
+  if (!chunk.is_last()) data.reserve(databases_.GetMaxBackupSize());
   data += chunk.data();
   if (!chunk.is_last()) co_return proto::AdminResponse();
 
@@ -140,7 +142,7 @@ RequestResult<Administration::Transfer*> Administration::AccessTransfer(const st
   if (auto validated = ValidateTransactionId(id); !validated) return Fail(validated.error());
   if (!transfers_.contains(id)) {
     if (!is_first_chunk) {
-      return FailRequest(Status::kInvalidParameter,
+      return FailRequest(Status::kFileClosed,
                          "the transfer expired or began on another node; start it again");
     }
     if (transfers_.size() == kMaxTransferCount) {

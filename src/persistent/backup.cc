@@ -11,21 +11,17 @@ std::string EncodeBackup(const Store& store) {
 }
 
 // A snapshot file is accepted too, so only the mutations are used.
-RequestResult<std::string> BuildReplacement(const std::string& backup, RestoreScope scope) {
+RequestResult<std::string> ExtractMutations(const std::string& backup, std::string_view first_key) {
   auto contents = cluster_log::DecodeFile(backup).and_then(DecodeBatch);
   if (!contents) {
     return FailRequest(Status::kInvalidParameter, "the backup file {}; nothing was restored",
                        contents.error());
   }
-  Batch replacement;
-  replacement.set_erase_from(
-      std::string(scope == RestoreScope::kAllDatabases ? "" : kFirstOrdinaryKey));
+  Batch batch;
   for (Batch::Mutation& mutation : *contents->mutable_mutations()) {
-    if (mutation.key() >= replacement.erase_from()) {
-      *replacement.add_mutations() = std::move(mutation);
-    }
+    if (mutation.key() >= first_key) *batch.add_mutations() = std::move(mutation);
   }
-  return replacement.SerializeAsString();
+  return batch.SerializeAsString();
 }
 
 }  // namespace godwit::persistent

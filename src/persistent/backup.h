@@ -2,20 +2,17 @@
 
 // The backup file. Both functions take time proportional to its size.
 
-#include <cstddef>
-#include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "persistent/error.h"
 #include "persistent/store.h"
 
 namespace godwit::persistent {
 
-enum class RestoreScope : std::uint8_t { kOrdinaryDatabases, kAllDatabases };
-
 std::string EncodeBackup(const Store& store);
 
-// Verifies `backup`, and returns the `replacement` of the transaction that restores it.
-RequestResult<std::string> BuildReplacement(const std::string& backup, RestoreScope scope);
+// Verifies `backup`, and returns a serialized Batch with its entries from `first_key` on.
+RequestResult<std::string> ExtractMutations(const std::string& backup, std::string_view first_key);
 
 }  // namespace godwit::persistent

@@ -5,9 +5,8 @@
 
 namespace godwit::persistent {
 
-TransactionId GetTransactionId(const Transaction& transaction) {
-  const auto* bytes =
-      reinterpret_cast<const unsigned char*>(transaction.commit().transaction_id().data());
+TransactionId DecodeTransactionId(std::string_view id) {
+  const auto* bytes = reinterpret_cast<const unsigned char*>(id.data());
   return {boost::endian::load_big_u64(bytes),
           boost::endian::load_big_u64(bytes + sizeof(std::uint64_t))};
 }

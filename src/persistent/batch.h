@@ -35,8 +35,12 @@ inline std::string BuildStoredKey(std::string_view database, std::string_view ke
 
 inline bool IsReservedKey(std::string_view stored_key) { return stored_key < kFirstOrdinaryKey; }
 
-// Requires: the ID has kTransactionIdSize bytes.
-TransactionId GetTransactionId(const Transaction& transaction);
+// Requires: `id` has kTransactionIdSize bytes.
+TransactionId DecodeTransactionId(std::string_view id);
+
+inline TransactionId GetTransactionId(const Transaction& transaction) {
+  return DecodeTransactionId(transaction.commit().transaction_id());
+}
 
 inline TransactionId GetTransactionId(const Batch::Outcome& outcome) {
   return {outcome.id_high(), outcome.id_low()};

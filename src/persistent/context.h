@@ -39,6 +39,13 @@ struct Context : Dependencies {
     send(recipient, std::move(message));
   }
 
+  // For a value that is too large to free on the event loop.
+  template <typename Value>
+  Task<> FreeInJob(Value value) {
+    co_await storage.Run(
+        [&](FileSystem& /*file_system*/) { const Value freed = std::move(value); });
+  }
+
   Options options;
   cluster_log::View view;  // The latest.
 };

@@ -80,7 +80,8 @@ void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
   if (commit_task_.IsEmpty()) commit_task_.Spawn(CommitQueuedTransactions());
 }
 
-void Coordinator::HandleStepDone(NodeId member) {
+void Coordinator::HandleStepDone(NodeId member, const Message::StepDone& step_done) {
+  fetched_part_ = step_done.fetched_part();
   std::erase(awaited_members_, member);
   if (awaited_members_.empty()) step_completion_.NotifyAll();
 }
@@ -89,18 +90,22 @@ Task<> Coordinator::CommitQueuedTransactions() {
   while (true) {
     co_await participant_.WaitUntilViewApplied();
     if (queue_.empty()) co_return;
-    co_await CommitGroup(BuildGroup());
+    Group group = BuildGroup();
+    const bool is_restore = group.batch.has_erase_from();
+    if (is_restore) co_await FetchRestoredMutations(group);
+    co_await CommitGroup(group);
+    if (is_restore) co_await context_.FreeInJob(std::move(group.restored_mutations));
   }
 }
 
 Coordinator::Group Coordinator::BuildGroup() const {
   const Store& store = participant_.GetStore();
   BatchBuilder builder(store, context_.options.max_data_size);
-  Group group{.generation = context_.view.generation,
-              .replacement = queue_.front().transaction.replacement()};
+  Group group{.generation = context_.view.generation};
+  const Transaction& first = queue_.front().transaction;
   std::size_t size = 0;
   for (const auto& [origin, transaction] : queue_) {
-    const bool has_restore = !group.replacement.empty() || !transaction.replacement().empty();
+    const bool has_restore = first.has_restore() || transaction.has_restore();
     if (size >= kGroupSize || (has_restore && group.submission_count > 0)) break;
     *group.acknowledgements[origin].mutable_acknowledge()->add_outcomes() =
         BuildOutcome(GetTransactionId(transaction), builder.AddTransaction(transaction));
@@ -108,15 +113,31 @@ Coordinator::Group Coordinator::BuildGroup() const {
     ++group.submission_count;
   }
   group.batch = std::move(builder).BuildBatch();
+  if (first.has_restore() && !group.batch.outcomes().empty()) {
+    group.batch.set_erase_from(first.restore().erase_from());
+  }
   Batch::Position& position = *group.batch.mutable_position();
   position.set_index(participant_.GetAppliedIndex() + 1);
   position.set_writer(ToInteger(context_.environment.self.incarnation));
   position.set_log_size(store.GetPosition().log_size() + kLogEntryOverhead +
-                        group.batch.ByteSizeLong() + group.replacement.size());
+                        group.batch.ByteSizeLong() + first.restore().mutations_size());
   return group;
 }
 
-Task<> Coordinator::CommitGroup(Group group) {
+Task<> Coordinator::FetchRestoredMutations(Group& group) {
+  const Submission submission = queue_.front();
+  const std::size_t size = submission.transaction.restore().mutations_size();
+  Message step;
+  step.mutable_fetch()->set_transaction_id(submission.transaction.commit().transaction_id());
+  group.restored_mutations.reserve(size);
+  while (group.restored_mutations.size() < size) {
+    step.mutable_fetch()->set_offset(group.restored_mutations.size());
+    if (!co_await RunStep(group, step, submission.origin)) co_return;
+    group.restored_mutations += std::exchange(fetched_part_, {});
+  }
+}
+
+Task<> Coordinator::CommitGroup(Group& group) {
   Counters& counters = context_.environment.counters;
   const cluster_log::LogIndex index = group.batch.position().index();
   if (group.batch.outcomes().empty()) {
@@ -131,10 +152,10 @@ Task<> Coordinator::CommitGroup(Group group) {
                               group.batch.position().log_size() / interval;
 
   // A restore is too large to send to every member from the event loop; they read it from the log.
-  const bool is_restore = !group.replacement.empty();
+  const bool is_restore = group.batch.has_erase_from();
   Message prepare;
   prepare.mutable_prepare()->set_index(index);
-  if (!is_restore) *prepare.mutable_prepare()->mutable_batch() = group.batch;
+  *prepare.mutable_prepare()->mutable_batch() = group.batch;
   if (!co_await RunStep(group, std::move(prepare))) co_return;
   counters.Increment("persistent.group_prepared");
 
@@ -156,12 +177,13 @@ Task<> Coordinator::CommitGroup(Group group) {
   }
 }
 
-Task<bool> Coordinator::RunStep(const Group& group, Message step) {
+Task<bool> Coordinator::RunStep(const Group& group, Message step, std::optional<NodeId> member) {
   if (!IsCurrent(group)) co_return false;
   std::vector<NodeId> members(context_.view.members.size());
   std::ranges::transform(context_.view.members, members.begin(), &Member::id);
+  if (member) members = {*member};
+  for (const NodeId recipient : members) context_.SendMessage(recipient, step);
   WatchMembers(std::move(members));
-  for (const Member& member : context_.view.members) context_.SendMessage(member.id, step);
   while (IsCurrent(group) && !awaited_members_.empty()) co_await step_completion_.Wait();
   co_return IsCurrent(group);
 }
@@ -198,7 +220,8 @@ Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
     auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
       // Concatenated Protocol Buffers parse as one merged message.
       return AppendBatch({file_system, context_.cluster_directory}, group.batch.position().index(),
-                         group.generation, group.replacement + group.batch.SerializeAsString());
+                         group.generation,
+                         group.restored_mutations + group.batch.SerializeAsString());
     });
     if (appended || !IsCurrent(group)) co_return appended;
     const auto& [code, message] = appended.error();

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,7 @@ class Coordinator {
   void HandleView();
   // These take messages of the current generation.
   void HandleSubmit(NodeId origin, const Message::Submit& submit);
-  void HandleStepDone(NodeId member);
+  void HandleStepDone(NodeId member, const Message::StepDone& step_done);
 
  private:
   struct Submission {
@@ -34,16 +35,18 @@ class Coordinator {
     Generation generation{};
     std::size_t submission_count = 0;  // At the front of the queue.
     Batch batch;
-    std::string replacement;  // Of a restore, which is alone in its group.
+    std::string restored_mutations;  // A restore is alone in its group.
     std::map<NodeId, Message> acknowledgements;
   };
 
   bool IsCurrent(const Group& group) const { return group.generation == context_.view.generation; }
   Task<> CommitQueuedTransactions();
   Group BuildGroup() const;
-  Task<> CommitGroup(Group group);
-  // Returns true when every member has executed `step`, or false at a new view.
-  Task<bool> RunStep(const Group& group, Message step);
+  Task<> CommitGroup(Group& group);
+  // Ends early at a new view.
+  Task<> FetchRestoredMutations(Group& group);
+  // Returns true when `member`, or else every member, has executed `step`, or false at a new view.
+  Task<bool> RunStep(const Group& group, Message step, std::optional<NodeId> member = std::nullopt);
   void WatchMembers(std::vector<NodeId> members);
   void CheckStepTimeout();
   Task<cluster_log::LogResult<>> AppendGroup(const Group& group);
@@ -56,6 +59,7 @@ class Coordinator {
   std::deque<Submission> queue_;
   std::vector<NodeId> awaited_members_;
   Duration step_duration_{};  // Without a lapse of this node's lease.
+  std::string fetched_part_;  // Of the latest `step_done`.
   Timer step_timer_;
   WaitQueue step_completion_;
   TaskScope compaction_task_;

@@ -1,5 +1,6 @@
 #include "persistent/database_service.h"
 
+#include "persistent/backup.h"
 #include "persistent/validation.h"
 
 namespace godwit::persistent {
@@ -23,7 +24,9 @@ void DatabaseService::HandleMessage(NodeId sender, const Message& message) {
   } else if (message.has_submit()) {
     coordinator_.HandleSubmit(sender, message.submit());
   } else if (message.has_step_done()) {
-    coordinator_.HandleStepDone(sender);
+    coordinator_.HandleStepDone(sender, message.step_done());
+  } else if (message.has_fetch()) {
+    submitter_.HandleFetch(message.fetch());
   } else if (message.has_acknowledge()) {
     submitter_.HandleAcknowledge(message.acknowledge());
   } else {
@@ -63,17 +66,24 @@ Task<std::string> DatabaseService::CreateBackup() {
 Task<RequestResult<>> DatabaseService::RestoreBackup(std::string transaction_id, std::string backup,
                                                      RestoreScope scope) {
   if (auto validated = ValidateTransactionId(transaction_id); !validated) co_return validated;
-  auto replacement = co_await context_.storage.Run(
-      [&](FileSystem& /*file_system*/) { return BuildReplacement(backup, scope); });
-  if (!replacement) co_return Fail(replacement.error());
+  const std::string first_key(scope == RestoreScope::kAllDatabases ? "" : kFirstOrdinaryKey);
+  auto mutations = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+    return ExtractMutations(std::exchange(backup, {}), first_key);
+  });
+  if (!mutations) co_return Fail(mutations.error());
   Transaction transaction;
   transaction.mutable_commit()->set_transaction_id(std::move(transaction_id));
-  transaction.set_replacement(std::move(*replacement));
-  co_return co_await SubmitTransaction(std::move(transaction));
+  transaction.mutable_restore()->set_erase_from(first_key);
+  transaction.mutable_restore()->set_mutations_size(mutations->size());
+  const RequestResult<> result = co_await SubmitTransaction(std::move(transaction), *mutations);
+  co_await context_.FreeInJob(std::move(*mutations));
+  co_return result;
 }
 
-Task<RequestResult<>> DatabaseService::SubmitTransaction(Transaction transaction) {
-  switch (const Status status = co_await submitter_.SubmitTransaction(std::move(transaction))) {
+Task<RequestResult<>> DatabaseService::SubmitTransaction(Transaction transaction,
+                                                         std::string_view mutations) {
+  const Status status = co_await submitter_.SubmitTransaction(std::move(transaction), mutations);
+  switch (status) {
     case Status::kSuccess:
       co_return {};
     case Status::kCompareFailed:

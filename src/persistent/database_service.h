@@ -5,7 +5,6 @@
 #include <string>
 #include <string_view>
 
-#include "persistent/backup.h"
 #include "persistent/context.h"
 #include "persistent/coordinator.h"
 #include "persistent/error.h"
@@ -14,12 +13,17 @@
 
 namespace godwit::persistent {
 
+enum class RestoreScope : std::uint8_t { kOrdinaryDatabases, kAllDatabases };
+
 // One node's access to the fully replicated databases. Commits and reads are linearizable. Reads
 // take no message. Both wait while the node is catching up or has no lease, and commits also while
 // an evicted node is not declared dead.
 class DatabaseService {
  public:
   DatabaseService(Dependencies dependencies, const Options& options);
+
+  // Commits wait for a member that catches up, so a node awaits this before it asks for admission.
+  Task<> WaitUntilLoaded() { return participant_.WaitUntilLoaded(); }
 
   void HandleView(const cluster_log::View& view);
   void HandleMessage(NodeId sender, const Message& message);
@@ -49,7 +53,7 @@ class DatabaseService {
   std::size_t GetMaxBackupSize() const { return 2 * context_.options.max_data_size; }
 
  private:
-  Task<RequestResult<>> SubmitTransaction(Transaction transaction);
+  Task<RequestResult<>> SubmitTransaction(Transaction transaction, std::string_view mutations = {});
 
   Context context_;
   Participant participant_;

@@ -1,6 +1,7 @@
 #include "persistent/log_reader.h"
 
 #include <algorithm>
+#include <limits>
 
 #include <fmt/format.h>
 
@@ -99,6 +100,14 @@ Task<LogResult<LogSegment>> ReadLogSegment(const Context& context, LogIndex firs
     if (!first_batch) return ReadSnapshot(log, context.cluster_directory, first_index);
     // The writer may have died before its sync, and a reader must not see data that can be lost.
     return log.SyncEntries().map([&] { return std::move(segment); });
+  });
+}
+
+Task<LogResult<LogIndex>> ReadTailIndex(const Context& context) {
+  return context.storage.Run([&context](FileSystem& file_system) {
+    return ClusterLog(file_system, context.cluster_directory)
+        .ReadStateChanges({.state_index = std::numeric_limits<LogIndex>::max()})
+        .map([](const cluster_log::StateChanges& changes) { return changes.cursor.tail_index; });
   });
 }
 

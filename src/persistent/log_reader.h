@@ -28,4 +28,6 @@ Task<cluster_log::LogResult<LogSegment>> ReadLogSegment(const Context& context,
 bool IsPositionInLog(FileSystem& file_system, const std::string& cluster_directory,
                      const Batch::Position& position);
 
+Task<cluster_log::LogResult<cluster_log::LogIndex>> ReadTailIndex(const Context& context);
+
 }  // namespace godwit::persistent

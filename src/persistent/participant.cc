@@ -1,6 +1,7 @@
 #include "persistent/participant.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/check.h"
 #include "persistent/log_reader.h"
@@ -11,14 +12,18 @@ namespace {
 using cluster_log::LogIndex;
 
 // Reserved keys sort first.
-bool HasReservedKey(const Batch& batch) {
+bool ChangesReservedKey(const Batch& batch) {
+  if (batch.has_erase_from()) return IsReservedKey(batch.erase_from());
   return !batch.mutations().empty() && IsReservedKey(batch.mutations(0).key());
 }
 
 }  // namespace
 
 bool Participant::PreparedBatch::Affects(const std::string& stored_key, Match match) const {
-  if (!batch) return true;
+  if (batch->has_erase_from()) {
+    return stored_key >= batch->erase_from() ||
+           (match == Match::kPrefix && batch->erase_from().starts_with(stored_key));
+  }
   const auto& mutations = batch->mutations();
   const auto next = std::partition_point(
       mutations.begin(), mutations.end(),
@@ -31,19 +36,25 @@ Participant::Participant(Context& context)
     : context_(context),
       replica_(context),
       work_(context.environment.scheduler),
-      progress_(context.environment.scheduler) {}
+      progress_(context.environment.scheduler) {
+  tasks_.Spawn(FollowMaster());
+}
 
 void Participant::HandleView() {
   next_step_.reset();
   work_.NotifyAll();
   if (admitting_generation_ != Generation{}) return;
   admitting_generation_ = context_.view.generation;
-  tasks_.Spawn(FollowMaster());
+  progress_.NotifyAll();  // LoadStore can have applied the log through this view.
 }
 
 void Participant::HandleStep(const Message& step) {
   next_step_ = step;
   work_.NotifyAll();
+}
+
+Task<> Participant::WaitUntilLoaded() {
+  while (!is_loaded_) co_await progress_.Wait();
 }
 
 // While the lease is valid, this node is not declared dead, so each batch committed since its
@@ -79,9 +90,24 @@ bool Participant::IsViewApplied() const {
   return applied_index_ >= ToInteger(context_.view.generation);
 }
 
-Task<> Participant::FollowMaster() {
+Task<> Participant::LoadStore() {
   co_await ReplaceStore(co_await replica_.LoadStore());
   SetAppliedIndex(store_.GetPosition().index());
+  // The members keep committing, so this continues only while the backlog shrinks.
+  LogIndex backlog = std::numeric_limits<LogIndex>::max();
+  while (admitting_generation_ == Generation{}) {
+    // Membership reports a log that cannot be read.
+    const LogIndex tail_index = (co_await ReadTailIndex(context_)).value_or(0);
+    if (tail_index <= applied_index_ || tail_index - applied_index_ >= backlog) break;
+    backlog = tail_index - applied_index_;
+    co_await ApplyLogThrough(tail_index);
+  }
+  is_loaded_ = true;
+  progress_.NotifyAll();
+}
+
+Task<> Participant::FollowMaster() {
+  co_await LoadStore();
   while (true) {
     if (!IsViewApplied()) {
       co_await ApplyLogThrough(ToInteger(context_.view.generation));
@@ -116,7 +142,7 @@ Task<> Participant::PrepareBatch(Generation generation, Message::Prepare& prepar
   co_await ApplyLogThrough(prepare.index() - 1);
   if (applied_index_ >= prepare.index()) co_return;  // Another entry has the index.
   prepared_ = {generation, prepare.index(), BatchPointer(prepare.release_batch())};
-  if (!prepared_->batch || HasReservedKey(*prepared_->batch)) ++reserved_version_;
+  if (ChangesReservedKey(*prepared_->batch)) ++reserved_version_;
   context_.environment.counters.Increment("persistent.batch_prepared");
 }
 
@@ -154,7 +180,7 @@ Task<> Participant::ApplyBatch(BatchPointer batch) {
   } else {
     while (serialization_count_ > 0) co_await work_.Wait();
     store_.ApplyBatch(*batch);
-    if (HasReservedKey(*batch)) ++reserved_version_;
+    if (ChangesReservedKey(*batch)) ++reserved_version_;
   }
   SetAppliedIndex(batch->position().index());
   replica_.AddBatch(std::move(batch), store_.GetChecksum());
@@ -175,9 +201,7 @@ Task<> Participant::ReplaceStore(Store store) {
   while (serialization_count_ > 0) co_await work_.Wait();
   std::swap(store_, store);
   ++reserved_version_;
-  // Frees the previous contents off the event loop.
-  co_await context_.storage.Run(
-      [&](FileSystem& /*file_system*/) { const Store previous = std::move(store); });
+  co_await context_.FreeInJob(std::move(store));
 }
 
 void Participant::SetAppliedIndex(LogIndex index) {

@@ -24,6 +24,8 @@ class Participant {
   // Takes a prepare, apply or abort of the current generation.
   void HandleStep(const Message& step);
 
+  // Returns once the store has the replica's contents, and the batches that the log had then.
+  Task<> WaitUntilLoaded();
   // Returns once the store has every change of the matching keys that was committed before the
   // call.
   Task<> WaitUntilReadable(std::string stored_key, Match match);
@@ -44,9 +46,10 @@ class Participant {
 
     Generation generation{};
     cluster_log::LogIndex index = 0;
-    BatchPointer batch;  // Null for a restore.
+    BatchPointer batch;  // That of a restore lacks its mutations.
   };
 
+  Task<> LoadStore();
   Task<> FollowMaster();
   Task<> ExecuteStep(Message step);
   Task<> PrepareBatch(Generation generation, Message::Prepare& prepare);
@@ -61,6 +64,7 @@ class Participant {
   Store store_;
   ReplicaCache replica_;
   cluster_log::LogIndex applied_index_ = 0;
+  bool is_loaded_ = false;
   Generation admitting_generation_{};
   std::optional<Message>
       next_step_;  // The master sends a step only after the previous one is done.

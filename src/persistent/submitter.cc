@@ -7,14 +7,16 @@ namespace {
 
 // A message ends with the transaction that reaches this size.
 constexpr std::size_t kMessageSize = std::size_t{256} << 10;
+// One part of a restore is in flight, so lock traffic waits for at most this many bytes.
+constexpr std::size_t kPartSize = std::size_t{128} << 10;
 
 }  // namespace
 
-Task<Status> Submitter::SubmitTransaction(Transaction transaction) {
+Task<Status> Submitter::SubmitTransaction(Transaction transaction, std::string_view mutations) {
   const TransactionId id = GetTransactionId(transaction);
   const auto [entry, is_new] = pending_.try_emplace(id);
   if (is_new) {
-    entry->second = std::make_shared<PendingTransaction>(std::move(transaction),
+    entry->second = std::make_shared<PendingTransaction>(std::move(transaction), mutations,
                                                          WaitQueue(context_.environment.scheduler));
     QueueTransaction(id);
   }
@@ -26,6 +28,14 @@ Task<Status> Submitter::SubmitTransaction(Transaction transaction) {
 void Submitter::HandleView() {
   unsent_ids_.clear();
   for (const auto& [id, pending] : pending_) QueueTransaction(id);
+}
+
+void Submitter::HandleFetch(const Message::Fetch& fetch) {
+  const PendingTransaction& pending = *pending_.at(DecodeTransactionId(fetch.transaction_id()));
+  Message reply;
+  *reply.mutable_step_done()->mutable_fetched_part() =
+      pending.mutations.substr(fetch.offset(), kPartSize);
+  context_.SendMessage(context_.view.recovery_master, std::move(reply));
 }
 
 void Submitter::HandleAcknowledge(const Message::Acknowledge& acknowledge) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "effects/wait_queue.h"
@@ -16,16 +17,19 @@ class Submitter {
  public:
   explicit Submitter(Context& context) : context_(context) {}
 
-  // Returns the transaction's outcome. Concurrent calls with one ID share it.
-  Task<Status> SubmitTransaction(Transaction transaction);
+  // Returns the transaction's outcome. Concurrent calls with one ID share it. `mutations` are those
+  // of a restore.
+  Task<Status> SubmitTransaction(Transaction transaction, std::string_view mutations);
 
   void HandleView();
-  // Takes a message of the current generation.
+  // These take messages of the current generation.
+  void HandleFetch(const Message::Fetch& fetch);
   void HandleAcknowledge(const Message::Acknowledge& acknowledge);
 
  private:
   struct PendingTransaction {
     Transaction transaction;
+    std::string_view mutations;
     WaitQueue completion;
     std::optional<Status> status;
   };

@@ -19,8 +19,7 @@ void CheckBatch(const std::string& payload) {
   Store copy;
   copy.ApplyBatch(DecodeBatch(store.ExportSnapshot().SerializeAsString()).value());
   GODWIT_CHECK(copy.GetChecksum() == store.GetChecksum(), "the snapshot differs from its store");
-  GODWIT_CHECK(BuildReplacement(EncodeBackup(store), RestoreScope::kAllDatabases),
-               "the store's backup cannot be restored");
+  GODWIT_CHECK(ExtractMutations(EncodeBackup(store), ""), "the store's backup cannot be restored");
 }
 
 void CheckFile(const std::string& content) {

@@ -179,6 +179,22 @@ def test_a_backup_replaces_neither_a_special_file_nor_a_symbolic_link(cluster, t
     assert (tmp_path / "link").is_symlink() and (tmp_path / "target").read_bytes()
 
 
+def test_a_restore_starts_again_after_its_session_has_moved(fresh_cluster, connect, tmp_path):
+    session, value = connect(fresh_cluster, 0), os.urandom(1_000_000)
+    session.commit("test", put={b"key": value})
+    fresh_cluster.run_cli("db", "backup", tmp_path / "backup")
+    session.commit("test", delete=[b"key"])
+    os.mkfifo(tmp_path / "pipe")
+    with ThreadPoolExecutor() as executor:
+        restore = executor.submit(
+            fresh_cluster.run_cli, "--node", 1, "db", "restore", tmp_path / "pipe")
+        with open(tmp_path / "pipe", "wb") as pipe:
+            pipe.write((tmp_path / "backup").read_bytes())  # The last chunk waits for the close.
+            fresh_cluster.run_cli("node", "drain", 1)
+    restore.result()
+    assert session.get("test", b"key") == value
+
+
 def test_a_backup_is_restored_into_another_cluster(start_cluster, connect, tmp_path):
     source, target = start_cluster(1), start_cluster(2)
     expected = {b"%d" % index: os.urandom(700_000) for index in range(5)}

@@ -107,6 +107,41 @@ TEST_F(DatabaseAdministrationTest, ARestoreReplacesTheReservedDatabaseOnlyOnRequ
   }
 }
 
+// Every open reads the reserved database after a change of its version.
+TEST_F(DatabaseAdministrationTest, AnOrdinaryRestoreDelaysNoReadOfTheReservedDatabase) {
+  const std::string backup = CreateBackup();
+  const auto stall = simulation.StallStorage(
+      [](const simulation::FileCall& call) { return call.caller.id == NodeId{0}; });
+  CommitFuture restore(GetNode(1).service.RestoreBackup(std::string(kTransactionIdSize, 'i'),
+                                                        backup, RestoreScope::kOrdinaryDatabases));
+  simulation.RunFor(1s);
+  const ReadFuture reserved_read(GetNode(2).service.ReadValue(kReservedDatabase, "key"));
+  const ReadFuture ordinary_read = StartRead(2, "key");
+  const simulation::Future second_backup(GetNode(2).service.CreateBackup());
+  simulation.RunFor(1s);
+  EXPECT_TRUE(reserved_read.IsReady());
+  EXPECT_FALSE(ordinary_read.IsReady());
+  EXPECT_FALSE(second_backup.IsReady());
+  simulation.EndStall(stall);
+  simulation.RunFor(1s);
+  EXPECT_EQ(GetStatus(restore.GetResult()), kSuccess);
+}
+
+TEST_F(DatabaseAdministrationTest, ARestoreIsSentInPartsAndAgainInANewView) {
+  const std::string value(1'000'000, 'x');
+  PutValue("key", value);
+  const std::string backup = CreateBackup();
+  PutValue("key", "changed");
+  const auto get_message_count = [&] { return GetNode(1).GetCount("node.message_sent"); };
+  const std::uint64_t initial_count = get_message_count();
+  CommitFuture restore(GetNode(1).service.RestoreBackup(std::string(kTransactionIdSize, 'i'),
+                                                        backup, RestoreScope::kOrdinaryDatabases));
+  ASSERT_TRUE(simulation.RunUntil([&] { return get_message_count() == initial_count + 5; }));
+  PublishView({2, 0, 1});
+  EXPECT_EQ(GetStatus(WaitForResult(restore)), kSuccess);
+  EXPECT_EQ(ReadValue(0, "key"), value);
+}
+
 TEST_F(DatabaseAdministrationTest, ARestoreKeepsTheTransactionIds) {
   const std::string backup = CreateBackup();
   const auto commit = BuildPut("key", "value");

@@ -60,6 +60,29 @@ TEST_F(CatchUpTest, AnOldReplicaServesOnlyAfterApplyingTheLogThroughItsView) {
   EXPECT_EQ(node.GetCount("persistent.batch_read"), 1);
 }
 
+TEST_F(CatchUpTest, AJoinerLoadsTheLogBeforeItsAdmissionAndServesOnlyAfterIt) {
+  replicas[2] = {};
+  PublishView({0, 1});
+  DatabaseNode& node = StartNode(2);
+  ReadFuture read = StartRead(2, "key");
+  simulation.RunTask(node.service.WaitUntilLoaded());
+  EXPECT_EQ(node.GetCount("persistent.batch_read"), 2);
+  PutValue("key", "newest");
+  EXPECT_FALSE(read.IsReady());
+  PublishView({0, 1, 2});
+  EXPECT_EQ(WaitForResult(read), "newest");
+  EXPECT_EQ(node.GetCount("persistent.batch_read"), 3);
+}
+
+TEST_F(CatchUpTest, AJoinerThatHasLoadedItsOwnViewServesOnceItReceivesIt) {
+  DatabaseNode& node = StartNode(2);
+  const cluster_log::View view = AppendView({0, 1, 2});
+  ReadFuture read = StartRead(2, "key");
+  simulation.RunFor(1s);
+  node.HandleView(view);
+  EXPECT_EQ(WaitForResult(read), "new");
+}
+
 TEST_F(CatchUpTest, AnOldReplicaDoesNotDeleteARecreatedKey) {
   proto::DatabaseCommitRequest deletion = BuildPut("key", "");
   deletion.clear_puts();

@@ -1,6 +1,7 @@
 #include "files/handle_transfer.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "files/context.h"
 
@@ -17,6 +18,16 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
 
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
   return handle.tree->options;
+}
+
+std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
+  constexpr std::size_t kMaxFixedSize = 144;  // Of a handle, and of a link state.
+  std::size_t size = kMaxFixedSize + std::strlen(handle.opened_path.get());
+  if (const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim)) {
+    size += kMaxFixedSize;
+    for (const locking::LinkName& name : link->names) size += name.path.size();
+  }
+  return size;
 }
 
 void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) const {

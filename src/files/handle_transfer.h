@@ -16,6 +16,8 @@ class HandleTransfer {
 
   static const TreeOptions& GetTreeOptions(const Handle& handle);
 
+  // Returns an upper bound on the bytes of ExportHandle's result, without its ranges.
+  std::size_t EstimateExportSize(const Handle& handle) const;
   // Requires: PrepareExport returned true, and no call on the handle has started since.
   void ExportHandle(const Handle& handle, proto::handover::Handle& state) const;
 

@@ -163,7 +163,8 @@ Moves HandoverService::PlanMoves() const {
 Task<bool> HandoverService::ExecuteMoves(Moves moves) {
   for (const SessionPointer& session : co_await source_.MoveSessions(moves)) {
     context_.logger.warn(
-        "cannot hand over the session of user={:?} client={}: its destination cannot open a share",
+        "cannot hand over the session of user={:?} client={}: it is too large, or its "
+        "destination cannot open a share",
         session->GetUser().name, session->GetAttachment().client_address);
     if (IsForced()) tasks_.Spawn(CloseSession(session));
   }

@@ -23,6 +23,7 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
   ++transfer_id_;
   co_await QuiesceSessions(moves);
   for (auto& [destination, sessions] : moves) {
+    LimitTransferSize(sessions);
     if (!context_.view.HasNode(destination)) {
       ContinueSessions(sessions);
     } else if (!sessions.empty()) {
@@ -55,6 +56,22 @@ Task<> Source::QuiesceSessions(Moves& moves) {
   for (auto& [destination, sessions] : moves) {
     std::erase_if(sessions, [](const auto& session) { return !session->IsQuiesced(); });
   }
+}
+
+// A session that does not fit moves in a later transfer, unless it exceeds the limit by itself.
+void Source::LimitTransferSize(SessionList& sessions) {
+  const std::size_t max_size = context_.transfer.GetMaxTransferSize();
+  std::size_t total_size = 0;
+  std::erase_if(sessions, [&](const SessionPointer& session) {
+    const std::size_t size = context_.transfer.EstimateExportSize(*session);
+    if (total_size + size <= max_size) {
+      total_size += size;
+      return false;
+    }
+    if (size > max_size) refused_sessions_.push_back(session);
+    context_.transfer.SetQuiesced(*session, false);
+    return true;
+  });
 }
 
 void Source::CopySessions(NodeId destination, SessionList sessions) {
@@ -144,6 +161,9 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
   for (const SessionPointer& session : transfer.sessions) {
     context_.transfer.ExportUpdate(*session, *message.mutable_commit()->add_sessions());
   }
+  // Since the copy, other sessions can have renamed the files to longer paths.
+  if (message.ByteSizeLong() > context_.transfer.GetMaxTransferSize())
+    return AbortTransfer(destination);
   context_.SendMessage(destination, transfer_id_, std::move(message));
   context_.counters.Increment("handover.committed");
 }

@@ -46,6 +46,7 @@ class Source {
 
   // Removes the sessions that do not become idle in time from `moves`.
   Task<> QuiesceSessions(Moves& moves);
+  void LimitTransferSize(SessionList& sessions);
   void CopySessions(NodeId destination, SessionList sessions);
   Task<> WaitForDecisions();
   void HandlePrepared(NodeId destination, const Message::SessionIds& accepted);

@@ -22,6 +22,8 @@ struct Limits {
   std::size_t max_request_bytes = std::size_t{16} << 20;
 
   std::size_t max_replay_bytes = std::size_t{16} << 20;
+  // Of the sessions that move to one node together. One peer message can carry all of them.
+  std::size_t max_transfer_bytes = std::size_t{240} << 20;
   Duration resume_timeout = 10s;
   // After a planned move. It equals the time in which TCP keepalive detects a vanished client.
   Duration follow_timeout = 60s;

@@ -38,6 +38,7 @@ class ReplayLog {
   // Returns the retained responses in order. They are valid until the log changes.
   std::vector<std::string_view> GetResponses() const;
 
+  std::size_t GetByteCount() const { return buffer_.size() - start_offset_; }
   void ExportState(proto::handover::ReplayLog& state) const;
   // Requires: the log is new.
   void ImportState(const proto::handover::ReplayLog& state);

@@ -13,6 +13,8 @@ namespace {
 namespace wire = proto::handover;
 
 constexpr int kMaxHandlesPerPart = 4096;
+constexpr std::size_t kMaxRangeSize = 46;
+constexpr std::size_t kMaxWaiterSize = 80;  // Without its range.
 // Makes the first use of an imported tree check the user's access.
 constexpr std::uint64_t kUnknownPolicyVersion = std::numeric_limits<std::uint64_t>::max();
 
@@ -65,6 +67,14 @@ bool SessionTransfer::PrepareExport(Session& session) {
     is_prepared &= handles_.PrepareExport(*entry.handle);
   }
   return is_prepared;
+}
+
+std::size_t SessionTransfer::EstimateExportSize(const Session& session) const {
+  std::size_t size = session.replay_log_.GetByteCount() + session.lock_count_ * kMaxRangeSize +
+                     session.waiters_.size() * kMaxWaiterSize;
+  for (const auto& [id, entry] : session.handles_)
+    size += handles_.EstimateExportSize(*entry.handle);
+  return size;
 }
 
 std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session) const {

@@ -28,6 +28,10 @@ class SessionTransfer {
   // Returns true once the quiesced session's requests have ended or wait for a lock, and its writes
   // are durable.
   bool PrepareExport(Session& session);
+  // Returns an upper bound on the bytes that its handles, locks and responses take in the results
+  // of ExportSession or ExportUpdate.
+  std::size_t EstimateExportSize(const Session& session) const;
+  std::size_t GetMaxTransferSize() const { return manager_.GetLimits().max_transfer_bytes; }
   // Returns the state in parts of bounded size.
   std::vector<proto::handover::Session> ExportSession(const Session& session) const;
   // These two require that this node is frozen and has not reported its claims.

@@ -115,6 +115,31 @@ TEST_F(HandoverTest, SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheV
   ExpectGrantsInOrder(true);
 }
 
+// The parameters are the limit and the number of the source's two sessions that can move within it.
+class LimitedHandoverTest : public HandoverTest,
+                            public testing::WithParamInterface<std::pair<std::size_t, int>> {
+ protected:
+  LimitedHandoverTest() : HandoverTest(CreateLimitedScenario()) {}
+
+  static Scenario CreateLimitedScenario() {
+    Scenario scenario = CreateScenario();
+    scenario.node_options.sessions.max_transfer_bytes = GetParam().first;
+    return scenario;
+  }
+};
+
+TEST_P(LimitedHandoverTest, LargeSessionsMoveOneAtATimeOrStay) {
+  DrainSource();
+  simulation_.RunFor(30s);
+  EXPECT_EQ(cluster_.SumCounters()["handover.completed"], GetParam().second);
+  EXPECT_EQ(GetDaemon(kDestination).GetNode().GetSessionManager().GetSessionCount(),
+            GetParam().second);
+  ExpectGrantsInOrder(true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Limits, LimitedHandoverTest,
+                         testing::Values(std::pair(400, 2), std::pair(100, 0)));
+
 // A node that is declared dead keeps its process and its clients' connections.
 class UnfencedHandoverTest : public HandoverTest {
  protected:

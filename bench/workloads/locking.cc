@@ -1,7 +1,6 @@
 // The closed-loop workloads that only open and lock.
 
 #include <algorithm>
-#include <numeric>
 
 #include <fmt/format.h>
 
@@ -40,11 +39,7 @@ class CyclicWorkload : public TimedWorkload {
   }
 
   void AddResults(const Measurement& measurement, boost::json::object& report) const override {
-    std::vector<double> counts(options_.client_count);
-    for (const Operation& request : measurement.GetRequests()) ++counts[request.client];
-    const auto [min, max] = std::ranges::minmax(counts);
-    const double mean = std::reduce(counts.begin(), counts.end()) / options_.client_count;
-    report["requests_per_client"] = {{"min", min}, {"mean", mean}, {"max", max}};
+    AddRequestsPerClient(measurement, report);
   }
 
  private:

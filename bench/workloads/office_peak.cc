@@ -150,6 +150,7 @@ class OfficePeak : public TimedWorkload {
       ++open_count;
       if (request.status == Status::kObjectNameNotFound) ++not_found_count;
     }
+    AddRequestsPerClient(measurement, report);
     report["offered_requests_per_second"] = options_.requests_per_second;
     report["open_not_found_percent"] = 100 * not_found_count / std::max(open_count, 1.0);
     report["handle_count"] = {{"start", CountHandles(measurement, measurement.interval.start)},

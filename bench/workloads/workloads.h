@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
+#include <numeric>
 
 #include "bench/driver/workload.h"
 #include "bench/workloads/options.h"
@@ -43,6 +45,14 @@ class TimedWorkload : public Workload {
   std::uint32_t GetClientQuota(const Client& client, std::uint32_t total_count) const {
     return total_count / options_.client_count +
            (client.GetIndex() < total_count % options_.client_count ? 1 : 0);
+  }
+
+  void AddRequestsPerClient(const Measurement& measurement, boost::json::object& report) const {
+    std::vector<double> counts(options_.client_count);
+    for (const Operation& request : measurement.GetRequests()) ++counts[request.client];
+    const auto [min, max] = std::ranges::minmax(counts);
+    const double mean = std::reduce(counts.begin(), counts.end()) / options_.client_count;
+    report["requests_per_client"] = {{"min", min}, {"mean", mean}, {"max", max}};
   }
 
   const WorkloadOptions options_;

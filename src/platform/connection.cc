@@ -37,6 +37,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       : loop_(loop),
         handler_(handler),
         has_handshake_priority_(options.has_handshake_priority),
+        max_consecutive_frame_count_(options.max_consecutive_frame_count),
         max_frame_size_(options.max_frame_size) {
     if (options.tls != nullptr) tls_.emplace(*options.tls, role, wire_output_);
   }
@@ -97,9 +98,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   void PauseReading() override { is_paused_ = true; }
 
   void ResumeReading() override {
-    if (!std::exchange(is_paused_, false)) return;
-    is_delivery_pending_ = true;
-    loop_.ScheduleFlush(*this);
+    if (std::exchange(is_paused_, false)) ScheduleDelivery();
   }
 
   void SetMaxFrameSize(std::size_t max_frame_size) override { max_frame_size_ = max_frame_size; }
@@ -167,6 +166,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     }
   }
 
+  void ScheduleDelivery() {
+    is_delivery_pending_ = true;
+    loop_.ScheduleFlush(*this);
+  }
+
   void ScheduleHandshakeStep() {
     // An unfinished handshake holds large buffers, so its second step precedes new handshakes.
     const bool is_urgent = has_handshake_priority_ || handshake_step_count_ == 1;
@@ -232,7 +236,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   bool DeliverInput() {
     if (state_ != State::kEstablished) return true;
-    while (!is_paused_ && input_.GetSize() >= kFrameHeaderSize) {
+    for (std::size_t count = 0; !is_paused_ && input_.GetSize() >= kFrameHeaderSize; ++count) {
+      if (count == max_consecutive_frame_count_) {
+        ScheduleDelivery();
+        return true;
+      }
       const std::string_view bytes = input_.GetBytes();
       const std::size_t payload_size =
           boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
@@ -348,6 +356,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   std::uint32_t handshake_step_count_ = 0;
   int connect_error_ = 0;
   bool* is_destroyed_ = nullptr;  // Points into CallHandler's frame while it runs.
+  const std::size_t max_consecutive_frame_count_;
   std::size_t max_frame_size_;
   ByteQueue input_;  // Ciphertext during a TLS handshake, otherwise frames.
   SegmentedByteQueue output_;

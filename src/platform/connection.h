@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,7 +35,9 @@ struct ConnectionOptions {
   std::optional<Endpoint> source;                     // Connect only. Port 0 selects any port.
   // The connection is reset when the peer's host has been unreachable for this long.
   std::chrono::seconds user_timeout = 60s;
-  bool has_handshake_priority = false;     // Its handshake precedes those that are queued.
+  bool has_handshake_priority = false;  // Its handshake precedes those that are queued.
+  // After this many frames, the loop serves its other connections first.
+  std::size_t max_consecutive_frame_count = std::numeric_limits<std::size_t>::max();
   ConnectionRegistry* registry = nullptr;  // Accept only. It outlives the connection.
 };
 

@@ -54,9 +54,12 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                                    platform::UniqueDescriptor socket)
     : server_(server),
       id_(id),
-      transport_(platform::Connection::Accept(server.loop, std::move(socket),
-                                              {.tls = &server.tls, .registry = &server.registry},
-                                              *this)),
+      transport_(platform::Connection::Accept(
+          server.loop, std::move(socket),
+          {.tls = &server.tls,
+           .max_consecutive_frame_count = sessions::kMaxConsecutiveRequestCount,
+           .registry = &server.registry},
+          *this)),
       authentication_timer_(server.loop) {
   AwaitAuthentication();
 }

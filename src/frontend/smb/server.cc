@@ -25,8 +25,11 @@ void Server::AcceptConnection(platform::UniqueDescriptor socket) {
     context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();
   }
   const auto create_transport = [&](platform::Connection::Handler& handler) {
-    return platform::Connection::Accept(loop_, std::move(socket), {.registry = &registry_},
-                                        handler);
+    return platform::Connection::Accept(
+        loop_, std::move(socket),
+        {.max_consecutive_frame_count = sessions::kMaxConsecutiveRequestCount,
+         .registry = &registry_},
+        handler);
   };
   const ConnectionId id{++last_connection_id_};
   context_.connections.emplace(id, new ClientConnection(context_, id, create_transport));

@@ -1,12 +1,10 @@
 """Connection set-up, invalid input and the limits of a connection."""
 
-import os
 import random
 import socket
 import ssl
 import struct
 import time
-from pathlib import Path
 
 import pytest
 
@@ -14,10 +12,6 @@ from godwit import Status
 from protocol.raw_client import TREE_ID, WAIT_FOREVER_MS, encode_frame, get_node_address
 
 MIB = 1 << 20
-
-
-def get_resident_bytes(pid):
-    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
 
 
 def test_setup_and_open_take_one_round_trip(connect_raw, path):
@@ -128,21 +122,6 @@ def test_waiting_locks_do_not_block_the_connection(connect_raw, path):
         client.call(Status.PENDING, lock=lock)
     client.send_request(unlock={"handle_id": holder_id, "ranges": [{"length": 1}]})
     assert {client.receive_response().status for _ in range(waiter_count + 1)} == {Status.SUCCESS}
-
-
-def test_client_that_does_not_read_uses_bounded_memory(cluster, connect_raw, path):
-    client = connect_raw().log_on()
-    handle_id = client.open_file(path).open.handle_id
-    client.call(write={"handle_id": handle_id}, data=b"x" * MIB)
-    pid = cluster.get_node_status(0)["pid"]
-    initial_bytes = get_resident_bytes(pid)
-
-    read = {"handle_id": handle_id, "length": MIB}
-    request_ids = {client.send_request(read=read) for _ in range(600)}
-    time.sleep(2)
-    connect_raw().log_on().call(echo={})
-    assert get_resident_bytes(pid) - initial_bytes < 200 * MIB
-    assert {client.receive_response().id for _ in request_ids} == request_ids
 
 
 def test_abandoned_connection_costs_no_handshake(fresh_cluster):

@@ -65,7 +65,8 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
   if (is_delete_pending) {
     const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
-    const Status status = co_await context_->storage.Run([&](FileSystem& file_system) {
+    const JobLength length = handle.is_directory ? JobLength::kLong : JobLength::kShort;
+    const Status status = co_await context_->storage.Run(length, [&](FileSystem& file_system) {
       return CheckDeletable(file_system, *(*pin)->descriptor, handle.is_directory);
     });
     if (status != Status::kSuccess) co_return status;

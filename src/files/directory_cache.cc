@@ -33,7 +33,10 @@ SystemResult<NameList> ScanDirectory(FileSystem& file_system, Descriptor directo
   auto entries = file_system.ListDirectory(directory);
   if (!entries) return Fail(entries.error());
   if (is_sorted) std::ranges::sort(*entries, {}, &DirectoryEntry::name);
+  std::size_t total_name_size = 0;
+  for (const DirectoryEntry& entry : *entries) total_name_size += entry.name.size();
   NameList names;
+  names.Reserve(entries->size(), total_name_size);
   for (const DirectoryEntry& entry : *entries) names.AddName(entry.name);
   return names;
 }

@@ -29,6 +29,7 @@ class NameCursor {
                                                      std::size_t max_count,
                                                      bool reads_stored_attributes) {
     std::vector<StoredEntry> entries;
+    entries.reserve(std::min(max_count, names_.GetSize() - index_));
     for (; !IsAtEnd(); ++index_) {
       std::string name(names_.GetName(index_));
       if (!IsValidName(name) || !MatchPattern(pattern_, name)) continue;

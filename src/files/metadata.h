@@ -31,7 +31,7 @@ inline bool HasCreationMarker(const FileMetadata& file) {
   return (file.mode & kCreationMarker) != 0;
 }
 // A modification by root keeps these bits, so such a file is modified with the user's credentials.
-// Other files are not, because changing credentials takes six system calls.
+// Other files are not, because changing credentials takes microseconds.
 inline bool HasSetIdBit(const FileMetadata& file) { return (file.mode & kSetIdBits) != 0; }
 inline bool IsReadOnly(const FileMetadata& file) {
   return !IsDirectory(file) && (file.mode & kOwnerWriteBit) == 0;

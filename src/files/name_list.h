@@ -14,6 +14,12 @@ namespace godwit::files {
 // most lists are searched only a few times, and a pass over 4 bytes per name is cheaper to prepare.
 class NameList {
  public:
+  void Reserve(std::size_t name_count, std::size_t total_name_size) {
+    text_.reserve(total_name_size + name_count);
+    hashes_.reserve(name_count);
+    offsets_.reserve(name_count);
+  }
+
   void AddName(std::string_view name) {
     hashes_.push_back(static_cast<std::uint32_t>(HashName(name)));
     offsets_.push_back(text_.size());

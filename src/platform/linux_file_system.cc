@@ -90,18 +90,19 @@ SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, 
 // into the part already read, so that neither of its names is returned. The listing therefore
 // starts again until the buffer has room for all of it.
 SystemResult<std::vector<DirectoryEntry>> ReadDirectoryEntries(int directory,
-                                                               std::size_t buffer_size = 96 *
-                                                                                         1024) {
-  const auto buffer = std::make_unique_for_overwrite<char[]>(buffer_size);
+                                                               std::span<char> buffer) {
+  constexpr std::size_t kMinEntrySize = 24;
   std::vector<DirectoryEntry> entries;
-  while (const ssize_t size = getdents64(directory, buffer.get(), buffer_size)) {
+  while (const ssize_t size = getdents64(directory, buffer.data(), buffer.size())) {
     if (size < 0) return FailWithErrno();
-    if (size + sizeof(dirent64) > buffer_size) {
+    if (size + sizeof(dirent64) > buffer.size()) {
       if (lseek(directory, 0, SEEK_SET) < 0) return FailWithErrno();
-      return ReadDirectoryEntries(directory, buffer_size * 8);
+      const auto larger_buffer = std::make_unique_for_overwrite<char[]>(buffer.size() * 8);
+      return ReadDirectoryEntries(directory, {larger_buffer.get(), buffer.size() * 8});
     }
+    entries.reserve(size / kMinEntrySize);
     for (ssize_t offset = 0; offset < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(buffer.get() + offset);
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
       const std::string_view name = entry->d_name;
       if (name != "." && name != "..") entries.push_back({std::string(name), entry->d_ino});
       offset += entry->d_reclen;
@@ -132,26 +133,28 @@ std::string GetProcPath(Descriptor file) {
   return fmt::format("/proc/self/fd/{}", ToInteger(file));
 }
 
+// `set_id` is setfsuid or setfsgid. They report no error, and a failure must not leave a user with
+// root's access. With an invalid ID they only return the current one.
+void SetAndVerifyId(int (*set_id)(id_t), id_t id) {
+  set_id(id);
+  GODWIT_CHECK(static_cast<id_t>(set_id(-1)) == id,
+               "cannot access files as id={}; expected CAP_SETUID and CAP_SETGID", id);
+}
+
 class LinuxFileSystem final : public FileSystem {
  public:
   explicit LinuxFileSystem(LeaseGuard* lease_guard) : lease_guard_(lease_guard) {}
 
   void SetCredentials(std::optional<Credentials> credentials) override {
-    const Credentials target = credentials.value_or(daemon_credentials_);
-    if (daemon_credentials_.uid != 0 || target == credentials_) return;
+    if (daemon_credentials_.uid != 0) return;
+    const Credentials previous =
+        std::exchange(credentials_, credentials.value_or(daemon_credentials_));
     // glibc's setgroups would change every thread.
-    if (std::exchange(has_supplementary_groups_, false)) {
+    if (credentials_ != previous && std::exchange(has_supplementary_groups_, false)) {
       GODWIT_CHECK(syscall(SYS_setgroups, 0, nullptr) == 0, "setgroups failed: errno={}", errno);
     }
-    setfsgid(target.gid);
-    setfsuid(target.uid);
-    // These calls report no error, but return the previous ID. A failure must not leave a user
-    // with root's access.
-    GODWIT_CHECK(!credentials || (static_cast<gid_t>(setfsgid(target.gid)) == target.gid &&
-                                  static_cast<uid_t>(setfsuid(target.uid)) == target.uid),
-                 "cannot access files as uid={} gid={}; expected CAP_SETUID and CAP_SETGID",
-                 target.uid, target.gid);
-    credentials_ = target;
+    if (credentials) ApplyGroupId();
+    if (credentials_.uid != previous.uid) SetAndVerifyId(setfsuid, credentials_.uid);
   }
 
   std::uint32_t GetUserId() const override { return credentials_.uid; }
@@ -175,6 +178,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
                                       std::uint32_t mode) override {
+    ApplyGroupId();
     return CheckDescriptor(RunWrite([&] {
       return openat(ToInteger(directory), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC,
                     mode);
@@ -212,6 +216,8 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
+    const auto result = CheckResult(RunWrite([&] { return fchmod(ToInteger(file), mode); }));
+    if (result || result.error() != std::errc::bad_file_descriptor) return result;
     const std::string path = GetProcPath(file);
     return CheckResult(RunWrite([&] { return chmod(path.c_str(), mode); }));
   }
@@ -288,11 +294,13 @@ class LinuxFileSystem final : public FileSystem {
     // Concurrent jobs share `directory`, so the listing needs a read position of its own.
     const int listing = openat(ToInteger(directory), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (listing < 0) return FailWithErrno();
-    return ReadDirectoryEntries(ToInteger(*ScopedDescriptor(*this, Descriptor{listing})));
+    alignas(dirent64) std::array<char, std::size_t{96} << 10> buffer;
+    return ReadDirectoryEntries(ToInteger(*ScopedDescriptor(*this, Descriptor{listing})), buffer);
   }
 
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                  std::uint32_t mode) override {
+    ApplyGroupId();
     return CheckResult(RunWrite([&] { return mkdirat(ToInteger(directory), name.c_str(), mode); }));
   }
 
@@ -322,6 +330,12 @@ class LinuxFileSystem final : public FileSystem {
   }
 
  private:
+  void ApplyGroupId() {
+    if (std::exchange(thread_gid_, credentials_.gid) != credentials_.gid) {
+      SetAndVerifyId(setfsgid, thread_gid_);
+    }
+  }
+
   // `write` makes one modification, and does not block before it.
   long RunWrite(auto write) {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
@@ -330,6 +344,7 @@ class LinuxFileSystem final : public FileSystem {
   LeaseGuard* const lease_guard_;
   const Credentials daemon_credentials_{geteuid(), getegid()};
   Credentials credentials_ = daemon_credentials_;
+  std::uint32_t thread_gid_ = credentials_.gid;
   bool has_supplementary_groups_ = getgroups(0, nullptr) != 0;
 };
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include "base/check.h"
 #include "platform/linux_file_system.h"
@@ -61,6 +62,8 @@ void ThreadPoolStorage::WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock) 
 void ThreadPoolStorage::RunThread() {
   pthread_setname_np(pthread_self(), "storage");
   const std::unique_ptr<FileSystem> file_system = CreateLinuxFileSystem(lease_guard_);
+  // Explicit, because a long job can create files by other means, as SQLite does.
+  const Credentials daemon_credentials{geteuid(), getegid()};
   const auto self = std::make_shared<IdleThread>();
   std::unique_lock lock(mutex_);
   is_wakeup_pending_ = false;
@@ -69,7 +72,7 @@ void ThreadPoolStorage::RunThread() {
     queue_.pop_front();
     WakeThreadAndUnlock(lock);
     work->job(*file_system);
-    file_system->SetCredentials(std::nullopt);
+    file_system->SetCredentials(daemon_credentials);
     // The job's captures belong to the loop, so they are destroyed there.
     loop_.Post([work = std::move(work)] { work->completion(); });
     lock.lock();

@@ -245,6 +245,12 @@ TEST_P(FileSystemTest, ChecksPermissionsAsTheSelectedUser) {
 
   file_system.SetCredentials(std::nullopt);
   EXPECT_EQ(GetOpenError("private"), errc());
+  EXPECT_EQ(GetMetadata(Track(file_system.CreateFile(root, "group", 0060))).gid, 0);
+  file_system.SetCredentials(Credentials{1234, 5678});
+  EXPECT_EQ(GetOpenError("group"), errc::permission_denied);
+  file_system.SetCredentials(std::nullopt);
+  ASSERT_TRUE(file_system.CreateDirectory(root, "new", 0700));
+  EXPECT_EQ(file_system.GetMetadataAt(root, "new").value().gid, 0);
 }
 
 }  // namespace

@@ -39,7 +39,13 @@ class HandoverTest : public testing::Test {
 
   explicit HandoverTest(Scenario scenario = CreateScenario())
       : cluster_(simulation_, std::move(scenario)) {
+    // The fourth node starts first, so it is the recovery master whatever the storage's latencies.
+    const auto stall = simulation_.StallStorage(
+        [](const FileCall& call) { return call.caller.id != kFourthNode; });
+    simulation_.RunFor(1s);
+    simulation_.EndStall(stall);
     simulation_.RunFor(10s);
+    EXPECT_EQ(GetDaemon(kSource).GetNode().GetView().recovery_master, kFourthNode);
     for (const NodeId node : {kSource, kThirdNode, kSource, kThirdNode}) {
       tasks_.Spawn(
           OpenAndLock(queue_.emplace_back(Client{clients_.CreateSession(GetDaemon(node))})));
@@ -107,7 +113,10 @@ TEST_F(HandoverTest, SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheV
   ASSERT_TRUE(
       simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.prepared"); }));
   const auto stall = simulation_.StallStorage(kDestination);
-  simulation_.RunFor(10s);
+  simulation_.GetNetwork().CutLink(kFourthNode, kDestination);  // Drops the view's announcement.
+  simulation_.RunFor(500ms);
+  simulation_.GetNetwork().RestoreLink(kFourthNode, kDestination);
+  simulation_.RunFor(9500ms);
   simulation_.EndStall(stall);
   simulation_.RunFor(30s);
   EXPECT_EQ(cluster_.SumCounters()["recovery.stalled"], 1);

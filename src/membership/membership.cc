@@ -210,6 +210,10 @@ void Membership::HandleState(ClusterState state) {
 }
 
 void Membership::AnnounceView(const ClusterState& previous_state) {
+  // Each member must read a planned view, so that no session moves to one that has lost the
+  // storage.
+  const View& previous_view = previous_state.view;
+  if (previous_view.IsSettled() && previous_view.members == context_.GetView().members) return;
   proto::MembershipMessage message;
   message.mutable_view_announcement()->set_entry(cluster_log::EncodeState(
       {previous_state.index, previous_state.view.generation}, context_.state));

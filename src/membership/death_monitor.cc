@@ -40,6 +40,10 @@ void DeathMonitor::HandleView() {
   poll_timer_.Expire();
 }
 
+void DeathMonitor::RestartTakeoverTimeout() {
+  for (auto& [member, observation] : observations_) observation.unchanged_duration = {};
+}
+
 void DeathMonitor::ExpectDeath(NodeId id) {
   const auto entry = observations_.lower_bound(Member{id});
   if (entry == observations_.end() || entry->first.id != id) return;
@@ -60,42 +64,57 @@ bool DeathMonitor::HasCounterStopped(Member member) const {
 
 Task<> DeathMonitor::PollIncarnations(Registration registration) {
   while (!context_.is_stopped) {
-    std::vector<Member> targets;
-    for (const auto& [member, observation] : observations_) {
-      if (IsTarget(member, observation)) targets.push_back(member);
-    }
-    if (!targets.empty()) co_await ProbeTargets(std::move(targets), registration);
+    co_await FindProofs(registration);
+    if (!is_reading_counters_) tasks_.Spawn(ReadCounters());
     co_await poll_timer_.WaitFor(GetPollInterval());
   }
 }
 
-Task<> DeathMonitor::ProbeTargets(std::vector<Member> targets, const Registration& registration) {
-  using Probes = std::map<Member, LogResult<ProbeResult>>;
-  const Time start_time = context_.GetTime();
-  const auto probes =
-      co_await context_.RunIncarnationJob([&](const Directory& directory) -> LogResult<Probes> {
-        Probes results;
-        for (const Member target : targets) {
-          results[target] = ProbeIncarnation(directory, target, context_.identity, registration);
-        }
-        return results;
-      });
-  if (!probes) co_return warning_.Log(context_, probes.error().message);
-
+Task<> DeathMonitor::FindProofs(const Registration& registration) {
+  const auto proofs = co_await ProbeTargets<bool>([&](const Directory& directory, Member target) {
+    return FindProofOfDeath(directory, target, context_.identity, registration);
+  });
   bool has_new_proof = false;
-  for (const auto& [member, probe] : *probes) {
-    const auto entry = observations_.find(member);
-    if (entry == observations_.end()) continue;
-    if (!probe) {
-      warning_.Log(context_, probe.error().message);
-    } else if (probe->is_dead) {
-      context_.counters.Increment("membership.proof_of_death");
-      has_new_proof = entry->second.is_dead = true;
-    } else {
-      RecordCounter(entry->second, probe->counter, start_time);
-    }
+  for (const auto& [member, is_dead] : proofs) {
+    if (!is_dead) continue;
+    context_.counters.Increment("membership.proof_of_death");
+    has_new_proof = observations_.at(member).is_dead = true;
   }
   if (has_new_proof) handle_death_();
+}
+
+// While a read blocks, leases end at the time that follows from the eviction alone.
+Task<> DeathMonitor::ReadCounters() {
+  is_reading_counters_ = true;
+  const Time start_time = context_.GetTime();
+  const auto counters = co_await ProbeTargets<std::uint64_t>(ReadCounter);
+  for (const auto& [member, counter] : counters) {
+    RecordCounter(observations_.at(member), counter, start_time);
+  }
+  is_reading_counters_ = false;
+}
+
+template <typename Value, typename Probe>
+Task<std::map<Member, Value>> DeathMonitor::ProbeTargets(Probe probe) {
+  std::map<Member, LogResult<Value>> results;
+  for (const auto& [member, observation] : observations_) {
+    if (IsTarget(member, observation)) results.try_emplace(member);
+  }
+  std::map<Member, Value> values;
+  if (results.empty()) co_return values;
+  const auto opened = co_await context_.RunIncarnationJob([&](const Directory& directory) {
+    for (auto& [target, result] : results) result = probe(directory, target);
+    return LogResult<>();
+  });
+  for (const auto& [target, result] : results) {
+    if (!observations_.contains(target)) continue;
+    if (opened && result) {
+      values[target] = *result;
+    } else {
+      warning_.Log(context_, (opened ? result.error() : opened.error()).message);
+    }
+  }
+  co_return values;
 }
 
 bool DeathMonitor::IsTarget(Member member, const Observation& observation) const {

@@ -20,6 +20,8 @@ class DeathMonitor {
 
   void Start(Registration registration);
   void HandleView();
+  // For each new state in the log: a takeover may rely only on later observations.
+  void RestartTakeoverTimeout();
 
   // Polls the view's incarnation of `id` now, and at short intervals for a moment.
   void ExpectDeath(NodeId id);
@@ -42,7 +44,12 @@ class DeathMonitor {
   };
 
   Task<> PollIncarnations(Registration registration);
-  Task<> ProbeTargets(std::vector<Member> targets, const Registration& registration);
+  Task<> FindProofs(const Registration& registration);
+  Task<> ReadCounters();
+  // Runs `probe(directory, target)` for all targets in one job. Omits those for which it fails, and
+  // those that the view no longer lists.
+  template <typename Value, typename Probe>
+  Task<std::map<Member, Value>> ProbeTargets(Probe probe);
   bool IsTarget(Member member, const Observation& observation) const;
   Duration GetPollInterval() const;
   void RecordCounter(Observation& observation, std::uint64_t counter, Time read_start_time);
@@ -51,6 +58,7 @@ class DeathMonitor {
   const FailureDetector& detector_;
   Callback handle_death_;
   std::map<Member, Observation> observations_;
+  bool is_reading_counters_ = false;
   PollTimer poll_timer_;
   ThrottledWarning warning_;
   TaskScope tasks_;

@@ -29,7 +29,9 @@ void Election::ProposeIfDue() {
   if (context_.is_stopped || context_.is_record_loop_stuck) return;
   if (is_appending_ || superseded_index_ == context_.state.index) return;
   std::optional<View> view = context_.IsMember() ? PlanSuccessor() : PlanTakeover();
-  if (view) tasks_.Spawn(AppendView(std::move(*view)));
+  if (view || (round_.has_been_suspended && context_.IsMaster() && context_.HasLease())) {
+    tasks_.Spawn(AppendState(std::move(view)));
+  }
 }
 
 // A non-member judges by the storage, not by the network: otherwise the losers of a partition
@@ -47,7 +49,14 @@ std::optional<View> Election::PlanTakeover() {
   View view = BuildView(evicted_ids, {context_.self});
   // A node cannot fence its own ID.
   const auto predecessor = std::ranges::find(view.evicted, context_.self.id, &Member::id);
-  if (predecessor == view.evicted.end()) return view;
+  if (predecessor == view.evicted.end()) {
+    for (const Member member : context_.GetView().members) {
+      LogEviction(member.id, monitor_.IsProvenDead(member)
+                                 ? "it is proven dead"
+                                 : "it is silent and has stopped renewing its lease");
+    }
+    return view;
+  }
   warning_.Log(context_,
                fmt::format("cannot start: this node's previous process is not proven dead; once "
                            "it cannot write, create the file {}",
@@ -93,7 +102,28 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
   const Duration now = context_.running_clock.GetElapsed();
   if (!round_.eviction_wait_start) round_.eviction_wait_start = now;
   if (!is_confirmed || now - *round_.eviction_wait_start < plan.delay) return std::nullopt;
+  for (const NodeId id : plan.evicted_ids) LogEviction(id, DescribeFailure(members, id));
   return plan.evicted_ids;
+}
+
+std::string Election::DescribeFailure(const std::vector<MemberHealth>& members, NodeId id) const {
+  const MemberHealth& failed = *std::ranges::find(members, id, &MemberHealth::id);
+  if (failed.is_dead) return "it is proven dead";
+  if (context_.GetView().IsExcluded(id)) return "an administrator has banned or removed it";
+  if (round_.failed_ids.contains(id)) return "it makes no progress in a recovery or a commit";
+  if (failed.has_failed) return "it cannot renew its lease on the storage";
+  std::vector<NodeId> reporter_ids;
+  for (const MemberHealth& member : members) {
+    if (std::ranges::count(member.silent_ids, id) > 0) reporter_ids.push_back(member.id);
+  }
+  std::string description = fmt::format("nodes [{}] do not hear it", fmt::join(reporter_ids, ","));
+  if (!failed.has_report) return description;
+  return fmt::format("{}, and it does not hear nodes [{}]", description,
+                     fmt::join(failed.silent_ids, ","));
+}
+
+void Election::LogEviction(NodeId id, std::string_view reason) const {
+  context_.logger.warn("proposing to evict node {}: {}", id, reason);
 }
 
 // A member that this node hears is evicted only for a link that stays failed through new reports.
@@ -139,19 +169,24 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids,
   return view;
 }
 
-Task<> Election::AppendView(View view) {
+// A non-member may have begun a takeover while the master was suspended, and a pause can delay its
+// append indefinitely. Any later state voids it, and a repeated one causes no recovery.
+Task<> Election::AppendState(std::optional<View> view) {
   is_appending_ = true;
+  const bool has_been_suspended = std::exchange(round_.has_been_suspended, false);
   context_.counters.Increment("membership.proposal");
   const cluster_log::ClusterState base = context_.state;
   const auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
-    return cluster_log::ClusterLog(file_system, context_.options.cluster_directory)
-        .AppendView(base, std::move(view));
+    cluster_log::ClusterLog log(file_system, context_.options.cluster_directory);
+    return view ? log.AppendView(base, std::move(*view))
+                : log.AppendAddresses(base, base.addresses);
   });
   read_log_();
   if (appended || appended.error().code == cluster_log::LogErrorCode::kConflict) {
     context_.counters.Increment(appended ? "membership.proposal_won" : "membership.proposal_lost");
     superseded_index_ = base.index;
   } else {
+    round_.has_been_suspended |= has_been_suspended;
     warning_.Log(context_, "cannot append a view: " + appended.error().message);
     co_await SleepFor(context_.scheduler, kRenewalInterval);
   }

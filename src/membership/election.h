@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "membership/admission.h"
@@ -25,6 +26,7 @@ class Election {
 
   // These apply to the current view.
   void HandleRecoveryCompletion() { round_.is_recovered = true; }
+  void HandleSuspensionEnd() { round_.has_been_suspended = true; }
   void RequestEviction(NodeId id) { round_.failed_ids.insert(id); }
   // One view changes one mode, because each requester has checked its change against this view.
   void RequestNewView(std::optional<ModeChange> change);
@@ -41,6 +43,7 @@ class Election {
   struct Round {
     bool is_recovered = false;
     bool is_new_view_requested = false;
+    bool has_been_suspended = false;  // Since this node last appended a state.
     std::optional<ModeChange> mode_change;
     std::set<NodeId> failed_ids;
     // Both on the running clock.
@@ -52,11 +55,14 @@ class Election {
   std::optional<cluster_log::View> PlanSuccessor();
   // Returns nullopt while the delay of a planned eviction runs.
   std::optional<std::vector<NodeId>> SelectEvictions();
+  std::string DescribeFailure(const std::vector<MemberHealth>& members, NodeId id) const;
+  void LogEviction(NodeId id, std::string_view reason) const;
   bool ConfirmReports(const std::vector<MemberHealth>& members,
                       const std::vector<NodeId>& evicted_ids);
   cluster_log::View BuildView(const std::vector<NodeId>& evicted_ids,
                               std::vector<Member> joiners) const;
-  Task<> AppendView(cluster_log::View view);
+  // Without `view`, repeats the current state.
+  Task<> AppendState(std::optional<cluster_log::View> view);
 
   const Context& context_;
   const FailureDetector& detector_;

@@ -14,21 +14,37 @@ using cluster_log::LogErrorCode;
 
 std::string GetDeathFileName(Member member) { return GetIncarnationFileName(member) + ".dead"; }
 
-std::string EncodeIncarnationFile(const ProcessIdentity& identity, std::uint64_t counter) {
+// The counter has a file of its own, because storage can block the reads of a file for minutes
+// after its writer's host has failed. Proof of death and a restart need only this one.
+std::string GetHostFileName(Member member) { return GetIncarnationFileName(member) + ".host"; }
+
+std::string EncodeCounter(std::uint64_t counter) {
   proto::IncarnationFile file;
   file.set_counter(counter);
-  file.set_host_id(identity.host_id);
-  file.set_boot_id(identity.boot_id);
   return file.SerializeAsString();
 }
 
-LogResult<proto::IncarnationFile> ReadIncarnationFile(const Directory& directory, Member member) {
-  const std::string name = GetIncarnationFileName(member);
+LogError DescribeDamagedFile(const Directory& directory, const std::string& name) {
+  return {LogErrorCode::kDamaged, directory.GetPath(name) + " is damaged"};
+}
+
+LogResult<> WriteHostFile(const Directory& directory, Member self,
+                          const ProcessIdentity& identity) {
+  proto::HostFile file;
+  file.set_host_id(identity.host_id);
+  file.set_boot_id(identity.boot_id);
+  const auto created = directory.CreateSyncedFile(GetHostFileName(self), file.SerializeAsString());
+  if (!created) return Fail(created.error());
+  return {};
+}
+
+LogResult<proto::HostFile> ReadHostFile(const Directory& directory, Member member) {
+  const std::string name = GetHostFileName(member);
   const auto content = directory.ReadFile(name);
   if (!content) return Fail(content.error());
-  proto::IncarnationFile file;
+  proto::HostFile file;
   if (file.ParseFromString(*content) && !file.boot_id().empty()) return file;
-  return Fail(LogError{LogErrorCode::kDamaged, directory.GetPath(name) + " is damaged"});
+  return Fail(DescribeDamagedFile(directory, name));
 }
 
 LogResult<Registration> FindPredecessors(const Directory& directory, Member self,
@@ -40,8 +56,8 @@ LogResult<Registration> FindPredecessors(const Directory& directory, Member self
     std::uint64_t incarnation = 0;
     std::from_chars(name.data() + (name.find('.') + 1), name.data() + name.size(), incarnation, 16);
     const Member member{self.id, Incarnation{incarnation}};
-    if (name != GetIncarnationFileName(member) || member == self) continue;
-    const auto file = ReadIncarnationFile(directory, member);
+    if (name != GetHostFileName(member) || member == self) continue;
+    const auto file = ReadHostFile(directory, member);
     // A predecessor that died while it wrote its file was never a member.
     if (!file && file.error().code == LogErrorCode::kDamaged) continue;
     if (!file) return Fail(file.error());
@@ -77,8 +93,12 @@ LogResult<Registration> RegisterIncarnation(const Directory& directory, Member s
   auto registration = FindPredecessors(directory, self, identity);
   if (!registration) return registration;
   const std::string name = GetIncarnationFileName(self);
-  directory.DiscardFile(name);  // Left by a failed attempt.
-  auto file = directory.CreateSyncedFile(name, EncodeIncarnationFile(identity, 0));
+  // These are left by a failed attempt.
+  directory.DiscardFile(name);
+  directory.DiscardFile(GetHostFileName(self));
+  const auto written = WriteHostFile(directory, self, identity);
+  if (!written) return Fail(written.error());
+  auto file = directory.CreateSyncedFile(name, EncodeCounter(0));
   if (!file) return Fail(file.error());
   const auto is_locked =
       directory.AddContext(directory.GetFileSystem().TryLockFile(**file), "lock", name);
@@ -91,35 +111,38 @@ LogResult<Registration> RegisterIncarnation(const Directory& directory, Member s
   return registration;
 }
 
-LogResult<> WriteCounter(const Directory& directory, Member self, const ProcessIdentity& identity,
-                         std::uint64_t counter) {
+LogResult<> WriteCounter(const Directory& directory, Member self, std::uint64_t counter) {
   // Opening the name each time ensures that peers can read what is written.
   const std::string name = GetIncarnationFileName(self);
   const auto file = directory.OpenFile(name, OpenMode::kWrite);
   if (!file) return Fail(file.error());
   return directory.AddContext(
-      directory.GetFileSystem().WriteFile(**file, 0, EncodeIncarnationFile(identity, counter)),
-      "write", name);
+      directory.GetFileSystem().WriteFile(**file, 0, EncodeCounter(counter)), "write", name);
 }
 
-LogResult<ProbeResult> ProbeIncarnation(const Directory& directory, Member target,
-                                        const ProcessIdentity& identity,
-                                        const Registration& registration) {
-  const auto is_published = directory.HasFile(GetDeathFileName(target));
-  if (!is_published) return Fail(is_published.error());
-  if (*is_published) return ProbeResult{.is_dead = true};
+LogResult<std::uint64_t> ReadCounter(const Directory& directory, Member target) {
+  const std::string name = GetIncarnationFileName(target);
+  const auto content = directory.ReadFile(name);
+  if (!content) return Fail(content.error());
+  proto::IncarnationFile file;
+  if (file.ParseFromString(*content) && file.has_counter()) return file.counter();
+  return Fail(DescribeDamagedFile(directory, name));
+}
 
-  const auto file = ReadIncarnationFile(directory, target);
+LogResult<bool> FindProofOfDeath(const Directory& directory, Member target,
+                                 const ProcessIdentity& identity,
+                                 const Registration& registration) {
+  auto is_published = directory.HasFile(GetDeathFileName(target));
+  if (!is_published || *is_published) return is_published;
+
+  const auto file = ReadHostFile(directory, target);
   if (!file) return Fail(file.error());
   // A free lock proves nothing about another kernel: storage can revoke a live client's locks.
-  const auto is_dead = file->boot_id() == identity.boot_id
-                           ? IsLockFree(directory, target)
-                           : LogResult<bool>(registration.ended_boot_ids.contains(file->boot_id()));
-  if (!is_dead) return Fail(is_dead.error());
-  if (*is_dead) {
-    if (const auto stored = PublishDeath(directory, target); !stored) return Fail(stored.error());
-  }
-  return ProbeResult{*is_dead, file->counter()};
+  auto is_dead = file->boot_id() == identity.boot_id
+                     ? IsLockFree(directory, target)
+                     : LogResult<bool>(registration.ended_boot_ids.contains(file->boot_id()));
+  if (!is_dead || !*is_dead) return is_dead;
+  return PublishDeath(directory, target).map([] { return true; });
 }
 
 LogResult<> PublishDeath(const Directory& directory, Member member) {
@@ -131,8 +154,8 @@ LogResult<> PublishDeath(const Directory& directory, Member member) {
 LogResult<> RemovePredecessors(const Directory& directory, const ProcessIdentity& identity,
                                const Registration& registration) {
   for (const Member predecessor : registration.predecessors) {
-    const auto probe = ProbeIncarnation(directory, predecessor, identity, registration);
-    if (!probe || !probe->is_dead) continue;
+    const auto is_dead = FindProofOfDeath(directory, predecessor, identity, registration);
+    if (!is_dead.value_or(false)) continue;
     const auto names = directory.ListNames();
     if (!names) return Fail(names.error());
     for (const std::string& name : *names) {

@@ -27,22 +27,18 @@ struct Registration {
   std::set<std::string> ended_boot_ids;  // Earlier boots of this host, in which they ran.
 };
 
-// Creates the file of `self` durably, and locks it for the rest of the process's life.
+// Creates the files of `self` durably, and holds its lock for the rest of the process's life.
 LogResult<Registration> RegisterIncarnation(const Directory& directory, Member self,
                                             const ProcessIdentity& identity);
 
-LogResult<> WriteCounter(const Directory& directory, Member self, const ProcessIdentity& identity,
-                         std::uint64_t counter);
+LogResult<> WriteCounter(const Directory& directory, Member self, std::uint64_t counter);
 
-struct ProbeResult {
-  bool is_dead = false;
-  std::uint64_t counter = 0;  // Valid unless `is_dead`.
-};
+// Can block for minutes if the host of `target` failed during a WriteCounter.
+LogResult<std::uint64_t> ReadCounter(const Directory& directory, Member target);
 
-// Reads the counter of `target` and looks for proof of its death, which it publishes.
-LogResult<ProbeResult> ProbeIncarnation(const Directory& directory, Member target,
-                                        const ProcessIdentity& identity,
-                                        const Registration& registration);
+// Returns whether `target` is proven dead, and publishes a new proof.
+LogResult<bool> FindProofOfDeath(const Directory& directory, Member target,
+                                 const ProcessIdentity& identity, const Registration& registration);
 
 // States to every host that `member` can no longer write.
 LogResult<> PublishDeath(const Directory& directory, Member member);

@@ -52,7 +52,7 @@ Task<> LeaseKeeper::RenewLease() {
   ++counter_;
   LogResult<> written;
   auto changes = co_await context_.RunIncarnationJob([&](const Directory& directory) {
-    written = WriteCounter(directory, context_.self, context_.identity, counter_);
+    written = WriteCounter(directory, context_.self, counter_);
     cluster_log::ClusterLog log(directory.GetFileSystem(), context_.options.cluster_directory);
     auto result = log.ReadStateChanges(cursor_);
     if (!result || result->states.empty()) return result;

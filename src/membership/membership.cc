@@ -181,6 +181,7 @@ void Membership::HandleState(ClusterState state) {
   const ClusterState previous_state = std::exchange(context_.state, std::move(state));
   const View& previous_view = previous_state.view;
   const View& view = context_.GetView();
+  monitor_.RestartTakeoverTimeout();
   if (view.generation == previous_view.generation) return;
   detector_.HandleView();
   monitor_.HandleView();
@@ -230,6 +231,7 @@ void Membership::HandleViewAnnouncement(const proto::MembershipMessage& message)
 
 void Membership::HandleLease(Time expiry) {
   const bool had_lease = context_.HasLease();
+  if (!had_lease && context_.lease_expiry != Time::min()) election_.HandleSuspensionEnd();
   context_.lease_expiry = expiry;
   listener_.handle_lease(expiry);
   if (!had_lease) BroadcastHeartbeat();

@@ -35,7 +35,7 @@ TEST(AdmissionTest, RestartsAtOnceAfterCrashOfAllNodesAndRemovesOldFiles) {
   cluster.StartAllNodes();
   for (const int index : MakeRange(0, 24)) cluster.CrashNode(index);
   cluster.StartAllNodes();
-  EXPECT_EQ(cluster.GetVolume().FindInode("/shared/cluster/incarnations")->entries.size(), 24);
+  EXPECT_EQ(cluster.GetVolume().FindInode("/shared/cluster/incarnations")->entries.size(), 2 * 24);
 }
 
 TEST(AdmissionTest, RebootProvesDeathOfEveryNodeOnTheHost) {
@@ -87,6 +87,33 @@ TEST(AdmissionTest, IsolatedNonMemberDoesNotTakeOverAfterStorageOutage) {
     cluster.RunFor(10s);
     EXPECT_EQ(cluster.latest_view.generation, Generation{1}) << "is_stall=" << is_stall;
   }
+}
+
+// Simulator seed 152098.
+TEST(AdmissionTest, DelayedTakeoverDoesNotEvictMemberThatHasRecovered) {
+  TestCluster cluster(2, kStorage);
+  cluster.has_kill_timer = false;
+  cluster.Partition({0}, {1});
+  cluster.StartNode(0);
+  ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+  const cluster_log::View view = cluster.latest_view;
+  const auto stall = cluster.StallStorage([](const FileCall& call) {
+    return call.caller.id == NodeId{1} && call.operation == FileOperation::kLink;
+  });
+  cluster.StartNode(1);
+  cluster.GetDaemon(0).process.Pause();
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetCount("membership.proposal") == 2; }, 6s));
+  // Without new readings of the counter, the proposer must not repeat its proposal either.
+  const std::string counter_name = GetIncarnationFileName(view.members.front());
+  cluster.StallStorage([&](const FileCall& call) {
+    return call.operation == FileOperation::kRead && call.path.ends_with(counter_name);
+  });
+  cluster.GetDaemon(0).process.Resume();
+  cluster.RunFor(10s);
+  cluster.EndStall(stall);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.latest_view, view);
+  EXPECT_TRUE(cluster.GetDaemon(0).HasLease());
 }
 
 TEST(AdmissionTest, RefusesMountThatCachesMissingNames) {

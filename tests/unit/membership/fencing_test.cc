@@ -46,6 +46,21 @@ TEST(FencingTest, RemovedLockFileEndsLeaseButProvesNoDeath) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 15s));
 }
 
+TEST(FencingTest, BlockedCounterFileDelaysNeitherProofOfDeathNorRestart) {
+  TestCluster cluster(3, kCommand);
+  cluster.fence_agent = [](int, Host::FenceCompletion completion) { completion(Fail("failed")); };
+  cluster.StartAllNodes();
+  const std::string name = GetIncarnationFileName(cluster.GetDaemon(2).process.GetMember());
+  cluster.PowerOffNode(2);
+  cluster.StallStorage([&](const simulation::FileCall& call) {
+    return call.operation == simulation::FileOperation::kRead && call.path.ends_with(name);
+  });
+  cluster.RunFor(5s);
+  cluster.nodes[2].identity.boot_id = "next boot";
+  cluster.StartNode(2);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 2s));
+}
+
 TEST(FencingTest, ResumedNodeGetsNoLeaseWithoutKillTimerOrEffectiveAgent) {
   TestCluster cluster(3, kCommand);
   cluster.has_kill_timer = false;

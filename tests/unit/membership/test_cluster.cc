@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster_log/encoding.h"
+
 namespace godwit::membership {
 
 using cluster_log::View;
@@ -55,7 +57,12 @@ void TestDaemon::ExitProcess(const std::string& reason) {
 void TestDaemon::HandleView(const View& new_view) {
   EXPECT_TRUE(new_view.HasMember(process.GetMember()));
   if (view.generation != Generation{}) {
-    EXPECT_EQ(ToInteger(new_view.generation), ToInteger(view.generation) + 1);
+    // No view is skipped.
+    const cluster_log::LogIndex index = ToInteger(new_view.generation);
+    const auto content =
+        cluster_.GetVolume().ReadFile(fmt::format("{}/log/{}", kClusterDirectory, index));
+    EXPECT_EQ(cluster_log::DecodeEntry(index, *content)->previous_state.generation,
+              view.generation);
   }
   view = new_view;
   if (view.generation > cluster_.latest_view.generation) {

@@ -31,6 +31,46 @@ bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
   }
 }
 
+// Whether, kReleaseTimeout before its answer, `lock` overlapped a pending write without a lock,
+// directly or through other pending locks.
+bool IsBehindUnlockedWrite(const History& history, const Operation& lock) {
+  const Time time = lock.receive_time - kReleaseTimeout;
+  std::uint64_t delayed_slots = 0;
+  std::vector<std::uint64_t> lock_masks;
+  for (const Operation& other : history.operations) {
+    if (other.object != lock.object || other.first_send_time > time || other.receive_time < time) {
+      continue;
+    }
+    if (other.kind == OperationKind::kLock) lock_masks.push_back(other.GetSlotMask());
+    if (other.kind == OperationKind::kWritePadding && other.MayHaveEffect()) {
+      delayed_slots |= other.GetSlotMask();
+    }
+  }
+  for (std::uint64_t previous = 0; std::exchange(previous, delayed_slots) != delayed_slots;) {
+    for (const std::uint64_t mask : lock_masks) {
+      if ((mask & delayed_slots) != 0) delayed_slots |= mask;
+    }
+  }
+  return (lock.GetSlotMask() & delayed_slots) != 0;
+}
+
+bool MustWaitForEndOfFault(const History& history, const Operation& operation, const Fault& fault) {
+  // A connection to a particular node has to wait for its return.
+  if (operation.kind == OperationKind::kConnect) return fault.blocked_files.empty();
+  if (!fault.blocked_files.contains(FormatObject(operation.object))) return false;
+  switch (operation.kind) {
+    case OperationKind::kRead:
+    case OperationKind::kWrite:
+    case OperationKind::kWritePadding:
+    case OperationKind::kFlush:
+      return true;
+    case OperationKind::kLock:
+      return IsBehindUnlockedWrite(history, operation);
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
@@ -41,10 +81,10 @@ bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
   for (const Fault& fault : context.faults) {
     if (fault.start_time > deadline) break;
     if (fault.clients.contains(context.history.GetProcessName(index))) return false;
-    // A connection to a particular node has to wait for its return.
-    const bool is_connect = operation.kind == OperationKind::kConnect;
-    deadline = std::max(
-        deadline, GetDeadline(context.faults, is_connect ? fault.end_time : fault.start_time));
+    const bool must_wait = MustWaitForEndOfFault(context.history, operation, fault);
+    if (!must_wait && !fault.blocked_files.empty()) continue;
+    deadline = std::max(deadline,
+                        GetDeadline(context.faults, must_wait ? fault.end_time : fault.start_time));
   }
   return answer_time > deadline;
 }

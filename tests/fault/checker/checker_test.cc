@@ -197,6 +197,35 @@ TEST_F(CheckerTest, WaiterBehindLiveHolderHasNoDeadline) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
 }
 
+TEST_F(CheckerTest, BlockedFileExcusesOnlyItsOwnDataRequestsUntilItsEnd) {
+  Operation& request = AddOperation(0, 10, 60'000, {.kind = kFlush});
+  faults.push_back(
+      {.start_time = ToTime(5), .end_time = ToTime(50'000), .blocked_files = {"counter/1"}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+  faults.back().blocked_files = {"counter/0"};
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  request.kind = kOpen;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+  request.kind = kFlush;
+  request.receive_time = ToTime(66'000);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+}
+
+TEST_F(CheckerTest, BlockedFileExcusesLockOnlyBehindOverlappingWrite) {
+  faults.push_back(
+      {.start_time = ToTime(5), .end_time = ToTime(60'000), .blocked_files = {"counter/0"}});
+  Operation& transfer = AddOperation(0, 10, 60'000, {.kind = kRead});
+  AddLock(1, 20, 60'001);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+  transfer.kind = kWritePadding;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  transfer.slot = 1;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+  transfer.slot = 0;
+  transfer.receive_time = ToTime(40'000);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+}
+
 TEST_F(CheckerTest, QueuedWaiterPrecedesLaterRequests) {
   AddUnlock(AddLock(0, 10, 11), 40);
   Operation& first = AddWaiter(1, 20, 60);

@@ -25,6 +25,8 @@ Fault ParseFault(const std::string& line) {
       for (const auto& id : value.as_array()) fault.nodes.insert(NodeId{id.to_number<uint16_t>()});
     } else if (key == "clients") {
       for (const auto& name : value.as_array()) fault.clients.emplace(name.as_string());
+    } else if (key == "blocked_files") {
+      for (const auto& name : value.as_array()) fault.blocked_files.emplace(name.as_string());
     } else if (key == "extends_deadlines") {
       fault.extends_deadlines = value.as_bool();
     } else if (key == "causes_storage_errors") {

@@ -25,6 +25,7 @@ struct Fault {
   std::set<std::string> clients;
   bool extends_deadlines = false;
   bool causes_storage_errors = false;
+  std::set<std::string> blocked_files;
 };
 
 // Sorted by start time.

@@ -22,7 +22,7 @@ constexpr int kLocksSlotExclusively = kLocksSlot + kMaxSlotCount;
 constexpr int kPropertyCount = kLocksSlotExclusively + kMaxSlotCount;
 
 LockMode GetLockMode(const Operation& operation) {
-  const std::uint64_t slots = ((std::uint64_t{1} << operation.slot_count) - 1) << operation.slot;
+  const std::uint64_t slots = operation.GetSlotMask();
   const std::uint64_t any_lock = slots << kLocksSlot;
   const std::uint64_t exclusive_lock = slots << kLocksSlotExclusively;
   switch (operation.kind) {

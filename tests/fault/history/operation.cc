@@ -59,14 +59,17 @@ std::string FormatTime(Time time) {
   return fmt::format("{:.6f}", ToMilliseconds(time.time_since_epoch()) / 1000);
 }
 
-std::string DescribeOperation(const Operation& operation) {
+std::string FormatObject(Object object) {
   constexpr std::array kTypeNames = {"none", "counter", "document", "renamed", "held", "key"};
-  return fmt::format("{} {} {}/{} {} session={} node={} sent={} received={} {}",
+  return fmt::format("{}/{}", kTypeNames.at(ToInteger(object.type)), object.number);
+}
+
+std::string DescribeOperation(const Operation& operation) {
+  return fmt::format("{} {} {} {} session={} node={} sent={} received={} {}",
                      GetProtocolName(operation.protocol), GetKindName(operation.kind),
-                     kTypeNames.at(ToInteger(operation.object.type)), operation.object.number,
-                     DescribeArguments(operation), operation.connect_index, operation.node,
-                     FormatTime(operation.send_time), FormatTime(operation.receive_time),
-                     GetStatusName(operation.status));
+                     FormatObject(operation.object), DescribeArguments(operation),
+                     operation.connect_index, operation.node, FormatTime(operation.send_time),
+                     FormatTime(operation.receive_time), GetStatusName(operation.status));
 }
 
 }  // namespace godwit::fault

@@ -84,6 +84,7 @@ struct Operation {
   // The request may have taken effect: it succeeded, or its outcome is unknown.
   bool MayHaveEffect() const { return !IsRefused() && !IsCancelled() && status != Status::kRetry; }
   bool IsCancelled() const { return status == Status::kCancelled; }
+  std::uint64_t GetSlotMask() const { return ((std::uint64_t{1} << slot_count) - 1) << slot; }
 
   OperationKind kind{};
   std::uint8_t access = 0;        // kOpen.
@@ -115,6 +116,7 @@ struct Operation {
 
 std::string_view GetProtocolName(Protocol protocol);
 std::string_view GetKindName(OperationKind kind);
+std::string FormatObject(Object object);
 std::string FormatTime(Time time);
 std::string DescribeOperation(const Operation& operation);
 

@@ -20,17 +20,26 @@ insert_defect(membership/fencer.cc
   [[if (HasDefect("no-fencing-wait")) return true;]])
 
 insert_defect(recovery/rebuild.cc
-  "file->ExportContents(exported_claims_);"
-  [[if (HasDefect("dropped-claim")) {
-      // Omits one exclusive lock per recovery.
-      static Generation defective_generation;
-      const Generation generation = records_.GetRouter().GetGeneration();
-      file->ExportContents(exported_claims_);
-      std::erase_if(exported_claims_.ranges, [&](const locking::RangeEntry& entry) {
-        return entry.lock.mode == locking::RangeMode::kExclusive &&
-               std::exchange(defective_generation, generation) != generation;
+  "records_.GetClaims().VisitFiles("
+  [[static bool has_dropped_claim = false;
+    if (HasDefect("dropped-claim") && self_ == NodeId{0} && !has_dropped_claim) {
+      // Drops the node's oldest exclusive lock, which its session holds until the end of the run.
+      records::HandleClaim* holder = nullptr;
+      locking::RangeEntry oldest;
+      records_.GetClaims().VisitFiles([&](records::FileClaims& file) {
+        file.ExportContents(exported_claims_);
+        for (const locking::RangeEntry& entry : exported_claims_.ranges) {
+          if (entry.lock.mode != locking::RangeMode::kExclusive) continue;
+          if (holder != nullptr && oldest.id < entry.id) continue;
+          oldest = entry;
+          for (records::HandleClaim& handle : file.handles) {
+            if (handle.open.id == entry.owner) holder = &handle;
+          }
+        }
       });
-    } else]])
+      has_dropped_claim = holder != nullptr;
+      if (has_dropped_claim) holder->RemoveRange(oldest);
+    }]])
 
 insert_defect(recovery/rebuild.cc
   "for (records::WaiterClaim& waiter : waiters_)"

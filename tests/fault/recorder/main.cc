@@ -86,6 +86,11 @@ class Recorder {
     RunClients([](WorkloadClient& client) { return client.ReadAllValues(); });
   }
 
+  void ProbeHeldFiles() {
+    AddClient(0);
+    RunClients([](WorkloadClient& client) { return client.ProbeAllHeldFiles(); });
+  }
+
  private:
   std::unique_ptr<ProtocolSession> CreateSession(const client::Configuration& configuration,
                                                  Protocol protocol, std::optional<NodeId> node) {
@@ -148,7 +153,9 @@ int RunCommand(int argc, char** argv) {
   const CLI::App* prepare = app.add_subcommand("prepare", "Create the directory, once");
   CLI::App* run = app.add_subcommand("run", "Print \"ready\", and run clients until SIGTERM");
   CLI::App* read_back = app.add_subcommand("read-back", "Read every value through every node");
-  for (CLI::App* command : {run, read_back}) {
+  CLI::App* probe = app.add_subcommand("probe", "Try to lock every file that a run's clients hold");
+  probe->add_option("--clients", arguments.workload.total_client_count, "As in that run");
+  for (CLI::App* command : {run, read_back, probe}) {
     command->add_option("HISTORY", arguments.history_path, "The file to create")
         ->required()
         ->check(CLI::NonexistentPath);
@@ -163,7 +170,9 @@ int RunCommand(int argc, char** argv) {
   }
   if (*prepare) return PrepareRun(arguments, *configuration);
   Recorder recorder(arguments, *configuration);
-  *run ? recorder.RunWorkload() : recorder.ReadFinalValues();
+  if (*run) recorder.RunWorkload();
+  if (*read_back) recorder.ReadFinalValues();
+  if (*probe) recorder.ProbeHeldFiles();
   return EXIT_SUCCESS;
 }
 

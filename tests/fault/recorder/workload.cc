@@ -68,6 +68,14 @@ Task<> WorkloadClient::ReadAllValues() {
   co_await session_->SendRequest({.kind = kLogOff});
 }
 
+Task<> WorkloadClient::ProbeAllHeldFiles() {
+  co_await StartSession(home_node_);
+  for (std::uint32_t number = 0; number < GetHeldFileCount(); ++number) {
+    co_await ProbeHeldFile(number);
+  }
+  co_await session_->SendRequest({.kind = kLogOff});
+}
+
 Task<> WorkloadClient::StartSession(std::optional<NodeId> node) {
   // The previous session must not be destroyed inside the delivery of its last answer.
   co_await SleepFor(context_.scheduler, 1ms);
@@ -105,7 +113,7 @@ Task<> WorkloadClient::RunRandomStep() {
       &WorkloadClient::LockCounter,       &WorkloadClient::LockCounter,
       &WorkloadClient::LockCounter,       &WorkloadClient::AccessUnlockedCounter,
       &WorkloadClient::EditDocument,      &WorkloadClient::EditDocument,
-      &WorkloadClient::RenameFile,        &WorkloadClient::ProbeHeldFile,
+      &WorkloadClient::RenameFile,        &WorkloadClient::ProbeRandomHeldFile,
       &WorkloadClient::UpdateDatabaseKey, &WorkloadClient::UpdateDatabaseKey};
   return (this->*kSteps[GenerateBelow(kSteps.size())])();
 }
@@ -162,10 +170,8 @@ Task<> WorkloadClient::RenameFile() {
   co_await session_->SendRequest(*open, {.kind = kClose});
 }
 
-Task<> WorkloadClient::ProbeHeldFile() {
-  const auto open =
-      co_await OpenShared({ObjectType::kHeldFile,
-                           GenerateBelow(options_.total_client_count * options_.held_file_count)});
+Task<> WorkloadClient::ProbeHeldFile(std::uint32_t number) {
+  const auto open = co_await OpenShared({ObjectType::kHeldFile, number});
   if (!open) co_return;
   co_await session_->SendRequest(*open, {.kind = kLock});
   co_await session_->SendRequest(*open, {.kind = kClose});

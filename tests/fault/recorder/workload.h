@@ -29,6 +29,9 @@ class WorkloadClient {
   // Reads every value through the home node.
   Task<> ReadAllValues();
 
+  // Tries once to open and lock each file that the other clients hold.
+  Task<> ProbeAllHeldFiles();
+
  private:
   Task<> StartSession(std::optional<NodeId> node);
   Task<> AcquireLongLivedHandles();
@@ -39,12 +42,16 @@ class WorkloadClient {
   Task<> AccessUnlockedCounter();
   Task<> EditDocument();
   Task<> RenameFile();
-  Task<> ProbeHeldFile();
+  Task<> ProbeRandomHeldFile() { return ProbeHeldFile(GenerateBelow(GetHeldFileCount())); }
+  Task<> ProbeHeldFile(std::uint32_t number);
   Task<> UpdateDatabaseKey();
 
   RecordingSession::Outcome OpenShared(Object object);
   Task<> IncrementSlot(Success open, std::uint8_t slot, OperationIndex lock_index);
   Task<> SleepUpTo(Duration max_duration);
+  std::uint32_t GetHeldFileCount() const {
+    return options_.total_client_count * options_.held_file_count;
+  }
   Operation GenerateLock();
   Operation GenerateOpen(ObjectType type);
   Value GenerateSuccessor(Value value);

@@ -77,5 +77,10 @@ class Load:
             client.process.kill()
             client.process.wait()
 
+    def probe_held_files(self):
+        client_count = self.size.session_count + self.size.smb_session_count
+        history_path = self._directory / "probe.history"
+        run_command(*self._command, "probe", "--clients", client_count, history_path)
+
     def read_back_values(self):
         run_command(*self._command, "read-back", self._directory / "read-back.history")

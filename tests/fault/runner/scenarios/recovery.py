@@ -112,13 +112,6 @@ def kill_node_in_migration(experiment):
     defect="reordered-waiters",
     expected_rule="waiter_overtaken",
 )
-@register_scenario(
-    "defect-dropped-claim",
-    is_quick=True,
-    load_size=QUEUING_LOAD,
-    defect="dropped-claim",
-    expected_rule="conflicting_grants",
-)
 def kill_data_masters_with_waiters(experiment):
     """Each node is killed while the contended records hold other nodes' grants and waiters.
 
@@ -134,3 +127,17 @@ def kill_data_masters_with_waiters(experiment):
         for client in paused_clients:
             client.process.send_signal(signal.SIGCONT)
         experiment.wait_until_settled()
+
+
+@register_scenario(
+    "defect-dropped-claim",
+    is_quick=True,
+    load_size=QUEUING_LOAD,
+    defect="dropped-claim",
+    expected_rule="conflicting_grants",
+)
+def probe_locks_after_recovery(experiment):
+    """Node 1 is killed, and then a client tries to lock each file that the others hold."""
+    experiment.kill_nodes(experiment.nodes[1])
+    experiment.wait_until_settled()
+    experiment.load.probe_held_files()

@@ -25,4 +25,5 @@ godwit_add_library(files
     rename_barriers.cc
     share_roots.cc
     stored_attributes.cc
+    transfer_monitor.cc
   DEPENDS godwit::effects godwit::files_proto godwit::records PkgConfig::utf8proc PkgConfig::xxhash)

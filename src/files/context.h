@@ -12,6 +12,7 @@
 #include "files/path_resolver.h"
 #include "files/rename_barriers.h"
 #include "files/share_roots.h"
+#include "files/transfer_monitor.h"
 
 namespace godwit::files {
 
@@ -38,6 +39,7 @@ struct Context {
   ShareRoots roots{storage, closer};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
+  TransferMonitor transfers{environment};
   LinkLocator locator{environment, storage, closer, locks};
   DescriptorCache descriptors{environment, storage, handles,
                               locator,     budget,  options.max_idle_descriptor_count};

@@ -38,26 +38,39 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
   const HandleTable::Call call(context.handles, handle);
   while (handle.is_unlocking) co_await context.handles.WaitForProgress();
   const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
-  const auto reserved = co_await context.locks.ReserveRange(*handle.claim, reservation);
-  if (!reserved) co_return Fail(reserved.error());
-  // Checked only now, because locks are enforced beyond these limits too.
-  if (range.GetEnd() > (is_write && range.length > 0 ? kMaxFileSize : kMaxOffset)) {
-    co_return Fail(Status::kInvalidParameter);
-  }
-  if (range.length == 0) co_return 0;
+  const records::RecordKey file = GetFileKey(handle);
+  // A transfer releases its reservation while the storage blocks the file, so that locks proceed,
+  // and is then repeated once. A write that has begun cannot, because the kernel has its data.
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    auto reserved = co_await context.locks.ReserveRange(*handle.claim, reservation);
+    if (!reserved) co_return Fail(reserved.error());
+    // Checked only now, because locks are enforced beyond these limits too.
+    if (range.GetEnd() > (is_write && range.length > 0 ? kMaxFileSize : kMaxOffset)) {
+      co_return Fail(Status::kInvalidParameter);
+    }
+    if (range.length == 0) co_return 0;
+    if (is_first_attempt && context.transfers.HasBlockedTransfer(file)) {
+      *reserved = {};
+      co_await context.transfers.WaitForBlockedTransfers(file);
+      continue;
+    }
 
-  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
-  if (!pin) co_return Fail(pin.error());
-  const JobLength length =
-      range.length <= kMaxShortTransferSize ? JobLength::kShort : JobLength::kLong;
-  const SystemResult<std::size_t> byte_count =
-      co_await context.storage.Run(length, [&](FileSystem& file_system) {
-        return transfer(file_system, PrepareDataAccess(file_system, **pin));
-      });
-  if (is_write) MarkWritten(**pin);
-  if (!byte_count) co_return Fail(ToStatus(byte_count));
-  if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
-  co_return *byte_count;
+    const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+    if (!pin) co_return Fail(pin.error());
+    const JobLength length =
+        range.length <= kMaxShortTransferSize ? JobLength::kShort : JobLength::kLong;
+    TransferMonitor::Transfer monitored(context.transfers, file,
+                                        is_first_attempt && !is_write ? &*reserved : nullptr);
+    const SystemResult<std::size_t> byte_count =
+        co_await context.storage.Run(length, [&](FileSystem& file_system) {
+          return transfer(file_system, PrepareDataAccess(file_system, **pin));
+        });
+    if (monitored.IsReservationRevoked()) continue;
+    if (is_write) MarkWritten(**pin);
+    if (!byte_count) co_return Fail(ToStatus(byte_count));
+    if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
+    co_return *byte_count;
+  }
 }
 
 }  // namespace

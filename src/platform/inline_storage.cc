@@ -1,11 +1,13 @@
 #include "platform/inline_storage.h"
 
+#include <thread>
+
 #include <sys/timerfd.h>
 #include <unistd.h>
 
 #include "base/check.h"
 #include "platform/clock.h"
-#include "platform/linux_file_system.h"
+#include "platform/limited_file_system.h"
 #include "platform/system_error.h"
 
 namespace godwit::platform {
@@ -21,13 +23,19 @@ constexpr int kMaxLoopThreadCount = 4;
 
 }  // namespace
 
-InlineStorage::InlineStorage(EventLoop& loop, LeaseGuard* lease_guard, std::size_t max_thread_count)
+InlineStorage::InlineStorage(EventLoop& loop, LeaseGuard* lease_guard, std::size_t max_thread_count,
+                             CallLimiter* limiter)
     : loop_(loop),
       lease_guard_(lease_guard),
-      pool_(loop, lease_guard, max_thread_count),
+      limiter_(limiter),
+      pool_(loop, lease_guard, max_thread_count, limiter),
       job_duration_(kWatchdogTimeout),
       watchdog_timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
   GODWIT_CHECK(watchdog_timer_.IsOpen(), "timerfd_create failed: {}", DescribeErrno());
+}
+
+InlineStorage::~InlineStorage() {
+  for (const auto& thread : threads_) thread.wait();
 }
 
 void InlineStorage::RunLoop() {
@@ -36,8 +44,10 @@ void InlineStorage::RunLoop() {
   while (!has_loop_stopped_.exchange(false)) {
     if (needs_thread) {
       try {
-        threads_.push_back(
-            std::async(std::launch::async, &InlineStorage::RunLoopThread, this, ++last_number));
+        // Detached, because the watchdog does not wake when a thread exits.
+        std::packaged_task<void()> task([this, number = ++last_number] { RunLoopThread(number); });
+        threads_.push_back(task.get_future());
+        std::thread(std::move(task)).detach();
         needs_thread = false;
       } catch (const std::system_error&) {
         StartWatchdogTimer(kWatchdogTimeout);  // At the system's thread limit, tries again.
@@ -71,7 +81,7 @@ bool InlineStorage::IsStorageSlow() const {
 void InlineStorage::RunLoopThread(ThreadNumber number) {
   ++thread_count_;
   loop_thread_id_ = gettid();
-  LoopThread thread{number, CreateLinuxFileSystem(lease_guard_)};
+  LoopThread thread{number, CreateLimitedFileSystem(lease_guard_, limiter_)};
   // An iteration comes first, so that the loop is served between two jobs that block.
   loop_.Post([] {});
   bool is_running = loop_.RunIteration();

@@ -28,7 +28,9 @@ class InlineStorage final : public Storage {
 
   // The arguments are those of ThreadPoolStorage.
   InlineStorage(EventLoop& loop, LeaseGuard* lease_guard,
-                std::size_t max_thread_count = ThreadPoolStorage::kMaxThreadCount);
+                std::size_t max_thread_count = ThreadPoolStorage::kMaxThreadCount,
+                CallLimiter* limiter = nullptr);
+  ~InlineStorage() override;
 
   // Replaces EventLoop::Run; the calling thread becomes the watchdog. Returns when the loop has
   // stopped. Only the destructor waits for blocked jobs.
@@ -66,6 +68,7 @@ class InlineStorage final : public Storage {
 
   EventLoop& loop_;
   LeaseGuard* const lease_guard_;
+  CallLimiter* const limiter_;
   ThreadPoolStorage pool_;
   std::deque<Work> queue_;
   MovingAverage<128> job_duration_;
@@ -78,7 +81,7 @@ class InlineStorage final : public Storage {
   std::atomic<int> thread_count_ = 0;
   std::atomic<bool> has_loop_stopped_ = false;
 
-  std::list<std::future<void>> threads_;  // Last, because its destructor joins them.
+  std::list<std::future<void>> threads_;
 };
 
 }  // namespace godwit::platform

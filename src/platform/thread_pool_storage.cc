@@ -7,7 +7,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
-#include "platform/linux_file_system.h"
+#include "platform/limited_file_system.h"
 
 namespace godwit::platform {
 namespace {
@@ -61,7 +61,7 @@ void ThreadPoolStorage::WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock) 
 
 void ThreadPoolStorage::RunThread() {
   pthread_setname_np(pthread_self(), "storage");
-  const std::unique_ptr<FileSystem> file_system = CreateLinuxFileSystem(lease_guard_);
+  const std::unique_ptr<FileSystem> file_system = CreateLimitedFileSystem(lease_guard_, limiter_);
   // Explicit, because a long job can create files by other means, as SQLite does.
   const Credentials daemon_credentials{geteuid(), getegid()};
   const auto self = std::make_shared<IdleThread>();

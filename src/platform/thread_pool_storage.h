@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "effects/storage.h"
+#include "platform/call_limiter.h"
 #include "platform/event_loop.h"
 #include "platform/lease_guard.h"
 
@@ -22,11 +23,12 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
  public:
   static constexpr std::size_t kMaxThreadCount = 1024;
 
-  // See CreateLinuxFileSystem for `lease_guard`.
+  // See CreateLimitedFileSystem for `lease_guard` and `limiter`.
   ThreadPoolStorage(EventLoop& loop, LeaseGuard* lease_guard,
-                    std::size_t max_thread_count = kMaxThreadCount)
+                    std::size_t max_thread_count = kMaxThreadCount, CallLimiter* limiter = nullptr)
       : loop_(loop),
         lease_guard_(lease_guard),
+        limiter_(limiter),
         max_thread_count_(std::min(max_thread_count, kMaxThreadCount)) {}
   // Waits for the running jobs and discards the others.
   ~ThreadPoolStorage() override;
@@ -53,6 +55,7 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
 
   EventLoop& loop_;
   LeaseGuard* const lease_guard_;
+  CallLimiter* const limiter_;
   const std::size_t max_thread_count_;
   std::vector<std::unique_ptr<Work>> submitted_work_;
 

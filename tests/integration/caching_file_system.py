@@ -2,12 +2,14 @@
 
 A FUSE file system in which each open file has the caches that a host has on a network file system:
 it keeps written data until a close or sync, and its size until the attributes are read again.
-While the file NAME.stalled exists, a flush of NAME blocks.
+While the file NAME.stalled exists, a flush of NAME blocks. As in libfuse 3, ten requests are served
+at a time.
 """
 
 import dataclasses
 import os
 import sys
+import threading
 import time
 
 import fusepy
@@ -24,13 +26,23 @@ class CachingFileSystem(fusepy.Operations):
     def __init__(self, backing_directory):
         self._backing_directory = backing_directory
         self._caches = {}
+        self._workers = threading.Semaphore(10)
 
     def __call__(self, operation, path, *arguments):
-        return super().__call__(operation, self._backing_directory + path, *arguments)
+        with self._workers:
+            return super().__call__(operation, self._backing_directory + path, *arguments)
+
+    chmod, mkdir, unlink = os.chmod, os.mkdir, os.unlink
+
+    def link(self, new_path, path):
+        os.link(self._backing_directory + path, new_path)
+
+    def create(self, path, mode):
+        return self.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
 
     def getattr(self, path, descriptor=None):
         status = os.lstat(path)
-        for cache in self._caches.values():
+        for cache in list(self._caches.values()):
             if cache.path == path:
                 cache.size = status.st_size
         fields = "ino mode nlink uid gid size atime mtime ctime".split()
@@ -72,7 +84,6 @@ if __name__ == "__main__":
         CachingFileSystem(sys.argv[1]),
         sys.argv[2],
         foreground=True,
-        nothreads=True,
         allow_other=True,
         use_ino=True,
         direct_io=True,

@@ -1,8 +1,10 @@
 """Nodes on storage whose clients buffer writes, cache file sizes and flush at each close."""
 
 import os
+import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -86,6 +88,43 @@ def test_a_hook_runs_while_closing_a_file_blocks(
         output_path.unlink(missing_ok=True)
         wait_until(output_path.exists)
     handle.lock_async(0, 1).result(timeout=10)
+
+
+@pytest.mark.parametrize("file_count", [1, 12])
+def test_blocked_files_delay_neither_lease_renewals_nor_opens(
+        caching_mount, start_cluster, connect, tmp_path, exit_stack, file_count):
+    backing_directory = tmp_path / "backing"
+    cluster = start_cluster(1)
+    cluster.kill_node(0)
+    shutil.move(cluster.directory / "storage/cluster", backing_directory)
+    (cluster.directory / "storage/cluster").symlink_to(caching_mount / "cluster")
+    cluster.start_node(0)
+    (caching_mount / "share").mkdir()
+    cluster.run_cli("share", "add", "remote", caching_mount / "share", "--write=admin")
+    session = connect(cluster, timeout=5)
+    for number in range(file_count + 1):
+        (backing_directory / f"share/{number}").write_bytes(b"old")
+        (backing_directory / f"share/{number}").chmod(0o666)
+
+    executor = exit_stack.enter_context(ThreadPoolExecutor(12))
+    writers = [session.open("remote", str(index % file_count), access="rw", share_mode="rw")
+               for index in range(12)]
+    for number in range(file_count):
+        stall_flag = backing_directory / f"share/{number}.stalled"
+        stall_flag.touch()
+        exit_stack.callback(stall_flag.unlink)
+    writes = [executor.submit(writer.write, 0, b"new") for writer in writers]
+
+    counter_path = min((backing_directory / "cluster/incarnations").iterdir())
+    for _ in range(3):
+        counter = counter_path.read_bytes()
+        wait_until(lambda: counter_path.read_bytes() != counter)
+    for _ in range(12):
+        session.open("remote", "0", share_mode="rw").close()
+    other_file = session.open("remote", str(file_count))
+    if file_count == 1:
+        assert other_file.read(0, 3) == b"old"
+    assert not any(write.done() for write in writes)
 
 
 def test_a_node_is_fenced_while_closing_a_file_blocks(cluster, handles, stall_flushes):

@@ -11,6 +11,7 @@
 #include "node/node.h"
 #include "platform/async_log.h"
 #include "platform/inline_storage.h"
+#include "platform/limited_file_system.h"
 #include "platform/openssl_cryptography.h"
 #include "platform/public_addresses.h"
 #include "platform/random.h"
@@ -57,9 +58,8 @@ frontend::smb::Options GetSmbOptions(const Configuration& configuration, Descrip
 // An event loop and what belongs to it.
 template <typename StorageType>
 struct Loop {
-  Loop(Member self, spdlog::logger& logger, platform::LeaseGuard* lease_guard,
-       std::size_t max_job_count)
-      : environment{self, events, counters, logger}, storage(events, lease_guard, max_job_count) {}
+  Loop(Member self, spdlog::logger& logger, auto... storage_arguments)
+      : environment{self, events, counters, logger}, storage(events, storage_arguments...) {}
 
   platform::EventLoop events;
   Counters counters;
@@ -75,8 +75,11 @@ class Daemon {
          DescriptorBudget budget)
       : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
         log_(self_.id, configuration.log_level, configuration.log_format),
-        control_(self_, log_.GetLogger(), nullptr, platform::ThreadPoolStorage::kMaxThreadCount),
-        record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count),
+        call_limiter_(budget.job_count),
+        control_(self_, log_.GetLogger(), nullptr),
+        record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count,
+                platform::IsOnFuse(configuration.node.membership.cluster_directory) ? &call_limiter_
+                                                                                    : nullptr),
         host_(configuration.host, control_.events, lease_guard_, record_.storage.GetLoopThreadId(),
               log_),
         datagram_transport_(
@@ -221,6 +224,7 @@ class Daemon {
   const Member self_;
   platform::AsyncLog log_;
   platform::LeaseGuard lease_guard_;
+  platform::CallLimiter call_limiter_;
   Loop<platform::ThreadPoolStorage> control_;
   Loop<platform::InlineStorage> record_;
   platform::LinuxHost host_;

@@ -16,6 +16,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "fault.single_survivor",
     "fault.total_power_loss",
     "files.barrier_waits",
+    "files.blocked_transfers",
     "files.descriptor_reopens",
     "files.descriptor_revocations",
     "files.directory_updates",

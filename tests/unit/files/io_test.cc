@@ -111,6 +111,28 @@ TEST_F(FileClusterTest, WriteInProgressDoesNotMakeLockTimeOut) {
   EXPECT_EQ(GetStatus(lock.GetResult()), kSuccess);
 }
 
+TEST_F(FileClusterTest, BlockedReadsDoNotDelayLockAndDoNotBypassIt) {
+  OpenFile reader = first.Open("file", "r");
+  OpenFile locker = second.Open("file", "rw");
+  const auto stall = StallCalls(0, FileOperation::kRead);
+  std::array<char, 3> buffer{};
+  Future blocked_read(first.service.Read(reader.handle, 0, buffer));
+  simulation.RunFor(2100ms);
+  const int job_count = GetJobCount(0);
+  Future later_read(first.service.Read(reader.handle, 0, buffer));
+  RunUntilIdle();
+  EXPECT_EQ(GetJobCount(0), job_count);
+
+  const LockElement element{{0, 3}, kExclusive};
+  Future lock(second.service.ChangeLocks(locker.handle, {&element, 1}));
+  RunUntilIdle();
+  EXPECT_TRUE(lock.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(blocked_read.GetResult(), Fail(kFileLockConflict));
+  EXPECT_EQ(later_read.GetResult(), Fail(kFileLockConflict));
+}
+
 class DescriptorCacheTest : public FileClusterTest {
  protected:
   DescriptorCacheTest() : FileClusterTest({.max_idle_descriptor_count = 2}) {}

@@ -3,8 +3,8 @@ godwit_add_test(network
           event_loop_test.cc tls_record_layer_test.cc tls_session_test.cc
   DEPENDS godwit::network)
 godwit_add_test(platform
-  SOURCES file_system_test.cc inline_storage_test.cc linux_host_test.cc thread_pool_storage_test.cc
-          transport_test.cc
+  SOURCES call_limiter_test.cc file_system_test.cc inline_storage_test.cc linux_host_test.cc
+          thread_pool_storage_test.cc transport_test.cc
   DEPENDS godwit::platform godwit::simulation)
 
 godwit_add_test(sqlite_replica

@@ -3,11 +3,12 @@
 #include <compare>
 #include <cstdint>
 #include <map>
-#include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/function.h"
+#include "effects/file_system.h"
 #include "platform/thread_semaphore.h"
 
 namespace godwit::platform {
@@ -31,41 +32,47 @@ class CallLimiter {
   explicit CallLimiter(std::size_t max_deferred_close_count)
       : max_deferred_close_count_(max_deferred_close_count) {}
 
-  auto RunCall(auto call) { return calls_.RunWithPermit(call); }
+  auto RunCall(auto call) { return calls_.RunWithPermit(std::move(call)); }
 
   // For a call that blocks while the storage withholds the file. Those of one file run one at a
   // time, so a blocked file occupies one worker thread.
   auto RunFileCall(FileId id, auto call) {
-    const std::shared_ptr<File> file = AddCaller(id);
-    return file->calls.RunWithPermit([&] {
-      auto result = file_calls_.RunWithPermit([&] { return RunCall(call); });
-      RemoveCaller(id, *file);
-      return result;
-    });
+    BeginFileCall(id, std::unique_lock(mutex_));
+    auto result = file_calls_.RunWithPermit([&] { return RunCall(call); });
+    EndFileCall(id);
+    return result;
   }
 
   // A close blocks behind any other call on its file. If there is one, this returns at once, and
   // that call's thread runs `close` afterwards. Beyond `max_deferred_close_count`, it waits.
   void RunClose(FileId id, Callback close);
 
+  // An open can block in the same way. This runs `open` unless the file has another call. Then it
+  // returns false, and the caller defers the open until the descriptor's first RunFileCall.
+  bool TryRunOpen(FileId id, Callback open);
+  void DeferOpen(Descriptor file, OpenMode mode);
+  std::optional<OpenMode> ExtractDeferredOpen(Descriptor file);
+
  private:
+  // Exists while a call on the file runs.
   struct File {
-    ThreadSemaphore calls{1};
-    std::size_t caller_count = 0;  // Running and waiting.
+    ThreadQueue waiters;
     std::vector<Callback> deferred_closes;
   };
 
-  std::shared_ptr<File> AddCaller(FileId id);
-  // Runs the deferred closes first. Requires: the permit of `file`.
-  void RemoveCaller(FileId id, File& file);
+  // Waits for the earlier calls on the file. `lock` holds `mutex_`.
+  void BeginFileCall(FileId id, std::unique_lock<std::mutex> lock);
+  // Runs the deferred closes first.
+  void EndFileCall(FileId id);
 
   const std::size_t max_deferred_close_count_;
   ThreadSemaphore calls_{kMaxCallCount};
   ThreadSemaphore file_calls_{kMaxFileCallCount};
 
   std::mutex mutex_;  // Guards the members below, and each File except its semaphore.
-  std::map<FileId, std::shared_ptr<File>> files_;
+  std::map<FileId, File> files_;
   std::size_t deferred_close_count_ = 0;
+  std::map<Descriptor, OpenMode> deferred_opens_;
 };
 
 }  // namespace godwit::platform

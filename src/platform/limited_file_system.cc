@@ -13,10 +13,15 @@
 namespace godwit::platform {
 namespace {
 
-// Sends no request to the storage. The files for which it fails share one ID.
-CallLimiter::FileId GetFileId(Descriptor file) {
+// Sends no request to the storage. After a failure, all fields are zero.
+struct statx ReadCachedStatus(Descriptor file) {
   struct statx status{};
-  statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status);
+  return status;
+}
+
+CallLimiter::FileId GetFileId(Descriptor file) {
+  const struct statx status = ReadCachedStatus(file);
   return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
 
@@ -30,45 +35,47 @@ class LimitedFileSystem final : public FileSystem {
   }
   std::uint32_t GetUserId() const override { return base_->GetUserId(); }
 
+  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
+                                    OpenMode mode) override {
+    const auto found =
+        limiter_.RunCall([&] { return base_->OpenFile(directory, path, OpenMode::kPath); });
+    if (!found || mode == OpenMode::kPath) return found;
+    ScopedDescriptor file(*this, *found);
+    return RunOrDeferOpen(*file, mode).map([&] { return file.Release(); });
+  }
+
   void CloseFile(Descriptor file) override {
+    limiter_.ExtractDeferredOpen(file);
     // Not through `base_`, whose thread can exit before a deferred close.
     limiter_.RunClose(GetFileId(file), [file] { close(ToInteger(file)); });
   }
 
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
-    return limiter_.RunFileCall(GetFileId(file), [&] { return base_->SetMode(file, mode); });
+    return RunFileCall(file, [&] { return base_->SetMode(file, mode); });
   }
   SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
                           std::optional<WallTime> modification_time) override {
-    return limiter_.RunFileCall(
-        GetFileId(file), [&] { return base_->SetTimes(file, access_time, modification_time); });
+    return RunFileCall(file, [&] { return base_->SetTimes(file, access_time, modification_time); });
   }
   SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
                                         std::string_view value) override {
-    return limiter_.RunFileCall(GetFileId(file),
-                                [&] { return base_->WriteExtendedAttribute(file, key, value); });
+    return RunFileCall(file, [&] { return base_->WriteExtendedAttribute(file, key, value); });
   }
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
                                      std::span<char> buffer) override {
-    return limiter_.RunFileCall(GetFileId(file),
-                                [&] { return base_->ReadFile(file, offset, buffer); });
+    return RunFileCall(file, [&] { return base_->ReadFile(file, offset, buffer); });
   }
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override {
-    return limiter_.RunFileCall(GetFileId(file),
-                                [&] { return base_->WriteFile(file, offset, data); });
+    return RunFileCall(file, [&] { return base_->WriteFile(file, offset, data); });
   }
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
-    return limiter_.RunFileCall(GetFileId(file), [&] { return base_->TruncateFile(file, size); });
+    return RunFileCall(file, [&] { return base_->TruncateFile(file, size); });
   }
   SystemResult<> SyncFile(Descriptor file) override {
-    return limiter_.RunFileCall(GetFileId(file), [&] { return base_->SyncFile(file); });
+    return RunFileCall(file, [&] { return base_->SyncFile(file); });
   }
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {
     return limiter_.RunCall([&] { return base_->OpenRoot(absolute_path); });
-  }
-  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
-                                    OpenMode mode) override {
-    return limiter_.RunCall([&] { return base_->OpenFile(directory, path, mode); });
   }
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
                                       std::uint32_t mode) override {
@@ -95,7 +102,7 @@ class LimitedFileSystem final : public FileSystem {
     return limiter_.RunCall([&] { return base_->ReadExtendedAttribute(directory, name, key); });
   }
   SystemResult<bool> TryLockFile(Descriptor file) override {
-    return limiter_.RunCall([&] { return base_->TryLockFile(file); });
+    return RunFileCall(file, [&] { return base_->TryLockFile(file); });
   }
   SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) override {
     return limiter_.RunCall([&] { return base_->ListDirectory(directory); });
@@ -122,6 +129,28 @@ class LimitedFileSystem final : public FileSystem {
   }
 
  private:
+  SystemResult<> RunOrDeferOpen(Descriptor file, OpenMode mode) {
+    if (!S_ISREG(ReadCachedStatus(file).stx_mode)) {
+      return limiter_.RunCall([&] { return ReopenFile(file, mode); });
+    }
+    SystemResult<> result;
+    if (limiter_.TryRunOpen(GetFileId(file), [&] { result = ReopenFile(file, mode); }))
+      return result;
+    result = limiter_.RunCall([&] { return CheckAccess(file, mode); });
+    if (result) limiter_.DeferOpen(file, mode);
+    return result;
+  }
+
+  template <typename Call, typename Value = std::invoke_result_t<Call>>
+  Value RunFileCall(Descriptor file, Call call) {
+    return limiter_.RunFileCall(GetFileId(file), [&]() -> Value {
+      const std::optional<OpenMode> mode = limiter_.ExtractDeferredOpen(file);
+      const SystemResult<> opened = mode ? ReopenFile(file, *mode) : SystemResult<>();
+      if (!opened) limiter_.DeferOpen(file, *mode);
+      return opened.and_then(call);
+    });
+  }
+
   const std::unique_ptr<FileSystem> base_;
   CallLimiter& limiter_;
 };

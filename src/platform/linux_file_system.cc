@@ -16,6 +16,7 @@
 #include "base/check.h"
 #include "base/ids.h"
 #include "platform/clock.h"
+#include "platform/unique_descriptor.h"
 
 namespace godwit::platform {
 namespace {
@@ -212,7 +213,7 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> CheckWriteAccess(Descriptor file) override {
-    return CheckResult(faccessat(ToInteger(file), "", W_OK, AT_EACCESS | AT_EMPTY_PATH));
+    return CheckAccess(file, OpenMode::kWrite);
   }
 
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
@@ -349,6 +350,17 @@ class LinuxFileSystem final : public FileSystem {
 };
 
 }  // namespace
+
+SystemResult<> CheckAccess(Descriptor file, OpenMode mode) {
+  const int permissions =
+      (mode == OpenMode::kWrite ? 0 : R_OK) | (mode == OpenMode::kRead ? 0 : W_OK);
+  return CheckResult(faccessat(ToInteger(file), "", permissions, AT_EACCESS | AT_EMPTY_PATH));
+}
+
+SystemResult<> ReopenFile(Descriptor file, OpenMode mode) {
+  const UniqueDescriptor reopened(open(GetProcPath(file).c_str(), ToOpenFlags(mode)));
+  return CheckResult(reopened.IsOpen() ? dup3(*reopened, ToInteger(file), O_CLOEXEC) : -1);
+}
 
 std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard) {
   return std::make_unique<LinuxFileSystem>(lease_guard);

@@ -5,10 +5,37 @@
 #include <list>
 #include <mutex>
 
+// The equivalents of WaitQueue and Semaphore for threads. Unlike the standard library's, they serve
+// threads in FIFO order, so one that makes many calls starves no other.
 namespace godwit::platform {
 
-// Admits a bounded number of threads at once. Unlike std::counting_semaphore, it does so in FIFO
-// order, so a thread that makes many calls starves no other.
+// All calls require one and the same mutex.
+class ThreadQueue {
+ public:
+  void Wait(std::unique_lock<std::mutex>& lock) {
+    Waiter waiter;
+    waiters_.push_back(&waiter);
+    waiter.wakeup.wait(lock, [&] { return waiter.is_notified; });
+  }
+
+  void NotifyOne() {
+    if (waiters_.empty()) return;
+    waiters_.front()->is_notified = true;
+    waiters_.front()->wakeup.notify_one();
+    waiters_.pop_front();
+  }
+
+  bool IsEmpty() const { return waiters_.empty(); }
+
+ private:
+  struct Waiter {
+    std::condition_variable wakeup;
+    bool is_notified = false;
+  };
+
+  std::list<Waiter*> waiters_;
+};
+
 class ThreadSemaphore {
  public:
   explicit ThreadSemaphore(std::size_t permit_count) : permit_count_(permit_count) {}
@@ -19,39 +46,24 @@ class ThreadSemaphore {
   }
 
  private:
-  struct Waiter {
-    std::condition_variable wakeup;
-    bool has_permit = false;
-  };
-
   struct Permit {
-    explicit Permit(ThreadSemaphore& owner) : semaphore(owner) { semaphore.AcquirePermit(); }
-    ~Permit() { semaphore.ReleasePermit(); }
+    explicit Permit(ThreadSemaphore& owner) : semaphore(owner) {
+      std::unique_lock lock(semaphore.mutex_);
+      if (++semaphore.thread_count_ > semaphore.permit_count_) semaphore.waiters_.Wait(lock);
+    }
+    ~Permit() {
+      const std::lock_guard lock(semaphore.mutex_);
+      --semaphore.thread_count_;
+      semaphore.waiters_.NotifyOne();
+    }
 
     ThreadSemaphore& semaphore;
   };
 
-  void AcquirePermit() {
-    std::unique_lock lock(mutex_);
-    if (++thread_count_ <= permit_count_) return;
-    Waiter waiter;
-    waiters_.push_back(&waiter);
-    waiter.wakeup.wait(lock, [&] { return waiter.has_permit; });
-  }
-
-  void ReleasePermit() {
-    const std::lock_guard lock(mutex_);
-    --thread_count_;
-    if (waiters_.empty()) return;
-    waiters_.front()->has_permit = true;
-    waiters_.front()->wakeup.notify_one();
-    waiters_.pop_front();
-  }
-
   const std::size_t permit_count_;
   std::mutex mutex_;              // Guards the members below.
   std::size_t thread_count_ = 0;  // Running and waiting.
-  std::list<Waiter*> waiters_;
+  ThreadQueue waiters_;
 };
 
 }  // namespace godwit::platform

@@ -2,8 +2,8 @@
 
 A FUSE file system in which each open file has the caches that a host has on a network file system:
 it keeps written data until a close or sync, and its size until the attributes are read again.
-While the file NAME.stalled exists, a flush of NAME blocks. As in libfuse 3, ten requests are served
-at a time.
+While the file NAME.stalled exists, a flush of NAME blocks, and so does an open while data is
+unflushed. As in libfuse 3, ten requests are served at a time.
 """
 
 import dataclasses
@@ -20,6 +20,11 @@ class FileCache:
     path: str
     size: int
     writes: list = dataclasses.field(default_factory=list)
+
+
+def wait_while_stalled(path):
+    while os.path.exists(f"{path}.stalled"):
+        time.sleep(0.01)
 
 
 class CachingFileSystem(fusepy.Operations):
@@ -52,6 +57,8 @@ class CachingFileSystem(fusepy.Operations):
         return os.listdir(path)
 
     def open(self, path, flags):
+        if any(cache.path == path and cache.writes for cache in list(self._caches.values())):
+            wait_while_stalled(path)
         descriptor = os.open(path, flags)
         self._caches[descriptor] = FileCache(path, os.fstat(descriptor).st_size)
         return descriptor
@@ -65,8 +72,7 @@ class CachingFileSystem(fusepy.Operations):
         return len(data)
 
     def flush(self, path, descriptor):
-        while os.path.exists(f"{path}.stalled"):
-            time.sleep(0.01)
+        wait_while_stalled(path)
         writes = self._caches[descriptor].writes
         while writes:
             os.pwrite(descriptor, *writes.pop(0))

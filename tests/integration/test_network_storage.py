@@ -1,5 +1,6 @@
 """Nodes on storage whose clients buffer writes, cache file sizes and flush at each close."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -109,10 +110,11 @@ def test_blocked_files_delay_neither_lease_renewals_nor_opens(
     executor = exit_stack.enter_context(ThreadPoolExecutor(12))
     writers = [session.open("remote", str(index % file_count), access="rw", share_mode="rw")
                for index in range(12)]
+    stalls = exit_stack.enter_context(contextlib.ExitStack())
     for number in range(file_count):
         stall_flag = backing_directory / f"share/{number}.stalled"
         stall_flag.touch()
-        exit_stack.callback(stall_flag.unlink)
+        stalls.callback(stall_flag.unlink)
     writes = [executor.submit(writer.write, 0, b"new") for writer in writers]
 
     counter_path = min((backing_directory / "cluster/incarnations").iterdir())
@@ -125,6 +127,11 @@ def test_blocked_files_delay_neither_lease_renewals_nor_opens(
     if file_count == 1:
         assert other_file.read(0, 3) == b"old"
     assert not any(write.done() for write in writes)
+
+    reader = session.open("remote", "0", share_mode="rw")
+    stalls.close()
+    writes[0].result(timeout=5)
+    assert reader.read(0, 3) == b"new"
 
 
 def test_a_node_is_fenced_while_closing_a_file_blocks(cluster, handles, stall_flushes):

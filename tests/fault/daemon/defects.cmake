@@ -26,7 +26,7 @@ insert_defect(recovery/rebuild.cc
       // Drops the node's oldest exclusive lock, which its session holds until the end of the run.
       records::HandleClaim* holder = nullptr;
       locking::RangeEntry oldest;
-      records_.GetClaims().VisitFiles([&](records::FileClaims& file) {
+      records_.GetClaims().VisitFiles([&](const RecordKey&, records::FileClaims& file) {
         file.ExportContents(exported_claims_);
         for (const locking::RangeEntry& entry : exported_claims_.ranges) {
           if (entry.lock.mode != locking::RangeMode::kExclusive) continue;

@@ -6,6 +6,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <random>
 #include <thread>
 #include <vector>
 
@@ -15,6 +16,7 @@
 #include <sys/epoll.h>
 
 #include "bench/driver/workers.h"
+#include "platform/clock.h"
 
 namespace godwit::bench {
 namespace {
@@ -79,6 +81,7 @@ class Connection {
     return true;
   }
 
+  Timestamp scheduled_time;
   Timestamp send_time;
 
  private:
@@ -86,25 +89,40 @@ class Connection {
   OpenSslPointer<SSL, SSL_free> tls_;
 };
 
-// Calls `handle_event` for each connection that is ready, until it has returned false for all.
-void PollConnections(std::deque<Connection>& connections, std::uint32_t event_mask,
-                     auto handle_event) {
-  const int epoll = RequireSuccess(epoll_create1(0), "epoll_create1");
-  for (Connection& connection : connections) {
-    epoll_event event{event_mask, {&connection}};
-    epoll_ctl(epoll, EPOLL_CTL_ADD, connection.GetDescriptor(), &event);
-  }
-  std::array<epoll_event, 256> events;
-  for (std::size_t open_count = connections.size(); open_count > 0;) {
-    const int event_count = epoll_wait(epoll, events.data(), events.size(), -1);
-    for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
-      auto& connection = *static_cast<Connection*>(event.data.ptr);
-      if (handle_event(connection)) continue;
-      epoll_ctl(epoll, EPOLL_CTL_DEL, connection.GetDescriptor(), nullptr);
-      --open_count;
+class Poller {
+ public:
+  Poller(std::deque<Connection>& connections, std::uint32_t event_mask)
+      : connection_count_(connections.size()) {
+    for (Connection& connection : connections) {
+      epoll_event event{event_mask, {&connection}};
+      epoll_ctl(epoll_, EPOLL_CTL_ADD, connection.GetDescriptor(), &event);
     }
   }
-}
+
+  // Calls `handle_event` for each connection that is ready, after waiting for at most `timeout`.
+  void PollOnce(const timespec* timeout, auto handle_event) {
+    std::array<epoll_event, 256> events;
+    const int event_count = epoll_pwait2(epoll_, events.data(), events.size(), timeout, nullptr);
+    for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+      handle_event(*static_cast<Connection*>(event.data.ptr));
+    }
+  }
+
+  // Repeats PollOnce until `handle_event` has returned false for all connections.
+  void PollUntilFinished(auto handle_event) {
+    while (connection_count_ > 0) {
+      PollOnce(nullptr, [&](Connection& connection) {
+        if (handle_event(connection)) return;
+        epoll_ctl(epoll_, EPOLL_CTL_DEL, connection.GetDescriptor(), nullptr);
+        --connection_count_;
+      });
+    }
+  }
+
+ private:
+  int epoll_ = RequireSuccess(epoll_create1(0), "epoll_create1");
+  std::size_t connection_count_;
+};
 
 struct Listener {
   Listener() {
@@ -151,7 +169,7 @@ class Roofline {
       connections.emplace_back(RequireSuccess(descriptor, "accept"), tls_context_.get(),
                                SSL_accept);
     }
-    PollConnections(connections, EPOLLIN, [&](Connection& connection) {
+    Poller(connections, EPOLLIN).PollUntilFinished([&](Connection& connection) {
       if (!connection.Receive(message_)) return false;
       if (protocol_.has_replies) connection.Send(message_);
       return true;
@@ -170,28 +188,68 @@ class Roofline {
     start_barrier_.Arrive();
     while (!start_barrier_.GetReleaseTime()) std::this_thread::sleep_for(Barrier::kPollInterval);
     std::this_thread::sleep_until(*start_barrier_.GetReleaseTime());
+    if (options_.requests_per_second == 0) return RunClosedLoop(connections, history);
+    RunOpenLoop(connections, std::mt19937(options_.seed + index), history);
+  }
 
-    for (Connection& connection : connections) {
-      connection.send_time = Clock::now();
+  void RunClosedLoop(std::deque<Connection>& connections, History& history) {
+    const auto send_message = [&](Connection& connection, Timestamp now) {
+      connection.scheduled_time = connection.send_time = now;
       connection.Send(message_);
-    }
+    };
+    for (Connection& connection : connections) send_message(connection, Clock::now());
     const Timestamp end_time = GetInterval().end;
-    std::vector<char> reply(message_.size());
-    const bool is_echo = protocol_.has_replies;
-    PollConnections(connections, is_echo ? EPOLLIN : EPOLLOUT, [&](Connection& connection) {
-      if (is_echo && !connection.Receive(reply)) ExitWithError("an echo connection was closed");
-      const Timestamp now = Clock::now();
-      const Timestamp send_time = std::exchange(connection.send_time, now);
-      history.Append({.scheduled_time = send_time,
-                      .send_time = send_time,
-                      .answer_time = now,
-                      .end_time = now,
-                      .byte_count = options_.request_size,
-                      .kind = is_echo ? OperationKind::kEcho : OperationKind::kWrite,
-                      .has_wrong_content = is_echo && reply != message_});
-      if (now < end_time) connection.Send(message_);
+    Poller poller(connections, protocol_.has_replies ? EPOLLIN : EPOLLOUT);
+    poller.PollUntilFinished([&](Connection& connection) {
+      const Timestamp now = FinishMessage(connection, history);
+      if (now < end_time) send_message(connection, now);
       return now < end_time;
     });
+  }
+
+  // Sends on a Poisson schedule, each time on a random idle connection.
+  void RunOpenLoop(std::deque<Connection>& connections, std::mt19937 random, History& history) {
+    Poller poller(connections, EPOLLIN);
+    std::vector<Connection*> idle_connections;
+    idle_connections.reserve(connections.size());
+    for (Connection& connection : connections) idle_connections.push_back(&connection);
+    std::exponential_distribution<> gap_seconds(options_.requests_per_second /
+                                                static_cast<double>(worker_count_));
+    const Timestamp end_time = GetInterval().end;
+    Timestamp scheduled_time = Clock::now();
+    const auto can_send = [&] { return scheduled_time < end_time && !idle_connections.empty(); };
+    while (can_send() || idle_connections.size() < connections.size()) {
+      const timespec timeout =
+          platform::ToTimespec(std::max<Duration>(scheduled_time - Clock::now(), 0s));
+      poller.PollOnce(can_send() ? &timeout : nullptr, [&](Connection& connection) {
+        FinishMessage(connection, history);
+        idle_connections.push_back(&connection);
+      });
+      for (const Timestamp now = Clock::now(); can_send() && scheduled_time <= now;) {
+        Connection& connection = *std::exchange(
+            idle_connections[random() % idle_connections.size()], idle_connections.back());
+        idle_connections.pop_back();
+        connection.scheduled_time = scheduled_time;
+        connection.send_time = Clock::now();
+        connection.Send(message_);
+        scheduled_time += std::chrono::round<Duration>(gap_seconds(random) * 1s);
+      }
+    }
+  }
+
+  // Receives the reply, if there is one, and returns the time.
+  Timestamp FinishMessage(Connection& connection, History& history) {
+    const bool is_echo = protocol_.has_replies;
+    if (is_echo && !connection.Receive(reply_)) ExitWithError("an echo connection was closed");
+    const Timestamp now = Clock::now();
+    history.Append({.scheduled_time = connection.scheduled_time,
+                    .send_time = connection.send_time,
+                    .answer_time = now,
+                    .end_time = now,
+                    .byte_count = options_.request_size,
+                    .kind = is_echo ? OperationKind::kEcho : OperationKind::kWrite,
+                    .has_wrong_content = is_echo && reply_ != message_});
+    return now;
   }
 
   RooflineProtocol protocol_;
@@ -200,6 +258,7 @@ class Roofline {
   TlsContext tls_context_;
   std::vector<Listener> listeners_;
   std::vector<char> message_;
+  std::vector<char> reply_ = std::vector<char>(message_.size());
   Barrier start_barrier_;
 };
 

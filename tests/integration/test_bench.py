@@ -57,6 +57,7 @@ WORKLOADS = {
     "bulk-io": ("--file-size 8388608", "open read write", "mib_per_second"),
     "persistent": ("--clients 6", "commit get", "commits_per_second"),
     "echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),
+    "open-loop-echo": ("--clients 6 --servers 2 --rate 2000", "echo", "requests_per_second"),
     "tls-echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),
     "stream": ("", "write", "mib_per_second"),
     "tls-stream": ("", "write", "mib_per_second"),

@@ -37,7 +37,7 @@ godwit_add_executable(godwit-bench
     workloads/office_peak.cc
     workloads/persistent.cc
     workloads/replay.cc
-  DEPENDS godwit::bench godwit::client)
+  DEPENDS godwit::allocation_cache godwit::bench godwit::client)
 
 godwit_add_library(smb_channel
   SOURCES smb/ntlm_client.cc smb/smb_channel.cc

@@ -4,6 +4,9 @@ godwit_add_library(network
           random.cc socket.cc tls_cipher.cc tls_context.cc tls_record_layer.cc tls_session.cc
   DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)
 
+# A program that depends on it gets its operator new and operator delete.
+godwit_add_library(allocation_cache SOURCES allocation_cache.cc DEPENDS godwit::base)
+
 godwit_add_library(settings SOURCES setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)
 
 godwit_add_library(platform

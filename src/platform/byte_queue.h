@@ -19,8 +19,10 @@ class ByteQueue {
 
   // Returns at least `size` writable bytes after the queued ones.
   std::span<char> ReserveBytes(std::size_t size) {
-    if (capacity_ - end_ < size) Reallocate(GetSize() + std::max({size, GetSize(), kMinCapacity}));
-    return {storage_.get() + end_, capacity_ - end_};
+    if (GetCapacity() - end_ < size) {
+      Reallocate(GetSize() + std::max({size, GetSize(), kMinCapacity}));
+    }
+    return {storage_.get() + end_, GetCapacity() - end_};
   }
   // Appends the first `size` reserved bytes.
   void CommitBytes(std::size_t size) { end_ += size; }
@@ -44,17 +46,25 @@ class ByteQueue {
  private:
   static constexpr std::size_t kMinCapacity = 512;
 
+  // Unlike delete[], it passes the size, which lets the allocation cache reuse the memory.
+  struct Deleter {
+    void operator()(char* bytes) const { std::allocator<char>().deallocate(bytes, capacity); }
+
+    std::size_t capacity;
+  };
+  using Buffer = std::unique_ptr<char, Deleter>;
+
+  std::size_t GetCapacity() const { return storage_.get_deleter().capacity; }
+
   void Reallocate(std::size_t capacity) {
-    auto storage = std::make_unique_for_overwrite<char[]>(capacity);
+    Buffer storage(std::allocator<char>().allocate(capacity), {capacity});
     GetBytes().copy(storage.get(), GetSize());
     end_ = GetSize();
     begin_ = 0;
-    capacity_ = capacity;
     storage_ = std::move(storage);
   }
 
-  std::unique_ptr<char[]> storage_;
-  std::size_t capacity_ = 0;
+  Buffer storage_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
 };

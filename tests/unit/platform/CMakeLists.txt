@@ -14,3 +14,5 @@ godwit_add_test(sqlite_replica
 godwit_add_test(openssl_cryptography
   SOURCES openssl_cryptography_test.cc
   DEPENDS godwit::openssl_cryptography)
+
+godwit_add_test(allocation_cache SOURCES allocation_cache_test.cc DEPENDS godwit::allocation_cache)

@@ -52,7 +52,9 @@ struct WorkloadDefinition {
 };
 
 std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
-  const Defaults echo = {{kClients, 800}, {kServers, 24}, {kRequestSize, 64}};
+  // With more servers than workers, the servers sleep and the workers spend their time waking them.
+  const auto server_count = static_cast<std::uint32_t>((GetCoreCount() + 1) / 2);
+  const Defaults echo = {{kClients, 800}, {kServers, server_count}, {kRequestSize, 64}};
   const Defaults stream = {{kClients, 1}, {kServers, 24}, {kRequestSize, kMebibyte}};
   const Defaults office = {{kClients, 30'000},  {kHandles, 120'000}, {kRate, 150'000},
                            {kFiles, 1'000'000}, {kFileSize, 4096},   {kHotClients, 800}};
@@ -152,7 +154,8 @@ CommandLine ParseCommandLine(int argc, char** argv) {
                  "Also report the latency in each period of this length");
   app.add_option("--history", result.history_path,
                  "Write each request and its answer to this file");
-  app.add_option("--workers", result.worker_count, "Client processes [a quarter of the cores]")
+  app.add_option("--workers", result.worker_count,
+                 "Client processes [half of the cores; a quarter at a low --rate]")
       ->check(CLI::Range(1, 4096).description(""));
   app.add_option_function<std::string>(
       "--share-directory", [&](const std::string& path) { result.share_directory = path; },

@@ -18,11 +18,16 @@ namespace godwit::bench {
 namespace {
 
 constexpr std::size_t kMaxClientsPerWorker = 4000;
+constexpr std::size_t kMaxRatePerWorker = 20'000;
 constexpr std::size_t kMaxPrintedCount = 10;
 
 std::size_t ChooseWorkerCount(const CommandLine& command_line, std::size_t client_count) {
+  std::size_t count_for_load = GetCoreCount() / 2;
+  if (const std::size_t rate = command_line.options.requests_per_second; rate > 0) {
+    count_for_load = std::clamp(rate / kMaxRatePerWorker + 1, GetCoreCount() / 4, count_for_load);
+  }
   const std::size_t default_count =
-      std::max({GetCoreCount() / 4, client_count / kMaxClientsPerWorker + 1, std::size_t{2}});
+      std::max({count_for_load, client_count / kMaxClientsPerWorker + 1, std::size_t{2}});
   return std::min(command_line.worker_count > 0 ? command_line.worker_count : default_count,
                   client_count);
 }

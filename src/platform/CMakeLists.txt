@@ -1,8 +1,12 @@
 # What a client needs as well.
 godwit_add_library(network
   SOURCES certificates.cc connection.cc endpoint.cc event_loop.cc listener.cc
-          random.cc socket.cc tls_cipher.cc tls_context.cc tls_record_layer.cc tls_session.cc
+          openssl_aead.cc random.cc socket.cc tls_cipher.cc tls_context.cc tls_record_layer.cc
+          tls_session.cc vectorized_aead.cc
   DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_link_libraries(godwit_network PRIVATE IPSec_MB)
+endif()
 
 # A program that depends on it gets its operator new and operator delete.
 godwit_add_library(allocation_cache SOURCES allocation_cache.cc DEPENDS godwit::base)

@@ -33,51 +33,25 @@ void ExpandSecret(const SSL_CIPHER& suite, const TrafficSecret& secret, std::str
                "cannot derive the TLS secret with label={:?}: {}", label, TakeOpenSslError());
 }
 
-// A null `output` makes `input` the associated data.
-bool TransformBytes(EVP_CIPHER_CTX* context, std::string_view input, char* output) {
-  int size = 0;
-  return EVP_CipherUpdate(context, ToUnsigned(output), &size, ToUnsigned(input),
-                          static_cast<int>(input.size())) == 1;
-}
-
-bool FinishRecord(EVP_CIPHER_CTX* context) {
-  unsigned char unused_output = 0;
-  int size = 0;
-  return EVP_CipherFinal_ex(context, &unused_output, &size) == 1;
-}
-
 }  // namespace
 
 TlsCipher::TlsCipher(const SSL_CIPHER& suite, const TrafficSecret& secret)
-    : context_(EVP_CIPHER_CTX_new()), suite_(suite), secret_(secret) {
+    : suite_(suite), secret_(secret) {
   DeriveKey();
 }
 
 void TlsCipher::EncryptRecord(std::string_view content, std::uint8_t content_type,
                               std::span<char> record) {
-  EVP_CIPHER_CTX* const context = context_.get();
-  const auto type = static_cast<char>(content_type);
-  OSSL_PARAM tag[] = {
-      OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, record.last(kTagSize).data(), kTagSize),
-      OSSL_PARAM_END};
-  GODWIT_CHECK(EVP_EncryptInit_ex2(context, nullptr, nullptr, TakeNonce().data(), nullptr) == 1 &&
-                   TransformBytes(context, {record.data(), kHeaderSize}, nullptr) &&
-                   TransformBytes(context, content, &record[kHeaderSize]) &&
-                   TransformBytes(context, {&type, 1}, &record[kHeaderSize + content.size()]) &&
-                   FinishRecord(context) && EVP_CIPHER_CTX_get_params(context, tag) == 1,
-               "cannot encrypt a TLS record: {}", TakeOpenSslError());
+  const std::span<char> text = record.subspan(kHeaderSize, content.size() + 1);
+  content.copy(text.data(), content.size());
+  text.back() = static_cast<char>(content_type);
+  aead_->Encrypt(TakeNonce(), {record.data(), kHeaderSize}, text, record.last(kTagSize).data());
 }
 
 bool TlsCipher::DecryptRecord(std::string_view record, char* plaintext) {
-  EVP_CIPHER_CTX* const context = context_.get();
   const std::size_t size = record.size() - kHeaderSize - kTagSize;
-  const OSSL_PARAM tag[] = {MakeInputParameter(OSSL_CIPHER_PARAM_AEAD_TAG, OSSL_PARAM_OCTET_STRING,
-                                               record.substr(kHeaderSize + size)),
-                            OSSL_PARAM_END};
-  return EVP_DecryptInit_ex2(context, nullptr, nullptr, TakeNonce().data(), tag) == 1 &&
-         TransformBytes(context, record.substr(0, kHeaderSize), nullptr) &&
-         TransformBytes(context, record.substr(kHeaderSize, size), plaintext) &&
-         FinishRecord(context);
+  return aead_->Decrypt(TakeNonce(), record.substr(0, kHeaderSize),
+                        record.substr(kHeaderSize, size), &record[kHeaderSize + size], plaintext);
 }
 
 void TlsCipher::UpdateKey() {
@@ -87,19 +61,18 @@ void TlsCipher::UpdateKey() {
 }
 
 void TlsCipher::DeriveKey() {
-  const EVP_CIPHER* const aead = EVP_get_cipherbynid(SSL_CIPHER_get_cipher_nid(&suite_));
+  const EVP_CIPHER& cipher = *EVP_get_cipherbynid(SSL_CIPHER_get_cipher_nid(&suite_));
   std::array<unsigned char, EVP_MAX_KEY_LENGTH> key{};
-  ExpandSecret(suite_, secret_, "key", std::span(key).first(EVP_CIPHER_get_key_length(aead)));
+  ExpandSecret(suite_, secret_, "key", std::span(key).first(EVP_CIPHER_get_key_length(&cipher)));
   ExpandSecret(suite_, secret_, "iv", initialization_vector_);
-  GODWIT_CHECK(context_ != nullptr &&
-                   EVP_EncryptInit_ex2(context_.get(), aead, key.data(), nullptr, nullptr) == 1,
-               "cannot set a TLS key: {}", TakeOpenSslError());
+  aead_ = CreateVectorizedAead(cipher, key.data());
+  if (aead_ == nullptr) aead_ = CreateOpenSslAead(cipher, key.data());
   OPENSSL_cleanse(key.data(), key.size());
   record_count_ = 0;
 }
 
-TlsCipher::Nonce TlsCipher::TakeNonce() {
-  Nonce nonce = initialization_vector_;
+Aead::Nonce TlsCipher::TakeNonce() {
+  Aead::Nonce nonce = initialization_vector_;
   unsigned char* const suffix = std::span(nonce).last(sizeof(record_count_)).data();
   boost::endian::store_big_u64(suffix, boost::endian::load_big_u64(suffix) ^ record_count_++);
   return nonce;

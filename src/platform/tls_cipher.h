@@ -8,6 +8,7 @@
 
 #include <openssl/ssl.h>
 
+#include "platform/aead.h"
 #include "platform/openssl.h"
 
 namespace godwit::platform {
@@ -24,7 +25,7 @@ struct TrafficSecret {
 class TlsCipher {
  public:
   static constexpr std::size_t kHeaderSize = 5;
-  static constexpr std::size_t kTagSize = 16;
+  static constexpr std::size_t kTagSize = Aead::kTagSize;
 
   TlsCipher(const SSL_CIPHER& suite, const TrafficSecret& secret);
 
@@ -41,14 +42,12 @@ class TlsCipher {
   std::uint64_t GetRecordCount() const { return record_count_; }
 
  private:
-  using Nonce = std::array<unsigned char, 12>;
-
   void DeriveKey();
-  Nonce TakeNonce();
+  Aead::Nonce TakeNonce();
 
-  OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_;
+  std::unique_ptr<Aead> aead_;
   std::uint64_t record_count_ = 0;
-  Nonce initialization_vector_{};
+  Aead::Nonce initialization_vector_{};
   const SSL_CIPHER& suite_;
   TrafficSecret secret_;
 };

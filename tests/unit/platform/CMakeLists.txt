@@ -1,5 +1,5 @@
 godwit_add_test(network
-  SOURCES certificates_test.cc connection_test.cc endpoint_test.cc
+  SOURCES aead_test.cc certificates_test.cc connection_test.cc endpoint_test.cc
           event_loop_test.cc tls_record_layer_test.cc tls_session_test.cc
   DEPENDS godwit::network)
 godwit_add_test(platform

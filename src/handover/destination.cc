@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace godwit::handover {
+namespace {
+
+constexpr Duration kPreparationPollInterval = 1ms;
+
+}  // namespace
 
 void Destination::HandleFreeze() {
   std::erase_if(transfers_,
@@ -57,6 +62,13 @@ Task<> Destination::PrepareTransfer(NodeId source) {
     copies.emplace(id, std::move(*copy));
     accepted.add_ids(id);
   }
+  // Each answer makes its source ask for a recovery. Answering together lets them share one.
+  transfer.lock()->is_preparing = false;
+  const auto is_preparing = [](const auto& entry) { return entry.second->is_preparing; };
+  do {
+    co_await SleepFor(context_.scheduler, kPreparationPollInterval);
+    if (transfer.expired()) co_return;
+  } while (std::ranges::any_of(transfers_, is_preparing));
   transfer.lock()->prepared_sessions = std::move(copies);
   context_.SendMessage(source, transfer.lock()->id, std::move(response));
   context_.counters.Increment("handover.prepared");

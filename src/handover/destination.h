@@ -25,6 +25,7 @@ class Destination {
     std::map<std::uint64_t, proto::handover::Session> received_sessions;
     std::map<std::uint64_t, sessions::SessionCopy> prepared_sessions;
     Generation deferred_generation{};
+    bool is_preparing = true;
   };
 
   Task<> PrepareTransfer(NodeId source);

@@ -12,6 +12,12 @@ using sessions::SessionPointer;
 constexpr Duration kBusyPollInterval = 20ms;
 constexpr Duration kIdlePollInterval = 1s;
 constexpr Duration kRetryDelay = 500ms;  // The sessions are served meanwhile.
+// Further sessions for one destination go to all serving nodes: twice its load could saturate it.
+constexpr std::size_t kSpreadThreshold = 64;
+// After a join, a serving node keeps its sessions for this multiple of the freeze, so that the
+// failback's freeze finds no backlog.
+constexpr int kFailbackDelayFactor = 10;
+constexpr Duration kMaxFailbackDelay = 500ms;
 
 }  // namespace
 
@@ -26,6 +32,9 @@ HandoverService::HandoverService(Dependencies dependencies, ClientAddresses clie
       poll_timer_(context_.scheduler) {}
 
 void HandoverService::HandleView(const cluster_log::View& view) {
+  if (!std::ranges::includes(context_.view.members, view.members)) {
+    join_start_time_ = context_.scheduler.GetTime();
+  }
   context_.view = view;
   placement_.HandleView();
   if (!view.IsSettled()) return;
@@ -40,6 +49,10 @@ void HandoverService::HandleView(const cluster_log::View& view) {
 
 void HandoverService::HandleThaw() {
   context_.is_frozen = false;
+  if (const auto start_time = std::exchange(join_start_time_, std::nullopt)) {
+    const Time now = context_.scheduler.GetTime();
+    failback_time_ = now + std::min(kFailbackDelayFactor * (now - *start_time), kMaxFailbackDelay);
+  }
   destination_.HandleThaw();
   source_.HandleThaw();
   if (tasks_.IsEmpty()) tasks_.Spawn(RunMoves());
@@ -142,6 +155,7 @@ Task<> HandoverService::RunMoves() {
     }
     Moves moves = PlanMoves();
     is_idle = ReportProgress(!moves.empty());
+    if (placement_.IsServing() && context_.scheduler.GetTime() < failback_time_) continue;
     if (!moves.empty() && !co_await ExecuteMoves(std::move(moves))) {
       co_await SleepFor(context_.scheduler, kRetryDelay);
     }
@@ -153,9 +167,12 @@ Moves HandoverService::PlanMoves() const {
   dependencies_.sessions.VisitSessions([&](Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
     if (!attachment.is_transferable) return;
-    const auto destination = placement_.FindDestination(
-        session.GetHomeNode(), attachment.server_address, ToInteger(session.GetId()));
-    if (destination) moves[*destination].emplace_back(&session);
+    const std::uint64_t hash = ToInteger(session.GetId());
+    const NodeId home = session.GetHomeNode();
+    const auto destination = placement_.FindDestination(home, attachment.server_address, hash);
+    if (!destination) return;
+    const bool is_spread = destination != home && moves[*destination].size() >= kSpreadThreshold;
+    moves[is_spread ? *placement_.SelectServingPeer(hash) : *destination].emplace_back(&session);
   });
   return moves;
 }

@@ -72,6 +72,8 @@ class HandoverService final : public addresses::Clients, public sessions::Locato
   Destination destination_;
   bool has_reported_claims_ = true;
   boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // Since the freeze.
+  std::optional<Time> join_start_time_;                                    // Until the thaw.
+  Time failback_time_ = Time::min();
   bool is_healthy_ = true;
   bool is_stopping_ = false;
   Callback stop_completion_;

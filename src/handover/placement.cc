@@ -51,11 +51,15 @@ std::optional<NodeId> Placement::FindDestination(NodeId home, std::string_view s
     if (is_public ? address == host : plan.home == home) candidates.push_back(*plan.holder);
   }
   std::erase(candidates, context_.self.id);
-  if (candidates.empty()) {
-    std::ranges::remove_copy(serving_nodes_, std::back_inserter(candidates), context_.self.id);
-  }
-  if (candidates.empty()) return std::nullopt;
+  if (candidates.empty()) return SelectServingPeer(hash);
   return candidates[hash % candidates.size()];
+}
+
+std::optional<NodeId> Placement::SelectServingPeer(std::uint64_t hash) const {
+  std::vector<NodeId> peers;
+  std::ranges::remove_copy(serving_nodes_, std::back_inserter(peers), context_.self.id);
+  if (peers.empty()) return std::nullopt;
+  return peers[hash % peers.size()];
 }
 
 }  // namespace godwit::handover

@@ -35,6 +35,7 @@ class Placement {
   // Returns nullopt if a session with this home and attachment stays. `hash` spreads sessions.
   std::optional<NodeId> FindDestination(NodeId home, std::string_view server_address,
                                         std::uint64_t hash) const;
+  std::optional<NodeId> SelectServingPeer(std::uint64_t hash) const;
 
  private:
   const Context& context_;

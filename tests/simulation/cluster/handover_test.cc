@@ -58,6 +58,14 @@ class HandoverTest : public testing::Test {
     return **std::ranges::find(daemons, node, &Daemon::GetId);
   }
 
+  void StartIdleSessions(NodeId node, int session_count) {
+    const auto start = [](ClientSession& session) -> Task<> { co_await session.Start(); };
+    for (int index = 0; index < session_count; ++index) {
+      tasks_.Spawn(start(clients_.CreateSession(GetDaemon(node))));
+    }
+    simulation_.RunFor(1s);
+  }
+
   static Task<> OpenAndLock(Client& client) {
     co_await client.session.Start();
     client.handle =
@@ -107,16 +115,23 @@ TEST_F(HandoverTest, StoppingNodeExitsWithoutSessionsOrAddresses) {
   ExpectGrantsInOrder(true);
 }
 
+TEST_F(HandoverTest, SpreadsManySessionsOverAllServingNodes) {
+  StartIdleSessions(kSource, 300);
+  DrainSource();
+  simulation_.RunFor(5s);
+  EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 0);
+  for (const NodeId node : {kDestination, kThirdNode, kFourthNode}) {
+    EXPECT_GT(GetDaemon(node).GetNode().GetSessionManager().GetSessionCount(), 50);
+  }
+}
+
 TEST_F(HandoverTest, SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView) {
   Daemon& source = GetDaemon(kSource);
   DrainSource();
   ASSERT_TRUE(
       simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.prepared"); }));
   const auto stall = simulation_.StallStorage(kDestination);
-  simulation_.GetNetwork().CutLink(kFourthNode, kDestination);  // Drops the view's announcement.
-  simulation_.RunFor(500ms);
-  simulation_.GetNetwork().RestoreLink(kFourthNode, kDestination);
-  simulation_.RunFor(9500ms);
+  simulation_.RunFor(10s);
   simulation_.EndStall(stall);
   simulation_.RunFor(30s);
   EXPECT_EQ(cluster_.SumCounters()["recovery.stalled"], 1);

@@ -20,17 +20,30 @@ Timestamp WaitForRelease(platform::EventLoop& loop, const Barrier& barrier) {
   return *barrier.GetReleaseTime();
 }
 
+using ClientIndexes = std::vector<std::uint32_t>;
+
+// Returns the clients of each worker.
+std::vector<ClientIndexes> AssignClients(const Workload& workload, std::size_t worker_count) {
+  const std::size_t extra_worker_count = (worker_count + 1) / 2;
+  std::vector<ClientIndexes> workers(worker_count + extra_worker_count);
+  std::size_t reconnecting_count = 0;
+  for (std::uint32_t index = 0; index < workload.GetClientCount(); ++index) {
+    if (workload.WillReconnect(index)) {
+      workers[worker_count + reconnecting_count++ % extra_worker_count].push_back(index);
+    } else {
+      // Each round of worker_count clients starts at the next worker, so that a worker's clients
+      // are spread over the nodes even if the two counts have a common factor.
+      workers[(index + index / worker_count) % worker_count].push_back(index);
+    }
+  }
+  std::erase(workers, ClientIndexes());
+  return workers;
+}
+
 std::vector<std::optional<Client>> ConnectClients(const Workload& workload,
                                                   const client::Configuration& configuration,
                                                   const ClientContext& context,
-                                                  std::size_t worker_index,
-                                                  std::size_t worker_count) {
-  // Each round of worker_count clients starts at the next worker, so that a worker's clients are
-  // spread over the nodes even if the two counts have a common factor.
-  std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < context.client_count; ++index) {
-    if ((index + index / worker_count) % worker_count == worker_index) indexes.push_back(index);
-  }
+                                                  const ClientIndexes& indexes) {
   std::vector<std::optional<Client>> clients(indexes.size());
   const auto connect = [&](std::size_t position) -> Task<> {
     const std::uint32_t index = indexes[position];
@@ -46,13 +59,14 @@ std::vector<std::optional<Client>> ConnectClients(const Workload& workload,
 
 RunResult RunWorkload(Workload& workload, const client::Configuration& configuration,
                       std::size_t worker_count, History& history) {
-  Barrier start_barrier(worker_count);
-  Barrier end_barrier(worker_count);
-  const SharedArray<RunResult> worker_results(worker_count);
-  RunWorkers(worker_count, [&](std::size_t worker_index) {
+  const std::vector<ClientIndexes> workers = AssignClients(workload, worker_count);
+  Barrier start_barrier(workers.size());
+  Barrier end_barrier(workers.size());
+  const SharedArray<RunResult> worker_results(workers.size());
+  RunWorkers(workers.size(), [&](std::size_t worker_index) {
     platform::EventLoop loop;
     const ClientContext context{loop, workload, history, workload.GetClientCount()};
-    auto clients = ConnectClients(workload, configuration, context, worker_index, worker_count);
+    auto clients = ConnectClients(workload, configuration, context, workers[worker_index]);
     const std::size_t task_count = clients.size() * workload.GetQueueDepth();
     const auto get_client = [&](std::size_t index) -> Client& {
       return *clients[index % clients.size()];

@@ -24,6 +24,10 @@ class Workload : public DataSet {
   // The client connects to this node, modulo the node count.
   virtual std::uint32_t GetClientId(std::uint32_t client_index) const { return client_index; }
 
+  // A client that will lose its node runs in a separate set of workers. Its TLS handshake would
+  // otherwise delay the clients that share its process, as it cannot between real desktops.
+  virtual bool WillReconnect(std::uint32_t /*client_index*/) const { return false; }
+
   // The number of concurrent calls of Prepare, and then of Run, for each client.
   virtual std::uint32_t GetQueueDepth() const { return 1; }
 

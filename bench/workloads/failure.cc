@@ -45,6 +45,10 @@ class FailureWorkload : public TimedWorkload {
     return layout_.GetNodeIndex(client_index);
   }
 
+  bool WillReconnect(std::uint32_t client_index) const override {
+    return layout_.IsOnVictim(client_index);
+  }
+
   Task<> Prepare(Client& client) override {
     const Role role = layout_.GetRole(client.GetIndex());
     if (role == Role::kOffice) {

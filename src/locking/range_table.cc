@@ -7,6 +7,9 @@
 namespace godwit::locking {
 namespace {
 
+// Bounds the size of a Resolution. One hand-off in this many goes through the data master.
+constexpr std::size_t kMaxSuccessorCount = 16;
+
 // Symmetric: a shared lock must not overtake its own handle's exclusive request, which it would
 // block.
 bool HasConflict(const RangeRequest& request, const RangeRequest& earlier) {
@@ -59,6 +62,14 @@ void RangeTable::Expire(EntryId id, std::vector<Resolution>& resolutions) {
   if (waiter == waiters_.end()) return;
   waiter->request.is_blocking = false;
   ResolveWaiters(resolutions);
+}
+
+void RangeTable::CompleteHandOff(EntryId id, std::vector<Resolution>& resolutions) {
+  for (auto waiter = FindWaiter(id); waiter != waiters_.end(); waiter = FindWaiter(id)) {
+    const auto predecessor = granted_.FindLock(waiter->request.locks.front().range);
+    GODWIT_CHECK(predecessor.has_value(), "the successor id={} has no predecessor", id);
+    Release(*predecessor, resolutions);
+  }
 }
 
 void RangeTable::Restore(const RangeEntry& entry) {
@@ -127,6 +138,16 @@ bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<Entr
   });
 }
 
+std::vector<EntryId> RangeTable::FindSuccessors(const RangeEntry& held) const {
+  std::vector<EntryId> ids;
+  for (const auto& [request, obstacle] : waiters_) {
+    const bool is_same_lock = request.locks.size() == 1 && request.locks.front() == held.lock;
+    if (!is_same_lock || !IsWaitingFor(request, held) || ids.size() == kMaxSuccessorCount) break;
+    ids.push_back(request.id);
+  }
+  return ids;
+}
+
 // One pass suffices, because a grant never changes the obstacle of an earlier waiter.
 void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
   std::optional<RangeEntry> last_grant;  // In a long queue it usually blocks all later waiters.
@@ -145,6 +166,9 @@ void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
                              is_granted ? std::nullopt : FindConflictingLock(waiter->request)});
       waiter = waiters_.erase(waiter);
     }
+  }
+  if (last_grant && resolutions.back().id == last_grant->id) {
+    resolutions.back().successors = FindSuccessors(*last_grant);
   }
 }
 

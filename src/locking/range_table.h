@@ -32,6 +32,9 @@ struct Resolution {
   EntryId id{};
   bool is_granted = false;
   std::optional<EntryId> blocker;  // Any one of the locks that caused a refusal.
+  // The first few waiters, as long as they ask for the same exclusive lock. Only requests of its
+  // predecessor's handle can keep one of them from being granted when that releases the lock.
+  std::vector<EntryId> successors;
 
   friend bool operator==(const Resolution& left, const Resolution& right) {
     return left.id == right.id && left.is_granted == right.is_granted;
@@ -59,6 +62,9 @@ class RangeTable {
   // Makes the waiter `id`, if present, non-blocking: it is refused unless it is only delayed.
   void Expire(EntryId id, std::vector<Resolution>& resolutions);
 
+  // Releases the lock of the successor `id` for each of its predecessors, if it is still waiting.
+  void CompleteHandOff(EntryId id, std::vector<Resolution>& resolutions);
+
   // Adds a range that was granted elsewhere. Aborts if it conflicts with another handle's.
   void Restore(const RangeEntry& entry);
 
@@ -83,6 +89,7 @@ class RangeTable {
   RangeOutcome TryGrant(Waiter& waiter, Queue::const_iterator position);
   Obstacle FindObstacle(const RangeRequest& request, Queue::const_iterator position) const;
   bool HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const;
+  std::vector<EntryId> FindSuccessors(const RangeEntry& held) const;
   void ResolveWaiters(std::vector<Resolution>& resolutions);
 
   RangeSet granted_;

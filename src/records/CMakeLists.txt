@@ -7,6 +7,7 @@ godwit_add_library(records
     delegate.cc
     delegation_policy.cc
     delegator.cc
+    hand_offs.cc
     link_propagator.cc
     location_directory.cc
     location_map.cc

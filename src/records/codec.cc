@@ -105,6 +105,18 @@ locking::TableContents Decode(const wire::TableContents& message) {
           .waiters = DecodeAll(message.waiters())};
 }
 
+void Encode(const locking::Resolution& resolution, wire::Resolution& message) {
+  message.set_id(ToInteger(resolution.id));
+  message.set_is_granted(resolution.is_granted);
+  EncodeBlocker(resolution.blocker, message);
+  EncodeSuccessors(resolution.successors, message);
+}
+
+locking::Resolution Decode(const wire::Resolution& message) {
+  return {locking::EntryId{message.id()}, message.is_granted(), DecodeBlocker(message),
+          DecodeSuccessors(message)};
+}
+
 void Encode(const locking::DelegationScope& scope, wire::Delegation& message) {
   if (const auto* open = std::get_if<locking::OpenScope>(&scope)) {
     message.mutable_open()->set_name(ToInteger(open->name));

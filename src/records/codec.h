@@ -20,6 +20,7 @@ void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message);
 void Encode(const locking::RangeEntry& entry, wire::RangeEntry& message);
 void Encode(const locking::RangeRequest& request, wire::RangeRequest& message);
 void Encode(const locking::TableContents& contents, wire::TableContents& message);
+void Encode(const locking::Resolution& resolution, wire::Resolution& message);
 void Encode(const locking::DelegationScope& scope, wire::Delegation& message);
 
 RecordKey Decode(const wire::RecordKey& message);
@@ -30,6 +31,7 @@ locking::OpenEntry Decode(const wire::OpenEntry& message);
 locking::RangeEntry Decode(const wire::RangeEntry& message);
 locking::RangeRequest Decode(const wire::RangeRequest& message);
 locking::TableContents Decode(const wire::TableContents& message);
+locking::Resolution Decode(const wire::Resolution& message);
 locking::DelegationScope Decode(const wire::Delegation& message);
 
 template <typename Message>
@@ -52,6 +54,19 @@ void EncodeBlocker(std::optional<locking::EntryId> blocker, Message& message) {
 template <typename Message>
 std::optional<locking::EntryId> DecodeBlocker(const Message& message) {
   return message.has_blocker() ? std::optional(locking::EntryId{message.blocker()}) : std::nullopt;
+}
+
+template <typename Message>
+void EncodeSuccessors(const std::vector<locking::EntryId>& ids, Message& message) {
+  for (const locking::EntryId id : ids) message.add_successors(ToInteger(id));
+}
+
+template <typename Message>
+std::vector<locking::EntryId> DecodeSuccessors(const Message& message) {
+  std::vector<locking::EntryId> ids;
+  ids.reserve(message.successors_size());
+  for (const std::uint64_t id : message.successors()) ids.push_back(locking::EntryId{id});
+  return ids;
 }
 
 template <typename Value, typename Message>

@@ -77,9 +77,8 @@ bool DataMaster::TryServeRequest(const RecordKey& key, Record& record,
 
 void DataMaster::HandleResolutions(const wire::RecordMessage& message) {
   for (const wire::Resolution& resolution : message.resolutions()) {
-    resolution_handler_(
-        {locking::EntryId{resolution.id()}, resolution.is_granted(), DecodeBlocker(resolution)},
-        {generation_, SequenceNumber{resolution.sequence_number()}});
+    resolution_handler_(Decode(resolution),
+                        {generation_, SequenceNumber{resolution.sequence_number()}});
   }
 }
 
@@ -139,16 +138,15 @@ wire::OperationResult DataMaster::ExecuteOperation(Record& record,
   return result;
 }
 
-void DataMaster::SendResolution(locking::Resolution resolution, SequenceNumber sequence_number) {
+void DataMaster::SendResolution(const locking::Resolution& resolution,
+                                SequenceNumber sequence_number) {
   const NodeId origin = GetOrigin(resolution.id);
   if (origin == environment_.self.id) {
     resolution_handler_(resolution, {generation_, sequence_number});
     return;
   }
   wire::Resolution& message = *outbox_.GetMessage(origin).add_resolutions();
-  message.set_id(ToInteger(resolution.id));
-  EncodeBlocker(resolution.blocker, message);
-  message.set_is_granted(resolution.is_granted);
+  Encode(resolution, message);
   message.set_sequence_number(ToInteger(sequence_number));
 }
 

@@ -54,7 +54,7 @@ class DataMaster {
   void MigrateRecord(const RecordKey& key, Record& record, const wire::BatchRequest& request);
   void StartPindown(const RecordKey& key);
   wire::OperationResult ExecuteOperation(Record& record, const wire::Operation& operation);
-  void SendResolution(locking::Resolution resolution, SequenceNumber sequence_number);
+  void SendResolution(const locking::Resolution& resolution, SequenceNumber sequence_number);
   void VacuumRecords();
 
   Environment environment_;

@@ -8,7 +8,7 @@ namespace {
 using locking::EntryId;
 
 // Returns share messages if checks are this far apart, and are too few to delay requests.
-constexpr Duration kMinIdleCheckInterval = 20ms;
+constexpr Duration kMinIdleCheckInterval = 100ms;
 
 }  // namespace
 

@@ -52,6 +52,7 @@ std::vector<EntryId> FindConflicts(Record& record, const wire::Operation& operat
     case wire::Operation::kRemove:
     case wire::Operation::kCancel:
     case wire::Operation::kExpire:
+    case wire::Operation::kHandOff:
     case wire::Operation::KIND_NOT_SET:
       break;
   }

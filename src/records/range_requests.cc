@@ -47,6 +47,7 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
     if (is_blocking) wait->outcome_ = Version{};
     co_return Grant{id};
   }
+  hand_offs_.ReportHandOff(handle);
   Scheduler& scheduler = environment_.scheduler;
   Request request{.handle = handle,
                   .ranges = {id, handle.open.id, {locks.begin(), locks.end()}, is_blocking},
@@ -87,6 +88,7 @@ std::optional<wire::Operation> RangeRequests::PrepareRelease(HandleClaim& handle
                                                              const locking::RangeEntry& entry) {
   handle.RemoveRange(entry);
   if (delegate_.TryRelease(entry)) return std::nullopt;
+  hand_offs_.HandleRelease(handle, entry.id);
   return MakeRelease(entry);
 }
 
@@ -103,24 +105,46 @@ bool RangeRequests::ReleaseAll(HandleClaim& handle) {
     Complete(request, Fail(Status::kRangeNotLocked));
   }
   if (const auto ranges = std::move(handle.ranges)) ranges->AppendEntries(entries);
+  hand_offs_.ReportHandOff(handle);
+  hand_offs_.RemoveHandle(handle);
   std::erase_if(entries, [this](const auto& entry) { return delegate_.TryRelease(entry); });
-  for (const locking::RangeEntry& entry : entries)
+  for (const locking::RangeEntry& entry : entries) {
     router_.Submit(handle.file->key, MakeRelease(entry));
+  }
   return !entries.empty();
 }
 
 void RangeRequests::HandleResolution(locking::Resolution resolution, Version version) {
   Request* request = FindRequest(resolution.id);
   if (request == nullptr) {
-    environment_.counters.Increment("records.resolution_after_close");
+    environment_.counters.Increment("records.resolution_after_end");
     return;
   }
   if (!resolution.is_granted) return HandleRefusal(*request, resolution.blocker);
   for (std::size_t index = 0; index < request->ranges.locks.size(); ++index) {
     request->handle.AddRange(request->ranges.GetEntry(index));
   }
+  if (!resolution.successors.empty()) {
+    hand_offs_.AddLock(request->handle,
+                       {resolution.id, std::move(resolution.successors), /*is_in_record=*/true});
+  }
   request->handle.file->ObserveVersion(version);
   Complete(*request, Grant{resolution.id, request->handle.needs_versions ? version : Version{}});
+}
+
+void RangeRequests::HandleHandOff(const wire::HandOff& message) {
+  std::vector<EntryId> successors = DecodeSuccessors(message);
+  const EntryId id = successors.front();
+  successors.erase(successors.begin());
+  const Request* request = FindRequest(id);
+  // After a cancel or a timeout, the data master may have given the lock to another waiter.
+  if (request == nullptr || request->cancel_status || request->handle.needs_versions ||
+      !hand_offs_.AddLock(request->handle, {id, std::move(successors)})) {
+    environment_.counters.Increment("records.hand_off_ignored");
+    return;
+  }
+  HandleResolution({.id = id, .is_granted = true}, {});
+  environment_.counters.Increment("records.hand_offs");
 }
 
 std::vector<WaiterClaim> RangeRequests::ListWaiters() const {

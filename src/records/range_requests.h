@@ -10,6 +10,7 @@
 #include "records/claim_table.h"
 #include "records/cluster_clock.h"
 #include "records/delegate.h"
+#include "records/hand_offs.h"
 #include "records/lock_wait.h"
 #include "records/refusal_verifier.h"
 #include "records/router.h"
@@ -26,14 +27,15 @@ struct WaiterClaim {
 // a grant and a timeout or cancel, so a request has exactly one outcome.
 class RangeRequests {
  public:
-  RangeRequests(Environment environment, Router& router, Delegate& delegate, ClaimTable& claims,
-                RefusalVerifier& verifier, const ClusterClock& clock)
+  RangeRequests(Environment environment, Router& router, Outbox& outbox, Delegate& delegate,
+                ClaimTable& claims, RefusalVerifier& verifier, const ClusterClock& clock)
       : environment_(environment),
         router_(router),
         delegate_(delegate),
         claims_(claims),
         verifier_(verifier),
         clock_(clock),
+        hand_offs_(router, outbox),
         thaw_(environment.scheduler) {}
 
   struct Grant {
@@ -54,6 +56,7 @@ class RangeRequests {
   bool ReleaseAll(HandleClaim& handle);
 
   void HandleResolution(locking::Resolution resolution, Version version);
+  void HandleHandOff(const wire::HandOff& message);
 
   // Returns the blocking requests that have a queue position, in any order.
   std::vector<WaiterClaim> ListWaiters() const;
@@ -103,6 +106,7 @@ class RangeRequests {
   ClaimTable& claims_;
   RefusalVerifier& verifier_;
   const ClusterClock& clock_;
+  HandOffs hand_offs_;
   boost::unordered_flat_map<locking::EntryId, Request*> requests_;  // Owned by their tasks.
   Generation thawed_generation_{};
   LateWaiterHandler late_waiter_handler_;

@@ -117,6 +117,9 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
     case wire::Operation::kExpire:
       record.table.GetRanges().Expire(EntryId{operation.expire()}, resolutions);
       break;
+    case wire::Operation::kHandOff:
+      record.table.GetRanges().CompleteHandOff(EntryId{operation.hand_off()}, resolutions);
+      break;
     case wire::Operation::KIND_NOT_SET:
       GODWIT_CHECK(false, "the operation has no known kind");
   }

@@ -16,7 +16,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       router_(environment, options, claims_, outbox_, policy_,
               std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
       verifier_(environment, claims_, outbox_),
-      ranges_(environment, router_, delegate_, claims_, verifier_, clock_),
+      ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, clock_),
       links_(environment, claims_, outbox_),
       lock_service_(router_, delegate_, claims_, ranges_, links_, verifier_) {}
 
@@ -37,6 +37,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
   links_.HandleMessage(sender, message);
   delegate_.HandleMessage(sender, message);
   router_.HandleMessage(sender, message);
+  for (const wire::HandOff& hand_off : message.hand_offs()) ranges_.HandleHandOff(hand_off);
 }
 
 void RecordManager::Freeze(Generation generation, std::span<const Member> members) {

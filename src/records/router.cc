@@ -90,6 +90,14 @@ void Router::Thaw() {
   }
 }
 
+bool Router::HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const {
+  const auto queue = queues_.find(key);
+  if (queue == queues_.end()) return deferred_work_.contains(key);
+  return std::ranges::any_of(queue->second.operations, [owner](const PendingOperation& pending) {
+    return pending.operation.release().owner() == ToInteger(owner);
+  });
+}
+
 // Sending from the scheduler lets the operations of one event loop iteration share a batch.
 void Router::ScheduleBatch(const RecordKey& key) {
   unsent_keys_.push_back(key);

@@ -49,6 +49,9 @@ class Router {
   DataMaster& GetDataMaster() { return data_master_; }
   RecordStore& GetStore() { return data_master_.GetStore(); }
 
+  // Returns false only if the data master has applied every release by the handle `owner`.
+  bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
+
   bool IsFrozen() const { return is_frozen_; }
   Generation GetGeneration() const { return data_master_.GetGeneration(); }
   Version GetVersion(const wire::OperationResult& result) const {

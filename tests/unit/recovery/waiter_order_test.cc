@@ -173,7 +173,7 @@ TEST_P(WaiterOrderTest, GrantForAClosedHandleIsNotClaimed) {
   Unlock(handles[0]);
   Close(handles[1]);
   EXPECT_EQ(waiter.GetStatus(), Status::kRangeNotLocked);
-  EXPECT_EQ(GetCounters(1).GetCount("records.resolution_after_close"), 1U);
+  EXPECT_EQ(GetCounters(1).GetCount("records.resolution_after_end"), 1U);
   EXPECT_TRUE(TryLock(handles[2]));
   Recover();
   EXPECT_FALSE(TryLock(handles[3]));

@@ -1,0 +1,69 @@
+#include "unit/recovery/record_cluster.h"
+
+namespace godwit::recovery {
+namespace {
+
+// Node 0 is the data master. Node 1 holds the lock, and knows that node 2's waiter is next.
+class HandOffTest : public RecordCluster {
+ protected:
+  void SetUp() override {
+    needs_versions = false;
+    StartCluster({});
+    const Handle first_holder = Open(0);
+    ASSERT_TRUE(TryLock(first_holder));
+    holder = &StartWaiter(Open(1));
+    successor = &StartWaiter(Open(2));
+    last = &StartWaiter(Open(3));
+    Unlock(first_holder);
+    RunUntilIdle();
+    HoldLink(1, 0);
+  }
+
+  void StartUnlock() {
+    unlock.emplace(holder->handle.service.Unlock(holder->handle.claim, kLock.range));
+    RunUntilIdle();
+  }
+
+  Waiter* holder = nullptr;
+  Waiter* successor = nullptr;
+  Waiter* last = nullptr;
+  std::optional<simulation::Future<Status>> unlock;
+};
+
+TEST_F(HandOffTest, SuccessorNeedsNoMessageFromTheHolderToTheDataMaster) {
+  StartUnlock();
+  ExpectGrantOrder({successor, last});
+}
+
+TEST_F(HandOffTest, GrantSurvivesADataMasterThatNeverKnewIt) {
+  CrashNode(0);
+  StartUnlock();
+  EXPECT_EQ(successor->GetStatus(), Status::kSuccess);
+  Recover();
+  ExpectGrantOrder({successor, last});
+}
+
+TEST_F(HandOffTest, CancelledSuccessorIsNotGranted) {
+  HoldLink(0, 2);
+  successor->wait.Cancel();
+  RunUntilIdle();
+  ReleaseLink(1, 0);
+  StartUnlock();
+  EXPECT_EQ(last->GetStatus(), Status::kSuccess);
+  ReleaseLink(0, 2);
+  RunUntilIdle();
+  EXPECT_EQ(successor->GetStatus(), Status::kCancelled);
+}
+
+TEST_F(HandOffTest, HoldersSharedLockStillBlocksTheSuccessor) {
+  ReleaseLink(1, 0);
+  const locking::RangeLock shared{kLock.range, locking::RangeMode::kShared};
+  ASSERT_TRUE(simulation.RunTask(holder->handle.service.Lock(holder->handle.claim, {&shared, 1})));
+  StartUnlock();
+  EXPECT_EQ(successor->GetStatus(), Status::kPending);
+  Unlock(holder->handle);
+  ExpectGrantOrder({successor, last});
+}
+
+}  // namespace
+}  // namespace godwit::recovery

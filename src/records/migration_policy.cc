@@ -28,9 +28,19 @@ std::size_t GetMigrationCost(const Record& record) {
          (record.delegations ? 3 * record.delegations->scopes.GetSize() : 0);
 }
 
+// A record is one peer message, whose encoding occupies both event loops.
+bool IsTooLargeToSend(const Record& record) {
+  constexpr std::size_t kMaxEntryCount = std::size_t{1} << 18;
+  constexpr std::size_t kEntriesPerLinkState = 256;  // It can have three paths.
+  return record.table.GetSize() +
+             kEntriesPerLinkState * std::ranges::distance(record.table.GetOpens().GetLinkStates()) >
+         kMaxEntryCount;
+}
+
 }  // namespace
 
 bool MigrationPolicy::ShouldMigrate(Record& record, const wire::BatchRequest& request) {
+  if (IsTooLargeToSend(record)) return false;
   if (options_.migration_mode != MigrationMode::kAdaptive) return true;
   const auto requester = static_cast<NodeId>(request.requester());
   if (!HasOtherUser(record, requester)) return IsAcquiring(request);

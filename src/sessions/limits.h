@@ -18,7 +18,8 @@ struct Limits {
   std::size_t max_lock_count = std::size_t{1} << 20;  // Held and requested.
   std::size_t max_waiter_count = std::size_t{1} << 14;
   std::size_t max_range_count = std::size_t{1} << 14;  // Of one request.
-  // Of all sessions of a node. One peer message can carry all of them, in up to 46 bytes each.
+  // Of all sessions of a node. One peer message can carry all, in up to 26 and 46 bytes each.
+  std::size_t max_node_handle_count = std::size_t{1} << 21;
   std::size_t max_node_lock_count = std::size_t{1} << 22;
 
   // At one of these, the front end stops reading requests. Waiting lock requests do not count.

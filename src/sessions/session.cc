@@ -102,7 +102,8 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
                                        files::OpenOptions options) {
   const auto tree = co_await FindTree(tree_id);
   if (!tree) co_return Fail(tree.error());
-  if (handles_.size() >= context_.limits.max_handle_count) {
+  if (handles_.size() >= context_.limits.max_handle_count ||
+      context_.files.GetHandleCount() >= context_.limits.max_node_handle_count) {
     co_return Fail(Status::kInsufficientResources);
   }
   const OperationTracker::Scope operation(operations_);

@@ -1,1 +1,3 @@
-godwit_add_test(records SOURCES location_test.cc DEPENDS godwit::records)
+godwit_add_test(records
+  SOURCES location_test.cc migration_policy_test.cc
+  DEPENDS godwit::records godwit::simulation)

@@ -150,6 +150,16 @@ TEST_F(SessionTest, DisconnectReleasesAWrittenFileWithoutWaitingForASync) {
   EXPECT_EQ(second.Open("file", "r").Read(), "new");
 }
 
+TEST_F(SessionTest, HandlesOfAllSessionsCountTowardTheNodesLimit) {
+  Context limited_context = context;
+  limited_context.limits.max_node_handle_count = 1;
+  const SessionPointer other(new Session(limited_context, SessionId{1}, {}, ""));
+  ASSERT_EQ(simulation.RunTask(other->ConnectTree(kTree, "share")), Status::kSuccess);
+  OpenHandle();
+  EXPECT_EQ(GetStatus(simulation.RunTask(other->Open(kTree, "file", {}))),
+            Status::kInsufficientResources);
+}
+
 TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {
   const auto stall = StallCalls(0, files::FileOperation::kWrite);
   const Future write(session->CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new"));

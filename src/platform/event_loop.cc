@@ -21,6 +21,18 @@ constexpr int kNoDescriptor = -1;
 
 thread_local const EventLoop* current_loop = nullptr;
 
+class CurrentLoopScope {
+ public:
+  explicit CurrentLoopScope(const EventLoop& loop)
+      : outer_loop_(std::exchange(current_loop, &loop)) {}
+  CurrentLoopScope(const CurrentLoopScope&) = delete;
+  CurrentLoopScope& operator=(const CurrentLoopScope&) = delete;
+  ~CurrentLoopScope() { current_loop = outer_loop_; }
+
+ private:
+  const EventLoop* outer_loop_;
+};
+
 }  // namespace
 
 EventLoop::EventLoop()
@@ -38,17 +50,24 @@ void EventLoop::Run() {
 }
 
 bool EventLoop::RunIteration() {
-  const EventLoop* const outer_loop = std::exchange(current_loop, this);
+  BeginIteration();
+  return EndIteration();
+}
+
+void EventLoop::BeginIteration() {
+  const CurrentLoopScope scope(*this);
   TakeRemoteCallbacks();
   WaitForEvents();
-  const Time iteration_start = GetTime();
+  iteration_start_ = GetTime();
   DispatchEvents();
   RunExpiredTimers();
-  TakeRemoteCallbacks();
   RunPostedCallbacks();
+}
+
+bool EventLoop::EndIteration() {
+  const CurrentLoopScope scope(*this);
   RunFlushes();
-  RunBackgroundWork(iteration_start);
-  current_loop = outer_loop;
+  RunBackgroundWork();
   return !std::exchange(is_stopping_, false);
 }
 
@@ -163,7 +182,9 @@ void EventLoop::TakeRemoteCallbacks() {
 }
 
 void EventLoop::RunPostedCallbacks() {
+  TakeRemoteCallbacks();
   if (posted_callbacks_.empty()) return;
+  const CurrentLoopScope scope(*this);
   const Time deadline = GetTime() + kPostedCallbackTimeLimit;
   do {
     running_callbacks_.swap(posted_callbacks_);
@@ -181,10 +202,10 @@ void EventLoop::RunFlushes() {
   }
 }
 
-void EventLoop::RunBackgroundWork(Time iteration_start) {
+void EventLoop::RunBackgroundWork() {
   if (background_queue_.empty()) return;
   const Time now = GetTime();
-  const Time deadline = now + (now - iteration_start);
+  const Time deadline = now + (now - iteration_start_);
   do {
     Watcher& watcher = background_queue_.front();
     background_queue_.pop_front();

@@ -53,6 +53,10 @@ class EventLoop final : public Scheduler {
   void Run();
   // Waits for work and runs one iteration. Returns false if the loop was stopped.
   bool RunIteration();
+  // The same in two parts. Output of callbacks that run between them leaves in the same flush.
+  void BeginIteration();
+  void RunPostedCallbacks();
+  bool EndIteration();
   // The current or next Run returns once the callbacks posted so far have run.
   void Stop();
 
@@ -84,9 +88,8 @@ class EventLoop final : public Scheduler {
   void DispatchEvents();
   void TakeRemoteCallbacks();
   void RunExpiredTimers();
-  void RunPostedCallbacks();
   void RunFlushes();
-  void RunBackgroundWork(Time iteration_start);
+  void RunBackgroundWork();
 
   UniqueDescriptor epoll_;
   UniqueDescriptor wakeup_event_;
@@ -99,6 +102,7 @@ class EventLoop final : public Scheduler {
   std::uint64_t timer_count_ = 0;
   std::vector<Callback> posted_callbacks_;
   std::vector<Callback> running_callbacks_;
+  Time iteration_start_;
   bool is_stopping_ = false;
 
   // Shared with other threads.

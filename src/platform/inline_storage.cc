@@ -16,7 +16,7 @@ namespace {
 // Above this average the storage is slow, and jobs gain more from concurrency than they lose by
 // two thread switches.
 constexpr Duration kMaxAverageJobDuration = 100us;
-// The time for jobs between two iterations. The pool gets those that remain.
+// The time for the jobs of one iteration. The pool gets those that remain.
 constexpr Duration kBatchTimeLimit = 1ms;
 // Of the loop's current thread and its blocked former ones. Further jobs queue in the pool.
 constexpr int kMaxLoopThreadCount = 4;
@@ -85,7 +85,12 @@ void InlineStorage::RunLoopThread(ThreadNumber number) {
   // An iteration comes first, so that the loop is served between two jobs that block.
   loop_.Post([] {});
   bool is_running = loop_.RunIteration();
-  while (is_running && RunQueuedJobs(thread)) is_running = loop_.RunIteration();
+  while (is_running) {
+    if (!queue_.empty()) loop_.Post([] {});  // Keeps the loop from sleeping.
+    loop_.BeginIteration();
+    if (!RunQueuedJobs(thread)) break;
+    is_running = loop_.EndIteration();
+  }
   --thread_count_;
   if (is_running) return;
   has_loop_stopped_ = true;
@@ -103,6 +108,11 @@ bool InlineStorage::RunQueuedJobs(LoopThread& thread) {
     } else if (!RunJob(thread, std::move(work))) {
       return false;
     }
+    if (!queue_.empty()) continue;
+    // The completions can submit further jobs, which wait for the next iteration after the
+    // deadline.
+    loop_.RunPostedCallbacks();
+    if (ReadBootClock() > deadline) break;
   }
   return true;
 }

@@ -15,9 +15,9 @@
 
 namespace godwit::platform {
 
-// Runs short jobs on the event loop's own thread, between two iterations, which saves two thread
-// switches per job. A thread pool runs the long jobs, and the short ones while the storage is slow
-// or the loop is saturated.
+// Runs short jobs on the event loop's own thread, before each iteration's flush, which saves two
+// thread switches per job. A thread pool runs the long jobs, and the short ones while the storage
+// is slow or the loop is saturated.
 //
 // A blocked job does not block the loop: within kWatchdogTimeout, a watchdog continues the loop on
 // a new thread. The old thread posts the job's completion and exits. Code on the loop must

@@ -5,6 +5,8 @@
 
 #include <gtest/gtest.h>
 
+#include "effects/wait_queue.h"
+
 namespace godwit::platform {
 namespace {
 
@@ -41,6 +43,26 @@ TEST_F(InlineStorageTest, RunsOnlyShortJobsOnTheThreadOfTheLoop) {
     EXPECT_TRUE(co_await ProbeIsInline(JobLength::kShort));
     EXPECT_FALSE(co_await ProbeIsInline(JobLength::kLong));
   });
+}
+
+TEST_F(InlineStorageTest, JobSubmittedDuringAFlushWaitsForNoEvent) {
+  struct Submitter : EventLoop::Watcher {
+    explicit Submitter(Callback callback) : submit(std::move(callback)) {}
+    void HandleFlush() override { submit(); }
+
+    Callback submit;
+  };
+  WaitQueue completion(loop);
+  Submitter submitter(
+      [&] { storage.SubmitShort([](FileSystem&) {}, [&] { completion.NotifyAll(); }); });
+  const Time start_time = loop.GetTime();
+  RunOnLoop([&]() -> Task<> {
+    for (int count = 0; count < 10; ++count) {
+      loop.ScheduleFlush(submitter);
+      co_await completion.Wait();
+    }
+  });
+  EXPECT_LT(loop.GetTime() - start_time, 5s);  // An idle loop wakes once per second.
 }
 
 TEST_F(InlineStorageTest, BlockedJobsBlockNeitherTimersNorOtherJobs) {

@@ -16,8 +16,8 @@ constexpr Duration kMaxExtendedScanAge = 10s;
 constexpr Duration kMaxIdleTime = 60s;
 
 // A directory's size estimates the length of its first scan, on file systems that report one.
-constexpr std::uint64_t kMaxShortScanByteCount = 32 << 10;
-constexpr std::size_t kMaxShortScanEntryCount = 1536;
+constexpr std::uint64_t kMaxShortScanByteCount = 8 << 10;
+constexpr std::size_t kMaxShortScanEntryCount = 384;
 
 // Returns a time after which a storage clock that showed `timestamp` shows a later one. Its
 // trailing zeros bound the storage's resolution, and a kernel's coarse clock ticks at least every

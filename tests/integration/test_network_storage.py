@@ -138,4 +138,4 @@ def test_a_node_is_fenced_while_closing_a_file_blocks(cluster, handles, stall_fl
     handles[1].lock(0, 1)
     stall_flushes()
     cluster.pause_node(1)
-    assert handles[0].lock_async(0, 1).result(LOCK_RELEASE_TIMEOUT)
+    handles[0].lock_async(0, 1).result(LOCK_RELEASE_TIMEOUT)

@@ -37,29 +37,37 @@ bool IsWaitingFor(const RangeRequest& request, const RangeEntry& held) {
 RangeOutcome RangeTable::Acquire(RangeRequest request) {
   Waiter waiter{std::move(request)};
   const RangeOutcome outcome = TryGrant(waiter, waiters_.end());
-  if (outcome == RangeOutcome::kWaiting) waiters_.push_back(std::move(waiter));
+  if (outcome == RangeOutcome::kWaiting) {
+    const auto position = waiters_.insert(waiters_.end(), std::move(waiter));
+    waiters_by_id_.emplace(position->request.id, position);
+  }
   return outcome;
 }
 
 void RangeTable::Release(const RangeEntry& entry, std::vector<Resolution>& resolutions) {
-  if (granted_.Erase(entry)) {
-    ResolveWaiters(resolutions);
-  } else {
+  if (!granted_.Erase(entry)) {
     Cancel(entry.id, resolutions);
+  } else if (MayBeObstacle(entry.id)) {
+    ResolveWaiters(resolutions);
   }
 }
 
 bool RangeTable::Cancel(EntryId id, std::vector<Resolution>& resolutions) {
   const auto waiter = FindWaiter(id);
   if (waiter == waiters_.end()) return false;
-  waiters_.erase(waiter);
-  ResolveWaiters(resolutions);
+  RemoveWaiter(waiter);
+  if (MayBeObstacle(id)) ResolveWaiters(resolutions);
   return true;
 }
 
 void RangeTable::Expire(EntryId id, std::vector<Resolution>& resolutions) {
   const auto waiter = FindWaiter(id);
   if (waiter == waiters_.end()) return;
+  if (!MayBeObstacle(id)) {
+    resolutions.push_back({.id = id, .blocker = FindConflictingLock(waiter->request)});
+    RemoveWaiter(waiter);
+    return;
+  }
   waiter->request.is_blocking = false;
   ResolveWaiters(resolutions);
 }
@@ -101,13 +109,22 @@ std::vector<RangeRequest> RangeTable::GetWaiters() const {
 }
 
 RangeTable::Queue::iterator RangeTable::FindWaiter(EntryId id) {
-  return std::ranges::find(waiters_, id, [](const Waiter& entry) { return entry.request.id; });
+  const auto entry = waiters_by_id_.find(id);
+  return entry == waiters_by_id_.end() ? waiters_.end() : entry->second;
+}
+
+RangeTable::Queue::iterator RangeTable::RemoveWaiter(Queue::iterator waiter) {
+  waiters_by_id_.erase(waiter->request.id);
+  return waiters_.erase(waiter);
 }
 
 RangeOutcome RangeTable::TryGrant(Waiter& waiter, Queue::const_iterator position) {
   const RangeRequest& request = waiter.request;
-  waiter.obstacle = FindObstacle(request, position);
+  EntryId blocker{};
+  std::tie(waiter.obstacle, blocker) = FindObstacle(request, position);
   if (waiter.obstacle == Obstacle::kBlocked && !request.is_blocking) return RangeOutcome::kRefused;
+  if (waiter.obstacle == Obstacle::kBlocked) blockers_.insert(blocker);
+  has_delayed_waiter_ |= waiter.obstacle == Obstacle::kDelayed;
   if (waiter.obstacle != Obstacle::kNone) return RangeOutcome::kWaiting;
   for (std::size_t index = 0; index < request.locks.size(); ++index) {
     granted_.Insert(request.GetEntry(index));
@@ -115,9 +132,9 @@ RangeOutcome RangeTable::TryGrant(Waiter& waiter, Queue::const_iterator position
   return RangeOutcome::kGranted;
 }
 
-RangeTable::Obstacle RangeTable::FindObstacle(const RangeRequest& request,
-                                              Queue::const_iterator position) const {
-  if (HasLockConflict(request, std::nullopt)) return Obstacle::kBlocked;
+std::pair<RangeTable::Obstacle, EntryId> RangeTable::FindObstacle(
+    const RangeRequest& request, Queue::const_iterator position) const {
+  if (const auto lock = FindConflictingLock(request)) return {Obstacle::kBlocked, *lock};
   bool is_delayed = std::ranges::any_of(request.locks, [&](RangeLock lock) {
     return granted_.HasReservationConflict(request.owner, lock);
   });
@@ -126,10 +143,10 @@ RangeTable::Obstacle RangeTable::FindObstacle(const RangeRequest& request,
     if (request.IsReservation() || !earlier->request.is_blocking) {
       is_delayed |= earlier->obstacle == Obstacle::kDelayed;
     } else if (!HasLockConflict(earlier->request, request.owner)) {
-      return Obstacle::kBlocked;
+      return {Obstacle::kBlocked, earlier->request.id};
     }
   }
-  return is_delayed ? Obstacle::kDelayed : Obstacle::kNone;
+  return {is_delayed ? Obstacle::kDelayed : Obstacle::kNone, {}};
 }
 
 bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const {
@@ -151,6 +168,8 @@ std::vector<EntryId> RangeTable::FindSuccessors(const RangeEntry& held) const {
 // One pass suffices, because a grant never changes the obstacle of an earlier waiter.
 void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
   std::optional<RangeEntry> last_grant;  // In a long queue it usually blocks all later waiters.
+  blockers_.clear();
+  has_delayed_waiter_ = false;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     if (last_grant && IsWaitingFor(waiter->request, *last_grant)) {
       waiter++->obstacle = Obstacle::kBlocked;
@@ -161,10 +180,13 @@ void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
       ++waiter;
     } else {
       const bool is_granted = outcome == RangeOutcome::kGranted;
-      if (is_granted && !waiter->request.IsReservation()) last_grant = waiter->request.GetEntry(0);
+      if (is_granted && !waiter->request.IsReservation()) {
+        last_grant = waiter->request.GetEntry(0);
+        blockers_.insert(last_grant->id);
+      }
       resolutions.push_back({waiter->request.id, is_granted,
                              is_granted ? std::nullopt : FindConflictingLock(waiter->request)});
-      waiter = waiters_.erase(waiter);
+      waiter = RemoveWaiter(waiter);
     }
   }
   if (last_grant && resolutions.back().id == last_grant->id) {

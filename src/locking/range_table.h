@@ -3,6 +3,8 @@
 #include <list>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <boost/container/small_vector.hpp>
 
 #include "base/ids.h"
@@ -51,6 +53,10 @@ struct Resolution {
 // it too only delays later locks.
 class RangeTable {
  public:
+  RangeTable() = default;
+  RangeTable(RangeTable&&) = default;
+  RangeTable& operator=(RangeTable&&) = default;
+
   RangeOutcome Acquire(RangeRequest request);
 
   // Removes a granted range, or the waiter that asked for it, if present.
@@ -85,15 +91,24 @@ class RangeTable {
   using Queue = std::list<Waiter>;
 
   Queue::iterator FindWaiter(EntryId id);
+  Queue::iterator RemoveWaiter(Queue::iterator waiter);  // Returns the next one.
+  // Returns false if every other waiter would still be blocked without the range or waiter `id`.
+  bool MayBeObstacle(EntryId id) const { return has_delayed_waiter_ || blockers_.contains(id); }
   // Grants the request if it can, given the waiters before `position`.
   RangeOutcome TryGrant(Waiter& waiter, Queue::const_iterator position);
-  Obstacle FindObstacle(const RangeRequest& request, Queue::const_iterator position) const;
+  // Also returns the lock or waiter that blocks the request.
+  std::pair<Obstacle, EntryId> FindObstacle(const RangeRequest& request,
+                                            Queue::const_iterator position) const;
   bool HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const;
   std::vector<EntryId> FindSuccessors(const RangeEntry& held) const;
   void ResolveWaiters(std::vector<Resolution>& resolutions);
 
   RangeSet granted_;
   Queue waiters_;
+  absl::btree_map<EntryId, Queue::iterator> waiters_by_id_;
+  // These spare most removals a pass over the queue, so that removing n waiters is not quadratic.
+  absl::btree_set<EntryId> blockers_;  // Includes one for each blocked waiter.
+  bool has_delayed_waiter_ = false;
 };
 
 }  // namespace godwit::locking

@@ -1,5 +1,7 @@
 #include "locking/range_table.h"
 
+#include <ctime>
+
 #include <gmock/gmock.h>
 
 namespace godwit::locking {
@@ -87,6 +89,26 @@ TEST_F(RangeTableTest, ReservationDelaysLockAndLaterIoCannotStarveIt) {
   const RangeEntry lock = Try(2, kExclusive, kWaiting);
   const RangeEntry read = Try(3, kRead, kWaiting);
   EXPECT_THAT(Release(write), ElementsAre(MakeGrant(lock), Resolution{read.id, false}));
+}
+
+// With a pass over the queue for each removal, this takes about 30 s of processor time.
+TEST_F(RangeTableTest, RemovesManyWaitersAndUnrelatedLocksInLinearTime) {
+  const std::clock_t start_time = std::clock();
+  Try(1, kExclusive, kGranted);
+  std::vector<RangeEntry> locks(20'000);
+  for (RangeEntry& lock : locks) lock = Try(2, kShared, kGranted, {10, 1});
+  std::vector<RangeEntry> waiters(2 * locks.size());
+  for (RangeEntry& waiter : waiters) waiter = Enqueue(3, kShared);
+
+  std::vector<Resolution> resolutions;
+  for (std::size_t index = 0; index < locks.size(); ++index) {
+    table.Release(locks[index], resolutions);
+    table.Expire(waiters[index].id, resolutions);
+    ASSERT_TRUE(table.Cancel(waiters.rbegin()[index].id, resolutions));
+    ASSERT_LT(std::clock() - start_time, 5 * CLOCKS_PER_SEC);
+  }
+  EXPECT_EQ(resolutions.size(), locks.size());
+  EXPECT_EQ(table.GetSize(), 1);
 }
 
 TEST_F(RangeTableTest, RefusedMultipleRangeRequestRetainsNothing) {

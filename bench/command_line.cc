@@ -4,6 +4,7 @@
 
 #include "bench/driver/workers.h"
 #include "bench/workloads/workloads.h"
+#include "platform/core_count.h"
 
 namespace godwit::bench {
 namespace {
@@ -53,7 +54,7 @@ struct WorkloadDefinition {
 
 std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
   // With more servers than workers, the servers sleep and the workers spend their time waking them.
-  const auto server_count = static_cast<std::uint32_t>((GetCoreCount() + 1) / 2);
+  const auto server_count = static_cast<std::uint32_t>((platform::GetCoreCount() + 1) / 2);
   const Defaults echo = {{kClients, 800}, {kServers, server_count}, {kRequestSize, 64}};
   const Defaults stream = {{kClients, 1}, {kServers, 24}, {kRequestSize, kMebibyte}};
   const Defaults office = {{kClients, 30'000},  {kHandles, 120'000}, {kRate, 150'000},

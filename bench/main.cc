@@ -13,6 +13,7 @@
 #include "bench/workloads/failure.h"
 #include "bench/workloads/workloads.h"
 #include "platform/allocator.h"
+#include "platform/core_count.h"
 
 namespace godwit::bench {
 namespace {
@@ -22,9 +23,10 @@ constexpr std::size_t kMaxRatePerWorker = 20'000;
 constexpr std::size_t kMaxPrintedCount = 10;
 
 std::size_t ChooseWorkerCount(const CommandLine& command_line, std::size_t client_count) {
-  std::size_t count_for_load = GetCoreCount() / 2;
+  std::size_t count_for_load = platform::GetCoreCount() / 2;
   if (const std::size_t rate = command_line.options.requests_per_second; rate > 0) {
-    count_for_load = std::clamp(rate / kMaxRatePerWorker + 1, GetCoreCount() / 4, count_for_load);
+    count_for_load =
+        std::clamp(rate / kMaxRatePerWorker + 1, platform::GetCoreCount() / 4, count_for_load);
   }
   const std::size_t default_count =
       std::max({count_for_load, client_count / kMaxClientsPerWorker + 1, std::size_t{2}});

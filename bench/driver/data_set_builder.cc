@@ -11,6 +11,7 @@
 
 #include "bench/driver/tasks.h"
 #include "bench/driver/workers.h"
+#include "platform/core_count.h"
 #include "platform/unique_descriptor.h"
 
 namespace godwit::bench {
@@ -154,7 +155,8 @@ void DataSetBuilder::CreateFiles(std::span<const PathId> ids) const {
   if (ids.empty()) return;
   const bool is_direct = CanCreateDirectly(ids);
   // Consecutive IDs tend to have the same directory, for which workers should not contend.
-  const std::size_t worker_count = std::min(ids.size() / kMinFilesPerWorker + 1, GetCoreCount());
+  const std::size_t worker_count =
+      std::min(ids.size() / kMinFilesPerWorker + 1, platform::GetCoreCount());
   RunWorkers(worker_count, [&](std::size_t index) {
     const std::span part(ids.begin() + ids.size() * index / worker_count,
                          ids.begin() + ids.size() * (index + 1) / worker_count);

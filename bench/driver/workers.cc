@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -33,12 +32,6 @@ void PrintDiagnostic(std::string_view message) {
 void ExitWithError(std::string_view message) {
   PrintDiagnostic(message);
   _exit(kErrorExitCode);
-}
-
-std::size_t GetCoreCount() {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
 }
 
 void RunWorkers(std::size_t worker_count, absl::FunctionRef<void(std::size_t)> function) {

@@ -22,9 +22,6 @@ void PrintDiagnostic(std::string_view message);
 // Prints `message` and ends the calling process. In a worker this ends the whole program.
 [[noreturn]] void ExitWithError(std::string_view message);
 
-// Returns the number of cores that the process may use.
-std::size_t GetCoreCount();
-
 // Calls `function` with each index below `worker_count`, in forked processes, and waits for them.
 // Workers are processes because the descriptor limit applies per process. If one fails, the
 // program exits. They are killed when their parent dies.

@@ -1,6 +1,6 @@
 # What a client needs as well.
 godwit_add_library(network
-  SOURCES certificates.cc connection.cc endpoint.cc event_loop.cc listener.cc
+  SOURCES certificates.cc connection.cc endpoint.cc event_loop.cc fork_join_pool.cc listener.cc
           openssl_aead.cc random.cc socket.cc tls_cipher.cc tls_context.cc tls_record_layer.cc
           tls_session.cc vectorized_aead.cc
   DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)

@@ -144,6 +144,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     UpdateEventMask();
   }
 
+  void PrepareFlush() override {
+    if (state_ == State::kEstablished) SendOutput();
+  }
+
   void HandleFlush() override {
     if (state_ == State::kClosed) {
       output_ = {};
@@ -157,9 +161,9 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       is_input_masked_ = false;
       if (!DeliverInput()) return;
     }
-    if (!is_send_blocked_) {
-      if (const auto sent = SendOutput(); !sent) return ReportClose(Kind::kReset, sent.error());
-    }
+    SendOutput();
+    if (send_error_ != 0) return ReportClose(Kind::kReset, DescribeErrno(send_error_));
+    if (CanEncryptOutput()) loop_.ScheduleFlush(*this);
     UpdateEventMask();
     if (GetUnsentByteCount() == 0 && std::exchange(is_drain_pending_, false)) {
       handler_.HandleDrained();
@@ -273,36 +277,36 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     return state_ != State::kClosed;
   }
 
-  Result<void, std::string> SendOutput() {
-    const bool can_encrypt = state_ == State::kEstablished && !output_.IsEmpty();
-    if (can_encrypt && wire_output_.GetSize() < kChunkSize) {
+  bool CanSend() const { return !is_send_blocked_ && send_error_ == 0; }
+  bool CanEncryptOutput() const {
+    return CanSend() && state_ == State::kEstablished && !output_.IsEmpty();
+  }
+
+  // Sends at most one chunk.
+  void SendOutput() {
+    if (CanEncryptOutput() && wire_output_.GetSize() < kChunkSize) {
       std::string_view chunk = output_.GetFirstSegment();
       // A small remainder is not worth a system call of its own.
       if (chunk.size() > kChunkSize + kChunkSize / 16) chunk = chunk.substr(0, kChunkSize);
       tls_->EncryptOutput(chunk);
       output_.ConsumeBytes(chunk.size());
     }
-    if (!SendWireOutput()) return Fail(DescribeErrno());
-    is_send_blocked_ = !wire_output_.IsEmpty();
-    if (can_encrypt && !output_.IsEmpty() && !is_send_blocked_) loop_.ScheduleFlush(*this);
-    return {};
+    if (CanSend()) SendWireOutput();
   }
 
-  // Returns false, with errno set, if the socket has failed.
-  bool SendWireOutput() {
-    if (wire_output_.IsEmpty()) return true;
+  void SendWireOutput() {
+    if (wire_output_.IsEmpty()) return;
     const std::string_view bytes = wire_output_.GetBytes();
     const ssize_t size = send(*socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (size < 0) return errno == EAGAIN;
-    wire_output_.ConsumeBytes(size);
-    return true;
+    if (size < 0 && errno != EAGAIN) send_error_ = errno;
+    if (size > 0) wire_output_.ConsumeBytes(size);
+    is_send_blocked_ = !wire_output_.IsEmpty();
   }
 
   void SendFinalOutput() {
     is_send_blocked_ = false;
-    while (!output_.IsEmpty()) {
-      if (is_send_blocked_ || !SendOutput()) return;
-    }
+    while (CanEncryptOutput()) SendOutput();
+    if (!output_.IsEmpty()) return;
     if (tls_) tls_->SendCloseNotify();
     SendWireOutput();
   }
@@ -355,6 +359,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   std::uint32_t event_mask_ = 0;
   std::uint32_t handshake_step_count_ = 0;
   int connect_error_ = 0;
+  int send_error_ = 0;
   bool* is_destroyed_ = nullptr;  // Points into CallHandler's frame while it runs.
   const std::size_t max_consecutive_frame_count_;
   std::size_t max_frame_size_;

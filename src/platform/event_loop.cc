@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "platform/clock.h"
+#include "platform/fork_join_pool.h"
 #include "platform/system_error.h"
 
 namespace godwit::platform {
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kPostedCallbackTimeLimit = 500us;
 // epoll's clock stops while the host is suspended, so a longer wait could overrun a deadline.
 constexpr Duration kMaxPollTimeout = 1s;
+// Fewer are finished before another thread has woken.
+constexpr std::size_t kMinFlushCountPerThread = 16;
 // Marks an event that has no watcher.
 constexpr int kNoDescriptor = -1;
 
@@ -35,8 +38,10 @@ class CurrentLoopScope {
 
 }  // namespace
 
-EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+EventLoop::EventLoop(ForkJoinPool* flush_pool)
+    : flush_pool_(flush_pool),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Edge-triggered: every write reports an event, so the counter never has to be read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = kNoDescriptor}};
   GODWIT_CHECK(epoll_.IsOpen() && wakeup_event_.IsOpen() &&
@@ -66,6 +71,7 @@ void EventLoop::BeginIteration() {
 
 bool EventLoop::EndIteration() {
   const CurrentLoopScope scope(*this);
+  PrepareFlushes();
   RunFlushes();
   RunBackgroundWork();
   return !std::exchange(is_stopping_, false);
@@ -191,6 +197,17 @@ void EventLoop::RunPostedCallbacks() {
     for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
     running_callbacks_.clear();
   } while (!posted_callbacks_.empty() && GetTime() < deadline);
+}
+
+void EventLoop::PrepareFlushes() {
+  if (flush_pool_ == nullptr) return;
+  const std::size_t watcher_count = flush_queue_.size();
+  const std::size_t thread_count = watcher_count / kMinFlushCountPerThread;
+  if (thread_count < 2) return;
+  std::vector<Watcher*> watchers(watcher_count);
+  std::ranges::transform(flush_queue_, watchers.begin(), [](Watcher& watcher) { return &watcher; });
+  flush_pool_->RunBatch(watcher_count, thread_count - 1,
+                        [&](std::size_t index) { watchers[index]->PrepareFlush(); });
 }
 
 void EventLoop::RunFlushes() {

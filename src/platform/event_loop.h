@@ -16,6 +16,8 @@
 
 namespace godwit::platform {
 
+class ForkJoinPool;
+
 // A Scheduler over epoll, run by one thread at a time. One iteration handles the ready descriptors,
 // the expired timers, the posted callbacks and then the flushes, so that all output that an
 // iteration produces for one connection leaves in one system call.
@@ -35,6 +37,9 @@ class EventLoop final : public Scheduler {
 
     // `events` is a level-triggered epoll mask.
     virtual void HandleEvents(std::uint32_t /*events*/) {}
+    // May precede HandleFlush, to do a part of its work. It runs on any thread, concurrently with
+    // that of other watchers but with nothing else, and accesses only this watcher.
+    virtual void PrepareFlush() {}
     virtual void HandleFlush() {}
     virtual void HandleBackgroundWork() {}
 
@@ -47,7 +52,8 @@ class EventLoop final : public Scheduler {
 
   enum class QueueEnd : std::uint8_t { kFront, kBack };
 
-  EventLoop();
+  // `flush_pool`, if any, shares the flushes of a busy iteration, and outlives the loop.
+  explicit EventLoop(ForkJoinPool* flush_pool = nullptr);
 
   // Runs the loop on the calling thread until Stop is called. It can be run again afterwards.
   void Run();
@@ -88,9 +94,11 @@ class EventLoop final : public Scheduler {
   void DispatchEvents();
   void TakeRemoteCallbacks();
   void RunExpiredTimers();
+  void PrepareFlushes();
   void RunFlushes();
   void RunBackgroundWork();
 
+  ForkJoinPool* const flush_pool_;
   UniqueDescriptor epoll_;
   UniqueDescriptor wakeup_event_;
   std::vector<Watcher*> watchers_;  // Indexed by descriptor.

@@ -219,6 +219,9 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   if (const Setting level = root["log_level"]; level.IsPresent()) {
     configuration.log_level = ReadLogLevel(level);
   }
+  if (const Setting count = root["send_thread_count"]; count.IsPresent()) {
+    configuration.send_thread_count = count.GetInteger(0, 7);
+  }
   ReadCluster(root["cluster"], configuration);
   ReadNodes(root["nodes"], configuration);
   if (!configuration.peer_endpoints.contains(configuration.node_id)) {

@@ -9,6 +9,7 @@
 
 #include "frontend/smb/options.h"
 #include "node/node.h"
+#include "platform/core_count.h"
 #include "platform/endpoint.h"
 #include "platform/linux_host.h"
 #include "platform/network_interface.h"
@@ -43,6 +44,7 @@ struct Configuration {
   std::filesystem::path state_directory;
   spdlog::level::level_enum log_level = spdlog::level::info;
   platform::LogFormat log_format = platform::LogFormat::kText;
+  std::size_t send_thread_count = platform::ChooseSendThreadCount(/*node_count=*/1);
   std::optional<platform::Endpoint> monitoring_endpoint;
   HookSettings hooks;
   std::string cluster_name = "godwit";

@@ -10,6 +10,7 @@
 #include "frontend/smb/server.h"
 #include "node/node.h"
 #include "platform/async_log.h"
+#include "platform/fork_join_pool.h"
 #include "platform/inline_storage.h"
 #include "platform/limited_file_system.h"
 #include "platform/openssl_cryptography.h"
@@ -58,8 +59,11 @@ frontend::smb::Options GetSmbOptions(const Configuration& configuration, Descrip
 // An event loop and what belongs to it.
 template <typename StorageType>
 struct Loop {
-  Loop(Member self, spdlog::logger& logger, auto... storage_arguments)
-      : environment{self, events, counters, logger}, storage(events, storage_arguments...) {}
+  Loop(Member self, spdlog::logger& logger, platform::ForkJoinPool* flush_pool,
+       auto... storage_arguments)
+      : events(flush_pool),
+        environment{self, events, counters, logger},
+        storage(events, storage_arguments...) {}
 
   platform::EventLoop events;
   Counters counters;
@@ -76,8 +80,9 @@ class Daemon {
       : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
         log_(self_.id, configuration.log_level, configuration.log_format),
         call_limiter_(budget.job_count),
-        control_(self_, log_.GetLogger(), nullptr),
-        record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count,
+        flush_pool_(configuration.send_thread_count),
+        control_(self_, log_.GetLogger(), nullptr, nullptr),
+        record_(self_, log_.GetLogger(), &flush_pool_, &lease_guard_, budget.job_count,
                 platform::IsOnFuse(configuration.node.membership.cluster_directory) ? &call_limiter_
                                                                                     : nullptr),
         host_(configuration.host, control_.events, lease_guard_, record_.storage.GetLoopThreadId(),
@@ -225,6 +230,7 @@ class Daemon {
   platform::AsyncLog log_;
   platform::LeaseGuard lease_guard_;
   platform::CallLimiter call_limiter_;
+  platform::ForkJoinPool flush_pool_;
   Loop<platform::ThreadPoolStorage> control_;
   Loop<platform::InlineStorage> record_;
   platform::LinuxHost host_;

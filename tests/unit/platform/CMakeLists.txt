@@ -1,6 +1,6 @@
 godwit_add_test(network
   SOURCES aead_test.cc certificates_test.cc connection_test.cc endpoint_test.cc
-          event_loop_test.cc tls_record_layer_test.cc tls_session_test.cc
+          event_loop_test.cc fork_join_pool_test.cc tls_record_layer_test.cc tls_session_test.cc
   DEPENDS godwit::network)
 godwit_add_test(platform
   SOURCES call_limiter_test.cc file_system_test.cc inline_storage_test.cc linux_host_test.cc

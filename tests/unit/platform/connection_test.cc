@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include "platform/fork_join_pool.h"
 #include "platform/listener.h"
 #include "platform/random.h"
 #include "unit/platform/fixtures.h"
@@ -57,7 +58,8 @@ class ConnectionTest : public testing::TestWithParam<bool> {
     return recorder.close_reason.value();
   }
 
-  EventLoop loop;
+  ForkJoinPool flush_pool{3};
+  EventLoop loop{&flush_pool};
   TestAuthority authority;
   TlsContext server_tls = TlsContext::CreateForServer(authority.GetNodeFiles(NodeId{7})).value();
   TlsContext client_tls = TlsContext::CreateForClient(authority.GetFiles().certificate).value();
@@ -92,6 +94,35 @@ TEST_P(ConnectionTest, EchoesFramesThatWereQueuedBeforeTheHandshake) {
   }
   ASSERT_TRUE(WaitForFrames(client, expected.size()));
   EXPECT_TRUE(client.frames == expected);
+}
+
+TEST_P(ConnectionTest, FlushesManyConnectionsInParallel) {
+  constexpr std::size_t kConnectionCount = 64;
+  std::vector<Recorder> senders(kConnectionCount);
+  std::vector<Recorder> receivers(kConnectionCount);
+  std::size_t index = 0;
+  listener = Listener::Listen(loop, *Endpoint::Parse("127.0.0.1:0"), [&](UniqueDescriptor socket) {
+               receivers[index].connection =
+                   Connection::Accept(loop, std::move(socket), server_options, receivers[index]);
+             }).value();
+  for (; index < kConnectionCount; ++index) {
+    senders[index].connection =
+        Connection::Connect(loop, listener->GetLocalEndpoint(), client_options, senders[index]);
+    ASSERT_TRUE(RunUntil(
+        loop, [&] { return senders[index].is_connected && receivers[index].is_connected; }));
+  }
+  const std::vector<std::string> expected = {"first", GenerateRandomBytes(600'000), "last"};
+  loop.Post([&] {
+    receivers.front().connection->Abort();
+    for (const Recorder& sender : senders) {
+      for (const std::string& frame : expected) sender.connection->SendFrame(frame);
+    }
+  });
+  EXPECT_EQ(WaitForClose(senders.front()).kind, Kind::kReset);
+  for (const Recorder& receiver : std::span(receivers).subspan(1)) {
+    ASSERT_TRUE(WaitForFrames(receiver, expected.size()));
+    EXPECT_EQ(receiver.frames, expected);
+  }
 }
 
 TEST_P(ConnectionTest, ConnectsFromTheSourceAddress) {

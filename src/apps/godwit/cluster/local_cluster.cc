@@ -14,6 +14,7 @@
 #include "client/run_task.h"
 #include "platform/child_process.h"
 #include "platform/clock.h"
+#include "platform/core_count.h"
 #include "platform/random.h"
 
 namespace godwit::cli {
@@ -74,9 +75,12 @@ CommandResult CreateClusterIfAbsent(const ClusterLayout& layout, std::uint32_t n
     // Users access a share with the group of its directory.
     permissions(storage / "data", std::filesystem::perms::group_all,
                 std::filesystem::perm_options::add);
+    const std::string thread_setting =
+        fmt::format("send_thread_count={}", platform::ChooseSendThreadCount(node_count));
     auto generated = GenerateClusterFiles(layout, {.nodes = SelectLoopbackAddresses(node_count),
                                                    .storage_directory = "../../storage",
-                                                   .state_directory = "state"});
+                                                   .state_directory = "state",
+                                                   .setting_overrides = {thread_setting}});
     if (!generated) return generated;
   }
   if (!is_empty(storage / "cluster")) return {};

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include <sched.h>
+
+namespace godwit::platform {
+
+// Returns the number of cores that this thread may run on, or CPU_SETSIZE on a larger host.
+inline std::size_t GetCoreCount() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+// Returns the default send_thread_count for each of `node_count` nodes on this host. The threads
+// help only on spare cores, and more than three gain nothing (journal/request-path.md).
+inline std::size_t ChooseSendThreadCount(std::size_t node_count) {
+  return std::clamp<std::size_t>(GetCoreCount() / node_count, 1, 4) - 1;
+}
+
+}  // namespace godwit::platform

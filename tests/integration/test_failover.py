@@ -250,3 +250,22 @@ def test_pending_delete_completes_if_a_survivor_has_the_file_open(fresh_cluster,
     survivor_handle.close()
     assert survivor.listdir("data") == ["unknown"]
     assert open_file(survivor, "unknown", share_mode="").action == "opened"
+
+
+@pytest.mark.parametrize(
+    "fault, reason",
+    [("kill_node", "it is proven dead"), ("pause_node", "nodes [0,1] do not hear it")],
+)
+def test_log_names_the_reason_of_an_eviction(fresh_cluster, fault, reason):
+    getattr(fresh_cluster, fault)(2)
+    log_paths = list(fresh_cluster.directory.glob("nodes/*/godwitd.log"))
+    wait_until(lambda: any(f"evict node 2: {reason}" in path.read_text() for path in log_paths))
+
+
+def test_daemon_refuses_to_be_an_init_process_because_of_its_kill_timer(cluster):
+    prefix = ["unshare", "--pid", "--fork", "--kill-child"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("a PID namespace needs root")
+    command = [get_program_path("godwitd"), "--config", cluster.directory / "nodes/0/godwitd.toml"]
+    result = subprocess.run([*prefix, *command], capture_output=True, text=True, timeout=10)
+    assert result.returncode == 2 and "pid=1" in result.stderr

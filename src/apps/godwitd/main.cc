@@ -2,6 +2,7 @@
 #include <filesystem>
 
 #include <CLI/CLI.hpp>
+#include <unistd.h>
 
 #include "apps/godwitd/daemon.h"
 #include "cluster_log/cluster_log.h"
@@ -49,6 +50,12 @@ int RunCommand(const Arguments& arguments) {
   }
   if (arguments.should_create_cluster) {
     return CreateCluster(configuration->node.membership.cluster_directory);
+  }
+  if (getpid() == 1) {
+    return ReportError(
+        "pid=1 is invalid, because the kernel ignores the kill timer of an init process; expected "
+        "a supervisor as the parent",
+        kUsageExitStatus);
   }
   const auto budget =
       ComputeDescriptorBudget(RaiseDescriptorLimit(), configuration->peer_endpoints.size());

@@ -98,6 +98,8 @@ Task<Status> FileService::Close(Handle& handle) {
                             : context.locks.UpdateLink(*handle.claim, {.is_delete_pending = true}));
   }
 
+  // The cache may meanwhile have begun to sync and evict an abandoned handle's descriptor.
+  while (handle.call_count > 0) co_await context.handles.WaitForProgress();
   context.descriptors.RemoveDescriptor(handle);
   const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
   const RenameBarriers::Operation operation(context.barriers);

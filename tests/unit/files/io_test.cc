@@ -173,6 +173,27 @@ TEST_F(DescriptorCacheTest, FailedSyncDuringEvictionIsSticky) {
   EXPECT_EQ(second.TryOpen("file", MakeOptions("rw", "")), kSuccess);
 }
 
+// Simulator seed 186787.
+TEST_F(DescriptorCacheTest, CloseWaitsForEvictionThatStartsDuringIt) {
+  OpenOptions options = MakeOptions("wd");
+  options.is_delete_on_close = true;
+  first.Open("directory", "r");
+  second.Open("file", "r");
+  OpenFile file = first.Open("file", options);
+  ASSERT_EQ(file.Write("new"), kSuccess);
+  second.process.Pause();
+  const auto stall = StallCalls(0, FileOperation::kSync);
+  first.service.AbandonHandle(file.handle);
+  Future close(first.service.Close(file.handle));
+  EvictDescriptors();
+  second.process.Resume();
+  RunUntilIdle();
+  ASSERT_FALSE(close.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(close.GetResult(), kSuccess);
+}
+
 TEST_F(DescriptorCacheTest, ReopenFollowsRenamesThatRaceWithIt) {
   OpenFile file = first.Open("file", "rw");
   EvictDescriptors();

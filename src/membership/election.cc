@@ -130,16 +130,22 @@ void Election::LogEviction(NodeId id, std::string_view reason) const {
 // Older ones may be about a node that has resumed since, and would get their sender evicted.
 bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
                               const std::vector<NodeId>& evicted_ids) {
-  const bool relies_on_reports = std::ranges::any_of(members, [&](const MemberHealth& member) {
-    return member.has_report && !member.is_dead && !member.has_failed &&
-           std::ranges::binary_search(evicted_ids, member.id);
-  });
-  if (!relies_on_reports) {
+  std::set<NodeId> heard_ids;
+  for (const MemberHealth& member : members) {
+    if (member.has_report && !member.is_dead && !member.has_failed &&
+        std::ranges::binary_search(evicted_ids, member.id)) {
+      heard_ids.insert(member.id);
+    }
+  }
+  if (heard_ids.empty()) {
     round_.report_wait.reset();
     return true;
   }
   const Duration now = context_.running_clock.GetElapsed();
   if (!round_.report_wait) round_.report_wait = {now, 2 * GetHeartbeatInterval(members.size())};
+  for (const NodeId id : heard_ids) {
+    if (round_.report_wait->ids.insert(id).second) round_.report_wait->start = now;
+  }
   // The longer delay stays, because the accused may have been paused while it seemed alive.
   if (context_.running_clock.HasResumedRecently()) round_.report_wait->delay = kSuspicionTimeout;
   return now - round_.report_wait->start >= round_.report_wait->delay;

@@ -37,6 +37,7 @@ class Election {
   struct ReportWait {
     Duration start;
     Duration delay;
+    std::set<NodeId> ids;  // A further member restarts the wait.
   };
 
   // What is forgotten with each view.

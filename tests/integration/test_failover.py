@@ -2,13 +2,14 @@
 
 import os
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import godwit
-from local_cluster import LOCK_RELEASE_TIMEOUT, wait_until
+from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
 
 CONTENDED_RANGE = (0, 10)
 SURVIVOR_RANGE = (100, 10)

@@ -155,6 +155,28 @@ TEST_P(ElectionTest, OutdatedReportEvictsNobody) {
   ExpectSurvivors(all_, 0s);
 }
 
+// Simulator seed 178697.
+TEST_P(ElectionTest, ConfirmedReportDoesNotConfirmOutdatedOne) {
+  for (Duration offset = 0ms; offset < 800ms; offset += 50ms) {
+    TestCluster cluster(5, GetParam());
+    cluster.StartNode(0);
+    ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+    for (const int index : MakeRange(1, 5)) cluster.StartNode(index);
+    cluster.RunFor(2s);
+    const std::vector<Member> members = cluster.latest_view.members;
+    cluster.CutLinks({1}, {2});
+    cluster.RunFor(offset);
+    cluster.CutLinks({3}, {4});
+    cluster.RunFor(2900ms);
+    cluster.RestoreLinks();
+    cluster.CutLinks({1}, {2});
+    cluster.RunFor(3s);
+    EXPECT_EQ(cluster.latest_view.members,
+              (std::vector{members[0], members[1], members[3], members[4]}))
+        << "offset_ms=" << offset / 1ms;
+  }
+}
+
 TEST_P(ElectionTest, MajorityWinsPartitionAndLosersRejoinAfterIt) {
   ASSERT_LT(GetMaster(), 11);
   cluster_.Partition(MakeRange(0, 11), MakeRange(11, 24));

@@ -94,3 +94,15 @@ sessions to the load. It found:
 | Saturation evicts nobody | `starved-record-loop`, `thousand-processes` |
 | Nothing scans a share at a start or in a recovery | `test_neither_a_start_nor_a_recovery_scans_the_share` |
 | At the connection limit, only connections without a session are reset | `test_connections_without_a_session_displace_only_each_other` |
+
+## A certain detection of the dropped claim
+
+An arbitrary exclusive lock may be released before anyone contends for it. The defect now drops one claim
+in the whole run: node 0's oldest exclusive lock, which is necessarily one that its session holds for life.
+After the recovery a client tries every such lock. The scenario takes 5 s.
+
+## ThreadSanitizer's thread leaks
+
+The report was disabled on the assumption that it concerned threads blocked on storage. It concerns only
+threads that have finished without being joined: the record loop's threads, and after SIGTERM the
+watchdog. They are detached now, and the report is enabled.

@@ -57,3 +57,9 @@ together, and it takes the exclusive one only if the name is still absent.
 these changes. The same sequence gave stalls of 3.0 and 6.3 s at a load average of 90, where the host
 served only about 100,000 of the 150,000 offered requests per second. On 6 nodes with 20,000 per
 second it gave 0.1 and 3.2 s, twice. Overload is the likely cause, but that is not proven.
+
+The same sequence, twice, on 8 cores and with logs, gave stalls of 16.4 to 18.6 s. The cluster served 5,600
+to 14,600 of the 150,000 offered requests per second, and the median open took 7.7 to 9.2 s. Every recovery
+took under 0.2 s on the node examined, and only the victims were evicted. So queueing alone produces stalls
+of this order. The other candidate is the timeout of a recovery step or of a link, which under overload is
+exactly 30 s. It would now appear in the log as the reason of an eviction.

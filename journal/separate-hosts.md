@@ -96,7 +96,8 @@ five blocked calls when sampled, and the script added four, so libfuse's limit o
 likely cause. The manual then recommended `max_threads=2000`, which these mounts had. But `mfsmount`
 calls libfuse's older loop function, and the option has no effect: with or without it, and also with
 `max_idle_threads`, `ls` took 10 ms beside nine blocked `flock` calls, and blocked beside ten. A limit on
-the daemon's concurrent file operations would reserve a thread for the lease, and is not done.
+the daemon's concurrent file operations now reserves threads for the lease; see
+[blocked storage calls](blocked-storage-calls.md).
 
 ## Found and left
 

@@ -19,17 +19,27 @@ time and no longer reproduce. Each regression test was seen to fail without its 
 | 10998 | A healthy node was evicted during a handover | It withheld its recovery report for a destination whose storage had stalled, and the recovery master blamed both | A member that withholds its report says so, and is blamed only if no other is late | `SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView` |
 | 77813 | A healthy node was evicted after two others had been paused | The longer wait after a pause (seed 1571) shrank back after 1.5 s, and the accused had resumed just before | A wait keeps the longer delay | `ResumedMasterKeepsTheAccuserOfANodeThatResumesLater` |
 | 126100 | An open created a file and then failed with an I/O error | Another open of that name had lost its descriptors while it waited. The storage had no birth times and reused the inode number, so it took the new file for the old one, and preceded its creator | A new creation marker identifies another file | `RevokedOpenDoesNotPrecedeTheCreatorOfAFileWithTheSameInodeNumber` |
+| 152098 | A node was evicted 11 s after it had recovered from a pause | A joiner's takeover was paused for 19 s during its append | [Below](#a-delayed-takeover) | `DelayedTakeoverDoesNotEvictMemberThatHasRecovered` |
+| 178697 | A healthy node was evicted as a paused one resumed | The wait of seed 5366 had already elapsed for another failed link, so an outdated report counted at once | Each further member restarts the wait | `ConfirmedReportDoesNotConfirmOutdatedOne` |
+| 186787 | A use after free | An abandoned handle is not synced. While its close set delete-pending, the cache began to sync and evict its descriptor | The close waits for that call too | `CloseWaitsForEvictionThatStartsDuringIt` |
 
 A wrong guess: seed 1002 looked like a missing sync of the incarnation file's name. That sync existed.
 
 No seed showed conflicting grants, lost data or a late write.
 
-## Open
+## A delayed takeover
 
-Seed 152098 reported an eviction without a fault. A joiner proposed a takeover from a node that had
-been paused for 4 s, and was itself paused for 19 s during the append. The view took effect 11 s after
-the other node had recovered, and the check looks back 8 s. No answer was wrong. A member could void
-such proposals by appending a view when it regains its lease; that is not built.
+A member's delayed proposal is voided by the view that evicts its proposer. Nothing voided a non-member's.
+
+| Option | Verdict |
+|---|---|
+| Date the eviction from the proposal, in the checker | The healthy node would still lose its sessions |
+| A deadline in the proposer | It can be paused between the check and `link()` |
+| A new view after each suspension | A recovery after every storage outage |
+| **The master repeats the current state after each suspension** | One log entry, and no new generation |
+
+That alone is not enough: the proposer loses, reads the new state, and proposes again from its old
+observation. Each new state therefore restarts the 4 s.
 
 ## Where the simulated client was wrong
 

@@ -137,11 +137,11 @@ class Daemon {
     log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
                           self_.incarnation);
     std::jthread signal_thread([this] { HandleSignals(); });
-    std::jthread record_thread([this] {
+    std::thread([this] {
       pthread_setname_np(pthread_self(), "record");  // The threads of the loop inherit it.
       record_.storage.RunLoop();
       LeaveCluster();
-    });
+    }).detach();
     pthread_setname_np(signal_thread.native_handle(), "signal");
     control_.events.Run();
     host_.ExitProcess("the control loop stopped");

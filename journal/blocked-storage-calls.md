@@ -1,0 +1,67 @@
+# Blocked storage calls
+
+A blocked storage call must not delay leases, locks or other files. A thread per call seemed to ensure
+that. On [MooseFS](separate-hosts.md) it did not.
+
+## What blocks
+
+From the source of MooseFS 3.0.117:
+
+- A writer locks a chunk for `LOCKTIMEOUT`, a constant of 120 s. No setting changes it, and the end of the
+  writer's session does not unlock the chunk.
+- `mfsmount` has libfuse's ten threads.
+- Behind a blocked read or write, every close of that file on the same host blocks too.
+- Behind a blocked write, so does an open, unless it finds the result of its own lookup in a cache.
+
+The first five-host run with the limits below had two such files. The late requests were 31 reads and writes
+of those files, one lock that overlapped a blocked write, and one open. The guess that an open always follows
+its own lookup was wrong: a concurrent `stat` invalidates that cache.
+
+## Limits on calls
+
+| Option | Verdict |
+|---|---|
+| Seven threads in the pool | One popular blocked file takes all of them. On NFS at 5 ms per call, a node could make 1,400 calls per second |
+| One job per file, in `files` | Closes are batched over files, and an open does not know its inode yet |
+| **A limit per call, around the `FileSystem`, only on FUSE** | Seven calls, five of them on open files, one per file. Other storage does not run this code |
+
+A close of a file that has a call in flight is left to that call's thread. An open first gets an `O_PATH`
+descriptor, which identifies the file. If that has a call in flight, the open only checks permissions, and
+the descriptor is reopened at its first use. The 517 semantics, SMB and security tests pass with the limits
+forced on.
+
+| `private-files`, 5 hosts, 200 clients, alternating runs | Requests/s |
+|---|---|
+| Without limits | 6,929, 6,398, 5,873 |
+| With them | 4,845, 4,179, 5,036 |
+
+So a saturated MooseFS mount loses a quarter of its throughput, about the share of the reserved threads.
+FUSE's `RELEASE` is asynchronous and cannot be counted; one that is overtaken by a blocking call takes a
+reserved thread.
+
+## Reservations
+
+On any storage, a blocked read kept its reservation, and with it every conflicting lock. After 1 to 2 s it
+now releases the reservation, and its result is discarded. Later transfers of that file wait without a
+reservation or a thread. A write cannot do that once it has begun. Granting the lock anyway, and delaying the
+new holder's I/O instead, would be correct too, but needs conflicting entries in records and claims.
+
+## The counter file
+
+A node writes its counter four times a second, so a failure can lock that chunk as well. The counter shared
+its file with the boot ID. A blocked read would have delayed `confirm-dead`, every proof of death and the
+node's own restart by 2 minutes. This was found by reading, and reproduced in
+`BlockedCounterFileDelaysNeitherProofOfDeathNorRestart`. The boot ID now has its own file, and counters are
+read in their own job.
+
+## The checker
+
+It gave every request 15 s, but no promise bounds a read that the storage does not answer.
+`extends_deadlines` would have excused all requests for 2 minutes. `blocked_files` excuses only the data of
+one file, for a period that is measured without Godwit. With it, the first run still failed for its late open.
+
+| Run | Operations | Blocked files | Violations without `blocked_files` | With it |
+|---|---|---|---|---|
+| Before opens were deferred | 230,120 | 2 | 33 | 1 |
+| After | 294,327 | 3 | 30 | 0 |
+| After, with MooseFS's syncs enabled | 201,403 | 3 | 24 | 0 |

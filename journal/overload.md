@@ -50,6 +50,34 @@ lock for about 1 s of slow round trips, only to find that the file existed. An o
 exclusive lock without waiting. If that fails, it waits for a shared one, which all losers get
 together, and it takes the exclusive one only if the name is still absent.
 
+## Clients that send too much
+
+**Pipelining.** A connection started every request of a 256 KiB read, about 30,000, in one iteration.
+The budget of 256 did not help, because it counts requests in progress, and these complete at once. A
+connection now yields after 32. One client pipelined without limit while another, on the same node,
+locked and unlocked. Two runs each; the second of the new ones includes other speed work:
+
+| Pipelined request | The other's median before, ms | After | Pipelined 1,000/s before | After |
+|---|---|---|---|---|
+| Echo | 61, 44 | 0.3, 0.25 | 1,645, 2,493 | 1,204, 1,676 |
+| Stat | 2.7, 1.9 | 0.6, 0.55 | 183, 249 | 192, 316 |
+| List of 50 names | 1.8, 3.3 | 2.7, 4.6 | 14, 13 | 14, 24 |
+
+Listings did not improve: the quota counts requests, not their cost. The node's memory grew by 1 MiB
+at most. A client that reads nothing is stopped by flow control, over both protocols
+(`test_overload.py`).
+
+**Saturation.** Three nodes with 3,750 `office-peak` clients were offered 200,000 requests/s for 8 s and
+answered 73,000. The slowest client got 133 answers and the mean was 255, which includes the
+variance of the clients' Poisson schedules. No node exceeded 22 MiB, and none was evicted. One run.
+
+**The largest requests.** A lock or unlock of 16,384 ranges occupies the loop for 14 to 112 ms. Closing
+a handle with the permitted 16,384 waiters cost the client its connection, because every removal made
+a pass over the queue: an estimated 4 s, and a loop counts as stuck after 2. The table now records one
+blocker of each waiter, and makes the pass only when one of those is removed (0.6-0.8 s), and it finds
+waiters by ID (0.1 s). It is still quadratic if each of many releases removes the current blocker of
+many waiters.
+
 ## An unexplained stall
 
 `godwit-bench run failover` with a kill and then a pause on one cluster once stalled requests for

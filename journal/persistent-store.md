@@ -26,8 +26,31 @@ succeed later. The cost is a log entry for a group that changes nothing.
 **Snapshots pause commits, not the event loop.** Copying the store in slices between commits would
 need redo records. Instead a worker thread serializes it while no batch is applied. Reads and locks
 continue. A restore likewise builds the new store on a worker thread, and members read it from the
-log. Its one message to the master is still copied on the event loop, so a restore near the size
-limit delays lock traffic on two nodes.
+log.
+
+**Restores and joins stalled other work.** A restore was one message, which two event loops copied
+about nine times. Its prepare also blocked the reserved database, and with it every open. The master
+now fetches it in parts of 128 KiB, one at a time, and the prepare names the replaced keys. A file on
+the shared storage was the alternative, but someone would have to remove abandoned ones. A joiner
+loaded its store after its admission, while commits waited; it now loads first. Letting it acknowledge
+steps that it has not applied would be linearizable, but would break the wording of P5.
+
+The longest wait in ms, on three nodes with 62 MiB of data, in runs on a shared host. The first new
+run preceded the allocation cache:
+
+| | Values | Before | After |
+|---|---|---|---|
+| Lock, during a restore | 100 kB | 712, 575 | 25, 2, 4 |
+| | 30 B | 217 | 36, 54, 9 |
+| Open, during a restore | 100 kB | 672, 549 | 24, 3, 2 |
+| | 30 B | 628 | 37, 3, 10 |
+| Commit, while a node joins with an empty disk | Both | 262-326 | 5-10 |
+
+Loading first caused a lost wake-up, which simulator seed 1592 found: a joiner can read its own view
+from the log before membership delivers it.
+
+**A moved session restarts its transfer.** Moving up to 128 MiB with the session would enlarge the
+handover for a rare case. The CLI keeps what it has read, since its input can be a pipe.
 
 **What failed.** The first version failed a group at the first I/O error on the log. In the
 simulator, which injects transient errors, 13 of 400 seeds returned `UNEXPECTED_IO_ERROR` to a

@@ -72,8 +72,8 @@ came only every 8,000 entries, so a joiner could also have exceeded the 30 s aft
 Concurrent reads were expected to suffice, and did not: 1,850 entries still took 9 s, presumably because
 FUSE serializes the lookups in a directory. The snapshot interval now also follows the size of the data,
 from 256 entries up. With both changes, no commit in six power losses took over 4.7 s, the fault's 4 s
-included. A database above 16 MiB still has 8,000 entries between snapshots; catching up before the
-admission would remove that delay, and is not done.
+included. A database above 16 MiB still has 8,000 entries between snapshots, so a joiner now
+[catches up before its admission](persistent-store.md). That was not measured on MooseFS.
 
 ## Writes blocked for 30 s without any fault
 

@@ -24,12 +24,11 @@ using ClientIndexes = std::vector<std::uint32_t>;
 
 // Returns the clients of each worker.
 std::vector<ClientIndexes> AssignClients(const Workload& workload, std::size_t worker_count) {
-  const std::size_t extra_worker_count = (worker_count + 1) / 2;
-  std::vector<ClientIndexes> workers(worker_count + extra_worker_count);
+  std::vector<ClientIndexes> workers(2 * worker_count);
   std::size_t reconnecting_count = 0;
   for (std::uint32_t index = 0; index < workload.GetClientCount(); ++index) {
     if (workload.WillReconnect(index)) {
-      workers[worker_count + reconnecting_count++ % extra_worker_count].push_back(index);
+      workers[worker_count + reconnecting_count++ % worker_count].push_back(index);
     } else {
       // Each round of worker_count clients starts at the next worker, so that a worker's clients
       // are spread over the nodes even if the two counts have a common factor.

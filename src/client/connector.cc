@@ -14,6 +14,8 @@ constexpr Duration kOtherAddressDelay = 250ms;
 constexpr Duration kAttemptTimeout = 2s;
 constexpr Duration kSlowAttemptTimeout = 8s;
 constexpr Duration kRetryDelay = 100ms;
+// A node that restarts at once would otherwise cost each of its clients a second TLS handshake.
+constexpr Duration kFailedNodeRetryDelay = 1s;
 
 }  // namespace
 
@@ -131,10 +133,13 @@ void Connector::AttemptSequence::SendSessionRequest() {
 
 void Connector::AttemptSequence::FailAttempt(std::string_view cause) {
   connector_.last_failure_ = fmt::format("{}: {}", channel_->GetAddress().ToString(), cause);
-  ScheduleAttempt(kRetryDelay);
-  if (connector_.options_.can_use_other_addresses && !connector_.other_attempts_.has_started_) {
-    connector_.other_attempts_.ScheduleAttempt(0s);
+  if (!connector_.options_.can_use_other_addresses || connector_.other_attempts_.has_started_) {
+    return ScheduleAttempt(kRetryDelay);
   }
+  const bool has_node_failed =
+      !connector_.options_.resume_token.empty() && !channel_->HasReachedHost();
+  ScheduleAttempt(has_node_failed ? kFailedNodeRetryDelay : kRetryDelay);
+  connector_.other_attempts_.ScheduleAttempt(0s);
 }
 
 void Connector::AttemptSequence::HandleResponse(proto::Response& response) {

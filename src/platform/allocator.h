@@ -11,4 +11,7 @@ inline void ConfigureAllocator() {
   mallopt(M_TRIM_THRESHOLD, 16 << 20);
 }
 
+// Returns the heap's free pages to the kernel. Blocks all allocation for some milliseconds.
+inline void ReleaseFreeMemory() { malloc_trim(0); }
+
 }  // namespace godwit::platform

@@ -9,6 +9,7 @@
 #include "frontend/native/server.h"
 #include "frontend/smb/server.h"
 #include "node/node.h"
+#include "platform/allocator.h"
 #include "platform/async_log.h"
 #include "platform/fork_join_pool.h"
 #include "platform/inline_storage.h"
@@ -25,6 +26,8 @@ namespace godwit::daemon {
 namespace {
 
 constexpr Duration kStopTimeout = 30s;
+// By then the peers have acknowledged a recovery's messages, and its backlog has drained.
+constexpr Duration kMemoryReleaseDelay = 2s;
 
 // Shares and the cluster directory are compared by path. If `path` cannot be resolved, its first
 // use reports the cause.
@@ -110,7 +113,7 @@ class Daemon {
                .cryptography = cryptography_,
                .address_backend = address_backend_.get(),
                .diagnose_host = [this] { return monitoring_.DiagnoseHost(); },
-               .handle_recovery = [this] { monitoring_.GetHooks().HandleRecovery(); }},
+               .handle_recovery = [this] { HandleRecovery(); }},
               GetNodeOptions(configuration, credentials, budget)),
         monitoring_({configuration, budget, control_.environment, record_.environment,
                      record_.events, record_.storage, cryptography_, connection_registry_, node_}),
@@ -170,6 +173,11 @@ class Daemon {
   // two nodes, and does not readmit it until the link recovers.
   void HandleLinkStall(NodeId peer, bool is_stalled) {
     control_.events.Post([=, this] { datagram_transport_.SetPeerIgnored(peer, is_stalled); });
+  }
+
+  void HandleRecovery() {
+    monitoring_.GetHooks().HandleRecovery();
+    memory_release_timer_.Start(kMemoryReleaseDelay, platform::ReleaseFreeMemory);
   }
 
   void ExitOnError(const Result<void, std::string>& result) {
@@ -250,6 +258,7 @@ class Daemon {
   const platform::Endpoint client_endpoint_;
   const std::filesystem::path configuration_path_;
   std::vector<NodeId> node_ids_;  // Belongs to the signal thread.
+  Timer memory_release_timer_{record_.events};
 };
 
 }  // namespace

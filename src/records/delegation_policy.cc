@@ -58,10 +58,9 @@ std::uint32_t DelegationPolicy::CountRelease(const RecordKey& key, locking::Rang
   // Several nodes can hold delegations for one shared lock, so each has its own streak.
   if (lock.mode == RangeMode::kShared) boost::hash_combine(hash, node);
 
-  streaks_.resize(options_.lock_streak_capacity);
-  LockStreak& streak = streaks_[hash % streaks_.size()];
-  const auto tag = static_cast<std::uint32_t>(hash >> 32);
-  if (streak.tag != tag || streak.node != node) streak = {tag, node};
+  if (streaks_.size() > options_.lock_streak_capacity) streaks_.clear();
+  LockStreak& streak = streaks_[hash];
+  if (streak.node != node) streak = {node};
   return ++streak.count;
 }
 

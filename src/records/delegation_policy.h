@@ -1,8 +1,7 @@
 #pragma once
 
-#include <vector>
-
 #include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "records/options.h"
 #include "records/record.h"
@@ -28,16 +27,15 @@ class DelegationPolicy {
 
  private:
   struct LockStreak {
-    std::uint32_t tag = 0;  // Identifies the lock among those that share this slot.
     NodeId node{};
-    std::uint16_t count = 0;
+    std::uint32_t count = 0;
   };
 
   // Returns how many times in a row `node` has now released `lock`.
   std::uint32_t CountRelease(const RecordKey& key, locking::RangeLock lock, NodeId node);
 
   Options options_;
-  std::vector<LockStreak> streaks_;  // Direct-mapped; allocated on first use.
+  boost::unordered_flat_map<std::size_t, LockStreak> streaks_;  // By the hash of the key and lock.
 };
 
 }  // namespace godwit::records

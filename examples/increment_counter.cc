@@ -20,8 +20,8 @@ Task<Result<int, client::Error>> IncrementCounter(client::Share share, std::stri
              .share_access = proto::SHARE_ACCESS_READ | proto::SHARE_ACCESS_WRITE,
              .disposition = proto::OpenRequest::OPEN_IF});
   if (!file) co_return Fail(file.error());
-  const auto token = co_await file->Lock({.length = 16, .timeout = client::kWaitForever});
-  if (!token) co_return Fail(token.error());
+  const auto grant = co_await file->Lock({.length = 16, .timeout = client::kWaitForever});
+  if (!grant) co_return Fail(grant.error());
 
   const auto text = co_await file->Read(0, 16);
   if (!text) co_return Fail(text.error());

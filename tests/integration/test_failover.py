@@ -16,7 +16,7 @@ SURVIVOR_RANGE = (100, 10)
 
 
 def open_file(session, path="shared", share_mode="rw"):
-    return session.open("data", path, "rw", share_mode, "open_if")
+    return session.open("data", path, "rw", share_mode, "open_if", fencing_tokens=True)
 
 
 def choose_nodes(cluster, victim_role="member"):

@@ -16,7 +16,7 @@ RANGE = (0, 10)
 
 
 def open_file(session, path="shared", share_mode="rw", access="rw", **options):
-    return session.open("data", path, access, share_mode, "open_if", **options)
+    return session.open("data", path, access, share_mode, "open_if", fencing_tokens=True, **options)
 
 
 def queue_lock(session, **options):

@@ -47,10 +47,7 @@ later commit, with 12 workers for `hot-file`:
 
 The hypervisor withheld much processor time during the third run with depth 4.
 
-## Not built
+## Afterwards
 
-Delegating ranges or compatible opens to nodes. A profile of the hot file's data master has 62% of
-its time in the kernel, 11% in TLS and about 4% in the range index, so its cost is per message, and
-delegation would remove messages. But every conflicting request would then need a recall, which a
-silent node cannot answer, and a delegation must not count as a cause for a refusal. Delegated read
-reservations are the most promising case: a read of a pinned file takes four messages.
+A profile of the hot file's data master had 62% of its time in the kernel, 11% in TLS and about 4% in
+the range index, so its cost is per message. [Delegations and hand-offs](delegations.md) remove messages.

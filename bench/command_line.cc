@@ -156,7 +156,7 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   app.add_option("--history", result.history_path,
                  "Write each request and its answer to this file");
   app.add_option("--workers", result.worker_count,
-                 "Client processes [half of the cores; a quarter at a low --rate]")
+                 "Client processes [a quarter to three quarters of the cores, by workload]")
       ->check(CLI::Range(1, 4096).description(""));
   app.add_option_function<std::string>(
       "--share-directory", [&](const std::string& path) { result.share_directory = path; },

@@ -22,14 +22,20 @@ constexpr std::size_t kMaxClientsPerWorker = 4000;
 constexpr std::size_t kMaxRatePerWorker = 20'000;
 constexpr std::size_t kMaxPrintedCount = 10;
 
-std::size_t ChooseWorkerCount(const CommandLine& command_line, std::size_t client_count) {
-  std::size_t count_for_load = platform::GetCoreCount() / 2;
-  if (const std::size_t rate = command_line.options.requests_per_second; rate > 0) {
-    count_for_load =
-        std::clamp(rate / kMaxRatePerWorker + 1, platform::GetCoreCount() / 4, count_for_load);
+// The best counts on 32 cores; see journal/request-path.md.
+std::size_t GetWorkerCountForLoad(const WorkloadOptions& options) {
+  const std::size_t core_count = platform::GetCoreCount();
+  if (const std::size_t rate = options.requests_per_second; rate > 0) {
+    return std::clamp(rate / kMaxRatePerWorker + 1, core_count / 4, core_count / 2);
   }
+  const bool is_roofline = options.server_count > 0;
+  return is_roofline ? core_count / 2 : core_count * 3 / 4;
+}
+
+std::size_t ChooseWorkerCount(const CommandLine& command_line, std::size_t client_count) {
   const std::size_t default_count =
-      std::max({count_for_load, client_count / kMaxClientsPerWorker + 1, std::size_t{2}});
+      std::max({GetWorkerCountForLoad(command_line.options),
+                client_count / kMaxClientsPerWorker + 1, std::size_t{2}});
   return std::min(command_line.worker_count > 0 ? command_line.worker_count : default_count,
                   client_count);
 }

@@ -22,7 +22,7 @@ constexpr std::size_t kMaxClientsPerWorker = 4000;
 constexpr std::size_t kMaxRatePerWorker = 20'000;
 constexpr std::size_t kMaxPrintedCount = 10;
 
-// The best counts on 32 cores; see journal/request-path.md.
+// The best counts on 32 cores; see journal/runtime-costs.md.
 std::size_t GetWorkerCountForLoad(const WorkloadOptions& options) {
   const std::size_t core_count = platform::GetCoreCount();
   if (const std::size_t rate = options.requests_per_second; rate > 0) {

@@ -14,7 +14,7 @@ inline std::size_t GetCoreCount() {
 }
 
 // Returns the default send_thread_count for each of `node_count` nodes on this host. The threads
-// help only on spare cores, and more than three gain nothing (journal/request-path.md).
+// help only on spare cores, and more than three gain nothing (journal/runtime-costs.md).
 inline std::size_t ChooseSendThreadCount(std::size_t node_count) {
   return std::clamp<std::size_t>(GetCoreCount() / node_count, 1, 4) - 1;
 }

@@ -55,3 +55,22 @@ handover for a rare case. The CLI keeps what it has read, since its input can be
 **What failed.** The first version failed a group at the first I/O error on the log. In the
 simulator, which injects transient errors, 13 of 400 seeds returned `UNEXPECTED_IO_ERROR` to a
 client. The master now repeats the append for 5 s, and 1,500 seeds pass.
+
+**Commit load lengthens the tail of locks.** `office-peak` ran at 18,750 requests/s beside `persistent`,
+three times for 1.5 s. Without commits its lock p99 was 0.7-1.1 ms.
+
+| Nodes | Writers | Commits/s | Lock p99, ms |
+|--:|--:|--:|--:|
+| 24 | 24 | 5,700-6,200 | 1.2-1.3 |
+| 24 | 256 | 19,400-28,100 | 2.7-4.2 |
+| 3 | 256 | 13,300-15,200 | 7.4-9.7 |
+
+Three guesses about the cause were wrong, and their changes were removed. They should have followed the
+profile, which shows plain queueing: the writers' closed loop keeps the master's record loop 75% busy,
+half of it in socket calls. Lowering the tail would take a limit on the commit rate.
+
+| Attempt, with 256 writers | Lock p99 on 24 nodes, ms | On 3 |
+|---|--:|--:|
+| Decide and answer 16 transactions per iteration | 2.9-3.0 | 6.7-9.2 |
+| No fast bins in glibc's allocator | 3.6-3.9 | 6.3-9.4 |
+| Serialize a prepare once for all members; on a noisier host | 3.9-5.0 | 8.2-9.8 |

@@ -28,6 +28,7 @@ namespace {
 constexpr Duration kStopTimeout = 30s;
 // By then the peers have acknowledged a recovery's messages, and its backlog has drained.
 constexpr Duration kMemoryReleaseDelay = 2s;
+constexpr Duration kMemoryReleaseInterval = 15s;  // See journal/memory-under-churn.md.
 
 // Shares and the cluster directory are compared by path. If `path` cannot be resolved, its first
 // use reports the cause.
@@ -177,7 +178,14 @@ class Daemon {
 
   void HandleRecovery() {
     monitoring_.GetHooks().HandleRecovery();
-    memory_release_timer_.Start(kMemoryReleaseDelay, platform::ReleaseFreeMemory);
+    ScheduleMemoryRelease(kMemoryReleaseDelay);
+  }
+
+  void ScheduleMemoryRelease(Duration delay) {
+    memory_release_timer_.Start(delay, [this] {
+      platform::ReleaseFreeMemory();
+      ScheduleMemoryRelease(kMemoryReleaseInterval);
+    });
   }
 
   void ExitOnError(const Result<void, std::string>& result) {

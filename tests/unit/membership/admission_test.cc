@@ -38,6 +38,18 @@ TEST(AdmissionTest, RestartsAtOnceAfterCrashOfAllNodesAndRemovesOldFiles) {
   EXPECT_EQ(cluster.GetVolume().FindInode("/shared/cluster/incarnations")->entries.size(), 2 * 24);
 }
 
+TEST(AdmissionTest, NodeThatIsNotReadyNeitherJoinsNorTakesOver) {
+  TestCluster cluster(2);
+  cluster.StartNode(0);
+  ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+  cluster.StartNode(1);
+  cluster.GetDaemon(1).membership->SetReadyToJoin(false);
+  cluster.RunFor(60s);
+  EXPECT_EQ(cluster.latest_view.generation, Generation{1});
+  cluster.GetDaemon(1).membership->SetReadyToJoin(true);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
+}
+
 TEST(AdmissionTest, RebootProvesDeathOfEveryNodeOnTheHost) {
   TestCluster cluster(3);
   cluster.StartAllNodes();

@@ -14,11 +14,12 @@ split for small allocations. heaptrack cannot attribute memory behind the alloca
 reuses blocks. The daemon now returns free pages every 15 s. Three concurrent runs, in MiB, with the
 allocation cache:
 
-| Minutes | 2 | 6 | 10 | 13 |
+| Minutes | 2 | 6 | 10 | 20 |
 |---|--:|--:|--:|--:|
-| No change | 23.7 | 24.8 | 27.0 | 28.2 |
-| No fast bins (`mxfast=0`) | 23.5 | 24.7 | 27.0 | 28.0 |
-| `malloc_trim` every 15 s (chosen) | 22.4 | 23.3 | 23.1 | 23.4 |
+| No change | 23.7 | 24.8 | 27.0 | 29.8 |
+| No fast bins (`mxfast=0`) | 23.5 | 24.7 | 27.0 | 29.3 |
+| `malloc_trim` every 15 s (chosen) | 22.4 | 23.3 | 23.1 | 23.5 |
 
-A trim occupies the record loop for 0.1 to 0.9 ms at the load of `office-peak`, and for 7 to 17 ms
+Those trimmed from a preloaded library. The daemon's own timer gave 22.2, 23.8 and 23.1 MiB in a run of
+10 minutes. A trim occupies the record loop for 0.1 to 0.9 ms at the load of `office-peak`, and for 7 to 17 ms
 once after a node has freed 20 to 40 MB.

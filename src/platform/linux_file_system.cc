@@ -345,7 +345,7 @@ class LinuxFileSystem final : public FileSystem {
   LeaseGuard* const lease_guard_;
   const Credentials daemon_credentials_{geteuid(), getegid()};
   Credentials credentials_ = daemon_credentials_;
-  std::uint32_t thread_gid_ = credentials_.gid;
+  std::uint32_t thread_gid_ = setfsgid(-1);  // A thread starts with that of its creator.
   bool has_supplementary_groups_ = getgroups(0, nullptr) != 0;
 };
 

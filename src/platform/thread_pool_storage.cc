@@ -64,6 +64,7 @@ void ThreadPoolStorage::RunThread() {
   const std::unique_ptr<FileSystem> file_system = CreateLimitedFileSystem(lease_guard_, limiter_);
   // Explicit, because a long job can create files by other means, as SQLite does.
   const Credentials daemon_credentials{geteuid(), getegid()};
+  file_system->SetCredentials(daemon_credentials);
   const auto self = std::make_shared<IdleThread>();
   std::unique_lock lock(mutex_);
   is_wakeup_pending_ = false;

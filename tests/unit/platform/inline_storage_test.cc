@@ -4,6 +4,7 @@
 #include <thread>
 
 #include <gtest/gtest.h>
+#include <sys/fsuid.h>
 
 #include "effects/wait_queue.h"
 
@@ -118,6 +119,19 @@ TEST_F(InlineStorageTest, EveryJobStartsWithTheCredentialsOfTheDaemon) {
         file_system.SetCredentials(Credentials{1234, 1234});
       });
     }
+  });
+}
+
+TEST_F(InlineStorageTest, PoolThreadDoesNotKeepTheGroupOfAnInlineJob) {
+  RunOnLoop([&]() -> Task<> {
+    co_await storage.Run(JobLength::kShort, [](FileSystem& file_system) {
+      file_system.SetCredentials(Credentials{1234, 5678});
+    });
+    co_await storage.Run(JobLength::kLong, [](FileSystem& file_system) {
+      EXPECT_EQ(setfsgid(-1), getegid());
+      file_system.SetCredentials(Credentials{4321, getegid()});
+      EXPECT_EQ(setfsgid(-1), getegid());
+    });
   });
 }
 

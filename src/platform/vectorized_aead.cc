@@ -13,6 +13,8 @@ namespace {
 
 // Returns the library's functions for this processor, or null. Its GCM functions are thread-safe.
 const IMB_MGR* CreateFunctionTable() {
+  // Version 1.3 of the library does not check that the kernel has enabled the AVX registers.
+  if (!__builtin_cpu_supports("avx2")) return nullptr;
   if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX2) != IMB_CPUFLAGS_AVX2) return nullptr;
   IMB_MGR* const functions = alloc_mb_mgr(0);
   GODWIT_CHECK(functions != nullptr, "alloc_mb_mgr failed");

@@ -12,7 +12,7 @@ constexpr std::size_t kHeaderSize = TlsCipher::kHeaderSize;
 constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
 // The extra byte is the encrypted content type.
 constexpr std::size_t kMinRecordSize = kHeaderSize + 1 + TlsCipher::kTagSize;
-constexpr std::size_t kMaxContentSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::size_t kMaxRecordSize = kMinRecordSize + SSL3_RT_MAX_PLAIN_LENGTH;
 // OpenSSL's limit for a session ticket.
 constexpr std::size_t kMaxHandshakeBodySize = 131'338;
 
@@ -25,15 +25,16 @@ std::size_t GetRequiredSize(std::string_view bytes) {
 }  // namespace
 
 TlsRecordLayer::TlsRecordLayer(Role role, const SSL_CIPHER& suite, const Secrets& secrets,
-                               ByteQueue& wire_output, std::uint64_t max_record_count_per_key)
+                               ByteQueue& wire_output, TlsSendLimits send_limits)
     : wire_output_(wire_output),
       role_(role),
-      max_record_count_per_key_(max_record_count_per_key),
+      send_limits_(send_limits),
       receive_cipher_(suite, role == Role::kClient ? secrets.server : secrets.client),
       send_cipher_(suite, role == Role::kClient ? secrets.client : secrets.server) {}
 
 Result<void, std::string> TlsRecordLayer::DecryptInput(std::string_view ciphertext,
                                                        ByteQueue& plaintext) {
+  input_key_update_count_ = 0;
   // Only a record that spans two calls is copied.
   while (!partial_record_.IsEmpty() && !ciphertext.empty()) {
     const std::string_view continuation = ciphertext.substr(
@@ -51,13 +52,14 @@ Result<void, std::string> TlsRecordLayer::DecryptInput(std::string_view cipherte
 }
 
 void TlsRecordLayer::EncryptOutput(std::string_view plaintext) {
+  const auto [max_content_size, max_record_count_per_key] = send_limits_;
   wire_output_.ReserveBytes(plaintext.size() +
-                            (plaintext.size() / kMaxContentSize + 1) * kMinRecordSize);
-  for (std::size_t offset = 0; offset < plaintext.size(); offset += kMaxContentSize) {
-    if (is_key_update_requested_ || send_cipher_.GetRecordCount() >= max_record_count_per_key_) {
+                            (plaintext.size() / max_content_size + 1) * kMinRecordSize);
+  for (std::size_t offset = 0; offset < plaintext.size(); offset += max_content_size) {
+    if (is_key_update_requested_ || send_cipher_.GetRecordCount() >= max_record_count_per_key) {
       SendKeyUpdate();
     }
-    SendRecord(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, kMaxContentSize));
+    SendRecord(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, max_content_size));
   }
 }
 
@@ -72,7 +74,7 @@ Result<std::size_t, std::string> TlsRecordLayer::ReceiveRecords(std::string_view
     if (!rest.starts_with(kHeaderPrefix)) return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE);
     const std::size_t size = GetRequiredSize(rest);
     if (size < kMinRecordSize) return FailWithAlert(SSL_AD_BAD_RECORD_MAC);
-    if (size > kMinRecordSize + kMaxContentSize) return FailWithAlert(SSL_AD_RECORD_OVERFLOW);
+    if (size > kMaxRecordSize) return FailWithAlert(SSL_AD_RECORD_OVERFLOW);
     if (rest.size() < size) break;
     plaintext.ReserveBytes(rest.size());  // One allocation for all records.
     if (auto received = ReceiveRecord(rest.substr(0, size), plaintext); !received) {
@@ -137,6 +139,9 @@ Result<void, std::string> TlsRecordLayer::ReceiveHandshakeFragment(std::string_v
 Result<void, std::string> TlsRecordLayer::ReceiveKeyUpdate(std::string_view body) {
   if (body[0] != SSL_KEY_UPDATE_NOT_REQUESTED && body[0] != SSL_KEY_UPDATE_REQUESTED) {
     return FailWithAlert(SSL_AD_ILLEGAL_PARAMETER);
+  }
+  if (++input_key_update_count_ > kMaxKeyUpdateCountPerInput) {
+    return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE);
   }
   is_key_update_requested_ |= body[0] == SSL_KEY_UPDATE_REQUESTED;
   receive_cipher_.UpdateKey();

@@ -10,13 +10,19 @@
 
 namespace godwit::platform {
 
+struct TlsSendLimits {
+  std::size_t max_content_size = SSL3_RT_MAX_PLAIN_LENGTH;  // Of one record.
+  // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
+  std::uint64_t max_record_count_per_key = std::uint64_t{1} << 24;
+};
+
 // TLS 1.3 after the handshake (RFC 8446): application data, alerts and key updates. It discards
 // session tickets. It replaces OpenSSL's record layer for speed and memory; see
 // journal/tls-records.md. After an error, only the destructor may be called.
 class TlsRecordLayer {
  public:
-  // Section 5.5 allows 2^24.5 records under one AES-GCM key.
-  static constexpr std::uint64_t kMaxRecordCountPerKey = std::uint64_t{1} << 24;
+  // A key update has 27 bytes and takes microseconds, so thousands would stall the event loop.
+  static constexpr int kMaxKeyUpdateCountPerInput = 32;
 
   enum class Role : std::uint8_t { kClient, kServer };
 
@@ -28,7 +34,7 @@ class TlsRecordLayer {
   // Every method appends the records that it produces to `wire_output`. Requires: no record has
   // been protected with `secrets`.
   TlsRecordLayer(Role role, const SSL_CIPHER& suite, const Secrets& secrets, ByteQueue& wire_output,
-                 std::uint64_t max_record_count_per_key = kMaxRecordCountPerKey);
+                 TlsSendLimits send_limits = {});
 
   // Consumes all of `ciphertext`, and appends its authenticated application data to `plaintext`.
   // An invalid record produces a fatal alert. Input after a close_notify is ignored.
@@ -54,7 +60,8 @@ class TlsRecordLayer {
   const Role role_;
   bool has_received_close_notify_ = false;
   bool is_key_update_requested_ = false;
-  const std::uint64_t max_record_count_per_key_;
+  int input_key_update_count_ = 0;  // In the current call of DecryptInput.
+  const TlsSendLimits send_limits_;
   ByteQueue partial_record_;
   ByteQueue partial_handshake_message_;
   TlsCipher receive_cipher_;

@@ -4,6 +4,16 @@
 #include "platform/certificates.h"
 
 namespace godwit::platform {
+namespace {
+
+// OpenSSL always accepts a client's max_fragment_length extension (RFC 6066, section 4).
+TlsSendLimits GetSendLimits(const SSL& ssl) {
+  const int code = SSL_SESSION_get_max_fragment_length(SSL_get_session(&ssl));
+  if (code < TLSEXT_max_fragment_length_512 || code > TLSEXT_max_fragment_length_4096) return {};
+  return {.max_content_size = std::size_t{512} << (code - TLSEXT_max_fragment_length_512)};
+}
+
+}  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, Role role, ByteQueue& wire_output)
     : handshake_(new Handshake{{SSL_new(context.GetNativeHandle()), {}}, wire_output}) {
@@ -85,7 +95,8 @@ void TlsSession::FinishHandshake() {
   GODWIT_CHECK(SSL_get_num_tickets(ssl) == 0 && SSL_has_pending(ssl) == 0,
                "OpenSSL has sent or buffered a record that follows the handshake");
   records_.emplace(SSL_is_server(ssl) == 1 ? Role::kServer : Role::kClient,
-                   *SSL_get_current_cipher(ssl), handshake_->secrets, handshake_->wire_output);
+                   *SSL_get_current_cipher(ssl), handshake_->secrets, handshake_->wire_output,
+                   GetSendLimits(*ssl));
   if (const X509* const certificate = SSL_get0_peer_certificate(ssl)) {
     peer_node_id_ = GetCertificateNodeId(*certificate);
   }

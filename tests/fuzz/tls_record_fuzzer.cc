@@ -16,11 +16,15 @@ void CheckStream(FuzzedDataProvider input) {
   TlsRecordFixture whole(role);
   TlsRecordFixture segmented(role);
   std::string stream;
-  while (input.remaining_bytes() > 0) {
+  // Only the limit on key updates depends on the segmentation.
+  int update_count = 0;
+  while (input.remaining_bytes() > 0 && update_count < TlsRecordLayer::kMaxKeyUpdateCountPerInput) {
     const auto content_type = input.ConsumeIntegral<std::uint8_t>();
     const std::string content = input.ConsumeRandomLengthString();
     stream += input.ConsumeBool() ? content : whole.MakeRecord(content_type, content);
-    if (input.ConsumeBool()) whole.peer_cipher.UpdateKey();
+    if (!input.ConsumeBool()) continue;
+    whole.peer_cipher.UpdateKey();
+    ++update_count;
   }
 
   Result<void, std::string> result;

@@ -105,6 +105,21 @@ TEST(TlsRecordLayerTest, AcceptsAFragmentedKeyUpdateAndEmptyData) {
   EXPECT_EQ(server.plaintext.GetBytes(), "data");
 }
 
+TEST(TlsRecordLayerTest, LimitsTheKeyUpdatesOfOneCall) {
+  TlsRecordFixture server(Role::kServer);
+  const auto receive_key_updates = [&](int count) {
+    std::string input;
+    for (int index = 0; index < count; ++index) {
+      input += server.MakeRecord(kHandshake, std::string{kKeyUpdate, 0, 0, 1, 0});
+      server.peer_cipher.UpdateKey();
+    }
+    return ReceiveInput(server, input);
+  };
+  EXPECT_EQ(receive_key_updates(32), "");
+  EXPECT_EQ(receive_key_updates(32), "");
+  EXPECT_THAT(receive_key_updates(33), HasSubstr("unexpected"));
+}
+
 TEST(TlsRecordLayerTest, IgnoresInputAfterCloseNotify) {
   TlsRecordFixture server(Role::kServer);
   const std::string close_notify = server.MakeRecord(kAlert, std::string{1, 0});
@@ -117,7 +132,7 @@ TEST(TlsRecordLayerTest, UpdatesItsKeyAtTheUsageLimit) {
   ByteQueue wire_output;
   TlsRecordLayer client(Role::kClient, TlsRecordFixture::GetSuite(),
                         TlsRecordFixture::MakeSecrets(), wire_output,
-                        /*max_record_count_per_key=*/2);
+                        {.max_record_count_per_key = 2});
   TlsRecordFixture server(Role::kServer);
   std::string expected;
   for (int index = 0; index < 5; ++index) {

@@ -132,5 +132,22 @@ TEST_P(TlsSessionTest, ExchangesCloseNotify) {
   EXPECT_EQ(SSL_shutdown(peer.get()), 1);
 }
 
+class TlsFragmentLengthTest : public TlsSessionTest {
+ protected:
+  TlsFragmentLengthTest() {
+    SSL_set_tlsext_max_fragment_length(peer.get(), TLSEXT_max_fragment_length_1024);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, TlsFragmentLengthTest,
+                         testing::Values(std::tuple(Role::kServer, "TLS_AES_128_GCM_SHA256")));
+
+TEST_P(TlsFragmentLengthTest, SendsRecordsOfTheNegotiatedLength) {
+  const std::string message(4096, 'x');
+  session.EncryptOutput(message);
+  EXPECT_EQ(wire_output.GetSize(), 4 * (1024 + 22));
+  EXPECT_EQ(ReceiveInPeer().size(), message.size());
+}
+
 }  // namespace
 }  // namespace godwit::platform

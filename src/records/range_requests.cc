@@ -157,6 +157,7 @@ std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
 }
 
 void RangeRequests::HandleFreeze() {
+  hand_offs_.HandleFreeze();
   late_waiter_handler_ = nullptr;
   for (const EntryId id : GetSortedIds()) {
     Request& request = *FindRequest(id);

@@ -43,6 +43,18 @@ TEST_F(HandOffTest, GrantSurvivesADataMasterThatNeverKnewIt) {
   ExpectGrantOrder({successor, last});
 }
 
+// A member would take such a message as proof that its sender has thawed.
+TEST_F(HandOffTest, FrozenHolderSendsNoHandOff) {
+  StartRecovery();
+  RunUntilIdle();
+  ASSERT_TRUE(GetRecords(1).IsFrozen());
+  StartUnlock();
+  EXPECT_FALSE(GetRecords(2).HasHeldMessages());
+  ReleaseLink(1, 0);
+  RunUntilIdle();
+  ExpectGrantOrder({successor, last});
+}
+
 TEST_F(HandOffTest, CancelledSuccessorIsNotGranted) {
   HoldLink(0, 2);
   successor->wait.Cancel();

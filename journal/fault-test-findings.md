@@ -106,3 +106,28 @@ After the recovery a client tries every such lock. The scenario takes 5 s.
 The report was disabled on the assumption that it concerned threads blocked on storage. It concerns only
 threads that have finished without being joined: the record loop's threads, and after SIGTERM the
 watchdog. They are detached now, and the report is enabled.
+
+## The third check
+
+Another independent reviewer found that the load rarely reached lock delegations or hand-offs: its native
+sessions ask for fencing tokens, and its ranges are random. In the new repetitive load each client has one
+role. If every client made occasional conflicting requests, all would soon wait for a failed node, and none
+would test a delegate that keeps granting while it is cut off. The counters cannot tell delegated locks from
+delegated opens, so two new defects show that locks are delegated and handed off.
+
+**Its first run found two holders of one exclusive lock, and a lost update** (`delegation-long-pause`, in
+the recovery of a failback). `HandOffs::HandleFreeze` was never called, so an unlock during a freeze sent a
+hand-off of the new generation. A member takes a held message as proof that its sender has thawed. The
+recovery master therefore thawed a step early, without one node's waiters, of which the first then got the
+stale hand-off. Another member stayed frozen until the next view. The simulator's routine seeds had missed
+it. Test: `FrozenHolderSendsNoHandOff`.
+
+| Change to a test since the second check | Verdict |
+|---|---|
+| `blocked_files` | Justified, because it is measured without Godwit, but too wide: it also excused failed connections, and locks "behind" later waiters. Both are violations again |
+| The dropped claim is the oldest lock, and is probed | As strict: one claim per run instead of one per node and recovery, and the same rule |
+| Handles must ask for fencing tokens | The simulator accepted a server that ignored the option; it no longer does. The checker now also covers opens' tokens, and reports equal and missing ones |
+| No `assert` on a lock's result (695e34f) | As strict: a refusal or a timeout raises an exception |
+| A fixed recovery master in the handover tests (33212e7) | As strict: no expectation changed, and the lost announcement is a further fault |
+| The benchmark's reconnecting clients have their own processes (4603ed9) | No answer is checked less, but survivors' latencies are not comparable with earlier ones |
+| Blocking locks are queued in a recovery's last step | The checker's allowance is gone: a retryable error before the timeout is always a violation |

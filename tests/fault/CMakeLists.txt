@@ -43,7 +43,7 @@ function(godwit_add_test_daemon name)
 endfunction()
 
 foreach(file membership/fencer.cc persistent/coordinator.cc persistent/submitter.cc
-             recovery/rebuild.cc)
+             records/delegate.cc records/hand_offs.cc recovery/rebuild.cc)
   set(source ${PROJECT_SOURCE_DIR}/src/${file})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/defective/${file})
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/daemon/defects.cmake)

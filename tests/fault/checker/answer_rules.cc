@@ -7,7 +7,8 @@ namespace {
 
 bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
   const auto is_concurrent = [&](const Fault& fault) {
-    return fault.AffectsInterval(operation.send_time, operation.receive_time);
+    return fault.blocked_files.empty() &&
+           fault.AffectsInterval(operation.send_time, operation.receive_time);
   };
   switch (operation.status) {
     case Status::kSuccess:
@@ -16,9 +17,8 @@ bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
     case Status::kSessionLost:  // ComputeEndBounds checks the sessions that were established.
       return operation.kind != OperationKind::kConnect ||
              std::ranges::any_of(faults, is_concurrent);
-    case Status::kRetry:  // A queued request keeps its position until its timeout.
-      return operation.queue_time == kNever ||
-             operation.receive_time >= GetEarliestTimeout(operation);
+    case Status::kRetry:  // A blocking lock keeps its position until its timeout.
+      return operation.receive_time >= GetEarliestTimeout(operation);
     case Status::kCancelled:
       return operation.should_cancel;
     case Status::kDiskFull:
@@ -32,7 +32,7 @@ bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
 }
 
 // Whether, kReleaseTimeout before its answer, `lock` overlapped a pending write without a lock,
-// directly or through other pending locks.
+// directly or through pending locks that can precede it in the queue.
 bool IsBehindUnlockedWrite(const History& history, const Operation& lock) {
   const Time time = lock.receive_time - kReleaseTimeout;
   std::uint64_t delayed_slots = 0;
@@ -41,7 +41,9 @@ bool IsBehindUnlockedWrite(const History& history, const Operation& lock) {
     if (other.object != lock.object || other.first_send_time > time || other.receive_time < time) {
       continue;
     }
-    if (other.kind == OperationKind::kLock) lock_masks.push_back(other.GetSlotMask());
+    if (other.kind == OperationKind::kLock && other.send_time < lock.queue_time) {
+      lock_masks.push_back(other.GetSlotMask());
+    }
     if (other.kind == OperationKind::kWritePadding && other.MayHaveEffect()) {
       delayed_slots |= other.GetSlotMask();
     }

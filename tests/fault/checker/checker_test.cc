@@ -65,6 +65,8 @@ class CheckerTest : public testing::Test {
                         {.kind = kUnlock, .lock_index = lock_index});
   }
 
+  Operation& GetOpen(int session) { return history_.operations[kSessionCount + session]; }
+
   void FailFirstNode(int time) {
     faults.push_back({ToTime(time), ToTime(time), {NodeId{0}}});
     AddOperation(0, time, time + 1, {.kind = kFlush}, Status::kSessionLost);
@@ -127,6 +129,8 @@ TEST_F(CheckerTest, WaiterKeepsItsPositionUntilItsTimeout) {
   AddLock(0, 10, 11);
   Operation& waiter = AddWaiter(1, 20, 1000);
   waiter.status = Status::kRetry;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  waiter.queue_time = kNever;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
   waiter.timeout_ms = 900;
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
@@ -226,6 +230,27 @@ TEST_F(CheckerTest, BlockedFileExcusesLockOnlyBehindOverlappingWrite) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
 }
 
+TEST_F(CheckerTest, BlockedFileExcusesLockOnlyBehindEarlierWaiters) {
+  faults.push_back(
+      {.start_time = ToTime(5), .end_time = ToTime(60'000), .blocked_files = {"counter/0"}});
+  AddOperation(0, 10, 60'000, {.kind = kWritePadding, .slot = 1});
+  Operation& wide_lock = AddWaiter(1, 20, 60'003);
+  wide_lock.slot_count = 2;
+  AddUnlock(wide_lock, 60'003);
+  AddUnlock(AddWaiter(2, 30, 60'003), 60'003);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  wide_lock.send_time = wide_lock.queue_time = ToTime(40);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_grant"));
+}
+
+TEST_F(CheckerTest, BlockedFileExcusesNoFailedConnection) {
+  faults.push_back({.start_time = ToTime(5), .end_time = ToTime(60'000)});
+  AddOperation(kSessionCount, 10, 11, {.kind = kConnect}, Status::kSessionLost);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  faults.back().blocked_files = {"counter/0"};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+}
+
 TEST_F(CheckerTest, QueuedWaiterPrecedesLaterRequests) {
   AddUnlock(AddLock(0, 10, 11), 40);
   Operation& first = AddWaiter(1, 20, 60);
@@ -256,11 +281,17 @@ TEST_F(CheckerTest, LocksAreMandatory) {
 }
 
 TEST_F(CheckerTest, FencingTokensIncrease) {
+  Operation& open = GetOpen(1);
+  open.needs_fencing_tokens = true;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("invalid_fencing_token"));
+  open.fencing_token = {Generation{1}};
   AddOperation(0, 10, 11, {.kind = kLock, .fencing_token = {Generation{2}, SequenceNumber{9}}});
   Operation& lock = AddOperation(1, 20, 21, {.kind = kLock, .fencing_token = {Generation{3}}});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   lock.fencing_token.generation = Generation{2};
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("fencing_token_decreased"));
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("invalid_fencing_token"));
+  lock.fencing_token.sequence_number = SequenceNumber{9};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("invalid_fencing_token"));
 }
 
 TEST_F(CheckerTest, OnlySavedDataMustSurvive) {
@@ -309,7 +340,8 @@ TEST_F(CheckerTest, StorageErrorNeedsStorageFault) {
 
 TEST(FaultScheduleTest, AcceptsCrLfAndRejectsUnknownKeys) {
   const std::filesystem::path path = testing::TempDir() + std::to_string(getpid()) + ".jsonl";
-  std::ofstream(path) << R"({"start_ns": 1, "end_ns": 2, "nodes": [3]})" << "\r\n\r\n";
+  std::ofstream(path) << R"({"start_ns": 1, "end_ns": 2, "nodes": [3]})"
+                      << "\r\n\r\n";
   EXPECT_THAT(ReadFaultSchedule(path)->at(0).nodes, ElementsAre(NodeId{3}));
   std::ofstream(path, std::ios::app) << R"({"start_ns": 1, "end_ns": 2, "node": 3})";
   EXPECT_THAT(ReadFaultSchedule(path).error(), HasSubstr(R"(line 3: unknown key "node")"));

@@ -92,6 +92,7 @@ class LockChecker {
     if (operation.IsSuccessful()) {
       CheckExclusion(index);
       if (operation.kind == OperationKind::kLock) CheckGrantOrder(index);
+      if (NeedsFencingToken(operation)) CheckFencingToken(index);
     } else if (operation.IsRefused() && operation.status != Status::kObjectNameNotFound) {
       CheckRefusal(index);
     }
@@ -105,7 +106,7 @@ class LockChecker {
     if (operation.IsSuccessful()) {
       certain_grants_.AddInterval(index, operation.receive_time, end.earliest);
       if (operation.fencing_token != Version{}) {
-        fencing_tokens_.AddEntry(operation.receive_time, operation.fencing_token, index);
+        fencing_tokens_.AddEntry(operation.receive_time, {operation.fencing_token, true}, index);
       }
     }
     if (operation.queue_time != kNever) {
@@ -138,9 +139,20 @@ class LockChecker {
             certain_waiters_.FindConflict(index, lock.send_time, lock.receive_time)) {
       report_.AddViolation("waiter_overtaken", lock, waiter);
     }
-    if (lock.fencing_token == Version{}) return;
-    if (const auto other = fencing_tokens_.FindGreater(lock.send_time, lock.fencing_token, index)) {
-      report_.AddViolation("fencing_token_decreased", lock, &operations_[*other]);
+  }
+
+  bool NeedsFencingToken(const Operation& operation) const {
+    const bool is_lock = operation.kind == OperationKind::kLock;
+    return (is_lock ? operations_[operation.open_index] : operation).needs_fencing_tokens;
+  }
+
+  void CheckFencingToken(OperationIndex index) {
+    const Operation& grant = operations_[index];
+    if (grant.fencing_token == Version{})
+      return report_.AddViolation("invalid_fencing_token", grant);
+    if (const auto other =
+            fencing_tokens_.FindGreater(grant.send_time, {grant.fencing_token, false}, index)) {
+      report_.AddViolation("invalid_fencing_token", grant, &operations_[*other]);
     }
   }
 
@@ -173,7 +185,8 @@ class LockChecker {
   ConflictIndex certain_waiters_{operations_};
   ConflictIndex possible_grants_{operations_};
   ConflictIndex possible_waiters_{operations_};  // Those that were never granted.
-  PrefixMaximum<Version> fencing_tokens_;
+  // The flag is true in entries and false in queries, so a query also finds an equal token.
+  PrefixMaximum<std::pair<Version, bool>> fencing_tokens_;
 };
 
 }  // namespace

@@ -45,6 +45,20 @@ insert_defect(recovery/rebuild.cc
   "for (records::WaiterClaim& waiter : waiters_)"
   [[if (HasDefect("reordered-waiters")) std::ranges::reverse(waiters_);]])
 
+insert_defect(records/delegate.cc
+  "Encode(grants,"
+  [[if (HasDefect("incomplete-return")) {
+      std::erase_if(grants.ranges, [](const locking::RangeEntry& entry) {
+        return entry.lock.mode == locking::RangeMode::kExclusive;
+      });
+    }]])
+
+insert_defect(records/hand_offs.cc
+  "EncodeSuccessors("
+  [[if (HasDefect("skipped-successor") && successors.size() > 1) {
+      std::swap(entry->second.successors.at(0), entry->second.successors.at(1));
+    }]])
+
 insert_defect(persistent/coordinator.cc
   "Message prepare;"
   [[if (HasDefect("early-acknowledgement")) {

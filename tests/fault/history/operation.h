@@ -111,7 +111,8 @@ struct Operation {
   NodeId node{};                     // The session's node at the time of the answer.
   bool can_move = false;  // kConnect: it names no node, so failback can move the session.
   Protocol protocol{};
-  Version fencing_token;  // kLock; zero if the protocol has none.
+  bool needs_fencing_tokens = false;  // kOpen: for itself and the locks of its handle.
+  Version fencing_token;              // kOpen and kLock; zero if the answer has none.
 };
 
 std::string_view GetProtocolName(Protocol protocol);

@@ -136,6 +136,7 @@ void AddWorkloadOptions(CLI::App& command, Arguments& arguments) {
   command.add_option("--held-files", workload.held_file_count, "Files that each session holds")
       ->check(CLI::PositiveNumber);
   command.add_option("--think-time-ms", workload.think_time_ms, "Mean time between two steps");
+  command.add_flag("--repetitive", workload.is_repetitive, "Cause delegations and hand-offs");
   command.add_option("--seed", workload.seed, "Selects the steps");
 }
 

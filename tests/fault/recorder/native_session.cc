@@ -34,9 +34,7 @@ void EncodeOpen(const Request& request, std::uint32_t tree_id, proto::OpenReques
                   proto::ACCESS_RIGHT_READ_ATTRIBUTES);
   open.set_share_access(operation.share_access);
   open.set_write_through(operation.is_write_through);
-  // Those of the files that are locked.
-  open.set_fencing_tokens(operation.object.type == ObjectType::kCounterFile ||
-                          operation.object.type == ObjectType::kHeldFile);
+  open.set_fencing_tokens(operation.needs_fencing_tokens);
   if (operation.object.type != ObjectType::kRenamedFile) {
     open.set_disposition(proto::OpenRequest::OPEN_IF);
   }
@@ -133,7 +131,9 @@ Answer DecodeAnswer(OperationKind kind, const proto::Response& response) {
   if (kind == OperationKind::kRead) answer.value = DecodeValue(response.data());
   if (kind == OperationKind::kGet) answer.value = DecodeKeyPair(response.admin().database_list());
   if (kind == OperationKind::kList) answer.value = DecodeFirstName(response.list());
-  if (kind == OperationKind::kLock) answer.fencing_token = client::GetLockResult(response)->value();
+  const proto::FencingToken& token =
+      response.has_open() ? response.open().fencing_token() : response.lock().fencing_token();
+  answer.fencing_token = {Generation{token.generation()}, SequenceNumber{token.sequence_number()}};
   return answer;
 }
 

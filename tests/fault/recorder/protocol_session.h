@@ -25,7 +25,7 @@ struct Answer {
   NodeId node{};
   std::uint64_t handle_id = 0;  // kOpen.
   std::optional<Value> value;   // kRead, kGet and kList.
-  Version fencing_token;        // kLock.
+  Version fencing_token;        // kOpen and kLock.
 };
 
 // One session of one wire protocol: all that a recorder for another protocol has to implement.

@@ -7,14 +7,15 @@ namespace {
 
 using enum OperationKind;
 
-constexpr std::uint8_t kCounterCount = 4;  // The slots of a counter file that are incremented.
-constexpr std::uint8_t kMaxLockedSlotCount = 3;
-static_assert(kCounterCount + kMaxLockedSlotCount <= kMaxSlotCount);
+// Byte-range locks protect this slot of a document, and share modes protect slot 0.
+constexpr std::uint8_t kLockedDocumentSlot = 1;
 
 constexpr std::uint32_t kInfiniteTimeoutMs = 0xFFFFFFFF;
 constexpr std::array<std::uint32_t, 6> kTimeoutsMs = {
     0, 3, 2000, kInfiniteTimeoutMs, kInfiniteTimeoutMs, kInfiniteTimeoutMs};
 constexpr Duration kMaxHoldTime = 8ms;
+// A record whose delegations are recalled too often stops delegating.
+constexpr Duration kMaxConflictInterval = 60ms;
 // After a loss a client uses a public address for this many steps. It then returns to its home
 // node, so that a restarted node gets load again.
 constexpr int kFailoverStepCount = 40;
@@ -44,7 +45,7 @@ Task<> WorkloadClient::RunSteps(Callback ready_handler, const std::atomic<bool>&
     for (int step = 0; is_at_home || step < kFailoverStepCount; ++step) {
       co_await SleepUpTo(2ms * options_.think_time_ms);
       if (should_stop || session_->IsLost() || !counter_file_) break;
-      co_await RunRandomStep();
+      co_await (options_.is_repetitive ? RunRepetitiveStep() : RunRandomStep());
     }
     co_await session_->SendRequest({.kind = kLogOff});
   }
@@ -55,7 +56,7 @@ Task<> WorkloadClient::ReadAllValues() {
   for (std::uint32_t number = 0; number < context_.data_set.object_count; ++number) {
     for (const ObjectType type : {ObjectType::kCounterFile, ObjectType::kDocument}) {
       const auto open = co_await OpenShared({type, number});
-      for (std::uint8_t slot = 0; open && slot < kCounterCount; ++slot) {
+      for (std::uint8_t slot = 0; open && slot < kMaxSlotCount; ++slot) {
         co_await session_->SendRequest(*open, {.kind = kRead, .slot = slot});
       }
     }
@@ -118,9 +119,65 @@ Task<> WorkloadClient::RunRandomStep() {
   return (this->*kSteps[GenerateBelow(kSteps.size())])();
 }
 
-Task<> WorkloadClient::LockCounter() {
-  const Success open = *counter_file_;
-  const Operation request = GenerateLock();
+// A client that needs only its own node continues while that node is cut off from the others.
+Task<> WorkloadClient::RunRepetitiveStep() {
+  // The size is coprime to the node counts, so each node has clients for every step.
+  constexpr std::array kSteps = {
+      &WorkloadClient::LockOwnSlot,       &WorkloadClient::LockOwnSlot,
+      &WorkloadClient::QueueForFirstSlot, &WorkloadClient::QueueForFirstSlot,
+      &WorkloadClient::ReadSharedFiles,   &WorkloadClient::ReadSharedFiles,
+      &WorkloadClient::RunConflictingStep};
+  return (this->*kSteps[client_index_ % kSteps.size()])();
+}
+
+Task<> WorkloadClient::LockOwnSlot() {
+  const std::uint8_t slot = kFirstOwnSlot + client_index_ % (kMaxSlotCount - kFirstOwnSlot);
+  return UseLockedRange(*counter_file_, GenerateSlotLock(slot));
+}
+
+Task<> WorkloadClient::QueueForFirstSlot() {
+  Operation request = GenerateSlotLock(0);
+  request.is_exclusive = true;
+  return UseLockedRange(*counter_file_, request);
+}
+
+Task<> WorkloadClient::ReadSharedFiles() {
+  const std::uint32_t number = GenerateBelow(context_.data_set.object_count);
+  Operation request{.kind = kOpen,
+                    .access = kReadAccess,
+                    .share_access = GenerateBelow(8) == 0 ? kReadAccess : kAllAccess,
+                    .object = {ObjectType::kRenamedFile, number}};
+  co_await OpenCurrentName(request);
+  request.object.type = ObjectType::kDocument;
+  const auto open = co_await session_->SendRequest(request);
+  if (!open) co_return;
+  co_await SleepUpTo(kMaxHoldTime);
+  const std::uint8_t slot = request.share_access == kAllAccess ? kLockedDocumentSlot : 0;
+  co_await session_->SendRequest(*open, {.kind = kRead, .slot = slot});
+  co_await session_->SendRequest(*open, {.kind = kClose});
+}
+
+Task<> WorkloadClient::RunConflictingStep() {
+  constexpr std::array kSteps = {&WorkloadClient::LockAnySlot,   &WorkloadClient::AccessAnySlot,
+                                 &WorkloadClient::LockDocument,  &WorkloadClient::RenameFile,
+                                 &WorkloadClient::RunRandomStep, &WorkloadClient::RunRandomStep};
+  co_await SleepUpTo(kMaxConflictInterval);
+  co_await (this->*kSteps[GenerateBelow(kSteps.size())])();
+}
+
+Task<> WorkloadClient::LockAnySlot() {
+  return UseLockedRange(*counter_file_, GenerateSlotLock(GenerateBelow(kMaxSlotCount)));
+}
+
+Task<> WorkloadClient::LockDocument() {
+  const auto open =
+      co_await OpenShared({ObjectType::kDocument, GenerateBelow(context_.data_set.object_count)});
+  if (!open) co_return;
+  co_await UseLockedRange(*open, GenerateSlotLock(kLockedDocumentSlot));
+  co_await session_->SendRequest(*open, {.kind = kClose});
+}
+
+Task<> WorkloadClient::UseLockedRange(Success open, Operation request) {
   const auto lock = co_await session_->SendRequest(open, request);
   if (!lock) co_return;
   if (request.is_exclusive) {
@@ -139,10 +196,9 @@ Task<> WorkloadClient::LockCounter() {
                                         .lock_index = lock->index});
 }
 
-Task<> WorkloadClient::AccessUnlockedCounter() {
-  co_await session_->SendRequest(*counter_file_,
-                                 {.kind = GenerateBelow(2) == 0 ? kRead : kWritePadding,
-                                  .slot = GenerateBelow(kCounterCount)});
+Task<> WorkloadClient::AccessUnlockedSlot(Success open, std::uint8_t slot_limit) {
+  co_await session_->SendRequest(open, {.kind = GenerateBelow(2) == 0 ? kRead : kWritePadding,
+                                        .slot = GenerateBelow(slot_limit)});
 }
 
 Task<> WorkloadClient::EditDocument() {
@@ -157,8 +213,8 @@ Task<> WorkloadClient::EditDocument() {
   co_await session_->SendRequest(*open, {.kind = kClose});
 }
 
-Task<> WorkloadClient::RenameFile() {
-  Operation request = GenerateOpen(ObjectType::kRenamedFile);
+// Also increments the name, if the share mode of `request` excludes other renames.
+Task<> WorkloadClient::OpenCurrentName(Operation request) {
   const auto name = co_await session_->SendRequest({.kind = kList, .object = request.object});
   if (!name) co_return;
   request.value = name->value;
@@ -187,11 +243,13 @@ Task<> WorkloadClient::UpdateDatabaseKey() {
 }
 
 RecordingSession::Outcome WorkloadClient::OpenShared(Object object) {
-  return session_->SendRequest({.kind = kOpen,
-                                .access = kReadAccess | kWriteAccess,
-                                .share_access = kAllAccess,
-                                .is_write_through = GenerateBelow(2) == 0,
-                                .object = object});
+  return session_->SendRequest(
+      {.kind = kOpen,
+       .access = kReadAccess | kWriteAccess,
+       .share_access = kAllAccess,
+       .is_write_through = GenerateBelow(2) == 0,
+       .object = object,
+       .needs_fencing_tokens = protocol_ == Protocol::kNative && !options_.is_repetitive});
 }
 
 Task<> WorkloadClient::IncrementSlot(Success open, std::uint8_t slot, OperationIndex lock_index) {
@@ -217,6 +275,13 @@ Operation WorkloadClient::GenerateLock() {
                  .should_cancel = GenerateBelow(8) == 0,
                  .timeout_ms = kTimeoutsMs[GenerateBelow(kTimeoutsMs.size())]};
   if (protocol_ == Protocol::kSmb && lock.timeout_ms > 0) lock.timeout_ms = kInfiniteTimeoutMs;
+  return lock;
+}
+
+Operation WorkloadClient::GenerateSlotLock(std::uint8_t slot) {
+  Operation lock = GenerateLock();
+  lock.slot = slot;
+  lock.slot_count = 1;
   return lock;
 }
 

@@ -8,6 +8,9 @@
 namespace godwit::fault {
 
 struct WorkloadOptions {
+  // Most clients repeat one step, and none asks for fencing tokens. Nodes then use delegations and
+  // hand-offs.
+  bool is_repetitive = false;
   std::uint32_t seed = 0;
   std::uint32_t total_client_count = 0;  // Over all processes.
   std::uint32_t smb_client_count = 0;    // The last of those.
@@ -33,26 +36,46 @@ class WorkloadClient {
   Task<> ProbeAllHeldFiles();
 
  private:
+  // The slots of a counter file that random steps increment.
+  static constexpr std::uint8_t kCounterCount = 4;
+  static constexpr std::uint8_t kMaxLockedSlotCount = 3;
+  // The slots from this one on are divided among the clients of a repetitive workload.
+  static constexpr std::uint8_t kFirstOwnSlot = kCounterCount + kMaxLockedSlotCount;
+  static_assert(kFirstOwnSlot < kMaxSlotCount);
+
   Task<> StartSession(std::optional<NodeId> node);
   Task<> AcquireLongLivedHandles();
   Task<> AcquireHeldFile(std::uint32_t number);
   Task<> RunRandomStep();
+  Task<> RunRepetitiveStep();
 
-  Task<> LockCounter();
-  Task<> AccessUnlockedCounter();
+  Task<> LockCounter() { return UseLockedRange(*counter_file_, GenerateLock()); }
+  Task<> AccessUnlockedCounter() { return AccessUnlockedSlot(*counter_file_, kCounterCount); }
   Task<> EditDocument();
-  Task<> RenameFile();
+  Task<> RenameFile() { return OpenCurrentName(GenerateOpen(ObjectType::kRenamedFile)); }
   Task<> ProbeRandomHeldFile() { return ProbeHeldFile(GenerateBelow(GetHeldFileCount())); }
   Task<> ProbeHeldFile(std::uint32_t number);
   Task<> UpdateDatabaseKey();
 
+  Task<> LockOwnSlot();
+  Task<> QueueForFirstSlot();
+  Task<> ReadSharedFiles();
+  Task<> RunConflictingStep();
+  Task<> LockAnySlot();
+  Task<> AccessAnySlot() { return AccessUnlockedSlot(*counter_file_, kMaxSlotCount); }
+  Task<> LockDocument();
+
   RecordingSession::Outcome OpenShared(Object object);
+  Task<> UseLockedRange(Success open, Operation request);
+  Task<> AccessUnlockedSlot(Success open, std::uint8_t slot_limit);
+  Task<> OpenCurrentName(Operation request);
   Task<> IncrementSlot(Success open, std::uint8_t slot, OperationIndex lock_index);
   Task<> SleepUpTo(Duration max_duration);
   std::uint32_t GetHeldFileCount() const {
     return options_.total_client_count * options_.held_file_count;
   }
   Operation GenerateLock();
+  Operation GenerateSlotLock(std::uint8_t slot);
   Operation GenerateOpen(ObjectType type);
   Value GenerateSuccessor(Value value);
   template <typename Integer>

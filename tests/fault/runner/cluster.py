@@ -1,8 +1,11 @@
 """A cluster of test daemons under a supervisor that scenarios control."""
 
+import collections
 import contextlib
+import http.client
 import json
 import os
+import re
 import signal
 import threading
 import time
@@ -12,6 +15,7 @@ from .injector import create_control
 from .programs import PROGRAM_DIRECTORY, run_command, start_process, wait_until
 
 GODWIT = PROGRAM_DIRECTORY / "godwit"
+MONITORING_PORT = 4459
 
 
 class Node:
@@ -86,10 +90,13 @@ class Cluster:
     def __init__(self, directory, network, node_count, settings, defect):
         self.configuration_path = directory / "client.toml"
         self.storage_directory = directory / "storage"
+        self._network = network
         arguments = ["--dir", directory, "--storage", self.storage_directory]
         for host in range(node_count):
             arguments += ["--host", network.get_address(host)]
             arguments += ["--public-address", network.get_public_address(host)]
+            monitoring_address = f"{network.get_address(host)}:{MONITORING_PORT}"
+            arguments += ["--set", f"{host}:monitoring.address={monitoring_address}"]
         for setting in ("state_directory=state", "cluster.fencing=process", *network.settings):
             arguments += ["--set", setting]
         run_command(GODWIT, "cluster", "create", *arguments, *(f"--set={s}" for s in settings))
@@ -129,6 +136,15 @@ class Cluster:
     def get_state(self, node, observer):
         status = self.get_status(observer)
         return status and status["nodes"][node.id]["state"]
+
+    def get_event_counts(self, node):
+        """Returns the counters of the node's current process, by names like `records_recalls`."""
+        address = self._network.get_address(node.id)
+        with contextlib.closing(http.client.HTTPConnection(address, MONITORING_PORT, 10)) as client:
+            client.request("GET", "/metrics")
+            metrics = client.getresponse().read().decode()
+        samples = re.findall(r"^godwit_(\w+)_total (\S+)$", metrics, re.MULTILINE)
+        return collections.Counter({name: float(value) for name, value in samples})
 
     def get_master(self):
         status = wait_until(lambda: self.get_status(self.nodes[0]), "the status")

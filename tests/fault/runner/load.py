@@ -19,6 +19,7 @@ class LoadSize:
     smb_session_count: int = 12  # Further sessions, on the same files.
     object_count: int = 3
     think_time_ms: int = 30
+    is_repetitive: bool = False  # See WorkloadOptions in recorder/workload.h.
 
 
 @dataclasses.dataclass
@@ -53,6 +54,8 @@ class Load:
         arguments += ["--processes", self.size.process_count]
         arguments += ["--process-index", index, "--think-time-ms", self.size.think_time_ms]
         arguments += ["--seed", self._seed, self._directory / f"{name}.history"]
+        if self.size.is_repetitive:
+            arguments.append("--repetitive")
         with self._log_path.open("a") as log:
             command = [*command_prefix, *self._command, "run", *arguments]
             client = Client(name, index, start_process(*command, stdout=log, stderr=log))

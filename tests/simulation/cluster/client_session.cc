@@ -97,8 +97,9 @@ Task<Result<ClientHandle>> ClientSession::Open(OpenArguments arguments) {
   body.set_share_access(arguments.share);
   body.set_disposition(arguments.disposition);
   body.set_delete_on_close(arguments.delete_on_close);
-  body.set_fencing_tokens(
-      simulation_.GetRandom().DrawBool(cluster_.GetScenario().fencing_token_probability));
+  const bool needs_fencing_tokens =
+      simulation_.GetRandom().DrawBool(cluster_.GetScenario().fencing_token_probability);
+  body.set_fencing_tokens(needs_fencing_tokens);
   Acquisition& open = history_.emplace_back(Acquisition{.type = Type::kOpen,
                                                         .session = &connection_.GetHistory(),
                                                         .file_id = arguments.file_id,
@@ -110,6 +111,9 @@ Task<Result<ClientHandle>> ClientSession::Open(OpenArguments arguments) {
   open.file_id = response.open().info().file_id();
   open.handle_id = response.open().handle_id();
   open.fencing_token = DecodeToken(response.open());
+  if (open.fencing_token.has_value() != needs_fencing_tokens) {
+    cluster_.ReportViolation("an open's fencing token does not match its fencing_tokens option");
+  }
   co_return ClientHandle{.open = &open};
 }
 

@@ -1,2 +1,2 @@
-from . import clients, fencing, handover, network, overload  # noqa: F401
-from . import processes, recovery, scale, storage  # noqa: F401
+from . import clients, delegation, fencing, handover, network  # noqa: F401
+from . import overload, processes, recovery, scale, storage  # noqa: F401

@@ -35,7 +35,8 @@ once. The nodes' user time per request fell from 46.2, 44.6 and 47.8 us to 45.1,
 
 ## Parallel sends
 
-Sending is a third to a half of a saturated node's time, and more if it has to wake the clients. It needs no shared state.
+Sending is a third to a half of a saturated node's time, and more if it has to wake the clients.
+It needs no shared state.
 An iteration with at least 32 flushes therefore shares them with other threads, and waits for those.
 Several event loops could also share the receiving, but that is a tenth of the time, and every
 connection's flow control would cross threads. One node and 800 clients, in 1,000 requests/s:
@@ -81,6 +82,14 @@ the record loop changes threads.
 
 ## What remains
 
-A saturated `office-peak` request costs 86 us on a quiet host: 56 in the kernel, 21 in the nodes' code
-and 10 in the generator's. 400,000 requests/s would allow 80 us with no idle core, so that target is
-**missed**.
+`office-peak` on a quiet host, with these changes, delegations and fewer file system calls:
+
+| Offered, 1,000 requests/s | Answered | Open p99, ms |
+|--:|---|---|
+| 150 | 150 | 1.5, 1.5, 1.3 |
+| 200 | 200 | 4.3, 3.6, 3.2 |
+| 250 | 248-250 | 6.7, 15.5, 9.1 |
+| 400 | 382, 328, 383 | 277, 788, 249 |
+
+At saturation a request costs 82-89 us: about 54 in the kernel, 21 in the nodes' code and 8 in the
+generator's. 400,000 requests/s would allow 80 us with no idle core, so that target is **missed**.

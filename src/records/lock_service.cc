@@ -20,6 +20,21 @@ void EncodeOpen(const OpenRequest& request, wire::Operation::Open& message) {
   message.set_is_replacing(request.is_replacing);
 }
 
+struct ProbeResult {
+  Status status{};
+  std::optional<locking::EntryId> blocker;
+};
+
+Task<ProbeResult> ExecuteProbe(Router& router, RecordKey key, OpenRequest request) {
+  wire::Operation operation;
+  EncodeOpen(request, *operation.mutable_probe());
+  ProbeResult probe;
+  probe.status = co_await router.Execute(
+      key, std::move(operation),
+      [&](const wire::OperationResult& result) { probe.blocker = DecodeBlocker(result); });
+  co_return probe;
+}
+
 void StoreOpen(HandleClaim& handle, locking::LinkId link_id, bool has_link_state, Version version) {
   handle.is_open_granted = true;
   handle.open.link = link_id;
@@ -52,6 +67,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   EncodeOpen(request, *operation.mutable_open());
   operation.mutable_open()->set_id(ToInteger(handle.open.id));
   std::optional<locking::EntryId> blocker;
+  const Generation generation = router_.GetGeneration();
   verifier_.AddPendingRequest(handle.open.id, 1);
   const Status status =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
@@ -65,7 +81,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
       });
   if (status != Status::kSuccess) {
     claims_.RemoveHandle(handle);
-    if (blocker && !co_await verifier_.VerifyBlocker(*blocker))
+    if (blocker && !co_await VerifyBlocker(*blocker, generation))
       co_return co_await Open(key, request);
     co_return Fail(status);
   }
@@ -74,26 +90,22 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
 }
 
 Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
-  wire::Operation operation;
-  EncodeOpen(request, *operation.mutable_probe());
-  std::optional<locking::EntryId> blocker;
-  const Status status = co_await router_.Execute(
-      key, std::move(operation),
-      [&](const wire::OperationResult& result) { blocker = DecodeBlocker(result); });
-  if (blocker && !co_await verifier_.VerifyBlocker(*blocker))
+  const Generation generation = router_.GetGeneration();
+  const auto [status, blocker] = co_await ExecuteProbe(router_, key, request);
+  if (blocker && !co_await VerifyBlocker(*blocker, generation))
     co_return co_await ProbeOpen(key, request);
   co_return status;
 }
 
 Task<std::optional<locking::EntryId>> LockService::FindConflictingOpen(RecordKey key,
                                                                        OpenRequest request) {
-  wire::Operation operation;
-  EncodeOpen(request, *operation.mutable_probe());
-  std::optional<locking::EntryId> blocker;
-  std::ignore = co_await router_.Execute(
-      key, std::move(operation),
-      [&](const wire::OperationResult& result) { blocker = DecodeBlocker(result); });
-  co_return blocker;
+  co_return (co_await ExecuteProbe(router_, key, request)).blocker;
+}
+
+// A freeze can also come between a result and the resumption of the task that awaits it.
+Task<bool> LockService::VerifyBlocker(locking::EntryId blocker, Generation request_generation) {
+  if (request_generation != router_.GetGeneration()) co_return false;
+  co_return co_await verifier_.VerifyBlocker(blocker);
 }
 
 Task<> LockService::ReduceAccess(HandleClaim& handle, Access access) {

@@ -146,6 +146,8 @@ class LockService {
   void DiscardClaim(HandleClaim& handle);
 
  private:
+  // Returns false if a freeze requires that the refused request be repeated.
+  Task<bool> VerifyBlocker(locking::EntryId blocker, Generation request_generation);
   ScopedLock ReleaseOnExit(HandleClaim& name_handle);
 
   Router& router_;

@@ -94,15 +94,18 @@ std::optional<wire::Operation> RangeRequests::PrepareRelease(HandleClaim& handle
 
 bool RangeRequests::ReleaseAll(HandleClaim& handle) {
   std::vector<locking::RangeEntry> entries;
+  std::vector<Request*> pending;
   auto next = handle.pending_request_count > 0 ? requests_.begin() : requests_.end();
-  while (handle.pending_request_count > 0) {
-    Request& request = *(next++)->second;
-    if (&request.handle != &handle) continue;
+  for (; pending.size() < handle.pending_request_count; ++next) {
+    if (&next->second->handle == &handle) pending.push_back(next->second);
+  }
+  for (Request* request : pending) {
+    if (request->result) continue;  // The end of an earlier one has confirmed its refusal.
     // A release removes the waiter, or the grant that is already on its way here.
-    for (std::size_t index = 0; index < request.ranges.locks.size(); ++index) {
-      entries.push_back(request.ranges.GetEntry(index));
+    for (std::size_t index = 0; index < request->ranges.locks.size(); ++index) {
+      entries.push_back(request->ranges.GetEntry(index));
     }
-    Complete(request, Fail(Status::kRangeNotLocked));
+    Complete(*request, Fail(Status::kRangeNotLocked));
   }
   if (const auto ranges = std::move(handle.ranges)) ranges->AppendEntries(entries);
   hand_offs_.ReportHandOff(handle);

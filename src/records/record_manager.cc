@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "base/check.h"
+
 namespace godwit::records {
 
 RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMessage> sender,
@@ -58,6 +60,8 @@ void RecordManager::Thaw() {
 }
 
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {
+  // The recipient may take the message as proof that the recovery is complete.
+  GODWIT_CHECK(!IsFrozen(), "a frozen node has a record message for node {}", recipient);
   message.set_generation(ToInteger(router_.GetGeneration()));
   message.set_clock(clock_.GetTime().count());
   message.set_lowest_pending_id(ToInteger(verifier_.GetLowestPendingId()));

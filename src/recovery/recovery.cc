@@ -5,6 +5,7 @@
 #include <set>
 #include <string_view>
 
+#include "base/check.h"
 #include "effects/overload.h"
 #include "recovery/rebuild.h"
 
@@ -115,7 +116,11 @@ void Recovery::OfferLateWaiter(const records::WaiterClaim& waiter) {
 
 void Recovery::HandleLateWaiter(NodeId sender, const wire::RecoveryMessage& message) {
   // Another member's thaw proves the recovery master's decision, whose message may never arrive.
-  if (attempt_ && (message.has_rejected_waiter() || records_.HasHeldMessages())) FinishStep();
+  if (attempt_ && (message.has_rejected_waiter() || records_.HasHeldMessages())) {
+    GODWIT_CHECK(attempt_->step == Step::kThaw, "a member thawed while this node was in step={}",
+                 ToInteger(attempt_->step));
+    FinishStep();
+  }
   records::RangeRequests& requests = records_.GetRangeRequests();
   if (message.has_accepted_waiter()) {
     environment_.counters.Increment("recovery.late_waiter_accepted");

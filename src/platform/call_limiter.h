@@ -69,7 +69,7 @@ class CallLimiter {
   ThreadSemaphore calls_{kMaxCallCount};
   ThreadSemaphore file_calls_{kMaxFileCallCount};
 
-  std::mutex mutex_;  // Guards the members below, and each File except its semaphore.
+  std::mutex mutex_;  // Guards the members below.
   std::map<FileId, File> files_;
   std::size_t deferred_close_count_ = 0;
   std::map<Descriptor, OpenMode> deferred_opens_;

@@ -31,6 +31,7 @@ class LimitedFileSystem final : public FileSystem {
       : base_(std::move(base)), limiter_(limiter) {}
 
   void SetCredentials(std::optional<Credentials> credentials) override {
+    credentials_ = credentials;
     base_->SetCredentials(credentials);
   }
   std::uint32_t GetUserId() const override { return base_->GetUserId(); }
@@ -141,18 +142,26 @@ class LimitedFileSystem final : public FileSystem {
     return result;
   }
 
+  // Runs as the daemon, because the permissions may have changed since the open checked them.
+  SystemResult<> FinishDeferredOpen(Descriptor file) {
+    const std::optional<OpenMode> mode = limiter_.ExtractDeferredOpen(file);
+    if (!mode) return {};
+    base_->SetCredentials(std::nullopt);
+    const SystemResult<> result = ReopenFile(file, *mode);
+    base_->SetCredentials(credentials_);
+    if (!result) limiter_.DeferOpen(file, *mode);
+    return result;
+  }
+
   template <typename Call, typename Value = std::invoke_result_t<Call>>
   Value RunFileCall(Descriptor file, Call call) {
-    return limiter_.RunFileCall(GetFileId(file), [&]() -> Value {
-      const std::optional<OpenMode> mode = limiter_.ExtractDeferredOpen(file);
-      const SystemResult<> opened = mode ? ReopenFile(file, *mode) : SystemResult<>();
-      if (!opened) limiter_.DeferOpen(file, *mode);
-      return opened.and_then(call);
-    });
+    return limiter_.RunFileCall(GetFileId(file),
+                                [&] { return FinishDeferredOpen(file).and_then(call); });
   }
 
   const std::unique_ptr<FileSystem> base_;
   CallLimiter& limiter_;
+  std::optional<Credentials> credentials_;
 };
 
 }  // namespace

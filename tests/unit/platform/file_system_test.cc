@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "platform/linux_file_system.h"
+#include "platform/limited_file_system.h"
 #include "simulation/process.h"
 #include "unit/platform/fixtures.h"
 
@@ -14,7 +14,7 @@ namespace {
 using std::errc;
 using testing::UnorderedElementsAre;
 
-enum class Backend : std::uint8_t { kLinux, kSimulated };
+enum class Backend : std::uint8_t { kLinux, kLimited, kSimulated };
 
 // Returns errc() after a success.
 errc GetError(const auto& result) { return result ? errc() : result.error(); }
@@ -75,17 +75,21 @@ class FileSystemTest : public testing::TestWithParam<Backend> {
 
   TemporaryDirectory temporary_directory;
   std::string root_path = temporary_directory.GetPath();
-  std::unique_ptr<FileSystem> linux_file_system = CreateLinuxFileSystem(nullptr);
+  CallLimiter limiter{/*max_deferred_close_count=*/8};
+  std::unique_ptr<FileSystem> linux_file_system =
+      CreateLimitedFileSystem(nullptr, GetParam() == Backend::kLimited ? &limiter : nullptr);
   simulation::Simulation simulation;
   simulation::Process process{simulation, NodeId{0}};
   FileSystem& file_system =
-      GetParam() == Backend::kLinux ? *linux_file_system : process.GetFileSystem();
+      GetParam() == Backend::kSimulated ? process.GetFileSystem() : *linux_file_system;
   std::vector<ScopedDescriptor> descriptors;
   Descriptor root{};
 };
 
-INSTANTIATE_TEST_SUITE_P(, FileSystemTest, testing::Values(Backend::kLinux, Backend::kSimulated),
+INSTANTIATE_TEST_SUITE_P(, FileSystemTest,
+                         testing::Values(Backend::kLinux, Backend::kLimited, Backend::kSimulated),
                          [](const auto& test) {
+                           if (test.param == Backend::kLimited) return "Limited";
                            return test.param == Backend::kLinux ? "Linux" : "Simulated";
                          });
 
@@ -223,7 +227,7 @@ TEST_P(FileSystemTest, LockBelongsToOneDescriptor) {
 }
 
 TEST_P(FileSystemTest, ChecksPermissionsAsTheSelectedUser) {
-  if (GetParam() == Backend::kLinux && geteuid() != 0) GTEST_SKIP() << "requires root";
+  if (GetParam() != Backend::kSimulated && geteuid() != 0) GTEST_SKIP() << "requires root";
   EXPECT_TRUE(file_system.SetMode(root, 0755));
   const Descriptor private_file = Track(file_system.CreateFile(root, "private", 0660));
   const Descriptor shared = CreateDirectory("shared", 01777);
@@ -251,6 +255,42 @@ TEST_P(FileSystemTest, ChecksPermissionsAsTheSelectedUser) {
   file_system.SetCredentials(std::nullopt);
   ASSERT_TRUE(file_system.CreateDirectory(root, "new", 0700));
   EXPECT_EQ(file_system.GetMetadataAt(root, "new").value().gid, 0);
+}
+
+class DeferredOpenTest : public FileSystemTest {
+ protected:
+  // The file belongs to a user, because root passes every permission check.
+  DeferredOpenTest() {
+    EXPECT_TRUE(file_system.SetMode(root, 0777));
+    file_system.SetCredentials(Credentials{1234, 5678});
+    busy_file = CreateFile("file", "data");
+  }
+  ~DeferredOpenTest() override { file_system.SetCredentials(Credentials{geteuid(), getegid()}); }
+
+  SystemResult<Descriptor> OpenDuringCall(OpenMode mode) {
+    const FileMetadata metadata = GetMetadata(busy_file);
+    return limiter.RunFileCall({metadata.device, metadata.inode},
+                               [&] { return file_system.OpenFile(root, "file", mode); });
+  }
+
+  Descriptor busy_file{};
+};
+
+INSTANTIATE_TEST_SUITE_P(, DeferredOpenTest, testing::Values(Backend::kLimited));
+
+TEST_P(DeferredOpenTest, HasTheRequestedMode) {
+  const Descriptor file = Track(OpenDuringCall(OpenMode::kRead));
+  EXPECT_EQ(ReadContent(file), "data");
+  EXPECT_EQ(GetError(file_system.WriteFile(file, 0, "x")), errc::bad_file_descriptor);
+}
+
+TEST_P(DeferredOpenTest, ChecksPermissionsAtTheOpen) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  const Descriptor file = Track(OpenDuringCall(OpenMode::kReadWrite));
+  ASSERT_TRUE(file_system.SetMode(busy_file, 0444));
+  EXPECT_EQ(GetError(OpenDuringCall(OpenMode::kReadWrite)), errc::permission_denied);
+  EXPECT_EQ(GetError(file_system.SetMode(file, 0666)), errc());
+  EXPECT_EQ(GetError(file_system.WriteFile(file, 0, "x")), errc());
 }
 
 }  // namespace

@@ -17,12 +17,13 @@
 
 #include "bench/driver/workers.h"
 #include "platform/clock.h"
+#include "platform/openssl.h"
+#include "platform/socket.h"
 
 namespace godwit::bench {
 namespace {
 
-template <typename Object, auto Free>
-using OpenSslPointer = std::unique_ptr<Object, std::integral_constant<decltype(Free), Free>>;
+using platform::OpenSslPointer;
 using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
 int RequireSuccess(int result, std::string_view call) {
@@ -53,8 +54,7 @@ class Connection {
   // `tls_context` is null for plain TCP.
   Connection(int descriptor, SSL_CTX* tls_context, int (*run_handshake)(SSL*))
       : descriptor_(descriptor), tls_(tls_context ? SSL_new(tls_context) : nullptr) {
-    const int enabled = 1;
-    setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+    platform::SetSocketOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
     if (tls_ && (SSL_set_fd(tls_.get(), descriptor) != 1 || run_handshake(tls_.get()) != 1)) {
       ExitWithError("the TLS handshake between two workers failed");
     }

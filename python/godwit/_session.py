@@ -123,7 +123,8 @@ class Session:
         that other handles may have. `disposition` is "open", "create", "open_if", "overwrite",
         "overwrite_if" or "supersede". `directory` requires or creates a directory if it is True,
         and requires a regular file if it is False. With `fencing_tokens`, the open and each lock
-        of the handle have a `FencingToken`.
+        of the handle have a `FencingToken`. That costs a round trip between nodes, so turn it on
+        only to protect a resource outside the cluster (journal/delegations.md).
         """
         if disposition not in _DISPOSITIONS:
             raise ValueError(

@@ -17,6 +17,9 @@ struct OpenOptions {
   proto::OpenRequest::Kind kind = proto::OpenRequest::ANY;
   bool delete_on_close = false;
   bool write_through = false;
+  // Gives the open and each lock a token that orders the file's grants. Off because a token costs a
+  // round trip between nodes on a shared file; turn it on if the lock protects a resource outside
+  // the cluster. See journal/delegations.md.
   bool fencing_tokens = false;
 };
 

@@ -15,9 +15,9 @@ godwit_add_library(settings SOURCES setting.cc DEPENDS godwit::network tomlplusp
 
 godwit_add_library(platform
   SOURCES async_log.cc call_limiter.cc child_process.cc inline_storage.cc isolated_thread.cc
-          kill_timer.cc lease_guard.cc limited_file_system.cc
-          linux_file_system.cc linux_host.cc peer_mesh.cc tcp_datagram_transport.cc
-          tcp_reliable_transport.cc thread_activity.cc thread_pool_storage.cc
+          kill_timer.cc lease_guard.cc limited_file_system.cc linux_file_system.cc linux_host.cc
+          peer_mesh.cc tcp_datagram_transport.cc tcp_reliable_transport.cc thread_activity.cc
+          thread_credentials.cc thread_pool_storage.cc
   DEPENDS godwit::membership godwit::network godwit::transport_proto Boost::json)
 
 godwit_add_library(public_addresses

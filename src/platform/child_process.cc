@@ -11,6 +11,7 @@
 #include <sys/wait.h>
 
 #include "effects/wait_queue.h"
+#include "platform/signals.h"
 #include "platform/system_error.h"
 
 namespace godwit::platform {
@@ -40,7 +41,7 @@ class ExitWatcher final : private EventLoop::Watcher {
 
 // Opens a descriptor of the main thread in the caller's table. It bypasses the C library, because
 // ThreadSanitizer assumes that all threads have one table.
-int ReopenFile(int descriptor) {
+int ImportDescriptor(int descriptor) {
   const std::string path = fmt::format("/proc/self/fd/{}", descriptor);
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDWR));
 }
@@ -54,9 +55,7 @@ int ReopenFile(int descriptor) {
   setpgid(0, 0);
   umask(S_IWGRP | S_IWOTH);
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) signal(signal_number, SIG_DFL);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  UnblockAllSignals();
   execv(arguments[0], arguments);
   _exit(kExecFailureStatus);
 }
@@ -115,7 +114,8 @@ Task<Result<void, std::string>> ProcessLauncher::RunCommand(ChildCommand command
   }
   Result<pid_t, int> process_id;
   parent_thread_.RunJob([&] {
-    process_id = SpawnProcess(command.arguments, ReopenFile(*input), ReopenFile(*output));
+    process_id =
+        SpawnProcess(command.arguments, ImportDescriptor(*input), ImportDescriptor(*output));
     closefrom(STDERR_FILENO + 1);
   });
   if (!process_id) co_return fail_to_start(process_id.error());

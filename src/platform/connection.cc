@@ -83,8 +83,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
                  "payload_size={} does not fit in a frame header", payload_size);
     const std::size_t size = kFrameHeaderSize + payload_size;
     char* const frame = tls_ ? output_.AllocateBytes(size) : wire_output_.AllocateBytes(size);
-    boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(frame),
-                                 static_cast<std::uint32_t>(payload_size));
+    boost::endian::store_big_u32(ToUnsigned(frame), static_cast<std::uint32_t>(payload_size));
     is_drain_pending_ = true;
     loop_.ScheduleFlush(*this);
     return frame + kFrameHeaderSize;
@@ -246,8 +245,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
         return true;
       }
       const std::string_view bytes = input_.GetBytes();
-      const std::size_t payload_size =
-          boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
+      const std::size_t payload_size = boost::endian::load_big_u32(ToUnsigned(bytes));
       if (payload_size > max_frame_size_) {
         ReportClose(Kind::kProtocolError, fmt::format("frame size={} exceeds max_frame_size={}",
                                                       payload_size, max_frame_size_));
@@ -255,7 +253,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       }
       const std::size_t frame_size = kFrameHeaderSize + payload_size;
       if (bytes.size() < frame_size) {
-        // One allocation holds the rest of a large frame and what its last chunk brings along.
+        // One allocation holds the rest of a large frame and the later bytes of its last chunk.
         if (frame_size > kChunkSize) input_.ReserveBytes(frame_size - bytes.size() + kChunkSize);
         break;
       }

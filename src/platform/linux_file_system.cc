@@ -4,8 +4,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/openat2.h>
-#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -13,9 +13,9 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include "base/check.h"
 #include "base/ids.h"
 #include "platform/clock.h"
+#include "platform/thread_credentials.h"
 #include "platform/unique_descriptor.h"
 
 namespace godwit::platform {
@@ -134,31 +134,15 @@ std::string GetProcPath(Descriptor file) {
   return fmt::format("/proc/self/fd/{}", ToInteger(file));
 }
 
-// `set_id` is setfsuid or setfsgid. They report no error, and a failure must not leave a user with
-// root's access. With an invalid ID they only return the current one.
-void SetAndVerifyId(int (*set_id)(id_t), id_t id) {
-  set_id(id);
-  GODWIT_CHECK(static_cast<id_t>(set_id(-1)) == id,
-               "cannot access files as id={}; expected CAP_SETUID and CAP_SETGID", id);
-}
-
 class LinuxFileSystem final : public FileSystem {
  public:
   explicit LinuxFileSystem(LeaseGuard* lease_guard) : lease_guard_(lease_guard) {}
 
   void SetCredentials(std::optional<Credentials> credentials) override {
-    if (daemon_credentials_.uid != 0) return;
-    const Credentials previous =
-        std::exchange(credentials_, credentials.value_or(daemon_credentials_));
-    // glibc's setgroups would change every thread.
-    if (credentials_ != previous && std::exchange(has_supplementary_groups_, false)) {
-      GODWIT_CHECK(syscall(SYS_setgroups, 0, nullptr) == 0, "setgroups failed: errno={}", errno);
-    }
-    if (credentials) ApplyGroupId();
-    if (credentials_.uid != previous.uid) SetAndVerifyId(setfsuid, credentials_.uid);
+    credentials_.SetCredentials(credentials);
   }
 
-  std::uint32_t GetUserId() const override { return credentials_.uid; }
+  std::uint32_t GetUserId() const override { return credentials_.GetUserId(); }
 
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {
     return CheckDescriptor(open(absolute_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -179,7 +163,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
                                       std::uint32_t mode) override {
-    ApplyGroupId();
+    credentials_.ApplyGroupId();
     return CheckDescriptor(RunWrite([&] {
       return openat(ToInteger(directory), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC,
                     mode);
@@ -301,7 +285,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                  std::uint32_t mode) override {
-    ApplyGroupId();
+    credentials_.ApplyGroupId();
     return CheckResult(RunWrite([&] { return mkdirat(ToInteger(directory), name.c_str(), mode); }));
   }
 
@@ -331,22 +315,13 @@ class LinuxFileSystem final : public FileSystem {
   }
 
  private:
-  void ApplyGroupId() {
-    if (std::exchange(thread_gid_, credentials_.gid) != credentials_.gid) {
-      SetAndVerifyId(setfsgid, thread_gid_);
-    }
-  }
-
   // `write` makes one modification, and does not block before it.
   long RunWrite(auto write) {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
   }
 
   LeaseGuard* const lease_guard_;
-  const Credentials daemon_credentials_{geteuid(), getegid()};
-  Credentials credentials_ = daemon_credentials_;
-  std::uint32_t thread_gid_ = setfsgid(-1);  // A thread starts with that of its creator.
-  bool has_supplementary_groups_ = getgroups(0, nullptr) != 0;
+  ThreadCredentials credentials_;
 };
 
 }  // namespace

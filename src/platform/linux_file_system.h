@@ -7,12 +7,8 @@
 
 namespace godwit::platform {
 
-// Returns a FileSystem for the calling thread, whose credentials it changes. Unless `lease_guard`
-// is null, every system call that modifies a file or a name waits for the lease.
-//
-// Changing an ID takes microseconds, and a share's users have one group. After
-// SetCredentials(nullopt) the thread therefore keeps its group, which gives root no access, until
-// this FileSystem creates a file. Explicit credentials apply at once.
+// Returns a FileSystem for the calling thread, whose ThreadCredentials it changes. Unless
+// `lease_guard` is null, every system call that modifies a file or a name waits for the lease.
 // Requires: the process's umask is 0.
 std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard);
 

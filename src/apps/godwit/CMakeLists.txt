@@ -3,6 +3,7 @@ godwit_add_executable(godwit
     backup_commands.cc
     cluster/generator.cc
     cluster/local_cluster.cc
+    cluster/node_processes.cc
     cluster/setting_overrides.cc
     cluster/supervisor.cc
     cluster_commands.cc

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include "apps/godwit/process.h"
+#include "platform/signals.h"
 
 namespace godwit::cli {
 namespace {
@@ -43,7 +44,7 @@ Task<Result<int, Error>> GuardedProcess::RunCommand(std::vector<std::string> com
 
   while (group_) co_await exit_waiters_.Wait();
   if (has_terminal_) tcsetpgrp(STDIN_FILENO, getpgrp());
-  UnblockAllSignals();
+  platform::UnblockAllSignals();
   if (!is_terminated_) co_return GetShellExitCode(wait_status_);
   co_return Fail(Error{
       Status::kSessionLost,
@@ -52,9 +53,9 @@ Task<Result<int, Error>> GuardedProcess::RunCommand(std::vector<std::string> com
 
 CommandResult GuardedProcess::StartGroup(std::vector<std::string> command) {
   // Job control must not stop this process while the group runs on.
-  const sigset_t stop_signals = MakeSignalSet({SIGTSTP, SIGTTIN, SIGTTOU});
-  const sigset_t handled_signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM});
-  sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+  platform::BlockSignals({SIGTSTP, SIGTTIN, SIGTTOU});
+  const sigset_t handled_signals =
+      platform::MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM});
   sigprocmask(SIG_BLOCK, &handled_signals, nullptr);
   signal(SIGCHLD, SIG_DFL);
   signals_ = platform::UniqueDescriptor(signalfd(-1, &handled_signals, SFD_CLOEXEC | SFD_NONBLOCK));

@@ -5,21 +5,10 @@
 #include <sys/wait.h>
 
 #include "platform/child_process.h"
+#include "platform/signals.h"
 #include "platform/system_error.h"
 
 namespace godwit::cli {
-
-sigset_t MakeSignalSet(std::initializer_list<int> signals) {
-  sigset_t set;
-  sigemptyset(&set);
-  for (const int signal_number : signals) sigaddset(&set, signal_number);
-  return set;
-}
-
-void UnblockAllSignals() {
-  const sigset_t no_signals = MakeSignalSet({});
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-}
 
 Result<pid_t, Error> StartProcess(std::vector<std::string> command, Callback prepare_child) {
   const pid_t parent = getpid();
@@ -32,7 +21,7 @@ Result<pid_t, Error> StartProcess(std::vector<std::string> command, Callback pre
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(EXIT_FAILURE);
   if (prepare_child) prepare_child();
-  UnblockAllSignals();
+  platform::UnblockAllSignals();
   execvp(command.front().c_str(), platform::MakeArgumentVector(command).data());
   const int error = errno;
   fmt::print(stderr, "godwit: cannot run {:?}: {}\n", command.front(),

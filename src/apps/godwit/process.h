@@ -1,18 +1,14 @@
 #pragma once
 
-#include <csignal>
-#include <initializer_list>
 #include <string>
 #include <vector>
+
+#include <sys/types.h>
 
 #include "apps/godwit/errors.h"
 #include "base/function.h"
 
 namespace godwit::cli {
-
-sigset_t MakeSignalSet(std::initializer_list<int> signals);
-
-void UnblockAllSignals();
 
 // Starts `command`, found through PATH, in its own process group and with no signal blocked. The
 // kernel kills it if this process dies. `prepare_child` runs in the child before exec. If exec

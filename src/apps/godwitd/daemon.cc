@@ -17,6 +17,7 @@
 #include "platform/openssl_cryptography.h"
 #include "platform/public_addresses.h"
 #include "platform/random.h"
+#include "platform/signals.h"
 #include "platform/sqlite_replica.h"
 #include "platform/tcp_datagram_transport.h"
 #include "platform/tcp_reliable_transport.h"
@@ -194,13 +195,15 @@ class Daemon {
 
   void HandleSignals() {
     int signal_number = 0;
-    while ((signal_number = WaitForSignal()) == SIGHUP) LoadNewNodes();
+    while ((signal_number = platform::WaitForSignal({SIGHUP, SIGINT, SIGTERM})) == SIGHUP) {
+      LoadNewNodes();
+    }
     log_.GetLogger().info("stopping: signal=SIG{}", sigabbrev_np(signal_number));
     if (signal_number == SIGTERM) {
       // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
       kill(getpid(), SIGTERM);
       record_.events.Post([this] { node_.PrepareToStop([this] { record_.events.Stop(); }); });
-      WaitForInterrupt(kStopTimeout);
+      platform::WaitForSignal({SIGINT}, kStopTimeout);
       log_.GetLogger().warn("the handover is incomplete, so the remaining sessions are lost");
     }
     ExitNormally();

@@ -11,7 +11,7 @@
 #include <unistd.h>
 
 #include "platform/allocator.h"
-#include "platform/clock.h"
+#include "platform/signals.h"
 
 namespace godwit::daemon {
 namespace {
@@ -24,15 +24,6 @@ constexpr std::size_t kFixedDescriptorCount = 128;
 // Two connections, their replacements, and the node's files in the cluster directory.
 constexpr std::size_t kDescriptorCountPerNode = 6;
 constexpr std::size_t kDescriptorCountPerJob = 3;
-
-sigset_t GetHandledSignals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGHUP);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  return signals;
-}
 
 // Once a process has several threads, each doubling of its descriptor table waits for an RCU grace
 // period, which blocks every open and accept for many milliseconds.
@@ -67,8 +58,7 @@ std::size_t RaiseDescriptorLimit() {
 }
 
 void ConfigureProcess() {
-  const sigset_t handled_signals = GetHandledSignals();
-  sigprocmask(SIG_BLOCK, &handled_signals, nullptr);
+  platform::BlockSignals({SIGHUP, SIGINT, SIGTERM});
   // The failed write reports these conditions.
   signal(SIGPIPE, SIG_IGN);
   signal(SIGXFSZ, SIG_IGN);
@@ -77,21 +67,6 @@ void ConfigureProcess() {
   platform::ConfigureAllocator();
   // The record loop changes threads. With an arena per thread, it could not reuse its free memory.
   mallopt(M_ARENA_MAX, 1);
-}
-
-int WaitForSignal() {
-  const sigset_t signals = GetHandledSignals();
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
-  return signal_number;
-}
-
-void WaitForInterrupt(Duration timeout) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  const timespec relative_timeout = platform::ToTimespec(timeout);
-  TEMP_FAILURE_RETRY(sigtimedwait(&signals, nullptr, &relative_timeout));
 }
 
 }  // namespace godwit::daemon

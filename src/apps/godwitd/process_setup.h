@@ -25,13 +25,8 @@ Result<DescriptorBudget, std::string> ComputeDescriptorBudget(std::size_t descri
 // Raises RLIMIT_NOFILE to its hard limit, and returns it.
 std::size_t RaiseDescriptorLimit();
 
-// Sets the signal handling, umask and allocator options. Requires: the process has one thread.
+// Blocks SIGHUP, SIGINT and SIGTERM, and sets the umask and the allocator options.
+// Requires: the process has one thread.
 void ConfigureProcess();
-
-// Blocks until SIGHUP, SIGINT or SIGTERM arrives, and returns it. Requires: ConfigureProcess ran.
-int WaitForSignal();
-
-// Blocks until SIGINT arrives or `timeout` has passed. Other signals stay pending.
-void WaitForInterrupt(Duration timeout);
 
 }  // namespace godwit::daemon

@@ -16,6 +16,9 @@ struct ClusterLayout {
   Path GetNodeDirectory(NodeId id) const { return root / "nodes" / std::to_string(ToInteger(id)); }
   Path GetNodeConfiguration(NodeId id) const { return GetNodeDirectory(id) / "godwitd.toml"; }
   Path GetNodeLog(NodeId id) const { return GetNodeDirectory(id) / "godwitd.log"; }
+  Path GetSupervisorLock(NodeId id) const { return GetNodeDirectory(id) / "supervisor.lock"; }
+  // While this file exists, `start-node` behaves as the latest `start --no-restart` did.
+  Path GetNoRestartMarker() const { return root / "no-restart"; }
 
   // Returns the nodes that have a configuration file.
   std::vector<NodeId> ListNodes() const {

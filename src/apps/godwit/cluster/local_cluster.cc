@@ -1,19 +1,17 @@
 #include "apps/godwit/cluster/local_cluster.h"
 
-#include <algorithm>
-#include <thread>
+#include <map>
 
-#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "apps/godwit/cluster/generator.h"
+#include "apps/godwit/cluster/node_processes.h"
 #include "apps/godwit/cluster/setting_overrides.h"
 #include "apps/godwit/cluster/supervisor.h"
-#include "apps/godwit/cluster_status.h"
 #include "apps/godwit/local_file.h"
 #include "client/run_task.h"
 #include "platform/child_process.h"
-#include "platform/clock.h"
 #include "platform/core_count.h"
 #include "platform/random.h"
 
@@ -22,25 +20,13 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr Duration kStartTimeout = 60s;  // Without any further node becoming ready.
-constexpr Duration kQueryTimeout = 2s;
-constexpr Duration kPollInterval = 20ms;
-
-Path GetDaemonPath() {
-  return std::filesystem::read_symlink("/proc/self/exe").replace_filename("godwitd");
-}
-
-Path GetLockPath(const ClusterLayout& layout, NodeId id) {
-  return layout.GetNodeDirectory(id) / "supervisor.lock";
-}
-
-// While this file exists, `start-node` behaves as the latest `start --no-restart` did.
-Path GetNoRestartPath(const ClusterLayout& layout) { return layout.root / "no-restart"; }
+constexpr Duration kDaemonCommandTimeout = 60s;
 
 CommandResult RunDaemonCommand(const Path& configuration, const std::string& option) {
   platform::EventLoop loop;
   const platform::ChildCommand command{
-      .arguments = {GetDaemonPath(), "--config", configuration, option}, .timeout = kStartTimeout};
+      .arguments = {GetDaemonPath(), "--config", configuration, option},
+      .timeout = kDaemonCommandTimeout};
   const auto result = client::RunTask(loop, platform::ProcessLauncher(loop).RunCommand(command));
   if (!result) return FailUsage(result.error());
   return {};
@@ -133,110 +119,6 @@ CommandResult UpdateConfigurations(const ClusterLayout& layout,
   });
 }
 
-CommandResult StopNodes(const ClusterLayout& layout, const std::vector<NodeId>& ids) {
-  std::vector<Path> lock_paths(ids.size());
-  std::ranges::transform(ids, lock_paths.begin(),
-                         [&](NodeId id) { return GetLockPath(layout, id); });
-  return StopSupervisors(lock_paths);
-}
-
-// Returns the last complete lines, each preceded by a newline.
-std::string ReadLogTail(const Path& path) {
-  constexpr off_t kTailSize = 1000;
-  const platform::UniqueDescriptor log(open(path.c_str(), O_RDONLY));
-  const bool is_truncated = lseek(*log, -kTailSize, SEEK_END) > 0;
-  std::string tail;
-  if (!ReadBytes(*log, kTailSize, tail, path)) return {};
-  if (tail.ends_with('\n')) tail.pop_back();
-  return "\n" + tail.substr(is_truncated ? tail.find('\n') + 1 : 0);
-}
-
-// Starts a set of nodes, and waits until each reports all of them started.
-class NodeStarter {
- public:
-  NodeStarter(const ClusterLayout& layout, std::vector<NodeId> ids)
-      : layout_(layout), ids_(std::move(ids)) {}
-
-  CommandResult StartNodes() {
-    const auto configuration = client::ReadConfiguration(layout_.GetClientConfiguration());
-    if (!configuration) return FailUsage(configuration.error());
-    CommandResult result;
-    for (const NodeId id : ids_) {
-      if (result) result = WaitUntilReady(*configuration, id);
-    }
-    if (!result) std::ignore = StopNodes(layout_, started_ids_);
-    return result;
-  }
-
- private:
-  CommandResult WaitUntilReady(const client::Configuration& configuration, NodeId id) {
-    const Time deadline = platform::ReadBootClock() + kStartTimeout;
-    while (true) {
-      // Repeated, because the supervisor of a node that was just killed may still be exiting.
-      if (auto started = StartMissingSupervisors(); !started) return started;
-      const auto status = QueryClusterStatus(configuration, id, kQueryTimeout);
-      if (status && AreAllStarted(*status) && DoOtherNodesAgree(configuration, *status)) return {};
-      if (!status && IsNodeExcluded(configuration, id)) return {};
-      if (platform::ReadBootClock() > deadline) {
-        return FailWithLog(
-            id, fmt::format("is not ready after {} s ({})", kStartTimeout / 1s,
-                            status ? "a node is not active" : DescribeError(status.error())));
-      }
-      std::this_thread::sleep_for(kPollInterval);
-    }
-  }
-
-  CommandResult StartMissingSupervisors() {
-    for (const NodeId id : ids_) {
-      const auto supervisor = FindSupervisor(GetLockPath(layout_, id));
-      if (!supervisor) return Fail(supervisor.error());
-      if (supervisor->IsOpen()) continue;
-      if (std::ranges::count(started_ids_, id) > 0) return FailWithLog(id, "exited");
-      auto started = StartSupervisor(
-          {.command = {GetDaemonPath(), "--config", layout_.GetNodeConfiguration(id)},
-           .lock_path = GetLockPath(layout_, id),
-           .log_path = layout_.GetNodeLog(id),
-           .should_restart = !exists(GetNoRestartPath(layout_))});
-      if (!started) return started;
-      started_ids_.push_back(id);
-    }
-    return {};
-  }
-
-  bool AreAllStarted(const proto::ClusterStatusResponse& status) const {
-    return std::ranges::all_of(ids_, [&](NodeId id) {
-      const std::string state = GetNodeState(status, ToInteger(id));
-      return state == "active" || state == "drained" || state == "unhealthy" || IsExcluded(state);
-    });
-  }
-
-  static bool IsNodeExcluded(const client::Configuration& configuration, NodeId id) {
-    const auto status = QueryClusterStatus(configuration, std::nullopt, kQueryTimeout);
-    return status && IsExcluded(GetNodeState(*status, ToInteger(id)));
-  }
-
-  // They learn of a new member from its next heartbeat. One that does not answer is ignored.
-  bool DoOtherNodesAgree(const client::Configuration& configuration,
-                         const proto::ClusterStatusResponse& status) const {
-    return std::ranges::all_of(status.nodes(), [&](const auto& node) {
-      const auto id = static_cast<NodeId>(node.id());
-      if (node.state() != "active" || std::ranges::binary_search(ids_, id)) return true;
-      const auto other_status = QueryClusterStatus(configuration, id, kQueryTimeout);
-      return !other_status || AreAllStarted(*other_status);
-    });
-  }
-
-  CommandResult FailWithLog(NodeId id, std::string_view problem) const {
-    const Path log = layout_.GetNodeLog(id);
-    return FailLocally(
-        fmt::format("node {} {}; {:?} ends with:{}", id, problem, log.string(), ReadLogTail(log)));
-  }
-
-  const ClusterLayout& layout_;
-  std::vector<NodeId> ids_;  // Sorted.
-  std::vector<NodeId> started_ids_;
-};
-
 CommandResult FailMissingCluster(const ClusterLayout& layout) {
   return Fail(Error{Status::kObjectNameNotFound,
                     fmt::format("--dir {:?} contains no cluster", layout.root.string())});
@@ -259,11 +141,11 @@ CommandResult StartLocalCluster(const ClusterLayout& layout, const LocalClusterO
     return updated;
   }
   if (!options.is_restart_disabled) {
-    remove(GetNoRestartPath(layout));
-  } else if (auto written = WritePrivateFile(GetNoRestartPath(layout), ""); !written) {
+    remove(layout.GetNoRestartMarker());
+  } else if (auto written = WritePrivateFile(layout.GetNoRestartMarker(), ""); !written) {
     return written;
   }
-  return NodeStarter(layout, ids).StartNodes();
+  return StartNodes(layout, ids);
 }
 
 CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id) {
@@ -272,7 +154,7 @@ CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id)
   if (node_id >= node_count) {
     return FailUsage(fmt::format("ID {} is invalid; expected 0 to {}", node_id, node_count - 1));
   }
-  return NodeStarter(layout, {static_cast<NodeId>(node_id)}).StartNodes();
+  return StartNodes(layout, {static_cast<NodeId>(node_id)});
 }
 
 Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& host,
@@ -297,7 +179,7 @@ Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& ho
           .and_then([&] { return WriteConfigurations(layout, *configurations, overrides); })
           .and_then([&] { return AddNodeToClientConfiguration(layout, id, *node); });
   for (const NodeId other_id : layout.ListNodes()) {
-    if (result) result = ReloadNode(GetLockPath(layout, other_id));
+    if (result) result = ReloadNode(layout.GetSupervisorLock(other_id));
   }
   return result.map([id] { return id; });
 }

@@ -13,11 +13,13 @@
 
 #include "apps/godwit/process.h"
 #include "platform/clock.h"
+#include "platform/signals.h"
 
 namespace godwit::cli {
 namespace {
 
 using platform::UniqueDescriptor;
+using platform::WaitForSignal;
 
 constexpr Duration kStopTimeout = 2s;       // From SIGINT to SIGKILL.
 constexpr Duration kMinStartInterval = 1s;  // Limits the load of a node that fails at once.
@@ -25,13 +27,6 @@ constexpr Duration kMinStartInterval = 1s;  // Limits the load of a node that fa
 // cause can also pass, as when the storage is mounted, so the interval doubles up to this.
 constexpr Duration kMaxStartInterval = 32s;
 constexpr int kInvalidConfigurationExitCode = 2;
-
-// Returns the signal, or -1 after `timeout`.
-int WaitForSignal(std::initializer_list<int> signals, Duration timeout) {
-  const sigset_t set = MakeSignalSet(signals);
-  const timespec relative_timeout = platform::ToTimespec(std::max<Duration>(timeout, 0s));
-  return sigtimedwait(&set, nullptr, &relative_timeout);
-}
 
 void StopNode(pid_t node) {
   kill(node, SIGINT);  // SIGTERM would hand sessions to nodes that are stopping too.
@@ -94,8 +89,7 @@ bool DetachProcess(int lock_file, int log_file) {
 }
 
 [[noreturn]] void RunSupervisor(const SupervisorOptions& options, int lock_file, int log_file) {
-  const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGTERM});
-  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  platform::BlockSignals({SIGCHLD, SIGHUP, SIGTERM});
   const struct sigaction report_exit_only = {.sa_flags = SA_NOCLDSTOP};
   sigaction(SIGCHLD, &report_exit_only, nullptr);
   if (!DetachProcess(lock_file, log_file)) _exit(EXIT_FAILURE);

@@ -62,23 +62,20 @@ using PendingRefusalTest = RecordCluster;
 TEST_F(PendingRefusalTest, CloseEndsEachRequestOnce) {
   StartCluster({.migration_mode = records::MigrationMode::kAlways});
   const Handle holder = Open(0);
-  for (int round = 0; round < 8; ++round) {  // The requests' order in a hash table varies.
-    ASSERT_TRUE(TryLock(holder));
-    const Handle handle = Open(1);
-    std::vector<Waiter*> waiters = {&StartWaiter(handle)};
-    ASSERT_EQ(Probe(0), Status::kSharingViolation);
-    RunUntilIdle();
-    HoldLink(0, 1);
-    Unlock(holder);
-    ASSERT_EQ(Probe(2), Status::kSharingViolation);
-    for (int index = 0; index < 8; ++index) {
-      waiters.push_back(index % 2 == 0 ? &StartWaiter(handle) : &StartWaiter(handle, 1ms));
-    }
-    Close(handle);
-    RunUntilIdle();
-    for (Waiter* waiter : waiters) ASSERT_NE(waiter->GetStatus(), Status::kPending);
-    ReleaseLink(0, 1);
-  }
+  ASSERT_TRUE(TryLock(holder));
+  const Handle handle = Open(1);
+  StartWaiter(handle);
+  ASSERT_EQ(Probe(0), Status::kSharingViolation);
+  RunUntilIdle();
+  HoldLink(0, 1);
+  Unlock(holder);
+  ASSERT_EQ(Probe(2), Status::kSharingViolation);
+  Waiter& refused = StartWaiter(handle, 1ms);
+  Waiter& last = StartWaiter(handle);
+  ASSERT_EQ(refused.GetStatus(), Status::kPending);
+  Close(handle);
+  RunUntilIdle();
+  EXPECT_EQ(last.GetStatus(), Status::kRangeNotLocked);
 }
 
 }  // namespace

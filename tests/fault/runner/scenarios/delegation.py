@@ -11,7 +11,7 @@ from ..scenario import register_scenario
 from .clients import kill_clients
 from .handover import drain_nodes
 from .network import exclude_nodes, partition_network
-from .recovery import fail_at_event, wait_for_event
+from .recovery import RECOVERY_EVENTS, fail_at_event, wait_for_event
 from .scale import inject_overlapping_faults
 
 REPETITIVE_LOAD = LoadSize(
@@ -80,6 +80,23 @@ def pause_each_role_briefly(experiment):
             time.sleep(1)
             node.send_signal(signal.SIGCONT)
         experiment.wait_until_settled()
+
+
+@register_delegation_scenario("delegation-slow-recoveries", node_count=5)
+def delay_recoveries(experiment):
+    """A member delays each step of a recovery by 50 ms, while clients unlock and queue."""
+    for event in RECOVERY_EVENTS * 3:
+        wait_for_all_events(experiment)
+        victim = experiment.choose_node()
+        member = experiment.choose_node(victim)
+        with experiment.fail_nodes(event, [victim]):
+            member.control.signal_at_event(signal.SIGSTOP, event)
+            victim.kill_process()
+            wait_for_event(member)
+            time.sleep(0.05)
+            member.send_signal(signal.SIGCONT)
+        experiment.cluster.wait_until_all_active()
+    wait_for_all_events(experiment)
 
 
 @register_delegation_scenario("delegation-partition", needs_root=True, fencing="storage")

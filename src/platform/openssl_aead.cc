@@ -15,13 +15,13 @@ class OpenSslAead final : public Aead {
                  "cannot set an AEAD key: {}", TakeOpenSslError());
   }
 
-  void Encrypt(const Nonce& nonce, std::string_view associated_data, std::span<char> text,
-               char* tag) override {
+  void Encrypt(const Nonce& nonce, std::string_view associated_data, std::string_view plaintext,
+               char* ciphertext, char* tag) override {
     GODWIT_CHECK(
         EVP_EncryptInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), nullptr) == 1 &&
-            TransformMessage(associated_data, {text.data(), text.size()}, text.data()) &&
+            TransformMessage(associated_data, plaintext, ciphertext) &&
             EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, tag) == 1,
-        "cannot encrypt {} bytes: {}", text.size(), TakeOpenSslError());
+        "cannot encrypt {} bytes: {}", plaintext.size(), TakeOpenSslError());
   }
 
   bool Decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view ciphertext,

@@ -45,7 +45,8 @@ void TlsCipher::EncryptRecord(std::string_view content, std::uint8_t content_typ
   const std::span<char> text = record.subspan(kHeaderSize, content.size() + 1);
   content.copy(text.data(), content.size());
   text.back() = static_cast<char>(content_type);
-  aead_->Encrypt(TakeNonce(), {record.data(), kHeaderSize}, text, record.last(kTagSize).data());
+  aead_->Encrypt(TakeNonce(), {record.data(), kHeaderSize}, {text.data(), text.size()}, text.data(),
+                 record.last(kTagSize).data());
 }
 
 bool TlsCipher::DecryptRecord(std::string_view record, char* plaintext) {
@@ -65,8 +66,7 @@ void TlsCipher::DeriveKey() {
   std::array<unsigned char, EVP_MAX_KEY_LENGTH> key{};
   ExpandSecret(suite_, secret_, "key", std::span(key).first(EVP_CIPHER_get_key_length(&cipher)));
   ExpandSecret(suite_, secret_, "iv", initialization_vector_);
-  aead_ = CreateVectorizedAead(cipher, key.data());
-  if (aead_ == nullptr) aead_ = CreateOpenSslAead(cipher, key.data());
+  aead_ = CreateAead(cipher, key.data());
   OPENSSL_cleanse(key.data(), key.size());
   record_count_ = 0;
 }

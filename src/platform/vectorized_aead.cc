@@ -31,13 +31,12 @@ class Aes128Gcm final : public Aead {
   }
   ~Aes128Gcm() override { OPENSSL_cleanse(&key_, sizeof(key_)); }
 
-  void Encrypt(const Nonce& nonce, std::string_view associated_data, std::span<char> text,
-               char* tag) override {
+  void Encrypt(const Nonce& nonce, std::string_view associated_data, std::string_view plaintext,
+               char* ciphertext, char* tag) override {
     gcm_context_data context;
-    unsigned char* const bytes = ToUnsigned(text.data());
-    IMB_AES128_GCM_ENC(&functions_, &key_, &context, bytes, bytes, text.size(), nonce.data(),
-                       ToUnsigned(associated_data), associated_data.size(), ToUnsigned(tag),
-                       kTagSize);
+    IMB_AES128_GCM_ENC(&functions_, &key_, &context, ToUnsigned(ciphertext), ToUnsigned(plaintext),
+                       plaintext.size(), nonce.data(), ToUnsigned(associated_data),
+                       associated_data.size(), ToUnsigned(tag), kTagSize);
   }
 
   bool Decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view ciphertext,

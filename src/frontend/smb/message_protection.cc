@@ -27,17 +27,17 @@ void CheckSuccess(int result) {
   GODWIT_CHECK(result == 1, "OpenSSL failed: {}", platform::TakeOpenSslError());
 }
 
-// Encrypts or decrypts `input`. The caller finishes the operation.
-void RunCipher(EVP_CIPHER_CTX* state, const TransformHeader& header, std::string_view input,
-               char* output) {
-  // The associated data begins with the nonce.
-  const std::string_view associated = GetBytes(header).substr(offsetof(TransformHeader, nonce));
-  const unsigned char* const nonce = ToUnsigned(associated);
-  int size = 0;
-  CheckSuccess(EVP_CipherInit_ex2(state, nullptr, nullptr, nonce, /*enc=*/-1, nullptr));
-  CheckSuccess(EVP_CipherUpdate(state, nullptr, &size, nonce, static_cast<int>(associated.size())));
-  CheckSuccess(EVP_CipherUpdate(state, ToUnsigned(output), &size, ToUnsigned(input),
-                                static_cast<int>(input.size())));
+std::unique_ptr<platform::Aead> CreateAesGcm(std::string_view key) {
+  return platform::CreateAead(key.size() == 16 ? *EVP_aes_128_gcm() : *EVP_aes_256_gcm(),
+                              ToUnsigned(key));
+}
+
+std::string_view GetAssociatedData(const TransformHeader& header) {
+  return GetBytes(header).substr(offsetof(TransformHeader, nonce));
+}
+
+platform::Aead::Nonce GetNonce(const TransformHeader& header) {
+  return ReadStructure<platform::Aead::Nonce>(GetBytes(header.nonce)).value();
 }
 
 }  // namespace
@@ -77,33 +77,26 @@ Signature MessageSigner::ComputeSignature(std::string_view message) {
 
 MessageCipher::MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
                              std::string_view decryption_key)
-    : session_id_(session_id) {
-  const EVP_CIPHER* cipher = encryption_key.size() == 16 ? EVP_aes_128_gcm() : EVP_aes_256_gcm();
-  CheckSuccess(EVP_EncryptInit(encryption_.get(), cipher, ToUnsigned(encryption_key), nullptr));
-  CheckSuccess(EVP_DecryptInit(decryption_.get(), cipher, ToUnsigned(decryption_key), nullptr));
-}
+    : session_id_(session_id),
+      encryption_(CreateAesGcm(encryption_key)),
+      decryption_(CreateAesGcm(decryption_key)) {}
 
 void MessageCipher::EncryptFrame(std::string_view plaintext, char* frame) {
   TransformHeader header{.nonce = {++last_nonce_, 0},
                          .message_size = ToLe32(plaintext.size()),
                          .session_id = session_id_};
-  RunCipher(encryption_.get(), header, plaintext, frame + sizeof(header));
-  int size = 0;
-  CheckSuccess(EVP_EncryptFinal_ex(encryption_.get(), nullptr, &size));
-  CheckSuccess(EVP_CIPHER_CTX_ctrl(encryption_.get(), EVP_CTRL_AEAD_GET_TAG, sizeof(Signature),
-                                   header.signature.data()));
+  encryption_->Encrypt(GetNonce(header), GetAssociatedData(header), plaintext,
+                       frame + sizeof(header), header.signature.data());
   std::memcpy(frame, &header, sizeof(header));
 }
 
 bool MessageCipher::DecryptFrame(std::string_view frame, Buffer& plaintext) {
-  auto header = ReadStructure<TransformHeader>(frame);
+  const auto header = ReadStructure<TransformHeader>(frame);
   if (!header || header->message_size != frame.size() - sizeof(*header)) return false;
   plaintext.resize(header->message_size);
-  RunCipher(decryption_.get(), *header, frame.substr(sizeof(*header)), plaintext.data());
-  CheckSuccess(EVP_CIPHER_CTX_ctrl(decryption_.get(), EVP_CTRL_AEAD_SET_TAG, sizeof(Signature),
-                                   header->signature.data()));
-  int size = 0;
-  return EVP_DecryptFinal_ex(decryption_.get(), nullptr, &size) == 1;
+  return decryption_->Decrypt(GetNonce(*header), GetAssociatedData(*header),
+                              frame.substr(sizeof(*header)), header->signature.data(),
+                              plaintext.data());
 }
 
 }  // namespace godwit::frontend::smb

@@ -9,6 +9,7 @@
 #include <openssl/evp.h>
 
 #include "frontend/smb/messages.h"
+#include "platform/aead.h"
 #include "platform/openssl.h"
 
 namespace godwit::frontend::smb {
@@ -43,12 +44,10 @@ class MessageCipher {
   bool DecryptFrame(std::string_view frame, Buffer& plaintext);
 
  private:
-  using State = platform::OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
-
   std::uint64_t session_id_;
   std::uint64_t last_nonce_ = 0;
-  State encryption_{EVP_CIPHER_CTX_new()};
-  State decryption_{EVP_CIPHER_CTX_new()};
+  std::unique_ptr<platform::Aead> encryption_;
+  std::unique_ptr<platform::Aead> decryption_;
 };
 
 }  // namespace godwit::frontend::smb

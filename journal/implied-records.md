@@ -25,8 +25,4 @@ it was the first instruction to touch each claim, and took the cache miss. Hence
 After a recovery, resident memory was 586 bytes per file. We attribute that to the selection's
 temporary tables, which the allocator keeps for reuse.
 
-## Not built
-
-Rebuilding only the records that a dead node touched. It would make a recovery's cost independent of
-the other records, but releases and migrations in flight would then have to survive the change of
-generation, which the model does not cover.
+[Retained keys](retained-keys.md) later removed most of that work and that memory.

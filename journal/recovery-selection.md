@@ -32,12 +32,6 @@ With 44,000 records the difference is small: 51 to 74 ms in the baseline, and 27
 
 Distributed is the default, because it was better in every measure.
 
-## Open questions
-
-- Whether the 279 ms is noise or a regression after `4771559`. It is a single run on another virtual
-  machine, from which the hypervisor withheld 24 s of processor time in 65 s.
-- Some rejoins are followed by a further recovery that adds and removes no node. It costs a whole
-  freeze: 456 ms with 10 million records. Its cause was not traced.
-- Overtaken waiters become more frequent with the length of the freeze: 8 of 141 with 10 million
-  records. They are probably the requests that arrive in a recovery's last step, whose order is not
-  promised, but that was not verified.
+The 279 ms is a single run on another virtual machine, from which the hypervisor withheld 24 s of
+processor time in 65 s. Later entries explain the [overtaken waiters](late-waiters.md) and the
+[further recovery after a rejoin](failover-latency.md), and [shorten the freeze](retained-keys.md).

@@ -31,6 +31,16 @@ million states, and has a script in `waiter_order_test.cc`.
 - Arrival tickets follow the last generation in which *any* member thawed. The design had the origin's
   own, which was right only because a node that had missed a thaw refused all waiters.
 
+## A wrong assumption
+
+The second rule assumes that only a thawed node sends record messages, and so did the model. An
+overloaded `failover` run then had six overtaken waiters, which one recovery had lost and the next had
+restored, and opens that stalled for 2 s, until the rejoin. Reading the code gave one cause for both.
+A freeze can come between an open's refusal and the resumption of its task, which then asked the
+blocker's origin to confirm it. A dead origin never answered; that defect was older, and the immediate
+rejoin had hidden it. A live one took the query for a thaw, and left a step early. Such an open is
+now repeated, and a frozen node that sends a record message aborts. The simulator had found neither.
+
 ## What remains
 
 The model's first property, that a request keeps its position once it has reached the data master, was

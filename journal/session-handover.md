@@ -59,5 +59,15 @@ and 120,000 handles, on one 32-core host. Neither run had an error, a lost sessi
 | 30,000, with other load on the host | 29,982 | 0.73 s |
 | 150,000 | 129,506 | 15 s |
 
-Each restart costs several recoveries, of 90 to 310 ms. At the full rate the host has no capacity to
-catch up before the next restart, so the backlog grows.
+We blamed the recoveries, several per restart, of 90 to 310 ms. But between them the median was 2 ms
+while the p99 stayed at 4 s: all 1,250 sessions went to the node that took their address, and twice its
+load saturated its record loop. Sessions beyond 64 are now spread over all nodes.
+
+| Single runs at 150,000 requests/s | Restarts | Open p99 | Recoveries per restart |
+|---|--:|--:|--:|
+| One destination, with other load on the host | 4 | 3.2 s | 5 |
+| Spread | 4 | 0.47 s | 10 |
+| The destination also answers all sources together, on another host | 24 | 0.41 s | 6.5 |
+
+The last run answered 149,984 requests/s. Most of the remaining tail follows the return of 1,250
+sessions at once, whose TLS handshakes all go to one node.

@@ -1,0 +1,59 @@
+# What the survivors notice of a failure
+
+## Problem
+
+After a crash with 2 million records under `office-peak`, a surviving client stalled for up to 858 ms,
+and the survivors' p99 was 340 to 700 ms until the victim's 1,250 clients had reconnected.
+
+We guessed that logons competed with the backlog in the nodes. A profile by 20 ms intervals showed
+instead that the generator's eight processes were saturated for 680 ms, by about 1.5 ms of work per
+reconnection, while five cores were idle. The logs showed the rejoin's freeze 5 to 140 ms after the
+first thaw, and a third one 12 ms after that: some clients reconnect at the victim's public address, and
+their sessions then return to it.
+
+## Changes
+
+Each row lacks one change, in three alternating runs of `recovery --duration 3` without its final
+verification, on 24 nodes and one 32-core virtual machine. Times are in ms. The hypervisor withheld 18
+to 25 s of processor time from the batches of runs marked \*, and at most 4 s from the others.
+
+| Variant | Frozen | Longest stall | Survivors' p99 | Last reconnection |
+|---|---|---|---|---|
+| All changes | 118\*, 75, 72 | 426\*, 245, 284 | 303\*, 127, 159 | 1,286\*, 543, 644 |
+| No [retained keys](retained-keys.md) | 258\*, 195\*, 128 | 510\*, 397\*, 312 | 405\*, 298\*, 203 | 968\*, 1,217\*, 640 |
+| No delay of the rejoin | 98\*, 73\*, 80 | 1,472\*, 264\*, 198 | 1,663\*, 198\*, 123 | 1,553\*, 926\*, 723 |
+| No separate processes for the victim's clients | 88\*, 84, 77 | 395\*, 336, 281 | 346\*, 311, 263 | 772\*, 693, 593 |
+| No deferral of handshakes | 89\*, 79, 67 | 234\*, 187, 174 | 153\*, 117, 98 | 1,016\*, 463, 605 |
+
+- **Deferring TLS handshakes until the thaw** was meant to shorten the freeze. It did not, and it moved
+  their cost into the backlog, so it was removed.
+- **Delaying the rejoin** gains nothing while the host has spare capacity. Without any, the undelayed
+  rejoin froze the cluster for 374 ms, on top of the backlog. The delay is proportional to the
+  recovery's duration, so small clusters hardly wait. The failback is delayed in the same way; its gain
+  was not measured separately.
+- **Separate processes** change the benchmark, not the product. Four of them limited the reconnections,
+  so there are now eight.
+- **A client waits 1 s before its second attempt at a refused address.** In the profile, the restarted
+  victim was doing about 350 useless handshakes. With 120,000 handles the last reconnection took
+  786, 894 and 397 ms, and without the change 663, 904 and 598. Only the third pair was undisturbed, so the
+  evidence is weak.
+- **The master announces a view to the members.** On 24 machines with MooseFS they had read it up to
+  360 ms apart. The freeze fell from 321 to 124 ms, in single runs that include the retained keys'
+  gain. At first every view was announced, and a test failed: a destination that had lost the storage
+  imported sessions, and was evicted with them. Members therefore still read a handover's view.
+
+## Before and after
+
+Three alternating runs of `recovery --duration 5`, with no violation. The hypervisor withheld 2.5 to 5
+cores on average in the first two rounds, in which the p99 was 41 to 430 ms even before the fault.
+
+| | Frozen | First grant | Longest stall | Survivors' p99 | Last reconnection | Overtaken waiters |
+|---|---|---|---|---|---|---|
+| `b0f90e0` | 284, 339, 141 | 417, 609, 259 | 678, 1,289, 528 | 550, 1,786, 524 | 865, 1,529, 989 | 1, 1, 2 |
+| `1218907` | 191, 151, 112 | 373, 214, 240 | 1,853, 406, 256 | 454, 292, 153 | 638, 555, 531 | 1, 2, 0 |
+
+The second row also has the gains of delegations and of the runtime. Its 1,853 ms matches a
+[defect](late-waiters.md#a-wrong-assumption) that has been fixed since. Where traced, its overtaken waiters had
+no interim answer yet when the next was sent. With 10 million records, one run was frozen for 289 ms, instead of 982.
+
+The survivors' p99 cannot fall below the freeze, during which about half of their requests wait.

@@ -41,6 +41,28 @@ matches the model's fixed point, and no imported waiter is without an obstacle.
 - A clone detector reported 89 pairs, 87 of them by shape only. The benchmark's checker and the
   fault tests' are separate on purpose.
 
+## Second review: the deterministic core
+
+A reading of what changed after `b0f90e0`: delegations, hand-offs, retained keys, late waiters, view
+announcements, restores and the file fixes. Each test in `refusal_test.cc` failed before its fix.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A lock was granted while another node held it | A freeze came between an open's refusal and the resumption of its task, which then sent its blocker query in the new generation. The recipient took that held message as proof of a thaw, skipped one recovery step for each late waiter, and thawed without a member's claims | The open is repeated if the generation has changed. The sender checks that it is not frozen, and the recipient that it is in the last step |
+| An open waited until the next recovery | The same query, addressed to a dead node | The same |
+| A closed handle was granted a lock, through a dangling reference | Ending a granted waiter confirmed a refusal, which erased the next request of the close's iteration. That one was ended twice, and a third never | The close collects its requests first |
+
+The early thaw was right for the protocol as modelled, but relied on a rule that another module
+neither stated nor checked. The fault tests found a second violation at the same time, a hand-off
+from a frozen node, which this reading had missed. With the check, the simulator finds that one at
+seed 83; without it, thousands of seeds had passed.
+
+One suspicion was wrong. A release that overtakes the returns of two covering delegations recalls
+only one, but a deferred operation looks for conflicts again, so it also waits for the other.
+
+`RangeRequests` had gained the tickets and late waiters of a recovery, which moved to
+`waiter_recovery.cc`. Two copies of the probe were merged. The clone detector found no new pair.
+
 ## Remaining risks
 
 - A hook's process still flushes each inherited file in its `execve`. On stalled storage it does not
@@ -51,3 +73,5 @@ matches the model's fixed point, and no imported waiter is without an obstacle.
   on one file can delay its data master's loop.
 - Changing the file system UID keeps `CAP_SYS_RESOURCE`. A daemon that has it is not bound by the
   disk quotas of a local file system.
+- While its data master is silent, a delegate keeps granting a delegated lock, ahead of waiters whose
+  requests have not been queued yet.

@@ -106,7 +106,7 @@ class RangeTable {
   RangeSet granted_;
   Queue waiters_;
   absl::btree_map<EntryId, Queue::iterator> waiters_by_id_;
-  // These spare most removals a pass over the queue, so that removing n waiters is not quadratic.
+  // With these, most removals need no pass over the queue, so removing n waiters is not quadratic.
   absl::btree_set<EntryId> blockers_;  // Includes one for each blocked waiter.
   bool has_delayed_waiter_ = false;
 };

@@ -146,7 +146,7 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
   for (const NodeId id : heard_ids) {
     if (round_.report_wait->ids.insert(id).second) round_.report_wait->start = now;
   }
-  // The longer delay stays, because the accused may have been paused while it seemed alive.
+  // The longer delay stays, because the suspect may have been paused while it seemed alive.
   if (context_.running_clock.HasResumedRecently()) round_.report_wait->delay = kSuspicionTimeout;
   return now - round_.report_wait->start >= round_.report_wait->delay;
 }

@@ -22,4 +22,5 @@ godwit_add_library(records
     record_store.cc
     refusal_verifier.cc
     router.cc
+    waiter_recovery.cc
   DEPENDS godwit::effects godwit::handover_proto godwit::locking godwit::records_proto PkgConfig::xxhash)

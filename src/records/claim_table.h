@@ -68,7 +68,6 @@ class ClaimTable {
   void RemoveHandle(HandleClaim& handle);
 
   FileClaims* Find(const RecordKey& key) const;
-  std::size_t GetFileCount() const { return files_.size(); }
 
   template <typename Visitor>
   void VisitFiles(const Visitor& visitor) const {

@@ -7,7 +7,7 @@ namespace {
 
 using locking::EntryId;
 
-// Returns share messages if checks are this far apart, and are too few to delay requests.
+// Long enough to batch the returns of idle delegations, and short enough to keep a batch small.
 constexpr Duration kMinIdleCheckInterval = 100ms;
 
 }  // namespace

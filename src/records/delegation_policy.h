@@ -8,9 +8,9 @@
 
 namespace godwit::records {
 
-// Decides which delegations are worth their risk of a recall. The choice affects only speed.
+// Selects the delegations that are unlikely to be recalled. The choice affects only speed.
 //
-// A record earns one credit per operation that it executes for another node, and delegates at
+// A record gets one credit per operation that it executes for another node, and delegates at
 // Options::delegation_threshold. Each recall costs Options::recall_penalty, which bounds the
 // recalls of any access pattern to a small fraction of its round trips.
 class DelegationPolicy {

@@ -11,7 +11,8 @@ namespace godwit::records {
 // them.
 enum class MigrationMode : std::uint8_t {
   // Sends the record, as CTDB does. It hands a single contended lock over in fewer hops, but a file
-  // that many nodes use at once bounces. Off for that reason; turn it on to compare.
+  // that many nodes use at once migrates for each request. Off for that reason; turn it on to
+  // compare.
   kAlways,
   // The same, but a node keeps a contended record for `pindown_time`, as with CTDB's sticky
   // records.

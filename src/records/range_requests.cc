@@ -1,18 +1,11 @@
 #include "records/range_requests.h"
 
-#include <algorithm>
-#include <limits>
-
 #include <absl/cleanup/cleanup.h>
 
 namespace godwit::records {
 namespace {
 
 using locking::EntryId;
-
-constexpr SequenceNumber kAfterAllSequenceNumbers{std::numeric_limits<std::uint64_t>::max()};
-// In a ticket that a handover exports before the members have agreed on the thawed generation.
-constexpr Generation kUndecidedGeneration{};
 
 wire::Operation MakeRelease(const locking::RangeEntry& entry) {
   wire::Operation operation;
@@ -21,19 +14,6 @@ wire::Operation MakeRelease(const locking::RangeEntry& entry) {
 }
 
 }  // namespace
-
-struct RangeRequests::Request {
-  HandleClaim& handle;
-  locking::RangeRequest ranges;
-  LockWait* wait;
-  WaitQueue completion;
-  Timer timeout;
-  Time arrival_time;
-  std::optional<Ticket> ticket;
-  bool is_queued = false;               // The data master has it, and will send a resolution.
-  std::optional<Status> cancel_status;  // The outcome if the cancel takes effect.
-  std::optional<Result<Grant>> result;
-};
 
 Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
                                                           std::span<const locking::RangeLock> locks,
@@ -150,94 +130,6 @@ void RangeRequests::HandleHandOff(const wire::HandOff& message) {
   environment_.counters.Increment("records.hand_offs");
 }
 
-std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
-  std::vector<WaiterClaim> waiters;
-  for (const auto& [id, request] : requests_) {
-    if (!request->ticket) continue;
-    waiters.push_back({request->handle.file->key, *request->ticket, request->ranges});
-  }
-  return waiters;
-}
-
-void RangeRequests::HandleFreeze() {
-  hand_offs_.HandleFreeze();
-  late_waiter_handler_ = nullptr;
-  for (const EntryId id : GetSortedIds()) {
-    Request& request = *FindRequest(id);
-    if (!request.is_queued) continue;
-    if (request.wait == nullptr) {
-      // A non-blocking request that was only delayed has no ticket, and starts again.
-      request.is_queued = false;
-      Submit(request);
-    } else if (request.cancel_status) {
-      // The data master may have applied the cancel and served later requests, so the waiter must
-      // not return to its position. Only a data master can tell whether a timeout has a cause.
-      const bool has_expired = request.cancel_status == Status::kLockNotGranted;
-      Complete(request, Fail(has_expired ? Status::kRetry : *request.cancel_status));
-    }
-  }
-}
-
-void RangeRequests::ObserveThawedGeneration(Generation generation) {
-  thawed_generation_ = std::max(thawed_generation_, generation);
-}
-
-std::vector<WaiterClaim> RangeRequests::SealWaiters(LateWaiterHandler late_waiter_handler) {
-  late_waiter_handler_ = std::move(late_waiter_handler);
-  for (const auto& [id, request] : requests_) {
-    if (request->wait == nullptr) continue;
-    if (!request->ticket) request->ticket = MakeArrivalTicket(*request, kUndecidedGeneration);
-    if (request->ticket->version.generation != kUndecidedGeneration) continue;
-    request->ticket->version.generation = thawed_generation_;
-    environment_.counters.Increment("records.ticket_from_recovery");
-  }
-  return ListWaiters();
-}
-
-void RangeRequests::AcceptLateWaiter(const WaiterClaim& waiter) {
-  Request* request = FindRequest(waiter.request.id);
-  if (request == nullptr) return;
-  request->ticket = waiter.ticket;
-  if (!router_.IsFrozen()) HandleQueued(*request);
-}
-
-void RangeRequests::ResubmitLateWaiter(const WaiterClaim& waiter) {
-  if (Request* request = FindRequest(waiter.request.id)) Submit(*request);
-}
-
-WaiterClaim RangeRequests::GetWaiterClaim(const LockWait& wait) const {
-  const Request& request = *requests_.at(wait.request_id_);
-  return {request.handle.file->key,
-          request.ticket.value_or(MakeArrivalTicket(request, kUndecidedGeneration)),
-          request.ranges};
-}
-
-std::optional<Duration> RangeRequests::GetRemainingTime(const LockWait& wait) const {
-  if (!wait.timeout_) return std::nullopt;
-  const Time deadline = requests_.at(wait.request_id_)->arrival_time + *wait.timeout_;
-  return std::max(deadline - environment_.scheduler.GetTime(), Duration{});
-}
-
-void RangeRequests::HandleThaw() {
-  thawed_generation_ = router_.GetGeneration();
-  late_waiter_handler_ = nullptr;
-  thaw_.NotifyAll();
-  for (const EntryId id : GetSortedIds()) {
-    // The cancel of an earlier request can complete this one.
-    Request* request = FindRequest(id);
-    if (request == nullptr || !request->ticket) continue;
-    if (!request->is_queued || request->cancel_status) HandleQueued(*request);
-  }
-}
-
-Task<> RangeRequests::WaitUntilThawed() {
-  while (router_.IsFrozen()) co_await thaw_.Wait();
-}
-
-Ticket RangeRequests::MakeArrivalTicket(const Request& request, Generation generation) const {
-  return {{generation, kAfterAllSequenceNumbers}, clock_.ConvertTime(request.arrival_time)};
-}
-
 void RangeRequests::Submit(Request& request) {
   wire::Operation operation;
   Encode(request.ranges, *operation.mutable_acquire());
@@ -322,14 +214,6 @@ void RangeRequests::Complete(Request& request, Result<Grant> result) {
 RangeRequests::Request* RangeRequests::FindRequest(EntryId id) const {
   const auto entry = requests_.find(id);
   return entry == requests_.end() ? nullptr : entry->second;
-}
-
-std::vector<EntryId> RangeRequests::GetSortedIds() const {
-  std::vector<EntryId> ids;
-  ids.reserve(requests_.size());
-  for (const auto& [id, request] : requests_) ids.push_back(id);
-  std::ranges::sort(ids);
-  return ids;
 }
 
 }  // namespace godwit::records

@@ -24,7 +24,8 @@ struct WaiterClaim {
 };
 
 // This node's undecided requests for locks and reservations. Only the data master decides between
-// a grant and a timeout or cancel, so a request has exactly one outcome.
+// a grant and a timeout or cancel, and a hand-off counts only before either, so a request has
+// exactly one outcome.
 class RangeRequests {
  public:
   RangeRequests(Environment environment, Router& router, Outbox& outbox, Delegate& delegate,
@@ -87,7 +88,18 @@ class RangeRequests {
   Task<> WaitUntilThawed();
 
  private:
-  struct Request;
+  struct Request {
+    HandleClaim& handle;
+    locking::RangeRequest ranges;
+    LockWait* wait;
+    WaitQueue completion;
+    Timer timeout;
+    Time arrival_time;
+    std::optional<Ticket> ticket;
+    bool is_queued = false;               // The data master has it, and will send a resolution.
+    std::optional<Status> cancel_status;  // The outcome if the cancel takes effect.
+    std::optional<Result<Grant>> result;
+  };
 
   Ticket MakeArrivalTicket(const Request& request, Generation generation) const;
   void Submit(Request& request);

@@ -28,9 +28,11 @@ class RecordManager {
 
   // Drops a message of an earlier generation, and holds one of the current generation until Thaw.
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
+  // Returns true only if another member has thawed in the current generation.
   bool HasHeldMessages() const { return !held_messages_.empty(); }
 
-  // Only claims and pending requests survive a freeze. It can be repeated without a thaw.
+  // Only claims, pending requests and the keys of this node's records survive a freeze. It can be
+  // repeated without a thaw. A frozen node sends no record message.
   void Freeze(Generation generation, std::span<const Member> members);
   void Thaw();
 

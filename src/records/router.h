@@ -39,7 +39,7 @@ class Router {
   // Requires: the router is thawed, in the message's generation.
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
-  // Discards all records and locations. Unanswered operations run again after Thaw, except for
+  // Invalidates all records and locations. Unanswered operations run again after Thaw, except for
   // blocking acquires, which the recovery queues by ticket.
   void Freeze(Generation generation, std::span<const Member> members);
   void Thaw();

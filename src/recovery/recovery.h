@@ -15,7 +15,7 @@ namespace godwit::recovery {
 // A member leaves each of the first four steps when every member has sent it that step's items.
 // It then tells the recovery master, which thaws all members once all have done so.
 enum class Step : std::uint8_t {
-  kFreeze,  // Discard the records, and report the claimed keys.
+  kFreeze,  // Discard the records' contents, and retain or report the claimed keys.
   kSelect,  // Announce each key's data master.
   kMerge,   // Send claims to the data masters.
   kQueue,   // Send the waiters, including those that arrived during the freeze.

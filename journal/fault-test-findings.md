@@ -120,7 +120,8 @@ the recovery of a failback). `HandOffs::HandleFreeze` was never called, so an un
 hand-off of the new generation. A member takes a held message as proof that its sender has thawed. The
 recovery master therefore thawed a step early, without one node's waiters, of which the first then got the
 stale hand-off. Another member stayed frozen until the next view. The simulator's routine seeds had missed
-it. Test: `FrozenHolderSendsNoHandOff`.
+it. Test: `FrozenHolderSendsNoHandOff`. Without the fix, `delegation-slow-recoveries` passed its one run;
+it fails now that a node checks that it sends no record message while frozen.
 
 | Change to a test since the second check | Verdict |
 |---|---|

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from .injector import create_control
-from .programs import PROGRAM_DIRECTORY, run_command, start_process, wait_until
+from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command, start_process, wait_until
 
 GODWIT = PROGRAM_DIRECTORY / "godwit"
 MONITORING_PORT = 4459
@@ -59,6 +59,9 @@ class Node:
 
     def pause_process(self):
         self.send_signal(signal.SIGSTOP)
+        self.wait_until_paused()
+
+    def wait_until_paused(self):
         status_path = Path(f"/proc/{self._process.pid}/status")
         wait_until(lambda: "(stopped)" in status_path.read_text(), "the pause")
 
@@ -141,8 +144,11 @@ class Cluster:
         """Returns the counters of the node's current process, by names like `records_recalls`."""
         address = self._network.get_address(node.id)
         with contextlib.closing(http.client.HTTPConnection(address, MONITORING_PORT, 10)) as client:
-            client.request("GET", "/metrics")
-            metrics = client.getresponse().read().decode()
+            try:
+                client.request("GET", "/metrics")
+                metrics = client.getresponse().read().decode()
+            except (OSError, http.client.HTTPException) as error:
+                raise ScenarioFailure(f"cannot read /metrics of node {node.id}: {error}") from error
         samples = re.findall(r"^godwit_(\w+)_total (\S+)$", metrics, re.MULTILINE)
         return collections.Counter({name: float(value) for name, value in samples})
 

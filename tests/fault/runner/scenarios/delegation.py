@@ -11,7 +11,7 @@ from ..scenario import register_scenario
 from .clients import kill_clients
 from .handover import drain_nodes
 from .network import exclude_nodes, partition_network
-from .recovery import RECOVERY_EVENTS, fail_at_event, wait_for_event
+from .recovery import RECOVERY_EVENTS, fail_at_event
 from .scale import inject_overlapping_faults
 
 REPETITIVE_LOAD = LoadSize(
@@ -76,7 +76,7 @@ def pause_each_role_briefly(experiment):
     for node, event in iterate_roles(experiment):
         with experiment.record_fault(event):
             node.control.signal_at_event(signal.SIGSTOP, event)
-            wait_for_event(node)
+            node.wait_until_paused()
             time.sleep(1)
             node.send_signal(signal.SIGCONT)
         experiment.wait_until_settled()
@@ -92,7 +92,7 @@ def delay_recoveries(experiment):
         with experiment.fail_nodes(event, [victim]):
             member.control.signal_at_event(signal.SIGSTOP, event)
             victim.kill_process()
-            wait_for_event(member)
+            member.wait_until_paused()
             time.sleep(0.05)
             member.send_signal(signal.SIGCONT)
         experiment.cluster.wait_until_all_active()

@@ -83,7 +83,11 @@ Task<> ClientSession::SleepForThinkTime() {
   Random& random = simulation_.GetRandom();
   const Duration max_think_time =
       random.DrawBool(0.6) ? 1ms : cluster_.GetScenario().max_think_time;
-  co_await SleepFor(scheduler_, random.DrawDuration({}, max_think_time));
+  co_await SleepUpTo(max_think_time);
+}
+
+Task<> ClientSession::SleepUpTo(Duration max_duration) {
+  return SleepFor(scheduler_, simulation_.GetRandom().DrawDuration({}, max_duration));
 }
 
 Task<Result<ClientHandle>> ClientSession::Open(OpenArguments arguments) {

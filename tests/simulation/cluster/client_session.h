@@ -49,6 +49,7 @@ class ClientSession {
   Task<> Start();
   Task<> LogOff();
   Task<> SleepForThinkTime();
+  Task<> SleepUpTo(Duration max_duration);
 
   Task<Result<ClientHandle>> Open(OpenArguments arguments);
   Task<Status> Close(ClientHandle& handle);

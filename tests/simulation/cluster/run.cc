@@ -20,6 +20,10 @@ class Run {
       : simulation_(simulation),
         random_(simulation.GetRandom()),
         cluster_(simulation, DrawScenario(random_)) {
+    if (random_.DrawBool(0.1)) {
+      workloads_.push_back(CreateQueueWorkload(cluster_));  // Alone, so that the queue is long.
+      return;
+    }
     for (const auto create_workload :
          {CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload, CreateNameWorkload,
           CreateTransactionWorkload}) {

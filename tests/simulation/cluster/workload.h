@@ -22,6 +22,9 @@ class Workload {
 // Random share modes, locks, waits, reads and writes on a few files, for CheckLockHistory.
 std::unique_ptr<Workload> CreateLockWorkload(Cluster& cluster);
 
+// All clients wait for one lock, so that it is handed off while faults occur.
+std::unique_ptr<Workload> CreateQueueWorkload(Cluster& cluster);
+
 // Counters in a file, incremented under a lock or a share mode. No saved increment is lost.
 std::unique_ptr<Workload> CreateCounterWorkload(Cluster& cluster);
 

@@ -78,3 +78,9 @@ Only half of the unlocks were handed off at first, and in the fourth row a quart
 successor's name arrived too late, and built the list for that reason. The quarter was really a bug that
 discarded the name; the half probably came from consecutive waiters on one node, which the last row
 addresses. The list stayed, because it needs less state than waiting for each name.
+
+### A defect that the simulator missed
+
+The first hand-off code kept its successors across a freeze, and could then grant one lock twice. Over
+10,000 seeds passed, because they made about one hand-off each; a new fault scenario found it in its first
+runs. A workload in which all clients queue for one lock now finds that defect in 2 of 20,000 seeds.

@@ -106,3 +106,9 @@ thaw had updated it, so waiters queued by a recovery were not recognized as such
 A crash first unwound each job's fiber with an exception. That terminated the simulator when a job was
 suspended in a destructor that unlinks a temporary file. A crash now abandons the fiber, as a kill
 does, and leaks what the job had allocated.
+
+## A reused inode number
+
+A node was killed just after a replacing rename. Another created a file with the replaced file's inode
+number, whose record still had the dead node's entry. Its retries ended after 0.7 s with an I/O error.
+A creation now waits for the recovery (`CreationOutlastsAFailedNodesOpenOfItsInodeNumber`).

@@ -10,6 +10,9 @@ namespace {
 
 using locking::Access;
 
+// Twice the time within which a failed node's opens are released.
+constexpr Duration kReusedInodeTimeout = 30s;
+
 bool CanCreate(Disposition disposition) {
   return disposition != Disposition::kOpen && disposition != Disposition::kOverwrite;
 }
@@ -223,20 +226,29 @@ class OpenAttempt {
     const records::OpenRequest request{.mode = {GetAccessClasses(options_.access), options_.share},
                                        .name = location_.GetLinkHash(*location_.metadata),
                                        .needs_versions = options_.needs_versions};
-    auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
-    // A refusal comes from a deleted file with this inode number, whose close is in progress.
-    for (AttemptSequence attempts(context_); !grant && attempts.HasNextAttempt();) {
-      co_await attempts.WaitForNextAttempt();
-      grant = co_await context_.locks.Open(location_.GetFileKey(), request);
-    }
+    const auto grant = co_await OpenNewRecord(request);
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
-    // Such a close also keeps the deleted file's last path in the record.
+    // A deleted file whose close is in progress keeps its last path in the record.
     if (context_.locks.FindLinkState(*grant->claim) != nullptr) {
       locking::LinkUpdate update{.names = {{request.name, location_.path}}};
       std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
     }
     co_return co_await CompleteOpen(*grant, request.mode.access, CreateAction::kCreated);
+  }
+
+  // A refusal comes from a removed file with this inode number. If its node has failed during the
+  // removal, that lasts until the recovery. A replacing rename, which gives kRetry, always ends.
+  Task<Result<records::OpenGrant>> OpenNewRecord(records::OpenRequest request) {
+    Scheduler& scheduler = context_.environment.scheduler;
+    const Time deadline = scheduler.GetTime() + kReusedInodeTimeout;
+    for (AttemptSequence attempts(context_);;) {
+      const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+      if (grant || (grant.error() != Status::kRetry && scheduler.GetTime() > deadline)) {
+        co_return grant;
+      }
+      co_await attempts.WaitForNextAttempt();
+    }
   }
 
   Task<Status> CreateFile() {

@@ -224,6 +224,25 @@ TEST_F(DescriptorCacheTest, NewDirectoryDoesNotInheritThePathOfItsInodeNumber) {
   EXPECT_EQ(created.path, "created");
 }
 
+TEST_F(DescriptorCacheTest, CreationOutlastsAFailedNodesOpenOfItsInodeNumber) {
+  OpenFile attributes_only = first.Open("file", "");
+  const std::uint64_t inode = second.Open("file", "rw", "").GetInfo().key.inode;
+  ASSERT_EQ(attributes_only.Close(), kSuccess);
+  const auto stall = StallCalls(0, FileOperation::kCreate);
+  Future creation(first.StartOpen("new", MakeOptions("rw", "", Disposition::kCreate)));
+  RunUntilIdle();
+  CrashNode(1);
+  FileSystem& file_system = first.process.GetFileSystem();
+  ASSERT_TRUE(file_system.UnlinkFile(*file_system.OpenRoot("/share"), "file"));
+  simulation.EndStall(stall);
+  simulation.RunFor(15s);
+  ASSERT_EQ(volume.FindInode("/share/new")->metadata.inode, inode);
+  EXPECT_FALSE(creation.IsReady());
+  PublishView();
+  simulation.RunFor(1s);
+  EXPECT_EQ(GetStatus(creation.GetResult()), kSuccess);
+}
+
 TEST_F(DescriptorCacheTest, ReopenRejectsAnotherFileWithTheSameInodeNumber) {
   OpenFile file = first.Open("file", "rw");
   EvictDescriptors();

@@ -57,6 +57,10 @@ neither stated nor checked. The fault tests found a second violation at the same
 from a frozen node, which this reading had missed. With the check, the simulator finds that one at
 seed 83; without it, thousands of seeds had passed.
 
+`godwit-sim` seldom freezes a node between two callbacks of one iteration, so `InterleavingTest` now
+does, with pipelined requests on one file. With either frozen sender restored, it fails within 44
+seeds, and without the hand-off's test for pending requests within 6. Over 20,000 further seeds passed.
+
 One suspicion was wrong. A release that overtakes the returns of two covering delegations recalls
 only one, but a deferred operation looks for conflicts again, so it also waits for the other.
 

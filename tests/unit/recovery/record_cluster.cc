@@ -31,14 +31,6 @@ void RecordCluster::StartNode(int node) {
   nodes_[node] = &incarnations_.emplace_back(*this, static_cast<NodeId>(node));
 }
 
-void RecordCluster::SetRecordMessageObserver(int node, Callback observer) {
-  record_bus_.SetHandler(nodes_[node]->process, [this, node, observe = std::move(observer)](
-                                                    NodeId sender, const auto& message) mutable {
-    GetRecords(node).HandleMessage(sender, message);
-    observe();
-  });
-}
-
 void RecordCluster::StartRecovery() {
   view_ = {.generation = Generation{ToInteger(view_.generation) + 1}};
   for (const Node* node : nodes_) {

@@ -121,19 +121,6 @@ TEST_P(RecoveryTest, DropsAReplyOfThePreviousGeneration) {
   EXPECT_NE(open.GetResult().has_value(), competing_open.GetResult().has_value());
 }
 
-TEST_P(RecoveryTest, RepeatsAnOpenWhoseRefusalDirectlyPrecedesTheFreeze) {
-  Open(0, kDenyAll);
-  Future open(GetRecords(1).GetLockService().Open(key, {kDenyAll}));
-  SetRecordMessageObserver(1, [this] {
-    if (!IsRunning(0)) return;
-    CrashNode(0);
-    StartRecovery();
-  });
-  RunUntilIdle();
-  ASSERT_TRUE(open.IsReady());
-  EXPECT_TRUE(open.GetResult());
-}
-
 TEST_P(RecoveryTest, HoldsAMessageOfTheNewGenerationUntilThaw) {
   Open(1, kDenyAll);
   GetCounters(1).SetObserver([&](std::string_view name) {

@@ -38,8 +38,9 @@ overloaded `failover` run then had six overtaken waiters, which one recovery had
 restored, and opens that stalled for 2 s, until the rejoin. Reading the code gave one cause for both.
 A freeze can come between an open's refusal and the resumption of its task, which then asked the
 blocker's origin to confirm it. A dead origin never answered; that defect was older, and the immediate
-rejoin had hidden it. A live one took the query for a thaw, and left a step early. Such an open is
-now repeated, and a frozen node that sends a record message aborts. The simulator had found neither.
+rejoin had hidden it. A live one took the query for a thaw, and left a step early, which could also
+lose claims. Such an open is now repeated, and a frozen node that sends a record message aborts;
+`refusal_test.cc` covers both. 2,000 simulator seeds had found neither.
 
 ## What remains
 

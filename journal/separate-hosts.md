@@ -115,54 +115,40 @@ the daemon's concurrent file operations now reserves threads for the lease; see
 
 ## Measurements
 
-The method is in [docs/performance-across-hosts.md](../docs/performance-across-hosts.md). The modes, the
-cores and the node counts were measured on three successive builds, so compare rows only within a group.
-At 55,000 requests/s the tunnel's process on the clients' machine used 88% of a core, and each load
-generator 35%. `hot-queue` has 96 clients because 800 need longer than a run for one turn each.
+The method is in [docs/performance-across-hosts.md](../docs/performance-across-hosts.md). These runs are
+of commit `5162ce1`, with 8,000 files in `private-files`. `hot-queue` has 96 clients because 800 need
+longer than a run for one turn each; its time between grants is that of two requests.
 
-| Three runs of | Requests/s | Lock p50, ms | Lock p99, ms | Open p99, ms |
-|---|---|---|---|---|
-| 3 nodes, `hot-file` | 74069, 70108, 68918 | 8.3, 7.7, 7.9 | 27, 30, 33 |  |
-| 12 nodes, `hot-file` | 75262, 77437, 82485 | 9.6, 8.8, 8.7 | 28, 31, 26 |  |
-| 24 nodes, `hot-file` | 66281, 69517, 76020 | 11, 11, 9.7 | 25, 22, 21 |  |
-| 3 nodes, `hot-queue` | 452, 356, 360 | 4.5, 4.2, 4.9 | 10, 16, 14 |  |
-| 12 nodes, `hot-queue` | 336, 376, 403 | 5.5, 4.8, 4.6 | 12, 12, 11 |  |
-| 24 nodes, `hot-queue` | 352, 379, 416 | 5.2, 4.7, 3.9 | 12, 11, 11 |  |
-| 3 nodes, `private-files`, MooseFS | 3571, 2387, 2697 | 5.0, 4.7, 4.4 | 17, 14, 15 | 1040, 1720, 1446 |
-| 12 nodes, `private-files`, MooseFS | 10040, 11005, 11867 | 2.1, 2.2, 2.0 | 7, 7, 7 | 399, 403, 355 |
-| 24 nodes, `private-files`, MooseFS | 16275, 21642, 15663 | 2.4, 2.4, 1.9 | 7, 7, 8 | 266, 233, 285 |
-| 3 nodes, `private-files`, local copies | 66989, 69061, 67400 | 7.6, 7.0, 7.6 | 18, 19, 16 | 50, 55, 51 |
-| 12 nodes, `private-files`, local copies | 69051, 76916, 84147 | 7.8, 8.0, 6.1 | 37, 32, 33 | 42, 34, 34 |
-| 24 nodes, `private-files`, local copies | 64502, 72555, 80526 | 11, 10, 9.1 | 22, 21, 19 | 29, 23, 22 |
-| `hot-file`, `adaptive` | 48570, 51334, 71491 | 16, 14, 10 | 34, 34, 23 |  |
-| `hot-file`, `always` | 9965, 9426, 10811 | 6.0, 91, 5.8 | 574, 257, 731 |  |
-| `hot-file`, `sticky` | 9146, 8943, 8115 | 6.7, 8.8, 11 | 519, 362, 283 |  |
-| `hot-file`, 8,000 held ranges, `adaptive` | 58698, 56771, 75010 | 13, 13, 9.9 | 31, 30, 21 |  |
-| `hot-file`, 8,000 held ranges, `always` | 2538, 2445, 2595 | 313, 312, 308 | 444, 375, 406 |  |
-| `hot-file`, 8,000 held ranges, `sticky` | 2107, 2514, 3125 | 395, 41, 18 | 496, 577, 792 |  |
-| Moving hot spots, `adaptive` | 25556, 24189, 36907 | 5.7, 5.9, 3.8 | 18, 17, 13 | 35, 29, 21 |
-| Moving hot spots, `always` | 18632, 21845, 23518 | 4.8, 3.8, 3.3 | 102, 99, 112 | 465, 374, 587 |
-| Moving hot spots, `sticky` | 16580, 20339, 20289 | 4.6, 3.4, 4.4 | 119, 120, 124 | 547, 603, 326 |
-| Warm files, `adaptive` | 16313, 16243, 21997 | 8.3, 7.6, 5.7 | 21, 20, 15 | 25, 26, 24 |
-| Warm files, `always` | 21748, 26374, 26930 | 8.3, 7.0, 7.6 | 22, 18, 20 | 26, 23, 26 |
-| Warm files, `sticky` | 23184, 28233, 25410 | 7.5, 6.6, 8.1 | 21, 19, 20 | 26, 24, 21 |
-| `hot-file`, `adaptive`, +0.5 ms | 55549, 64792, 64151 | 14, 12, 12 | 29, 25, 24 |  |
-| `hot-file`, `always`, +0.5 ms | 9058, 9599, 9503 | 6.9, 6.8, 6.5 | 764, 907, 811 |  |
-| `hot-file`, `sticky`, +0.5 ms | 8745, 9644, 8378 | 7.2, 6.5, 7.5 | 642, 713, 640 |  |
-| `hot-file`, 8,000 held ranges, `adaptive`, +0.5 ms | 61071, 63329, 61454 | 12, 12, 13 | 28, 26, 24 |  |
-| `hot-file`, 8,000 held ranges, `always`, +0.5 ms | 3295, 3107, 3039 | 18, 23, 30 | 1187, 871, 647 |  |
-| `hot-file`, 8,000 held ranges, `sticky`, +0.5 ms | 2931, 2695, 3368 | 18, 371, 17 | 710, 641, 1192 |  |
-| Moving hot spots, `adaptive`, +0.5 ms | 30777, 37911, 31420 | 5.4, 4.7, 4.6 | 15, 12, 14 | 22, 22, 21 |
-| Moving hot spots, `always`, +0.5 ms | 17998, 21924, 20212 | 4.5, 4.0, 4.3 | 134, 114, 115 | 415, 508, 692 |
-| Moving hot spots, `sticky`, +0.5 ms | 19478, 20628, 19258 | 4.4, 4.0, 3.8 | 135, 130, 125 | 395, 396, 775 |
-| Warm files, `adaptive`, +0.5 ms | 19566, 22786, 19895 | 7.9, 7.3, 7.3 | 17, 16, 17 | 21, 19, 21 |
-| Warm files, `always`, +0.5 ms | 22124, 26840, 27413 | 7.8, 7.7, 7.7 | 22, 18, 19 | 39, 22, 22 |
-| Warm files, `sticky`, +0.5 ms | 25462, 28094, 23981 | 8.1, 7.6, 7.7 | 19, 18, 22 | 26, 21, 26 |
-| `hot-file`, one node, cores: 1 | 54780, 53763, 56744 | 14, 15, 14 | 22, 21, 19 |  |
-| `hot-file`, one node, cores: 2 | 54205, 55078, 58417 | 14, 14, 13 | 24, 21, 22 |  |
-| `hot-file`, one node, cores: 4 | 66001, 49104, 58165 | 12, 15, 14 | 20, 27, 21 |  |
-| `hot-file`, one node, cores: 8 | 63639, 56666, 58825 | 13, 14, 14 | 18, 22, 21 |  |
-| `private-files`, one node, cores: 1 | 32777, 42842, 37866 | 14, 11, 13 | 35, 28, 31 | 55, 46, 43 |
-| `private-files`, one node, cores: 2 | 34828, 35109, 34482 | 13, 12, 13 | 35, 36, 35 | 51, 54, 69 |
-| `private-files`, one node, cores: 4 | 38304, 32374, 35671 | 12, 13, 13 | 26, 34, 35 | 54, 56, 53 |
-| `private-files`, one node, cores: 8 | 31314, 33770, 33201 | 14, 13, 13 | 39, 34, 35 | 64, 48, 56 |
+In earlier runs, at 55,000 requests/s, the tunnel's process on the clients' machine used 88% of a core,
+and each load generator 35%. Behind that link one node was as fast with one core as with eight. Before
+delegations, `adaptive` reached 20,000 requests/s on warm files, and `always` 27,000.
+
+| Three runs of | Requests/s | Lock p50, ms | Lock p99, ms |
+|---|---|---|---|
+| 3 nodes, `hot-file` | 85179, 79714, 63460 | 6.8, 6.7, 9.6 | 57, 76, 57 |
+| 12 nodes, `hot-file` | 77508, 58783, 65414 | 7.7, 10, 9.7 | 35, 47, 42 |
+| 24 nodes, `hot-file` | 66227, 57360, 49972 | 11, 13, 14 | 27, 34, 38 |
+| 3 nodes, `hot-queue` | 991, 975, 489 | 3.1, 3.1, 5.2 | 6.5, 5.8, 15 |
+| 12 nodes, `hot-queue` | 709, 768, 548 | 3.6, 3.4, 4.4 | 10, 7.4, 11 |
+| 24 nodes, `hot-queue` | 608, 511, 484 | 3.8, 4.7, 4.4 | 13, 13, 16 |
+| 3 nodes, `private-files`, MooseFS | 5971, 4765, 4780 | 4.5, 2.4, 2.4 | 23, 6.9, 6.7 |
+| 12 nodes, `private-files`, MooseFS | 18216, 15901, 18676 | 2.3, 2.8, 3.1 | 7.0, 7.9, 10 |
+| 24 nodes, `private-files`, MooseFS | 24521, 26022, 24282 | 2.4, 7.4, 4.3 | 8.2, 35, 15 |
+| 3 nodes, `private-files`, local copies | 86066, 87889, 88101 | 7.3, 6.9, 7.1 | 40, 42, 42 |
+| 12 nodes, `private-files`, local copies | 61725, 70728, 51936 | 10, 9.2, 12 | 43, 37, 56 |
+| 24 nodes, `private-files`, local copies | 62988, 66006, 66389 | 12, 11, 11 | 28, 27, 27 |
+| `hot-file`, `adaptive` | 63179, 44175, 56510 | 12, 16, 13 | 28, 43, 31 |
+| `hot-file`, `always` | 9033, 8483, 8891 | 7.2, 7.6, 7.1 | 621, 622, 1168 |
+| `hot-file`, `sticky` | 7563, 8846, 9177 | 112, 6.9, 6.9 | 252, 642, 914 |
+| `hot-file`, 8,000 held ranges, `adaptive` | 75152, 57626, 58994 | 9.7, 13, 12 | 24, 33, 31 |
+| `hot-file`, 8,000 held ranges, `always` | 2638, 2344, 2634 | 301, 369, 337 | 596, 599, 472 |
+| `hot-file`, 8,000 held ranges, `sticky` | 2567, 2856, 3133 | 320, 19, 17 | 817, 1025, 1042 |
+| Moving hot spots, `adaptive` | 33743, 33414, 31596 | 4.2, 5.1, 5.5 | 12, 15, 14 |
+| Moving hot spots, `always` | 15075, 14497, 17143 | 2.9, 3.2, 2.7 | 143, 150, 148 |
+| Moving hot spots, `sticky` | 7910, 14607, 15197 | 7.3, 3.5, 3.1 | 207, 193, 183 |
+| Warm files, own ranges, `adaptive` | 33629, 30281, 28429 | 4.3, 5.2, 5.0 | 14, 14, 15 |
+| Warm files, own ranges, `always` | 24981, 23767, 27512 | 8.0, 7.4, 7.1 | 20, 20, 17 |
+| Warm files, own ranges, `sticky` | 17900, 18247, 24497 | 12, 8.8, 8.2 | 27, 23, 20 |
+| Warm files, new ranges, `adaptive` | 20919, 20213, 18592 | 6.5, 8.0, 7.9 | 15, 18, 19 |
+| Warm files, new ranges, `always` | 23704, 22221, 24394 | 8.3, 7.4, 7.4 | 20, 21, 19 |
+| Warm files, new ranges, `sticky` | 17794, 17538, 26043 | 10, 11, 7.5 | 28, 27, 19 |

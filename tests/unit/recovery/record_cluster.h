@@ -49,6 +49,7 @@ class RecordCluster : public testing::Test {
   void StartCluster(const records::Options& record_options, const Options& options = {});
   void StartNode(int node);
   void CrashNode(int node) { nodes_[node]->process.Crash(); }
+  bool IsRunning(int node) { return nodes_[node]->process.IsRunning(); }
   // Gives all running nodes a view of themselves, with the lowest as recovery master.
   void StartRecovery();
   void Recover();

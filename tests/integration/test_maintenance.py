@@ -1,5 +1,6 @@
 """Planned moves, as clients and administrators see them."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -31,8 +32,11 @@ def get_node_id(session):
 
 
 def count_open_files(pid, cluster):
-    paths = map(os.path.realpath, Path(f"/proc/{pid}/fd").iterdir())
-    return sum(path.startswith(str(cluster.share_directory)) for path in paths)
+    file_count = 0
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # Closed since the listing.
+            file_count += os.readlink(link).startswith(str(cluster.share_directory))
+    return file_count
 
 
 def drain_node(cluster, node_id):

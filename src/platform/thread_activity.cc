@@ -22,7 +22,7 @@ membership::ThreadActivity ReadThreadActivity(pid_t thread_id) {
   const std::string line = ReadFirstLine(file);
   std::istringstream stream(line.substr(line.rfind(')') + 1));
   const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-  if (fields.size() <= kSystemTime) return {};
+  if (fields.size() <= kSystemTime) return {.is_runnable = true};
   const std::int64_t tick_count = std::stoll(fields[kUserTime]) + std::stoll(fields[kSystemTime]);
   return {.is_runnable = fields[kState] == "R",
           .cpu_time = Duration(1s) / sysconf(_SC_CLK_TCK) * tick_count};

@@ -184,7 +184,11 @@ class Daemon {
 
   void ScheduleMemoryRelease(Duration delay) {
     memory_release_timer_.Start(delay, [this] {
-      platform::ReleaseFreeMemory();
+      // The release takes every thread's allocator lock in turn. An overloaded record thread that
+      // is preempted with the control thread's would stop the heartbeats.
+      control_.events.Post([this] {
+        control_.storage.Submit([](FileSystem&) { platform::ReleaseFreeMemory(); }, [] {});
+      });
       ScheduleMemoryRelease(kMemoryReleaseInterval);
     });
   }

@@ -71,6 +71,12 @@ TEST(LinuxHostTest, DistinguishesARunningRecordThreadFromABlockedOne) {
   std::thread(wait_until, [](auto activity) { return !activity.is_runnable; }).join();
 }
 
+TEST(LinuxHostTest, RecordLoopBetweenTwoThreadsIsNotBlocked) {
+  TestHost test;
+  test.record_thread_id = 0;
+  EXPECT_TRUE(test.host.GetRecordThreadActivity().is_runnable);
+}
+
 TEST(LinuxHostTest, ConfiguredHostsHaveDifferentBootIds) {
   EXPECT_EQ(TestHost().host.GetIdentity().boot_id, TestHost().host.GetIdentity().boot_id);
   EXPECT_NE(TestHost({.host_id = "a"}).host.GetIdentity().boot_id,

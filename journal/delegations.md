@@ -39,6 +39,14 @@ hypervisor withheld five to six cores from all but the last run, so each rate st
 On a quiet host, the change by itself took `hot-file` from 182,000-261,000 to 641,000 requests/s, and
 `hot-open` from 222,000-246,000 to 522,000, in one run with an echo of 896,000.
 
+Traces of 240 clients that lock and unlock, in three quiet runs on one host, in 1,000 requests/s:
+
+| | `always` | Off | On |
+|---|---|---|---|
+| Warm files, own ranges | 273, 272, 288 | 320, 309, 315 | 477, 472, 481 |
+| Warm files, new ranges | 295, 246, 287 | 317, 306, 319 | 312, 307, 310 |
+| Moving hot spots | 71, 66, 72 | 275, 258, 277 | 541, 547, 619 |
+
 The nodes' counters show 0.31 round trips per `office-peak` request, instead of about 0.8. By estimate,
 a quarter of those fetch the record of a file that nobody has open, and a third are locks on random
 bytes, which no policy can predict.

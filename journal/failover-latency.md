@@ -57,3 +57,9 @@ The second row also has the gains of delegations and of the runtime. Its 1,853 m
 no interim answer yet when the next was sent. With 10 million records, one run was frozen for 289 ms, instead of 982.
 
 The survivors' p99 cannot fall below the freeze, during which about half of their requests wait.
+
+## Rejected: no handshakes during a freeze
+
+With 120,000 handles a crash froze the cluster for 55 to 104 ms, and a rejoin mostly for 25 to 42. We guessed
+that the nodes spent the difference on TLS handshakes, and delayed those until the thaw. Six later runs, not
+alternated with the others, gave 48 to 72 ms, with a median of 69 instead of 61.

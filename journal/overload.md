@@ -91,3 +91,11 @@ to 14,600 of the 150,000 offered requests per second, and the median open took 7
 took under 0.2 s on the node examined, and only the victims were evicted. So queueing alone produces stalls
 of this order. The other candidate is the timeout of a recovery step or of a link, which under overload is
 exactly 30 s. It would now appear in the log as the reason of an eviction.
+
+## An eviction of a starved node, not reproduced
+
+`starved-record-loop` failed once. The starved node's heartbeats stopped without its warning about a stuck
+record loop, so its control loop was probably waiting for a lock of the starved thread. `malloc_trim`, which
+takes every arena's lock, was due on that thread at the time; it now runs in a pool thread. That cause is
+not proven: with a release every millisecond, the old code passed 8 of 8 runs, as did the new. The two loops
+also share the mutexes of `Post` and of the log.

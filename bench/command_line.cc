@@ -11,7 +11,7 @@ namespace {
 
 struct Parameter {
   const char* name;
-  std::uint32_t WorkloadOptions::* field;
+  std::uint32_t WorkloadOptions::*field;
   std::uint32_t min;
   std::uint32_t max;
   const char* description;
@@ -109,12 +109,12 @@ void AddFailureOptions(CLI::App& command, CommandLine& result) {
   const auto set_fault = [&result, signals](const std::string& name) {
     std::get<FailureCommand>(result.command).signal_number = signals.at(name);
   };
-  command.add_option_function<std::string>("--fault", set_fault, "What happens to the victim")
+  command.add_option_function<std::string>("--fault", set_fault, "How the node fails")
       ->check(CLI::IsMember(signals))
       ->default_str("kill");
   command.add_option_function<std::uint32_t>(
-      "--victim",
-      [&result](std::uint32_t id) { std::get<FailureCommand>(result.command).victim_id = id; },
+      "--failed-node",
+      [&result](std::uint32_t id) { std::get<FailureCommand>(result.command).failed_node_id = id; },
       "ID of the node that fails [the recovery master]");
 }
 

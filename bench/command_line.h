@@ -23,8 +23,8 @@ struct HoldCommand {
 };
 
 struct FailureCommand {
-  std::optional<std::uint32_t> victim_id;  // By default the recovery master.
-  int signal_number = SIGKILL;             // Zero leaves the fault to someone else.
+  std::optional<std::uint32_t> failed_node_id;  // By default the recovery master.
+  int signal_number = SIGKILL;                  // Zero leaves the fault to someone else.
 };
 
 using Command =

@@ -141,27 +141,27 @@ int RunCommand(const CommandLine& command_line, const ReplayCommand& replay) {
 int RunCommand(const CommandLine& command_line, FailureCommand failure) {
   client::Configuration configuration = LoadConfiguration(command_line);
   const proto::ClusterStatusResponse status = QueryClusterStatus(configuration);
-  const std::uint32_t victim_id = failure.victim_id.value_or(status.recovery_master());
+  const std::uint32_t failed_node_id = failure.failed_node_id.value_or(status.recovery_master());
   auto& nodes = configuration.node_addresses;
-  const proto::ClusterStatusResponse::Node* victim = nullptr;
+  const proto::ClusterStatusResponse::Node* failed_node = nullptr;
   for (const auto& node : status.nodes()) {
     if (node.state() != "active") nodes.erase(static_cast<NodeId>(node.id()));
-    if (node.id() == victim_id) victim = &node;
+    if (node.id() == failed_node_id) failed_node = &node;
   }
-  const auto victim_entry = nodes.find(static_cast<NodeId>(victim_id));
-  if (!victim || victim_entry == nodes.end() || nodes.size() < 2) {
+  const auto failed_node_entry = nodes.find(static_cast<NodeId>(failed_node_id));
+  if (!failed_node || failed_node_entry == nodes.end() || nodes.size() < 2) {
     ExitWithError(
-        fmt::format("--config must list node {} and another node, both active", victim_id));
+        fmt::format("--config must list node {} and another node, both active", failed_node_id));
   }
 
-  PrintDiagnostic(fmt::format("the victim is node {}", victim_id));
+  PrintDiagnostic(fmt::format("node {} will fail", failed_node_id));
   const FailureLayout layout(
       command_line.options, static_cast<std::uint32_t>(nodes.size()),
-      static_cast<std::uint32_t>(std::distance(nodes.begin(), victim_entry)));
+      static_cast<std::uint32_t>(std::distance(nodes.begin(), failed_node_entry)));
   FailureActions actions{
       .query_recoveries = [&] { return QueryRecoveries(configuration, status.generation()); }};
   if (failure.signal_number != 0) {
-    actions.inject_fault = MakeSignalSender(configuration, *victim, failure.signal_number);
+    actions.inject_fault = MakeSignalSender(configuration, *failed_node, failure.signal_number);
   }
   const auto workload = MakeFailureWorkload(command_line.options, layout, std::move(actions));
   return MeasureWorkload(command_line, configuration, *workload);

@@ -20,7 +20,7 @@ Times are in ms. The paused node was not resumed by the benchmark; it ended itse
 | The recovery master is paused | 3,155, 3,174, 3,353 | 56, 61, 61 | 3,956, 3,850, 4,458 | 0 of 141 |
 | It is killed, with 2 million records | 3,897, 4,865, 4,496 | 3,798, 4,731, 4,310 | 5,297, 9,189, 10,882 | 38, 46, 36 of 141 |
 
-In every run the victim's locks were released within 15 s, the survivors kept theirs, and every waiter
+In every run the failed node's locks were released within 15 s, the survivors kept theirs, and every waiter
 was granted. In the last row the order of grants differed from the order of sending. The checker
 accepts that, because none of the overtaken waiters had been answered as queued when the later one was
 sent.

@@ -3,12 +3,12 @@
 ## Problem
 
 After a crash with 2 million records under `office-peak`, a surviving client stalled for up to 858 ms,
-and the survivors' p99 was 340 to 700 ms until the victim's 1,250 clients had reconnected.
+and the survivors' p99 was 340 to 700 ms until the failed node's 1,250 clients had reconnected.
 
 We guessed that logons competed with the backlog in the nodes. A profile by 20 ms intervals showed
 instead that the generator's eight processes were saturated for 680 ms, by about 1.5 ms of work per
 reconnection, while five cores were idle. The logs showed the rejoin's freeze 5 to 140 ms after the
-first thaw, and a third one 12 ms after that: some clients reconnect at the victim's public address, and
+first thaw, and a third one 12 ms after that: some clients reconnect at the failed node's public address, and
 their sessions then return to it.
 
 ## Changes
@@ -22,7 +22,7 @@ to 25 s of processor time from the batches of runs marked \*, and at most 4 s fr
 | All changes | 118\*, 75, 72 | 426\*, 245, 284 | 303\*, 127, 159 | 1,286\*, 543, 644 |
 | No [retained keys](retained-keys.md) | 258\*, 195\*, 128 | 510\*, 397\*, 312 | 405\*, 298\*, 203 | 968\*, 1,217\*, 640 |
 | No delay of the rejoin | 98\*, 73\*, 80 | 1,472\*, 264\*, 198 | 1,663\*, 198\*, 123 | 1,553\*, 926\*, 723 |
-| No separate processes for the victim's clients | 88\*, 84, 77 | 395\*, 336, 281 | 346\*, 311, 263 | 772\*, 693, 593 |
+| No separate processes for the failed node's clients | 88\*, 84, 77 | 395\*, 336, 281 | 346\*, 311, 263 | 772\*, 693, 593 |
 | No deferral of handshakes | 89\*, 79, 67 | 234\*, 187, 174 | 153\*, 117, 98 | 1,016\*, 463, 605 |
 
 - **Deferring TLS handshakes until the thaw** was meant to shorten the freeze. It did not, and it moved
@@ -34,7 +34,7 @@ to 25 s of processor time from the batches of runs marked \*, and at most 4 s fr
 - **Separate processes** change the benchmark, not the product. Four of them limited the reconnections,
   so there are now eight.
 - **A client waits 1 s before its second attempt at a refused address.** In the profile, the restarted
-  victim was doing about 350 useless handshakes. With 120,000 handles the last reconnection took
+  failed node was doing about 350 useless handshakes. With 120,000 handles the last reconnection took
   786, 894 and 397 ms, and without the change 663, 904 and 598. Only the third pair was undisturbed, so the
   evidence is weak.
 - **The master announces a view to the members.** On 24 machines with MooseFS they had read it up to

@@ -88,7 +88,7 @@ second it gave 0.1 and 3.2 s, twice. Overload is the likely cause, but that is n
 
 The same sequence, twice, on 8 cores and with logs, gave stalls of 16.4 to 18.6 s. The cluster served 5,600
 to 14,600 of the 150,000 offered requests per second, and the median open took 7.7 to 9.2 s. Every recovery
-took under 0.2 s on the node examined, and only the victims were evicted. So queueing alone produces stalls
+took under 0.2 s on the node examined, and only the failed nodes were evicted. So queueing alone produces stalls
 of this order. The other candidate is the timeout of a recovery step or of a link, which under overload is
 exactly 30 s. It would now appear in the log as the reason of an eviction.
 

@@ -22,7 +22,7 @@ setting.
 | Distributed | `4771559` | 150,000 | 148, 167, 165 | 268, 417, 288 | 442, 546, 555 | 1, 1, 1 |
 | Centralized | `baseline` | 50,000 | 3,798, 4,731, 4,310 | 3,897, 4,865, 4,496 | 5,297, 9,189, 10,882 | 38, 46, 36 |
 
-The centralized figures include a second attempt: the victim rejoined before the first one had
+The centralized figures include a second attempt: the failed node rejoined before the first one had
 finished. An undisturbed centralized recovery took 1,532 ms in `d962ea2`, and 1,842 to 2,203 ms in the
 baseline. The nodes' peak memory was 2,259 MiB in the first row and 1,991 MiB in the second.
 

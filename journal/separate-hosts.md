@@ -103,9 +103,9 @@ the daemon's concurrent file operations now reserves threads for the lease; see
 
 - **MooseFS cannot fence.** Its master removes only sessions that are already disconnected, and a
   client then registers a new one. The test's agent blocks the host at the storage host's firewall.
-- **Chunk locks.** To make a failure during a write likely, the victim got 40 ms of delay first. Ten reads
+- **Chunk locks.** To make a failure during a write likely, the failed node got 40 ms of delay first. Ten reads
   and writes of one file then waited for up to 124 s, and so did the waiters behind their locks. The checker reported the ten as
-  `late_answer`, and nothing else in 316,091 operations. The victim was declared dead after 4.2 s.
+  `late_answer`, and nothing else in 316,091 operations. The failed node was declared dead after 4.2 s.
   Two later runs met the same stall without the delay: 8 and 13 late answers, after up to 132 s. Two
   partitions during such a stall took 7 s instead of 4 s.
 - **A failing agent stops nearly all clients**, not only those that need the evicted node's locks: the

@@ -43,7 +43,7 @@ def summarize_report(report: dict[str, Any]) -> str:
 
 
 def wait_for_all_nodes(config: Path) -> None:
-    """The previous workload's victim may still be restarting."""
+    """The node that failed in the previous workload may still be restarting."""
     command = [str(PROGRAM_DIRECTORY / "godwit"), "--config", str(config), "status", "--json"]
     deadline = time.monotonic() + REJOIN_TIMEOUT_SECONDS
     while any(node["state"] != "active"

@@ -74,7 +74,7 @@ Callback MakeSignalSender(const client::Configuration& configuration,
   }
   return [process = std::move(process), signal_number] {
     if (syscall(SYS_pidfd_send_signal, *process, signal_number, nullptr, 0) != 0) {
-      ExitWithError(fmt::format("cannot signal the victim: {}", std::strerror(errno)));
+      ExitWithError(fmt::format("cannot signal the node: {}", std::strerror(errno)));
     }
   };
 }

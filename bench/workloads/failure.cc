@@ -46,7 +46,7 @@ class FailureWorkload : public TimedWorkload {
   }
 
   bool WillReconnect(std::uint32_t client_index) const override {
-    return layout_.IsOnVictim(client_index);
+    return layout_.IsOnFailedNode(client_index);
   }
 
   Task<> Prepare(Client& client) override {
@@ -70,7 +70,7 @@ class FailureWorkload : public TimedWorkload {
     const Interval interval = GetMeasuredInterval(start_time);
     switch (layout_.GetRole(client.GetIndex())) {
       case Role::kOffice:
-        if (layout_.IsOnVictim(client.GetIndex())) {
+        if (layout_.IsOnFailedNode(client.GetIndex())) {
           scope_.Spawn(EchoAfterSessionLoss(client, interval));
         }
         return office_->Run(client, start_time);
@@ -133,7 +133,7 @@ class FailureWorkload : public TimedWorkload {
     }
   }
 
-  // The echoes show until when the victim served.
+  // The echoes show until when the failed node served.
   Task<> RunLockHolder(Client& client, Interval interval) {
     const Handle handle = GetContendedHandle(client);
     for (Timestamp time = interval.start; time < interval.end && client.IsOpen(handle);
@@ -192,14 +192,14 @@ class FailureWorkload : public TimedWorkload {
                                               std::optional<Timestamp> fault_time) const {
     if (IsVerification(operation)) {
       const std::uint32_t node_index = (operation.path - first_record_path_) % layout_.node_count;
-      if (fault_time && node_index == layout_.victim_index) {
+      if (fault_time && node_index == layout_.failed_node_index) {
         if (!operation.IsSuccess()) return ViolationKind::kFailedNodeGrantRetained;
       } else if (operation.status != Status::kSharingViolation) {
         return ViolationKind::kSurvivorGrantLost;
       }
     } else if (operation.kind == OperationKind::kEcho) {
       const bool is_first_session = operation.session == operation.client;
-      if (!is_first_session && !layout_.IsOnVictim(operation.client)) {
+      if (!is_first_session && !layout_.IsOnFailedNode(operation.client)) {
         return ViolationKind::kSurvivorGrantLost;
       }
     } else if (fault_time && operation.kind == OperationKind::kLock &&
@@ -224,9 +224,9 @@ class FailureWorkload : public TimedWorkload {
 }  // namespace
 
 FailureLayout::FailureLayout(const WorkloadOptions& options, std::uint32_t nodes,
-                             std::uint32_t victim)
+                             std::uint32_t failed_node)
     : node_count(nodes),
-      victim_index(victim),
+      failed_node_index(failed_node),
       lock_holder(options.client_count),
       waiter_count(static_cast<std::uint32_t>(options.duration / kWaiterPeriod + 1)),
       first_record_holder(lock_holder + 1 + waiter_count),
@@ -244,9 +244,9 @@ std::uint32_t FailureLayout::GetNodeIndex(std::uint32_t client) const {
     case Role::kOffice:
       return client % node_count;
     case Role::kLockHolder:
-      return victim_index;
+      return failed_node_index;
     case Role::kWaiter:
-      return (victim_index + 1 + client % (node_count - 1)) % node_count;
+      return (failed_node_index + 1 + client % (node_count - 1)) % node_count;
     case Role::kRecordHolder:
       return (client - first_record_holder) % node_count;
   }

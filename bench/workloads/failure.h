@@ -11,24 +11,26 @@
 
 namespace godwit::bench {
 
-// The roles and nodes of the clients of a run in which one node, the victim, fails.
+// The roles and nodes of the clients of a run in which one node fails.
 struct FailureLayout {
   // In the order of their client indexes.
   enum class Role : std::uint8_t {
     kOffice,        // Runs office-peak.
-    kLockHolder,    // On the victim. Holds the lock that the waiters request.
+    kLockHolder,    // On the failed node. Holds the lock that the waiters request.
     kWaiter,        // On a survivor. They arrive one after another throughout the run.
     kRecordHolder,  // Holds records deny-all, and afterwards tries to open the next holder's.
   };
 
-  FailureLayout(const WorkloadOptions& options, std::uint32_t nodes, std::uint32_t victim);
+  FailureLayout(const WorkloadOptions& options, std::uint32_t nodes, std::uint32_t failed_node);
 
   Role GetRole(std::uint32_t client) const;
   std::uint32_t GetNodeIndex(std::uint32_t client) const;
-  bool IsOnVictim(std::uint32_t client) const { return GetNodeIndex(client) == victim_index; }
+  bool IsOnFailedNode(std::uint32_t client) const {
+    return GetNodeIndex(client) == failed_node_index;
+  }
 
   std::uint32_t node_count;
-  std::uint32_t victim_index;  // Among the nodes that the clients use.
+  std::uint32_t failed_node_index;  // Among the nodes that the clients use.
   std::uint32_t lock_holder;
   std::uint32_t waiter_count;
   std::uint32_t first_record_holder;

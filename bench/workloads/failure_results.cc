@@ -32,13 +32,13 @@ std::optional<Timestamp> AddWaiterResults(const Measurement& measurement,
   return waits.front().end;
 }
 
-// For each office client of the victim: the time of its first success in a new session.
+// For each office client of the failed node: the time of its first success in a new session.
 std::vector<Timestamp> GetReconnectionTimes(const Measurement& measurement,
                                             const FailureLayout& layout) {
   std::vector<Timestamp> times(layout.lock_holder, Timestamp::max());
   for (const Operation& operation : measurement.history) {
     if (operation.client < times.size() && operation.session != operation.client &&
-        operation.IsSuccess() && layout.IsOnVictim(operation.client)) {
+        operation.IsSuccess() && layout.IsOnFailedNode(operation.client)) {
       times[operation.client] = std::min(times[operation.client], operation.end_time);
     }
   }
@@ -51,7 +51,7 @@ void AddSurvivorResults(const Measurement& measurement, const FailureLayout& lay
   std::array<std::vector<Duration>, 3> latencies_by_phase;
   Duration max_stall{};
   for (const Operation& request : measurement.GetRequests()) {
-    if (layout.GetRole(request.client) != Role::kOffice || layout.IsOnVictim(request.client)) {
+    if (layout.GetRole(request.client) != Role::kOffice || layout.IsOnFailedNode(request.client)) {
       continue;
     }
     const int phase = (request.answer_time >= outage.start) + (request.scheduled_time > outage.end);

@@ -112,7 +112,9 @@ def test_node_failure_under_load_causes_no_violation(fresh_cluster, start_bench,
 
 @pytest.mark.parametrize("fault, duration", [("kill", 3), ("pause", 8)])
 def test_recovery_verifies_every_record(fresh_cluster, fault, duration):
-    arguments = f"--records 300 --victim 1 --fault {fault} --warmup 0 --duration {duration} --json"
+    arguments = (
+        f"--records 300 --failed-node 1 --fault {fault} --warmup 0 --duration {duration} --json"
+    )
     result = run_bench(fresh_cluster, "run", "recovery", *f"{OFFICE_SIZES} {arguments}".split())
     report = json.loads(result.stdout)
     assert report["record_counts"] == {"enforced": 200, "released": 100}
@@ -124,10 +126,10 @@ def test_recovery_verifies_every_record(fresh_cluster, fault, duration):
 
 
 @pytest.mark.parametrize("killed_id, expected_exit_code", [(1, 0), (2, 1)])
-def test_failover_accepts_an_external_failure_of_the_victim_only(
+def test_failover_accepts_an_external_failure_of_the_failed_node_only(
     fresh_cluster, start_bench, killed_id, expected_exit_code
 ):
-    arguments = f"run failover {OFFICE_SIZES} --victim 1 --fault external --duration 4 --json"
+    arguments = f"run failover {OFFICE_SIZES} --failed-node 1 --fault external --duration 4 --json"
     process = start_bench(fresh_cluster, *arguments.split())
     assert any("running" in line for line in process.stderr)
     fresh_cluster.kill_node(killed_id)

@@ -22,6 +22,18 @@ a slow hash. Under another secret the second option applies, with its weakness.
 The 250 ms delay of a failure hides whether the user exists. It does not limit a client that stops
 waiting and reconnects. Limiting that needs a lockout, which would let anybody lock a user out.
 
+## The flood test measured Python
+
+The first integration test sent 1,000 wrong passwords from 100 threads, and expected one more thread to
+log on more than 10 times meanwhile. It failed twice, with 4 and 6. The node was not the cause: in three
+runs on a busy host, a separate process logged on 730 to 763 times during the flood, while that thread
+managed 15 to 21. The test process used 20 s of processor time and the node 4. All 101 threads waited for
+the interpreter lock, so each got about 10 logons, whether or not its answers were delayed.
+
+The test now has one thread and checks order: a logon and a lock complete while 100 earlier failures are
+unanswered. All 100 were, in every round, also with 16 busy loops on the test's 2 cores. With a node that was
+changed to let logons wait for pending failures, none was.
+
 ## One revision for all identity data
 
 Every change of a user, mapping or share compares and replaces one random revision. Comparing only

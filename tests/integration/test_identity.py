@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import godwit
+from protocol.raw_client import RawClient
 
 PASSWORD = "correct hörse battery"
 
@@ -175,19 +177,22 @@ def test_each_sid_gets_one_uid_when_24_nodes_race(start_cluster, connect):
 
 def test_logons_and_locks_succeed_during_a_flood_of_wrong_passwords(fresh_cluster, connect):
     handle = connect(fresh_cluster, 0).open("data", "file", access="rw", disposition="create")
+    unanswered_counts = []
+    for _ in range(10):
+        clients = [RawClient(fresh_cluster).negotiate_version() for _ in range(100)]
+        poller = select.poll()
+        for index, client in enumerate(clients):
+            poller.register(client.socket, select.POLLIN)
+            credentials = client.get_credentials() | {"password": f"wrong {index}"}
+            client.send_request(session_setup=credentials)
 
-    def send_wrong_password(index):
-        with pytest.raises(godwit.AccessDenied):
-            fresh_cluster.connect(0, password=f"wrong {index}")
+        fresh_cluster.connect(0, retry=False).close()
+        handle.lock(0, 1)
+        handle.unlock(0, 1)
+        unanswered_counts.append(len(clients) - len(poller.poll(0)))
 
-    with ThreadPoolExecutor(100) as pool:
-        failures = [pool.submit(send_wrong_password, index) for index in range(1000)]
-        logon_count = 0
-        while not failures[-1].done():
-            fresh_cluster.connect(0, retry=False).close()
-            handle.lock(0, 1)
-            handle.unlock(0, 1)
-            logon_count += 1
-    assert [failure.exception() for failure in failures] == [None] * len(failures)
-    # A logon that queued behind the 100 pending failures would complete at most 10 times.
-    assert logon_count > 10
+        for client in clients:
+            with client.socket:
+                assert client.receive_response().status == godwit.Status.LOGON_FAILURE
+    # A logon or lock that queued behind the failures would complete after all of their answers.
+    assert any(unanswered_counts)

@@ -41,6 +41,7 @@ class RawClient:
             socket.create_connection(get_node_address(cluster, node_id), timeout=30),
             server_hostname="godwit",
         )
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
 
     def encode_request(self, **fields):
         """Returns a frame. It has the next request ID, unless `fields` has `id`."""

@@ -62,6 +62,8 @@ function(godwit_add_fuzzer name)
 endfunction()
 
 # godwit_add_proto(NAME [IMPORT ...]) compiles proto/godwit/proto/NAME.proto to godwit::NAME_proto.
+# The generated_sources target only runs protoc.
+add_custom_target(generated_sources)
 function(godwit_add_proto name)
   set(source ${PROJECT_SOURCE_DIR}/proto/godwit/proto/${name}.proto)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
@@ -71,6 +73,8 @@ function(godwit_add_proto name)
     OUTPUT ${output_stem}.cc ${output_stem}.h
     COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/proto --cpp_out ${output_directory} ${source}
     DEPENDS ${source})
+  add_custom_target(godwit_${name}_proto_sources DEPENDS ${output_stem}.cc)
+  add_dependencies(generated_sources godwit_${name}_proto_sources)
   add_library(godwit_${name}_proto STATIC ${output_stem}.cc)
   add_library(godwit::${name}_proto ALIAS godwit_${name}_proto)
   target_include_directories(godwit_${name}_proto SYSTEM PUBLIC

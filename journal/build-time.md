@@ -17,4 +17,26 @@ mangles the name differently from Clang, so the link failed; the project now ins
 Unity builds were not tried. They would require names in anonymous namespaces to be unique per library,
 and the defective daemon of tests/fault replaces single object files of a library.
 
-The precompiled header can hide a missing `#include`. A build without a preset does not use it.
+The precompiled header can hide a missing `#include`. The `lint` preset does not use it.
+
+## Lint time
+
+clang-tidy 19 took about 105 CPU-minutes for 396 files, the largest part of `scripts/test`. The first
+guesses were one expensive check, aliased checks, and the static analyzer on GoogleTest's macros. All
+were wrong: `--enable-check-profile` shows no check above 10%, and the analyzer is not enabled. Every
+check matches the whole syntax tree, with the standard library, Boost and protobuf, and the findings
+there are discarded afterwards. Version 22, which Debian 12 has in `bookworm-security`, does not traverse
+system headers. These are user CPU seconds of single runs on a busy host:
+
+| File | 19 | 19 with one check | 22 |
+|---|---|---|---|
+| `delegation_policy.cc` | 12.0 | 2.1 | 4.9 |
+| `claim_ages_test.cc` | 12.5 | 2.7 | 4.8 |
+| `diagnostic_commands.cc` | 16.9 | 3.9 | 6.6 |
+| `tree_commands.cc` | 17.1 | 3.5 | 6.5 |
+
+The whole tree takes 35 CPU-minutes, mostly in the parser, because version 22 cannot read Clang 19's
+precompiled header. Both versions report the same 12 violations that were inserted into a header, a
+template, a test body and a generic lambda that a standard algorithm calls. Version 22 adds 19 checks to
+the enabled groups. Three are off: they reject constant seeds, `std::string` constants, and `{}` for an
+enumeration of the SMB protocol that has no zero.

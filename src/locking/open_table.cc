@@ -23,7 +23,9 @@ Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) cons
     return HasActiveOpen(link_id) ? Status::kAccessDenied : Status::kOtherLinkConflict;
   }
   const LinkState* link = FindLink(link_id);
-  if (link != nullptr && link->is_delete_pending) return Status::kDeletePending;
+  if (link != nullptr && link->is_delete_pending) {
+    return state == OpenState::kReplacing ? Status::kAccessDenied : Status::kDeletePending;
+  }
   if (!HasShareConflict(mode)) return Status::kSuccess;
   return FindConflictingOpen(name, mode, state) ? Status::kSharingViolation
                                                 : Status::kOtherLinkConflict;

@@ -102,6 +102,15 @@ TEST_F(OpenTableTest, ReplacementExcludesAttributeOnlyOpens) {
   EXPECT_EQ(Check(kName), Status::kRetry);
 }
 
+// A recovery restores a closing handle before its close is repeated.
+TEST_F(OpenTableTest, ReplacementIsDeniedWhileTheLastHandleOfADeletedFileCloses) {
+  const LinkId link{ToInteger(kName)};
+  table.Restore(OpenEntry{.id = EntryId{9}, .link = link, .state = OpenState::kClosing});
+  table.Restore(LinkState{.id = link, .original_name = kName, .is_delete_pending = true});
+  EXPECT_EQ(Check(kName), Status::kDeletePending);
+  EXPECT_EQ(table.CheckOpen(kName, {}, OpenState::kReplacing), Status::kAccessDenied);
+}
+
 TEST_F(OpenTableTest, AbortsOnConflictingClaims) {
   Open(kName, {Access::kRead, Access::kNone});
   EXPECT_DEATH(table.Restore(OpenEntry{.id = EntryId{9}, .mode = kShareAll}), "conflicts");

@@ -9,8 +9,10 @@ godwit_add_library(fault_checker
     checker/answer_rules.cc
     checker/checker.cc
     checker/fault_schedule.cc
+    checker/forced_close_rules.cc
     checker/lifetimes.cc
     checker/lock_rules.cc
+    checker/replacement_rules.cc
     checker/value_rules.cc
   DEPENDS godwit::fault_history Boost::json)
 
@@ -23,6 +25,7 @@ godwit_add_executable(godwit-record-history
     recorder/main.cc
     recorder/native_session.cc
     recorder/recording_session.cc
+    recorder/replacing_steps.cc
     recorder/smb_session.cc
     recorder/workload.cc
   DEPENDS godwit::client godwit::fault_history godwit::smb_channel CLI11::CLI11)
@@ -42,7 +45,8 @@ function(godwit_add_test_daemon name)
   endforeach()
 endfunction()
 
-foreach(file membership/fencer.cc persistent/coordinator.cc persistent/submitter.cc
+foreach(file files/close.cc files/rename.cc inspection/force_close.cc
+             membership/fencer.cc persistent/coordinator.cc persistent/submitter.cc
              records/delegate.cc records/hand_offs.cc recovery/rebuild.cc)
   set(source ${PROJECT_SOURCE_DIR}/src/${file})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/defective/${file})

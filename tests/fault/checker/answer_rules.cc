@@ -27,7 +27,7 @@ bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
         return fault.causes_storage_errors && is_concurrent(fault);
       });
     default:
-      return operation.IsRefused();
+      return operation.IsRefused() || ReportsClosedHandle(operation);
   }
 }
 

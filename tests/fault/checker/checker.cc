@@ -11,6 +11,7 @@ Report CheckHistory(const History& history, const FaultSchedule& faults) {
   const std::vector<EndBounds> end_bounds = ComputeEndBounds(history, faults, report);
   const CheckContext context{history, faults, end_bounds, report};
   CheckAnswers(context);
+  CheckForcedCloses(context);
 
   std::map<Object, std::vector<OperationIndex>> indices_by_object;
   for (OperationIndex index = 0; index < history.operations.size(); ++index) {
@@ -18,7 +19,11 @@ Report CheckHistory(const History& history, const FaultSchedule& faults) {
   }
   for (const auto& [object, indices] : indices_by_object) {
     if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);
-    CheckValues(context, indices);
+    if (object.type == ObjectType::kReplacedFile) {
+      CheckReplacements(context, indices);
+    } else if (object.type != ObjectType::kTemporaryFile) {
+      CheckValues(context, indices);
+    }
   }
   return report;
 }

@@ -15,6 +15,7 @@ using testing::IsEmpty;
 constexpr Object kFile{ObjectType::kCounterFile};
 constexpr Object kKey{ObjectType::kDatabaseKey};
 constexpr Object kName{ObjectType::kRenamedFile};
+constexpr Object kReplaced{ObjectType::kReplacedFile};
 constexpr int kSessionCount = 3;
 
 Time ToTime(int milliseconds) { return Time(milliseconds * 1ms); }
@@ -36,7 +37,9 @@ class CheckerTest : public testing::Test {
   Operation& AddOperation(int session, int send_time, int receive_time, Operation operation,
                           Status status = Status::kSuccess) {
     if (operation.kind > kOpen && operation.object == Object{}) operation.object = kFile;
-    if (operation.kind > kOpen) operation.open_index = kSessionCount + session;
+    if (operation.kind > kOpen && operation.open_index == kNoOperation) {
+      operation.open_index = kSessionCount + session;
+    }
     operation.connect_index = session;
     operation.node = static_cast<NodeId>(session);
     operation.first_send_time = operation.send_time = ToTime(send_time);
@@ -60,9 +63,41 @@ class CheckerTest : public testing::Test {
   }
 
   Operation& AddUnlock(const Operation& lock, int send_time) {
-    const auto lock_index = static_cast<OperationIndex>(&lock - history_.operations.data());
     return AddOperation(lock.connect_index, send_time, send_time + 1,
-                        {.kind = kUnlock, .lock_index = lock_index});
+                        {.kind = kUnlock, .lock_index = GetIndex(lock)});
+  }
+
+  // Returns the kReplace, which is sent at `time`. Its handle is closed 2 ms later.
+  Operation& AddReplacement(int session, int time, Value content) {
+    const Operation& open = AddOperation(session, time - 2, time - 1,
+                                         {.kind = kOpen, .object = {ObjectType::kTemporaryFile}});
+    Operation& replacement = AddOperation(session, time, time + 1,
+                                          {.kind = kReplace,
+                                           .access = kAllAccess,
+                                           .object = kReplaced,
+                                           .value = content,
+                                           .open_index = GetIndex(open)});
+    AddRequest(open, time + 2, {.kind = kClose});
+    return replacement;
+  }
+
+  // Opens kReplaced at `time`, and reads `content` 2 ms later.
+  Operation& AddReader(int session, int time, Value content) {
+    Operation& open = AddOperation(
+        session, time, time + 1,
+        {.kind = kOpen, .access = kAllAccess, .share_access = kAllAccess, .object = kReplaced});
+    AddRequest(open, time + 2, {.kind = kRead, .value = content});
+    return open;
+  }
+
+  Operation& AddRequest(const Operation& open, int time, Operation request) {
+    request.object = open.object;
+    request.open_index = GetIndex(open);
+    return AddOperation(open.connect_index, time, time + 1, request);
+  }
+
+  OperationIndex GetIndex(const Operation& operation) const {
+    return static_cast<OperationIndex>(&operation - history_.operations.data());
   }
 
   Operation& GetOpen(int session) { return history_.operations[kSessionCount + session]; }
@@ -336,6 +371,87 @@ TEST_F(CheckerTest, StorageErrorNeedsStorageFault) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
   faults.push_back({.end_time = ToTime(20), .causes_storage_errors = true});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, ReplacementIsVisibleWithItsContent) {
+  AddReplacement(0, 10, {1});
+  Operation& second = AddReplacement(0, 20, {2});
+  AddReader(1, 30, {1});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("replaced_file_used"));
+  second.status = Status::kRetry;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddReader(2, 30, {2});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("value_never_written"));
+}
+
+TEST_F(CheckerTest, ReplacementIsRefusedExactlyWhileTheFileIsOpen) {
+  AddReplacement(0, 10, {1});
+  const Operation& reader = AddReader(1, 20, {1});
+  Operation& second = AddReplacement(0, 30, {2});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants", "replaced_file_used"));
+  second.status = Status::kAccessDenied;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddRequest(reader, 25, {.kind = kClose});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+}
+
+TEST_F(CheckerTest, NameIsAbsentOnlyFromTheLastCloseOfADeletedFileUntilAReplacement) {
+  AddReplacement(0, 10, {1});
+  const Operation& reader = AddReader(1, 20, {1});
+  Operation& open =
+      AddOperation(2, 50, 51, {.kind = kOpen, .object = kReplaced}, Status::kDeletePending);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  AddRequest(reader, 25, {.kind = kDelete});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  open.status = Status::kObjectNameNotFound;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("saved_data_lost"));
+  AddRequest(reader, 30, {.kind = kClose});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddReplacement(0, 40, {2});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("saved_data_lost"));
+}
+
+TEST_F(CheckerTest, DeletedFileRemainsOnlyIfTheNodeOfItsLastHandleDies) {
+  AddReplacement(0, 10, {1});
+  const Operation& survivor = AddReader(1, 20, {1});
+  AddRequest(AddReader(0, 20, {1}), 25, {.kind = kDelete});
+  Operation& close = AddRequest(survivor, 30, {.kind = kClose});
+  AddReader(2, 30'000, {1});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("deleted_file_opened"));
+  FailFirstNode(40);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  close.send_time = close.first_send_time = close.receive_time = ToTime(20'000);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("deleted_file_opened"));
+}
+
+TEST_F(CheckerTest, ForcedCloseEndsAHandleWithItsLocks) {
+  AddLock(0, 10, 11);
+  Operation& close =
+      AddOperation(2, 20, 21, {.kind = kForceClose, .target_index = GetIndex(GetOpen(0))});
+  Operation& lock = AddLock(1, 30, 31);
+  Operation& flush = AddOperation(0, 30, 31, {.kind = kFlush}, Status::kFileClosed);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  close.status = Status::kRetry;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants", "unexpected_status"));
+  close.status = flush.status = Status::kSuccess;
+  lock.status = Status::kLockNotGranted;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("closed_handle_used", "refusal_without_cause"));
+}
+
+TEST_F(CheckerTest, ForcedCloseMissesASessionAtMostOnce) {
+  const Operation close{.kind = kForceClose, .target_index = 0};
+  AddOperation(2, 10, 11, close, Status::kObjectNameNotFound);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddOperation(2, 20, 21, close, Status::kObjectNameNotFound);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+}
+
+TEST_F(CheckerTest, ForcedCloseExplainsOnlyALaterLossOfItsSession) {
+  Operation& close = AddOperation(2, 20, 40, {.kind = kForceClose, .target_index = 0});
+  AddOperation(0, 30, 31, {.kind = kFlush}, Status::kSessionLost);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  close.send_time = ToTime(35);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
 }
 
 TEST(FaultScheduleTest, AcceptsCrLfAndRejectsUnknownKeys) {

@@ -11,13 +11,8 @@ struct SessionSummary {
   const Operation* last_answered = nullptr;
   const Operation* last_sent = nullptr;
   bool can_move = false;
+  Time forced_close_time = kNever;  // When an administrator first asked to end it.
 };
-
-// A client library may repeat a commit in a new session, so its answer proves nothing.
-bool ProvesSessionExists(const Operation& operation) {
-  return operation.kind != OperationKind::kCommit &&
-         (operation.IsSuccessful() || operation.IsRefused());
-}
 
 // After 2 s without an answer a native client tries to resume, and can find that its own logoff has
 // ended the session.
@@ -37,8 +32,9 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   const Operation& last = *session.last_sent;
   if (answered.kind == OperationKind::kLogOff) return {answered.send_time, answered.receive_time};
 
-  ++report.lost_session_count;
   const Time loss_time = last.status == Status::kSessionLost ? last.receive_time : kNever;
+  const bool was_force_closed = session.forced_close_time < loss_time;
+  if (!was_force_closed) ++report.lost_session_count;
   EndBounds end;
   for (const Fault& fault : faults) {
     const bool is_client_failure = fault.clients.contains(process_name);
@@ -54,6 +50,10 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   if (last.kind == OperationKind::kLogOff &&
       (end.earliest != kNever || MayHaveCausedResume(last))) {
     LimitBounds(end, {last.send_time, GetDeadline(faults, last.send_time)});
+  }
+  // The session may have survived the faults until its forced close.
+  if (was_force_closed) {
+    return {end.earliest, std::max(end.latest, GetDeadline(faults, session.forced_close_time))};
   }
   if (end.earliest != kNever) return end;
   report.AddViolation("session_lost_without_fault", last);
@@ -89,23 +89,34 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
       LimitBounds(bounds[operation.open_index], GetReleaseBounds(operation));
     } else if (operation.kind == OperationKind::kUnlock) {
       LimitBounds(bounds[operation.lock_index], GetReleaseBounds(operation));
+    } else if (operation.kind == OperationKind::kForceClose) {
+      LimitBounds(bounds[operation.target_index], GetReleaseBounds(operation));
     }
   }
-  for (const auto& [index, session] : sessions) {
+  for (auto& [index, session] : sessions) {
     if (session.last_answered == nullptr) continue;
-    bounds[index] = GetSessionEnd(session, history.GetProcessName(index), faults, report);
+    session.forced_close_time = bounds[index].earliest;
+    LimitBounds(bounds[index],
+                GetSessionEnd(session, history.GetProcessName(index), faults, report));
   }
   // A handle ends with its session, and a lock with its handle.
   for (OperationIndex index = 0; index < operations.size(); ++index) {
     const Operation& operation = operations[index];
     if (operation.kind == OperationKind::kOpen) {
       LimitBounds(bounds[index], bounds[operation.connect_index]);
+    } else if (operation.kind == OperationKind::kReplace) {
+      bounds[index] = bounds[operation.open_index];
     } else if (operation.kind == OperationKind::kLock) {
       LimitBounds(bounds[index], bounds[operation.open_index]);
       if (!operation.IsSuccessful()) LimitBounds(bounds[index], GetUngrantedLockBounds(operation));
     }
   }
   return bounds;
+}
+
+bool ProvesSessionExists(const Operation& operation) {
+  return operation.kind != OperationKind::kCommit &&
+         (operation.IsSuccessful() || operation.IsRefused());
 }
 
 Time GetEarliestTimeout(const Operation& lock) {

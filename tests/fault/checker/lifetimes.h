@@ -14,13 +14,17 @@ struct EndBounds {
   Time latest = kNever;
 };
 
-// Returns the bounds for each kConnect, kOpen and kLock, by operation index.
+// Returns the bounds for each kConnect, kOpen, kLock and kReplace, by operation index.
 //
 // A session that did not log off lasted at least until its last answered request and until a fault
 // hit its node or client, whatever the server says. It must be gone by P3's deadline. A loss
-// without such a fault is reported.
+// without such a fault or a forced close is reported.
 std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSchedule& faults,
                                         Report& report);
+
+// Whether the answer shows that the session existed after the request was sent. A client library
+// may repeat a commit in a new session, so its answer does not.
+bool ProvesSessionExists(const Operation& operation);
 
 // The earliest time at which the server may end the waiting `lock` because of its timeout.
 Time GetEarliestTimeout(const Operation& lock);

@@ -26,6 +26,8 @@ LockMode GetLockMode(const Operation& operation) {
   const std::uint64_t any_lock = slots << kLocksSlot;
   const std::uint64_t exclusive_lock = slots << kLocksSlotExclusively;
   switch (operation.kind) {
+    // Its handle shares nothing, and no handle may be open on the file that it replaces.
+    case OperationKind::kReplace:
     case OperationKind::kOpen: {
       const std::uint64_t access = operation.access;
       const std::uint64_t denied = access == 0 ? 0 : kAllAccess & ~operation.share_access;
@@ -93,7 +95,8 @@ class LockChecker {
       CheckExclusion(index);
       if (operation.kind == OperationKind::kLock) CheckGrantOrder(index);
       if (NeedsFencingToken(operation)) CheckFencingToken(index);
-    } else if (operation.IsRefused() && operation.status != Status::kObjectNameNotFound) {
+    } else if (operation.IsRefused() && operation.status != Status::kObjectNameNotFound &&
+               operation.status != Status::kDeletePending) {
       CheckRefusal(index);
     }
     if (operation.queue_time != kNever && IsAnswerLate(context_, index)) CheckLongWait(index);

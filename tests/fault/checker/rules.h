@@ -22,12 +22,21 @@ void CheckAnswers(const CheckContext& context);
 // fault.
 bool IsAnswerLate(const CheckContext& context, OperationIndex index);
 
-// In these two, `indices` are all operations on one object, in increasing order.
+// A handle or session ends with its forced close, and a handle is not closed without one.
+void CheckForcedCloses(const CheckContext& context);
+
+// Whether the answer is one that CheckForcedCloses accepts only after a forced close.
+bool ReportsClosedHandle(const Operation& operation);
+
+// In these three, `indices` are all operations on one object, in increasing order.
 
 // Share modes, byte-range locks, waiters and mandatory locking.
 void CheckLocks(const CheckContext& context, std::span<const OperationIndex> indices);
 
 // The values of slots, names and persistent keys.
 void CheckValues(const CheckContext& context, std::span<const OperationIndex> indices);
+
+// Which file, if any, has the name of a kReplacedFile.
+void CheckReplacements(const CheckContext& context, std::span<const OperationIndex> indices);
 
 }  // namespace godwit::fault

@@ -71,4 +71,16 @@ insert_defect(persistent/submitter.cc
   "GODWIT_CHECK(entry,"
   [[if (HasDefect("early-acknowledgement") && !entry) continue;]])
 
+insert_defect(files/rename.cc
+  "const records::OpenRequest request{"
+  [[if (HasDefect("open-target-replaced")) co_return co_await AssignName();]])
+
+insert_defect(files/close.cc
+  "context.environment.counters.Increment(\"files.deletions\");"
+  [[if (HasDefect("skipped-deletion")) co_return Status::kSuccess;]])
+
+insert_defect(inspection/force_close.cc
+  "const sessions::HandleId handle_id{"
+  [[if (HasDefect("skipped-forced-close")) co_return Status::kSuccess;]])
+
 file(WRITE ${OUTPUT} "#include \"fault/daemon/defects.h\"\n#line 1 \"${SOURCE}\"\n${text}")

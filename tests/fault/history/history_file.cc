@@ -19,8 +19,8 @@ constexpr std::size_t kMappingSize = kMaxOperationCount * sizeof(Operation);
 // Converts the operation's references from indices in its file to indices in the history.
 bool RebaseReferences(Operation& operation, OperationIndex first_index, OperationIndex own_index) {
   if (operation.kind == OperationKind::kConnect) operation.connect_index = own_index - first_index;
-  for (OperationIndex* reference :
-       {&operation.connect_index, &operation.open_index, &operation.lock_index}) {
+  for (OperationIndex* reference : {&operation.connect_index, &operation.open_index,
+                                    &operation.lock_index, &operation.target_index}) {
     if (*reference == kNoOperation) continue;
     if (*reference > own_index - first_index) return false;
     *reference += first_index;

@@ -10,8 +10,11 @@ namespace {
 std::string DescribeArguments(const Operation& operation) {
   switch (operation.kind) {
     case OperationKind::kOpen:
-      return fmt::format("access={} share_access={} name={}", operation.access,
-                         operation.share_access, operation.value.count);
+      return fmt::format("access={} share_access={} name={} is_delete_on_close={}",
+                         operation.access, operation.share_access, operation.value.count,
+                         operation.is_delete_on_close);
+    case OperationKind::kForceClose:
+      return fmt::format("target={}", operation.target_index);
     case OperationKind::kLock:
       return fmt::format("slots={}+{} is_exclusive={} timeout_ms={} queued={} token={}.{}",
                          operation.slot, operation.slot_count, operation.is_exclusive,
@@ -30,7 +33,12 @@ bool Operation::IsRefused() const {
   switch (kind) {
     case OperationKind::kOpen:
       return status == Status::kSharingViolation ||
-             (status == Status::kObjectNameNotFound && object.type == ObjectType::kRenamedFile);
+             (status == Status::kObjectNameNotFound && object.HasChangingName()) ||
+             (status == Status::kDeletePending && object.type == ObjectType::kReplacedFile);
+    case OperationKind::kReplace:
+      return status == Status::kAccessDenied;
+    case OperationKind::kForceClose:
+      return status == Status::kObjectNameNotFound;
     case OperationKind::kLock:
       return status == Status::kLockNotGranted;
     case OperationKind::kRead:
@@ -43,14 +51,21 @@ bool Operation::IsRefused() const {
   }
 }
 
+bool Operation::MayHaveEffect() const {
+  // A lock can have been granted just before its handle was closed.
+  if (status == Status::kFileClosed) return kind == OperationKind::kLock;
+  return !IsRefused() && !IsCancelled() && status != Status::kRetry;
+}
+
 std::string_view GetProtocolName(Protocol protocol) {
   return protocol == Protocol::kSmb ? "smb" : "native";
 }
 
 std::string_view GetKindName(OperationKind kind) {
-  constexpr std::array kNames = {"none",  "connect", "logoff", "open",  "close",
-                                 "lock",  "unlock",  "read",   "write", "write_padding",
-                                 "flush", "rename",  "list",   "get",   "commit"};
+  constexpr std::array kNames = {
+      "none",   "connect", "logoff",        "open",         "close",      "lock", "unlock",
+      "read",   "write",   "write_padding", "flush",        "rename",     "list", "get",
+      "commit", "replace", "delete",        "find_session", "force_close"};
   return kNames.at(ToInteger(kind));
 }
 
@@ -60,7 +75,8 @@ std::string FormatTime(Time time) {
 }
 
 std::string FormatObject(Object object) {
-  constexpr std::array kTypeNames = {"none", "counter", "document", "renamed", "held", "key"};
+  constexpr std::array kTypeNames = {"none", "counter", "document", "renamed",
+                                     "held", "key",     "replaced", "temporary"};
   return fmt::format("{}/{}", kTypeNames.at(ToInteger(object.type)), object.number);
 }
 

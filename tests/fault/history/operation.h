@@ -46,6 +46,10 @@ enum class OperationKind : std::uint8_t {
   kList,
   kGet,
   kCommit,
+  kReplace,      // Renames a kTemporaryFile to the object's name, which may exist.
+  kDelete,       // Makes the handle's name delete-pending.
+  kFindSession,  // An administrator asks which session has the object open.
+  kForceClose,   // An administrator closes another client's handle or session.
 };
 
 enum class ObjectType : std::uint8_t {
@@ -55,9 +59,17 @@ enum class ObjectType : std::uint8_t {
   kRenamedFile,  // Its name is a value, which is incremented under a share mode.
   kHeldFile,     // One client holds it for as long as its session lasts.
   kDatabaseKey,  // A pair of persistent keys, which one transaction increments.
+  // A name that clients replace and delete. The first slot identifies each of its files.
+  kReplacedFile,
+  kTemporaryFile,  // The next file of a kReplacedFile, before its rename.
 };
 
 struct Object {
+  // Otherwise an open creates the file if it is absent.
+  bool HasChangingName() const {
+    return type == ObjectType::kRenamedFile || type == ObjectType::kReplacedFile;
+  }
+
   ObjectType type{};
   std::uint32_t number = 0;
 
@@ -82,13 +94,13 @@ struct Operation {
   // The server evaluated the request and denied it because of another client's operation.
   bool IsRefused() const;
   // The request may have taken effect: it succeeded, or its outcome is unknown.
-  bool MayHaveEffect() const { return !IsRefused() && !IsCancelled() && status != Status::kRetry; }
+  bool MayHaveEffect() const;
   bool IsCancelled() const { return status == Status::kCancelled; }
   std::uint64_t GetSlotMask() const { return ((std::uint64_t{1} << slot_count) - 1) << slot; }
 
   OperationKind kind{};
-  std::uint8_t access = 0;        // kOpen.
-  std::uint8_t share_access = 0;  // kOpen.
+  std::uint8_t access = 0;        // kOpen, and for kReplace that of its handle.
+  std::uint8_t share_access = 0;  // Likewise.
   bool is_write_through = false;  // kOpen.
   std::uint8_t slot = 0;
   std::uint8_t slot_count = 1;  // kLock and kUnlock.
@@ -102,6 +114,7 @@ struct Operation {
   OperationIndex connect_index = kNoOperation;  // Identifies the session.
   OperationIndex open_index = kNoOperation;     // Identifies the handle.
   OperationIndex lock_index = kNoOperation;     // The lock that is released, or that covers I/O.
+  OperationIndex target_index = kNoOperation;   // kForceClose: the kConnect or kOpen that it ends.
 
   Time first_send_time;  // Of the first attempt, if earlier ones got kRetry.
   Time send_time;
@@ -111,6 +124,7 @@ struct Operation {
   NodeId node{};                     // The session's node at the time of the answer.
   bool can_move = false;  // kConnect: it names no node, so failback can move the session.
   Protocol protocol{};
+  bool is_delete_on_close = false;    // kOpen.
   bool needs_fencing_tokens = false;  // kOpen: for itself and the locks of its handle.
   Version fencing_token;              // kOpen and kLock; zero if the answer has none.
 };

@@ -30,6 +30,10 @@ struct DataSet {
         return fmt::format("{}/counter-{}", directory, object.number);
       case ObjectType::kDocument:
         return fmt::format("{}/document-{}", directory, object.number);
+      case ObjectType::kReplacedFile:
+        return fmt::format("{}/replaced-{}", directory, object.number);
+      case ObjectType::kTemporaryFile:
+        return fmt::format("{}/temporary-{}", directory, object.number);
       case ObjectType::kDatabaseKey:
         return fmt::format("{}/{}/", directory, object.number);
       case ObjectType::kRenamedFile:

@@ -137,6 +137,8 @@ void AddWorkloadOptions(CLI::App& command, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   command.add_option("--think-time-ms", workload.think_time_ms, "Mean time between two steps");
   command.add_flag("--repetitive", workload.is_repetitive, "Cause delegations and hand-offs");
+  command.add_flag("--replacing", workload.is_replacing,
+                   "Also replace and delete files, and force closes");
   command.add_option("--seed", workload.seed, "Selects the steps");
 }
 

@@ -35,9 +35,8 @@ void EncodeOpen(const Request& request, std::uint32_t tree_id, proto::OpenReques
   open.set_share_access(operation.share_access);
   open.set_write_through(operation.is_write_through);
   open.set_fencing_tokens(operation.needs_fencing_tokens);
-  if (operation.object.type != ObjectType::kRenamedFile) {
-    open.set_disposition(proto::OpenRequest::OPEN_IF);
-  }
+  open.set_delete_on_close(operation.is_delete_on_close);
+  if (!operation.object.HasChangingName()) open.set_disposition(proto::OpenRequest::OPEN_IF);
 }
 
 auto& EncodeRange(const Request& request, auto& message) {
@@ -62,7 +61,20 @@ void EncodeCommit(const Request& request, proto::DatabaseCommitRequest& commit) 
   }
 }
 
-proto::Request EncodeRequest(const Request& request, std::uint32_t tree_id) {
+void EncodeInspection(const Request& request, const std::string& share,
+                      proto::InspectRequest& inspect) {
+  inspect.set_subject(proto::InspectRequest::HANDLES);
+  inspect.mutable_file()->set_share(share);
+  inspect.mutable_file()->set_path(request.path);
+}
+
+void EncodeForcedClose(const Request& request, proto::ForceCloseRequest& close) {
+  close.set_session_id(request.session_id);
+  if (request.handle_id != 0) close.set_handle_id(request.handle_id);
+}
+
+proto::Request EncodeRequest(const Request& request, const std::string& share,
+                             std::uint32_t tree_id) {
   const Operation& operation = request.operation;
   const std::uint64_t offset = GetOffset(operation);
   proto::Request message;
@@ -102,8 +114,14 @@ proto::Request EncodeRequest(const Request& request, std::uint32_t tree_id) {
       message.mutable_flush()->set_handle_id(request.handle_id);
       break;
     case OperationKind::kRename:
+    case OperationKind::kReplace:
       message.mutable_rename()->set_handle_id(request.handle_id);
       message.mutable_rename()->set_new_path(request.path);
+      message.mutable_rename()->set_replace(operation.kind == OperationKind::kReplace);
+      break;
+    case OperationKind::kDelete:
+      message.mutable_set_info()->set_handle_id(request.handle_id);
+      message.mutable_set_info()->set_is_delete_pending(true);
       break;
     case OperationKind::kList:
       message.mutable_list()->set_tree_id(tree_id);
@@ -116,6 +134,12 @@ proto::Request EncodeRequest(const Request& request, std::uint32_t tree_id) {
     case OperationKind::kCommit:
       EncodeCommit(request, *message.mutable_admin()->mutable_database_commit());
       break;
+    case OperationKind::kFindSession:
+      EncodeInspection(request, share, *message.mutable_admin()->mutable_inspect());
+      break;
+    case OperationKind::kForceClose:
+      EncodeForcedClose(request, *message.mutable_admin()->mutable_force_close());
+      break;
   }
   return message;
 }
@@ -127,7 +151,11 @@ Answer DecodeAnswer(OperationKind kind, const proto::Response& response) {
   if (kind == OperationKind::kRead && answer.status == Status::kEndOfFile) {
     answer.status = Status::kSuccess;
   }
+  // The outcome of a forced close is unknown if a node was silent.
+  if (!response.admin().force_close().silent_node_ids().empty()) answer.status = Status::kPending;
   if (answer.status != Status::kSuccess) return answer;
+  for (const auto& session : response.admin().inspect().sessions())
+    answer.session_id = session.id();
   if (kind == OperationKind::kRead) answer.value = DecodeValue(response.data());
   if (kind == OperationKind::kGet) answer.value = DecodeKeyPair(response.admin().database_list());
   if (kind == OperationKind::kList) answer.value = DecodeFirstName(response.list());
@@ -149,7 +177,7 @@ Task<Answer> NativeSession::SendRequest(Request request) {
   // The epoch keeps the library from repeating the request in a new session. A commit is repeated,
   // with its transaction ID, which tests that it is applied once.
   if (operation.kind != OperationKind::kCommit) options.handle = {request.handle_id, epoch_};
-  call.emplace(session_, EncodeRequest(request, tree_id_), std::move(options));
+  call.emplace(session_, EncodeRequest(request, share_, tree_id_), std::move(options));
   Answer answer = DecodeAnswer(operation.kind, co_await *call);
   answer.node = session_.GetNodeId().value_or(NodeId{});
   co_return answer;

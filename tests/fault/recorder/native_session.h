@@ -10,6 +10,7 @@ class NativeSession final : public ProtocolSession {
   NativeSession(platform::EventLoop& loop, const client::Configuration& configuration,
                 std::string_view share, std::optional<NodeId> node)
       : session_(loop, configuration, {.node = node, .retry_timeout = 0s}),
+        share_(share),
         tree_id_(session_.GetTreeId(share)),
         epoch_(session_.GetEpoch()) {}
 
@@ -17,6 +18,7 @@ class NativeSession final : public ProtocolSession {
 
  private:
   client::Session session_;
+  const std::string share_;
   const std::uint32_t tree_id_;
   const std::uint32_t epoch_;
 };

@@ -16,16 +16,18 @@ struct Request {
   // The file to open, the new name, the directory to list, or the prefix of a pair of keys.
   std::string path;
   std::uint64_t handle_id = 0;
-  Value expected_value;     // kCommit.
-  Callback queued_handler;  // kLock: runs when the interim answer arrives.
+  std::uint64_t session_id = 0;  // kForceClose, which ends the session if `handle_id` is 0.
+  Value expected_value;          // kCommit.
+  Callback queued_handler;       // kLock: runs when the interim answer arrives.
 };
 
 struct Answer {
   Status status;
   NodeId node{};
-  std::uint64_t handle_id = 0;  // kOpen.
-  std::optional<Value> value;   // kRead, kGet and kList.
-  Version fencing_token;        // kOpen and kLock.
+  std::uint64_t handle_id = 0;   // kOpen.
+  std::uint64_t session_id = 0;  // kFindSession; 0 if the answer names none.
+  std::optional<Value> value;    // kRead, kGet and kList.
+  Version fencing_token;         // kOpen and kLock.
 };
 
 // One session of one wire protocol: all that a recorder for another protocol has to implement.

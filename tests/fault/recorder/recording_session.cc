@@ -12,14 +12,24 @@ constexpr Duration kMaxRetryDelay = 200ms;
 }  // namespace
 
 RecordingSession::Outcome RecordingSession::SendRequest(const Success& open, Operation operation) {
-  operation.object = context_.history.GetOperation(open.index).object;
+  if (operation.object == Object{}) {
+    operation.object = context_.history.GetOperation(open.index).object;
+  }
   operation.open_index = open.index;
-  return SendAttempts(operation, open.handle_id, {});
+  return SendAttempts(operation, {.handle_id = open.handle_id});
 }
 
-RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation,
-                                                         std::uint64_t handle_id,
-                                                         Value expected_value) {
+RecordingSession::Outcome RecordingSession::SendForcedClose(const RecordingSession& target,
+                                                            std::uint64_t session_id,
+                                                            const std::optional<Success>& open) {
+  const OperationIndex target_index = open ? open->index : target.connect_index_;
+  return SendAttempts({.kind = OperationKind::kForceClose,
+                       .object = context_.history.GetOperation(target_index).object,
+                       .target_index = target_index},
+                      {.handle_id = open ? open->handle_id : 0, .session_id = session_id});
+}
+
+RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation, Arguments arguments) {
   Scheduler& scheduler = context_.scheduler;
   const std::string path = operation.kind == OperationKind::kList
                                ? context_.data_set.GetDirectory(operation.object)
@@ -35,11 +45,14 @@ RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation,
     const Answer answer = co_await session_->SendRequest(
         {.operation = operation,
          .path = path,
-         .handle_id = handle_id,
-         .expected_value = expected_value,
+         .handle_id = arguments.handle_id,
+         .session_id = arguments.session_id,
+         .expected_value = arguments.expected_value,
          .queued_handler = [&] { record.queue_time = scheduler.GetTime(); }});
     RecordAnswer(answer, record);
-    if (answer.status == Status::kSuccess) co_return Success{index, record.value, answer.handle_id};
+    if (answer.status == Status::kSuccess) {
+      co_return Success{index, record.value, answer.handle_id, answer.session_id};
+    }
     if (answer.status != Status::kRetry) break;
     co_await SleepFor(scheduler, delay);
   }

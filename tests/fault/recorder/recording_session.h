@@ -20,6 +20,7 @@ struct Success {
   OperationIndex index;
   Value value;
   std::uint64_t handle_id;
+  std::uint64_t session_id;
 };
 
 // Sends the requests of one session, one at a time, and records each attempt.
@@ -33,16 +34,28 @@ class RecordingSession {
   // The first request is a kConnect. Repeats the request while it gets kRetry, and sends nothing
   // once the session is lost. `expected_value` is that of a kCommit's comparison.
   Outcome SendRequest(Operation operation, Value expected_value = {}) {
-    return SendAttempts(operation, 0, expected_value);
+    return SendAttempts(operation, {.expected_value = expected_value});
   }
 
-  // The same for a request on the handle that `open` returned.
+  // The same for a request on the handle that `open` returned. The default object is the handle's.
   Outcome SendRequest(const Success& open, Operation operation);
+
+  // Closes the handle `open` of `target`, which the server knows as `session_id`, or without a
+  // handle that whole session.
+  Outcome SendForcedClose(const RecordingSession& target, std::uint64_t session_id,
+                          const std::optional<Success>& open);
 
   bool IsLost() const { return is_lost_; }
 
  private:
-  Outcome SendAttempts(Operation operation, std::uint64_t handle_id, Value expected_value);
+  // The fields of a Request that the history omits.
+  struct Arguments {
+    std::uint64_t handle_id = 0;
+    std::uint64_t session_id = 0;
+    Value expected_value;
+  };
+
+  Outcome SendAttempts(Operation operation, Arguments arguments);
   void RecordAnswer(const Answer& answer, Operation& record);
 
   const RecorderContext& context_;

@@ -4,7 +4,6 @@
 
 #include "fault/recorder/value_encoding.h"
 #include "files/types.h"
-#include "frontend/smb/information_classes.h"
 #include "platform/random.h"
 
 namespace godwit::fault {
@@ -48,12 +47,13 @@ smb::CreateRequest EncodeOpen(const Operation& operation) {
   if ((operation.access & kReadAccess) != 0) access = access | AccessMask::kReadData;
   if ((operation.access & kWriteAccess) != 0) access = access | AccessMask::kWriteData;
   if ((operation.access & kDeleteAccess) != 0) access = access | AccessMask::kDelete;
-  const bool can_create = operation.object.type != ObjectType::kRenamedFile;
+  const bool can_create = !operation.object.HasChangingName();
   return {.access = ToInteger(access),
           .share_access = operation.share_access,
           .disposition =
               ToInteger(can_create ? files::Disposition::kOpenIf : files::Disposition::kOpen),
-          .options = operation.is_write_through ? smb::CreateRequest::kWriteThrough : 0};
+          .options = (operation.is_write_through ? smb::CreateRequest::kWriteThrough : 0) |
+                     (operation.is_delete_on_close ? smb::CreateRequest::kDeleteOnClose : 0)};
 }
 
 std::uint32_t GetLockFlags(const Operation& operation) {
@@ -104,7 +104,10 @@ Task<Status> SmbSession::ExecuteOperation(Request& request, Answer& answer) {
       co_return co_await channel_->ExecuteRequest(
           Command::kFlush, smb::FlushRequest{.file_id = file_ids_.at(request.handle_id)});
     case OperationKind::kRename:
+    case OperationKind::kReplace:
       co_return co_await RenameFile(request);
+    case OperationKind::kDelete:
+      co_return co_await SetInformation(request.handle_id, smb::FileClass::kDisposition, "\1");
     case OperationKind::kList:
       co_return co_await ListName(request, answer);
     default:
@@ -179,13 +182,20 @@ Task<Status> SmbSession::WriteSlot(const Request& request) {
 Task<Status> SmbSession::RenameFile(const Request& request) {
   const std::string name = EncodePath(request.path);
   std::string input;
-  smb::AppendStructure(input, smb::RenameInformation{.name_size = smb::ToLe32(name.size())});
+  smb::AppendStructure(input, smb::RenameInformation{
+                                  .can_replace = request.operation.kind == OperationKind::kReplace,
+                                  .name_size = smb::ToLe32(name.size())});
   input.append(name);
+  return SetInformation(request.handle_id, smb::FileClass::kRename, input);
+}
+
+Task<Status> SmbSession::SetInformation(std::uint64_t handle_id, smb::FileClass info_class,
+                                        std::string_view input) {
   const smb::SetInfoRequest set_info{.info_type = smb::InfoType::kFile,
-                                     .info_class = ToInteger(smb::FileClass::kRename),
+                                     .info_class = ToInteger(info_class),
                                      .input_size = smb::ToLe32(input.size()),
                                      .input_offset = kPayloadOffset<smb::SetInfoRequest>,
-                                     .file_id = file_ids_.at(request.handle_id)};
+                                     .file_id = file_ids_.at(handle_id)};
   return channel_->ExecuteRequest(Command::kSetInfo, set_info, input);
 }
 

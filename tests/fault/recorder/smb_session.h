@@ -3,11 +3,12 @@
 #include "bench/smb/smb_channel.h"
 #include "client/configuration.h"
 #include "fault/recorder/protocol_session.h"
+#include "frontend/smb/information_classes.h"
 
 namespace godwit::fault {
 
-// A signed SMB 2.1 session of the configuration's user. It has no kGet or kCommit, and a lock with
-// a timeout waits forever.
+// A signed SMB 2.1 session of the configuration's user. It has no administration requests, and a
+// lock with a timeout waits forever.
 class SmbSession final : public ProtocolSession {
  public:
   // A `port` of 0 selects the one after the native port.
@@ -28,6 +29,8 @@ class SmbSession final : public ProtocolSession {
   Task<Status> ReadSlot(const Request& request, Answer& answer);
   Task<Status> WriteSlot(const Request& request);
   Task<Status> RenameFile(const Request& request);
+  Task<Status> SetInformation(std::uint64_t handle_id, bench::smb::FileClass info_class,
+                              std::string_view input);
   Task<Status> ListName(const Request& request, Answer& answer);
 
   platform::EventLoop& loop_;

@@ -13,12 +13,12 @@ constexpr std::uint8_t kLockedDocumentSlot = 1;
 constexpr std::uint32_t kInfiniteTimeoutMs = 0xFFFFFFFF;
 constexpr std::array<std::uint32_t, 6> kTimeoutsMs = {
     0, 3, 2000, kInfiniteTimeoutMs, kInfiniteTimeoutMs, kInfiniteTimeoutMs};
-constexpr Duration kMaxHoldTime = 8ms;
 // A record whose delegations are recalled too often stops delegating.
 constexpr Duration kMaxConflictInterval = 60ms;
 // After a loss a client uses a public address for this many steps. It then returns to its home
 // node, so that a restarted node gets load again.
 constexpr int kFailoverStepCount = 40;
+constexpr int kStepsPerForcedClose = 100;
 
 bool HasSoleAccess(const Operation& open, std::uint8_t access) {
   return (open.access & access) != 0 && (open.share_access & access) == 0;
@@ -45,7 +45,9 @@ Task<> WorkloadClient::RunSteps(Callback ready_handler, const std::atomic<bool>&
     for (int step = 0; is_at_home || step < kFailoverStepCount; ++step) {
       co_await SleepUpTo(2ms * options_.think_time_ms);
       if (should_stop || session_->IsLost() || !counter_file_) break;
-      co_await (options_.is_repetitive ? RunRepetitiveStep() : RunRandomStep());
+      const bool should_force_close =
+          options_.is_replacing && GenerateBelow(kStepsPerForcedClose) == 0;
+      co_await (should_force_close ? RunStepsUntilForcedClose() : RunStep());
     }
     co_await session_->SendRequest({.kind = kLogOff});
   }
@@ -63,6 +65,9 @@ Task<> WorkloadClient::ReadAllValues() {
     const Object file{ObjectType::kRenamedFile, number};
     if (const auto name = co_await session_->SendRequest({.kind = kList, .object = file})) {
       co_await session_->SendRequest({.kind = kOpen, .object = file, .value = name->value});
+    }
+    if (const auto open = co_await OpenShared({ObjectType::kReplacedFile, number})) {
+      co_await session_->SendRequest(*open, {.kind = kRead});
     }
     co_await session_->SendRequest({.kind = kGet, .object = {ObjectType::kDatabaseKey, number}});
   }
@@ -84,9 +89,13 @@ Task<> WorkloadClient::StartSession(std::optional<NodeId> node) {
   co_await session_->SendRequest({.kind = kConnect, .can_move = !node});
 }
 
-Task<> WorkloadClient::AcquireLongLivedHandles() {
+Task<> WorkloadClient::OpenCounterFile() {
   counter_file_ = co_await OpenShared(
       {ObjectType::kCounterFile, GenerateBelow(context_.data_set.object_count)});
+}
+
+Task<> WorkloadClient::AcquireLongLivedHandles() {
+  co_await OpenCounterFile();
   for (std::uint32_t offset = 0; offset < options_.held_file_count; ++offset) {
     co_await AcquireHeldFile(client_index_ * options_.held_file_count + offset);
   }
@@ -107,6 +116,14 @@ Task<> WorkloadClient::AcquireHeldFile(std::uint32_t number) {
   while (!co_await session_->SendRequest(deny_all) && !session_->IsLost()) {
     co_await SleepUpTo(100ms);
   }
+}
+
+Task<> WorkloadClient::RunStep() {
+  if (!options_.is_replacing || GenerateBelow(3) != 0) {
+    return options_.is_repetitive ? RunRepetitiveStep() : RunRandomStep();
+  }
+  const Object file{ObjectType::kReplacedFile, GenerateBelow(context_.data_set.object_count)};
+  return GenerateBelow(GetStepsPerChange(file)) == 0 ? ReplaceFile(file) : ReadOrDeleteFile(file);
 }
 
 Task<> WorkloadClient::RunRandomStep() {

@@ -11,6 +11,8 @@ struct WorkloadOptions {
   // Most clients repeat one step, and none asks for fencing tokens. Nodes then use delegations and
   // hand-offs.
   bool is_repetitive = false;
+  // Some steps replace or delete a file, or have an administrator close a handle or the session.
+  bool is_replacing = false;
   std::uint32_t seed = 0;
   std::uint32_t total_client_count = 0;  // Over all processes.
   std::uint32_t smb_client_count = 0;    // The last of those.
@@ -42,10 +44,13 @@ class WorkloadClient {
   // The slots from this one on are divided among the clients of a repetitive workload.
   static constexpr std::uint8_t kFirstOwnSlot = kCounterCount + kMaxLockedSlotCount;
   static_assert(kFirstOwnSlot < kMaxSlotCount);
+  static constexpr Duration kMaxHoldTime = 8ms;
 
   Task<> StartSession(std::optional<NodeId> node);
   Task<> AcquireLongLivedHandles();
+  Task<> OpenCounterFile();
   Task<> AcquireHeldFile(std::uint32_t number);
+  Task<> RunStep();
   Task<> RunRandomStep();
   Task<> RunRepetitiveStep();
 
@@ -65,6 +70,14 @@ class WorkloadClient {
   Task<> AccessAnySlot() { return AccessUnlockedSlot(*counter_file_, kMaxSlotCount); }
   Task<> LockDocument();
 
+  // In replacing_steps.cc.
+  Task<> ReplaceFile(Object file);
+  Task<> ReadOrDeleteFile(Object file);
+  Task<> RunStepsUntilForcedClose();
+  Task<std::uint64_t> FindSessionId(RecordingSession& administrator);
+  RecordingSession::Outcome CreateTemporaryFile();
+  Task<> CloseFile(Success open, bool should_delete);
+
   RecordingSession::Outcome OpenShared(Object object);
   Task<> UseLockedRange(Success open, Operation request);
   Task<> AccessUnlockedSlot(Success open, std::uint8_t slot_limit);
@@ -74,6 +87,8 @@ class WorkloadClient {
   std::uint32_t GetHeldFileCount() const {
     return options_.total_client_count * options_.held_file_count;
   }
+  // An odd kReplacedFile changes so rarely that its opens are delegated meanwhile.
+  static int GetStepsPerChange(Object file) { return file.number % 2 == 0 ? 6 : 100; }
   Operation GenerateLock();
   Operation GenerateSlotLock(std::uint8_t slot);
   Operation GenerateOpen(ObjectType type);

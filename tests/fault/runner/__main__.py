@@ -22,7 +22,7 @@ def parse_arguments():
     parser.add_argument("patterns", nargs="*", metavar="SCENARIO", help="names or glob patterns")
     parser.add_argument("--list", action="store_true", help="describe the scenarios and exit")
     parser.add_argument("--quick", action="store_true", help="only the selection of scripts/test")
-    parser.add_argument("--seed", type=int, default=1, help="selects the steps and the victims")
+    parser.add_argument("--seed", type=int, default=1, help="selects the steps and the targets")
     parser.add_argument(
         "--set", action="append", default=[], metavar="[ID:]KEY=VALUE", help="a node setting"
     )

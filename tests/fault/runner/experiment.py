@@ -70,7 +70,7 @@ class Experiment:
     def choose_node(self, *excluded_nodes):
         return self.random.choice([node for node in self.nodes if node not in excluded_nodes])
 
-    def iterate_victims(self, round_count=1):
+    def iterate_targets(self, round_count=1):
         """Yields the recovery master and then another node; the cluster settles after each."""
         for _ in range(round_count):
             yield self.cluster.get_master()

@@ -19,7 +19,9 @@ class LoadSize:
     smb_session_count: int = 12  # Further sessions, on the same files.
     object_count: int = 3
     think_time_ms: int = 30
-    is_repetitive: bool = False  # See WorkloadOptions in recorder/workload.h.
+    # For these two, see WorkloadOptions in recorder/workload.h.
+    is_repetitive: bool = False
+    is_replacing: bool = False
 
 
 @dataclasses.dataclass
@@ -56,6 +58,8 @@ class Load:
         arguments += ["--seed", self._seed, self._directory / f"{name}.history"]
         if self.size.is_repetitive:
             arguments.append("--repetitive")
+        if self.size.is_replacing:
+            arguments.append("--replacing")
         with self._log_path.open("a") as log:
             command = [*command_prefix, *self._command, "run", *arguments]
             client = Client(name, index, start_process(*command, stdout=log, stderr=log))

@@ -25,8 +25,13 @@ FILE_ANSWERS = (
     "rename SUCCESS",
     "write SUCCESS",
 )
-REQUIRED_NATIVE_ANSWERS = [f"native {answer}" for answer in (*FILE_ANSWERS, "commit SUCCESS")]
-REQUIRED_SMB_ANSWERS = [f"smb {answer}" for answer in FILE_ANSWERS]
+REPLACING_ANSWERS = (
+    "delete SUCCESS",
+    "open DELETE_PENDING",
+    "read FILE_CLOSED",
+    "replace ACCESS_DENIED",
+    "replace SUCCESS",
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,7 +48,7 @@ class Scenario:
     fencing: str = "process"
     settings: tuple[str, ...] = ()
     prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
-    max_lost_session_count: float = math.inf  # For faults that leave the choice of victims open.
+    max_lost_session_count: float = math.inf  # For faults that leave the choice of targets open.
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
 
@@ -113,6 +118,13 @@ def check_history(directory):
     return json.loads(result.stdout)
 
 
+def list_required_answers(load_size):
+    protocols = ("native", "smb") if load_size.smb_session_count > 0 else ("native",)
+    answers = FILE_ANSWERS + (REPLACING_ANSWERS if load_size.is_replacing else ())
+    file_answers = [f"{protocol} {answer}" for protocol in protocols for answer in answers]
+    return ["native commit SUCCESS", *file_answers]
+
+
 def run_scenario(scenario, directory, seed, settings):
     """Returns a summary line and the list of problems, which is empty if the scenario passed."""
     problems = record_history(scenario, directory, seed, settings)
@@ -129,8 +141,7 @@ def run_scenario(scenario, directory, seed, settings):
 
     for rule, entry in violations.items():
         problems += [f"{rule} ({entry['count']}): {example}" for example in entry["examples"]]
-    uses_smb = scenario.load_size.smb_session_count > 0
-    required_answers = REQUIRED_NATIVE_ANSWERS + (REQUIRED_SMB_ANSWERS if uses_smb else [])
+    required_answers = list_required_answers(scenario.load_size)
     problems += [f"no {name}" for name in required_answers if name not in report["answer_counts"]]
     if report["lost_session_count"] > scenario.max_lost_session_count:
         problems.append(f"expected lost_session_count <= {scenario.max_lost_session_count}")

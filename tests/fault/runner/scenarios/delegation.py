@@ -11,7 +11,7 @@ from ..scenario import register_scenario
 from .clients import kill_clients
 from .handover import drain_nodes
 from .network import exclude_nodes, partition_network
-from .recovery import RECOVERY_EVENTS, fail_at_event
+from .recovery import RECOVERY_EVENTS, fail_at_event, kill_member_in_recovery
 from .scale import inject_overlapping_faults
 
 REPETITIVE_LOAD = LoadSize(
@@ -87,11 +87,11 @@ def delay_recoveries(experiment):
     """A member delays each step of a recovery by 50 ms, while clients unlock and queue."""
     for event in RECOVERY_EVENTS * 3:
         wait_for_all_events(experiment)
-        victim = experiment.choose_node()
-        member = experiment.choose_node(victim)
-        with experiment.fail_nodes(event, [victim]):
+        target = experiment.choose_node()
+        member = experiment.choose_node(target)
+        with experiment.fail_nodes(event, [target]):
             member.control.signal_at_event(signal.SIGSTOP, event)
-            victim.kill_process()
+            target.kill_process()
             member.wait_until_paused()
             time.sleep(0.05)
             member.send_signal(signal.SIGCONT)
@@ -128,6 +128,7 @@ def register_repetitive_variant(name, inject_faults, **options):
 
 register_repetitive_variant("delegation-client-crash", kill_clients)
 register_repetitive_variant("delegation-random", inject_overlapping_faults, node_count=6)
+register_repetitive_variant("delegation-second-failure", kill_member_in_recovery, node_count=5)
 register_repetitive_variant(
     "delegation-drain",
     drain_nodes,

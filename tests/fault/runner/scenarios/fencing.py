@@ -22,7 +22,7 @@ def pause_with_write_in_flight(node):
 @register_scenario("late-write-agent", is_quick=True, fencing="kill", settings=NO_KILL_TIMER)
 def fence_node_with_write_in_flight(experiment):
     """A node is paused with a write that has passed its lease check."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with experiment.fail_nodes("pause", [node]):
             pause_with_write_in_flight(node)
         node.send_signal(signal.SIGCONT)

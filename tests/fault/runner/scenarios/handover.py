@@ -15,7 +15,7 @@ NATIVE_LOAD = LoadSize(smb_session_count=0)
 @register_scenario("drain", is_quick=True, load_size=NATIVE_LOAD)
 def drain_nodes(experiment):
     """A node is drained and enabled again, which must cost no session."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         observer = experiment.choose_node(node)
         experiment.cluster.run_cli(observer, "node", "drain", node.id)
         time.sleep(1)
@@ -45,12 +45,12 @@ def terminate_node(node):
     wait_until(lambda: node.get_pid() != pid, "the exit")
 
 
-def kill_during_drain(experiment, source, victim, step):
-    observer = experiment.choose_node(source, victim)
-    with experiment.record_fault("handover", [source]), experiment.fail_nodes(step, [victim]):
-        victim.control.signal_at_event(signal.SIGKILL, f"handover.{step}")
+def kill_during_drain(experiment, source, target, step):
+    observer = experiment.choose_node(source, target)
+    with experiment.record_fault("handover", [source]), experiment.fail_nodes(step, [target]):
+        target.control.signal_at_event(signal.SIGKILL, f"handover.{step}")
         experiment.cluster.run_cli(observer, "node", "drain", source.id, check=False)
-        wait_for_event(victim)
+        wait_for_event(target)
     experiment.cluster.run_cli(observer, "node", "enable", source.id)
     experiment.wait_until_settled()
 

@@ -9,9 +9,9 @@ from ..scenario import register_scenario
 PARTITION_TIME = 16
 
 
-def partition_network(experiment, possible_victims, *blocked_directions):
+def partition_network(experiment, possible_targets, *blocked_directions):
     """Each blocked direction is a pair of node lists: senders and receivers."""
-    with experiment.record_fault("partition", possible_victims):
+    with experiment.record_fault("partition", possible_targets):
         for direction in blocked_directions:
             experiment.network.drop_packets(*([node.id for node in side] for side in direction))
         time.sleep(PARTITION_TIME)
@@ -26,7 +26,7 @@ def exclude_nodes(experiment, excluded_nodes):
 @register_scenario("partition-agent", needs_root=True, node_count=5, fencing="kill")
 def isolate_node(experiment):
     """A node is cut off from the others, which must all survive."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         others = exclude_nodes(experiment, [node])
         partition_network(experiment, [node], ([node], others), (others, [node]))
 
@@ -34,14 +34,14 @@ def isolate_node(experiment):
 @register_scenario("partition-outbound", needs_root=True, node_count=4, fencing="storage")
 def drop_outbound_packets(experiment):
     """A node receives the others' packets, but its own are lost."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         partition_network(experiment, [node], ([node], exclude_nodes(experiment, [node])))
 
 
 @register_scenario("partition-inbound", needs_root=True, node_count=4, fencing="storage")
 def drop_inbound_packets(experiment):
     """A node's packets arrive, but it receives none from the others."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         partition_network(experiment, [node], (exclude_nodes(experiment, [node]), [node]))
 
 
@@ -50,7 +50,7 @@ def drop_inbound_packets(experiment):
 )
 def disconnect_two_nodes(experiment):
     """Two nodes cannot reach each other, but both reach all others."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         peer = experiment.choose_node(node, experiment.cluster.get_master())
         partition_network(experiment, [node, peer], ([node], [peer]), ([peer], [node]))
 
@@ -74,7 +74,7 @@ def split_cluster_evenly(experiment):
 @register_scenario("silent-host", needs_root=True, fencing="storage")
 def silence_host(experiment):
     """A host loses power: neither peers nor clients see its connections end."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with experiment.fail_nodes("power loss", [node]):
             experiment.network.disconnect_host(node.id)
             node.kill_process()

@@ -45,7 +45,7 @@ def starve_nodes(experiment):
     experiment.wait_until_settled()
     master = experiment.cluster.get_master()
     starved_node = experiment.choose_node(master)
-    victim = experiment.choose_node(master, starved_node)
-    with starve_record_loop(experiment, starved_node), experiment.record_fault("kill", [victim]):
-        victim.kill_process()
+    target = experiment.choose_node(master, starved_node)
+    with starve_record_loop(experiment, starved_node), experiment.record_fault("kill", [target]):
+        target.kill_process()
     experiment.wait_until_settled()

@@ -17,7 +17,7 @@ def pause_node(node, duration):
 @register_scenario("kill-remote", fencing="kill")
 def kill_nodes(experiment):
     """A node is killed, and stays down until it is declared dead."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         experiment.kill_nodes(node)
 
 
@@ -25,7 +25,7 @@ def kill_nodes(experiment):
 @register_scenario("fast-restart-remote", is_quick=True, fencing="storage")
 def restart_nodes(experiment):
     """A node is killed and restarts before its silence is noticed."""
-    for node in experiment.iterate_victims(round_count=2):
+    for node in experiment.iterate_targets(round_count=2):
         with experiment.record_fault("restart", [node]):
             node.kill_process()
 
@@ -45,7 +45,7 @@ def kill_all_nodes(experiment):
 @register_scenario("short-pause", is_quick=True)
 def pause_briefly(experiment):
     """A node is paused for 1 s, which must cost no session."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with experiment.record_fault("pause"):
             pause_node(node, 1)
 
@@ -53,7 +53,7 @@ def pause_briefly(experiment):
 @register_scenario("borderline-pause", fencing="storage")
 def pause_until_lease_ends(experiment):
     """A node resumes at about the time of its eviction."""
-    for node in experiment.iterate_victims(round_count=3):
+    for node in experiment.iterate_targets(round_count=3):
         with experiment.record_fault("pause", [node]):
             pause_node(node, experiment.random.uniform(2.6, 3.3))
 
@@ -63,14 +63,14 @@ def pause_until_lease_ends(experiment):
 @register_scenario("long-pause-agent", fencing="kill", settings=("testing.kill_timer=false",))
 def pause_until_declared_dead(experiment):
     """A node is paused until it is declared dead."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with experiment.fail_nodes("pause", [node]):
             node.send_signal(signal.SIGSTOP)
         node.send_signal(signal.SIGCONT)
 
 
 def hang_thread(experiment, flag):
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with experiment.record_fault(flag, [node]):
             setattr(node.control, flag, True)
             experiment.wait_until_declared_dead([node])
@@ -100,9 +100,9 @@ def step_clocks(experiment):
     for _ in range(8):
         step_all_clocks()
         time.sleep(0.5)
-    victim = experiment.choose_node()
-    with experiment.fail_nodes("pause", [victim]):
-        victim.send_signal(signal.SIGSTOP)
+    target = experiment.choose_node()
+    with experiment.fail_nodes("pause", [target]):
+        target.send_signal(signal.SIGSTOP)
         time.sleep(0.05)
         step_all_clocks()
     experiment.wait_until_settled()

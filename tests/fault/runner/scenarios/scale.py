@@ -14,9 +14,9 @@ from .processes import pause_node
 def kill_all_nodes_but_one(experiment):
     """All nodes but one are killed, the master among them; the survivor loses no session."""
     survivor = experiment.choose_node(experiment.cluster.get_master())
-    victims = [node for node in experiment.nodes if node is not survivor]
-    with experiment.fail_nodes("kill", victims):
-        for node in victims:
+    targets = [node for node in experiment.nodes if node is not survivor]
+    with experiment.fail_nodes("kill", targets):
+        for node in targets:
             node.send_signal(signal.SIGKILL)
         time.sleep(6)
     experiment.wait_until_settled()
@@ -42,18 +42,18 @@ def saturate_cluster(experiment):
 )
 def fail_nodes_around_hot_file(experiment):
     """800 clients lock one file, while half of the nodes and then the other half are killed."""
-    for victims in (experiment.nodes[:12], experiment.nodes[12:]):
-        experiment.kill_nodes(*victims)
+    for targets in (experiment.nodes[:12], experiment.nodes[12:]):
+        experiment.kill_nodes(*targets)
         experiment.wait_until_settled()
 
 
 @register_scenario("random", node_count=6, load_size=LoadSize(session_count=60, think_time_ms=10))
 def inject_overlapping_faults(experiment):
     """For 40 s, nodes fail without time to recover in between. Two nodes are spared."""
-    victims = experiment.random.sample(experiment.nodes, 4)
+    targets = experiment.random.sample(experiment.nodes, 4)
     deadline = time.monotonic() + 40
     while time.monotonic() < deadline:
-        node = experiment.random.choice(victims)
+        node = experiment.random.choice(targets)
         duration = experiment.random.uniform(0, 4)
         fault = experiment.random.choice(("kill", "kill", "pause", "stall"))
         with experiment.record_fault(fault, [node]):

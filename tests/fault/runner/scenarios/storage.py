@@ -14,7 +14,7 @@ from ..scenario import register_scenario
 @register_scenario("storage-stall-one-remote", fencing="storage")
 def stall_storage_of_one_node(experiment):
     """One node's storage calls block until it is declared dead."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with experiment.record_fault("stall", [node]):
             node.control.is_storage_stalled = True
             experiment.wait_until_declared_dead([node])
@@ -40,7 +40,7 @@ def stall_storage_of_all_nodes(experiment):
 @register_scenario("empty-disk")
 def restart_with_empty_disk(experiment):
     """A node returns without its local state."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with experiment.fail_nodes("empty disk", [node]):
             node.kill_process()
             shutil.rmtree(node.state_directory)
@@ -49,7 +49,7 @@ def restart_with_empty_disk(experiment):
 @register_scenario("old-disk", is_quick=True)
 def restart_with_old_disk(experiment):
     """A node returns with an earlier image of its local state."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         image_directory = node.directory / "image"
         node.pause_process()
         shutil.copytree(node.state_directory, image_directory)
@@ -85,7 +85,7 @@ def fill_disk(directory):
 @register_scenario("full-local-disk", needs_root=True, prepare_cluster=mount_small_disks)
 def fill_local_disk(experiment):
     """A node's local disk is full, which costs no session, and the node then restarts on it."""
-    for node in experiment.iterate_victims():
+    for node in experiment.iterate_targets():
         with fill_disk(node.state_directory):
             time.sleep(5)
             experiment.kill_nodes(node)

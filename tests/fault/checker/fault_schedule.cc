@@ -31,6 +31,8 @@ Fault ParseFault(const std::string& line) {
       fault.extends_deadlines = value.as_bool();
     } else if (key == "causes_storage_errors") {
       fault.causes_storage_errors = value.as_bool();
+    } else if (key == "resets_connections") {
+      fault.resets_connections = value.as_bool();
     } else if (key != "name") {
       throw std::invalid_argument(fmt::format("unknown key {:?}", std::string(key)));
     }

@@ -25,6 +25,7 @@ struct Fault {
   std::set<std::string> clients;
   bool extends_deadlines = false;
   bool causes_storage_errors = false;
+  bool resets_connections = false;
   std::set<std::string> blocked_files;
 };
 

@@ -14,11 +14,15 @@ struct SessionSummary {
   Time forced_close_time = kNever;  // When an administrator first asked to end it.
 };
 
-// After 2 s without an answer a native client tries to resume, and can find that its own logoff has
-// ended the session.
-bool MayHaveCausedResume(const Operation& logoff) {
+// After a reset, or 2 s without an answer, a native client tries to resume, and can find that its
+// own logoff has ended the session.
+bool MayHaveCausedResume(const Operation& logoff, const FaultSchedule& faults) {
+  const auto may_have_reset = [&](const Fault& fault) {
+    return fault.resets_connections && fault.AffectsInterval(logoff.send_time, logoff.receive_time);
+  };
   return logoff.protocol == Protocol::kNative && logoff.status == Status::kSessionLost &&
-         logoff.receive_time - logoff.send_time >= 2s;
+         (logoff.receive_time - logoff.send_time >= 2s ||
+          std::ranges::any_of(faults, may_have_reset));
 }
 
 void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
@@ -48,7 +52,7 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
     if (is_client_failure) break;
   }
   if (last.kind == OperationKind::kLogOff &&
-      (end.earliest != kNever || MayHaveCausedResume(last))) {
+      (end.earliest != kNever || MayHaveCausedResume(last, faults))) {
     LimitBounds(end, {last.send_time, GetDeadline(faults, last.send_time)});
   }
   // The session may have survived the faults until its forced close.

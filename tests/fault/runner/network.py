@@ -75,6 +75,11 @@ class NamespaceNetwork:
         self._add_rule(host, "input", "drop")
         self._add_rule(host, "output", "drop")
 
+    def reset_connections(self, host, packet_count):
+        """Answers one in `packet_count` of the TCP packets for the host with a reset."""
+        selection = f"meta l4proto tcp numgen random mod {packet_count} == 0"
+        self._add_rule(host, "input", f"{selection} reject with tcp reset")
+
     def restore_connectivity(self):
         for host in range(len(self._paths)):
             run_command(*self.get_command_prefix(host), "nft", "flush", "ruleset")

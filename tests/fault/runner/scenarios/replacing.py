@@ -6,6 +6,7 @@ import signal
 import time
 
 from ..load import LoadSize
+from ..programs import ScenarioFailure
 from ..scenario import register_scenario
 from .clients import kill_clients
 from .delegation import REPETITIVE_LOAD, delay_recoveries, kill_each_role
@@ -47,6 +48,24 @@ def drain_nodes_repeatedly(experiment):
         observer = experiment.choose_node(node)
         experiment.cluster.run_cli(observer, "node", "drain", node.id)
         experiment.cluster.run_cli(observer, "node", "enable", node.id)
+
+
+@register_replacing_scenario(
+    "replacing-connection-resets",
+    needs_root=True,
+    load_size=dataclasses.replace(DELEGATING_LOAD, smb_session_count=0),
+)
+def reset_connections(experiment):
+    """For 20 s, connections of clients and between nodes are reset; no session may be lost."""
+    with experiment.record_fault("resets", resets_connections=True):
+        for node in experiment.nodes:
+            experiment.network.reset_connections(node.id, packet_count=1000)
+        time.sleep(20)
+        experiment.network.restore_connectivity()
+    experiment.wait_until_settled()
+    counts = [experiment.cluster.get_event_counts(node) for node in experiment.nodes]
+    if not all(count["sessions_resumed"] for count in counts):
+        raise ScenarioFailure("expected a resumed session on each node")
 
 
 def register_variant(name, inject_faults, **options):

@@ -92,10 +92,6 @@ took under 0.2 s on the node examined, and only the failed nodes were evicted. S
 of this order. The other candidate is the timeout of a recovery step or of a link, which under overload is
 exactly 30 s. It would now appear in the log as the reason of an eviction.
 
-## An eviction of a starved node, not reproduced
+## An eviction of a starved node
 
-`starved-record-loop` failed once. The starved node's heartbeats stopped without its warning about a stuck
-record loop, so its control loop was probably waiting for a lock of the starved thread. `malloc_trim`, which
-takes every arena's lock, was due on that thread at the time; it now runs in a pool thread. That cause is
-not proven: with a release every millisecond, the old code passed 8 of 8 runs, as did the new. The two loops
-also share the mutexes of `Post` and of the log.
+`starved-record-loop` still failed at times, because of a [priority inversion](priority-inversion.md).

@@ -42,7 +42,6 @@ Known limits:
 
 - A FIN without `close_notify` ends a session, because a killed client sends none. A partial frame is
   discarded.
-- `malloc_trim` locks the only arena, so it also pauses the control loop.
 - The limiter depends on the cluster directory's file system. A share on another FUSE mount has none.
 - A daemon that is not root can still fail a deferred open after a `chmod`.
 - `GetCoreCount` ignores a cgroup's CPU quota.

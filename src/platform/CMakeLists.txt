@@ -11,6 +11,9 @@ endif()
 # A program that depends on it gets its operator new and operator delete.
 godwit_add_library(allocation_cache SOURCES allocation_cache.cc DEPENDS godwit::base)
 
+# A program that depends on it gets its malloc and free.
+godwit_add_library(control_heap SOURCES control_heap.cc DEPENDS godwit::base Boost::headers)
+
 godwit_add_library(settings SOURCES setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)
 
 godwit_add_library(platform

@@ -11,7 +11,7 @@ inline void ConfigureAllocator() {
   mallopt(M_TRIM_THRESHOLD, 16 << 20);
 }
 
-// Returns the heap's free pages to the kernel. Blocks all allocation for some milliseconds.
+// Returns the free pages of glibc's heap to the kernel, and locks that heap for some milliseconds.
 inline void ReleaseFreeMemory() { malloc_trim(0); }
 
 }  // namespace godwit::platform

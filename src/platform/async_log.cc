@@ -13,6 +13,7 @@ namespace godwit::platform {
 namespace {
 
 constexpr std::size_t kMaxQueuedLineCount = 2048;
+constexpr std::size_t kMaxQueuedControlLineCount = 512;
 constexpr Duration kDrainTimeout = 200ms;
 
 // Formats the message as a JSON string.
@@ -40,20 +41,30 @@ std::unique_ptr<spdlog::formatter> CreateFormatter(LogFormat format) {
 
 }  // namespace
 
-AsyncLog::AsyncLog(NodeId node, spdlog::level::level_enum level, LogFormat format)
-    : writer_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1)),
-      logger_(std::make_shared<spdlog::async_logger>(
+AsyncLog::Channel::Channel(NodeId node, std::size_t max_queued_line_count)
+    : writer(std::make_shared<spdlog::details::thread_pool>(max_queued_line_count, 1)),
+      logger(std::make_shared<spdlog::async_logger>(
           std::to_string(ToInteger(node)), std::make_shared<spdlog::sinks::stderr_sink_st>(),
-          writer_, spdlog::async_overflow_policy::overrun_oldest)) {
-  logger_->set_formatter(CreateFormatter(format));
-  logger_->set_level(level);
+          writer, spdlog::async_overflow_policy::overrun_oldest)) {}
+
+AsyncLog::AsyncLog(NodeId node, spdlog::level::level_enum level, LogFormat format)
+    : general_channel_(node, kMaxQueuedLineCount),
+      control_channel_(node, kMaxQueuedControlLineCount) {
+  for (const Channel* channel : {&general_channel_, &control_channel_}) {
+    channel->logger->set_formatter(CreateFormatter(format));
+    channel->logger->set_level(level);
+  }
 }
 
 void AsyncLog::DrainQueue() {
-  // The writer dequeues this request after it has written every earlier line.
-  logger_->flush();
   const Time deadline = ReadBootClock() + kDrainTimeout;
-  while (writer_->queue_size() > 0 && ReadBootClock() < deadline) std::this_thread::sleep_for(1ms);
+  for (const Channel* channel : {&general_channel_, &control_channel_}) {
+    // The writer dequeues this request after it has written every earlier line.
+    channel->logger->flush();
+    while (channel->writer->queue_size() > 0 && ReadBootClock() < deadline) {
+      std::this_thread::sleep_for(1ms);
+    }
+  }
 }
 
 }  // namespace godwit::platform

@@ -1,7 +1,7 @@
 #include "platform/event_loop.h"
 
 #include <algorithm>
-#include <iterator>
+#include <memory>
 
 #include <sys/eventfd.h>
 
@@ -49,6 +49,8 @@ EventLoop::EventLoop(ForkJoinPool* flush_pool)
                "cannot create an event loop: {}", DescribeErrno());
 }
 
+EventLoop::~EventLoop() { remote_callbacks_.ConsumeAll(std::default_delete<RemoteCallback>()); }
+
 void EventLoop::Run() {
   while (RunIteration()) {
   }
@@ -90,11 +92,7 @@ void EventLoop::Post(Callback callback) {
     posted_callbacks_.push_back(std::move(callback));
     return;
   }
-  {
-    const std::lock_guard lock(mutex_);
-    remote_callbacks_.push_back(std::move(callback));
-    has_remote_callbacks_ = true;
-  }
+  remote_callbacks_.Push(new RemoteCallback{std::move(callback)});
   if (is_sleeping_.exchange(false)) eventfd_write(*wakeup_event_, 1);
 }
 
@@ -147,9 +145,9 @@ Duration EventLoop::GetPollTimeout() const {
 void EventLoop::WaitForEvents() {
   Duration timeout = GetPollTimeout();
   if (timeout > 0s) {
-    // Post accesses these two flags in the opposite order, so one of the threads sees the other.
+    // Post accesses these two members in the opposite order, so one of the threads sees the other.
     is_sleeping_ = true;
-    if (has_remote_callbacks_) timeout = 0s;
+    if (!remote_callbacks_.IsEmpty()) timeout = 0s;
   }
   int event_count = 0;
   // SIGCONT interrupts the wait. Input that arrived during the pause must precede the timers.
@@ -180,11 +178,9 @@ void EventLoop::RunExpiredTimers() {
 }
 
 void EventLoop::TakeRemoteCallbacks() {
-  if (!has_remote_callbacks_) return;
-  const std::lock_guard lock(mutex_);
-  std::ranges::move(remote_callbacks_, std::back_inserter(posted_callbacks_));
-  remote_callbacks_.clear();
-  has_remote_callbacks_ = false;
+  remote_callbacks_.ConsumeAll([this](RemoteCallback* node) {
+    posted_callbacks_.push_back(std::move(std::unique_ptr<RemoteCallback>(node)->callback));
+  });
 }
 
 void EventLoop::RunPostedCallbacks() {

@@ -3,7 +3,6 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <span>
 #include <vector>
 
@@ -12,6 +11,7 @@
 #include <sys/epoll.h>
 
 #include "effects/scheduler.h"
+#include "platform/atomic_stack.h"
 #include "platform/unique_descriptor.h"
 
 namespace godwit::platform {
@@ -22,9 +22,9 @@ class ForkJoinPool;
 // the expired timers, the posted callbacks and then the flushes, so that all output that an
 // iteration produces for one connection leaves in one system call.
 //
-// Post and Stop are thread-safe. Every other call, also on the objects that use the loop, is made
-// on the loop's thread or while the loop is not running. The loop outlives those objects and
-// every call that another thread makes.
+// Post and Stop are thread-safe, and neither the caller nor the loop waits for the other. Every
+// other call, also on the objects that use the loop, is made on the loop's thread or while the loop
+// is not running. The loop outlives those objects and every call that another thread makes.
 class EventLoop final : public Scheduler {
   using Hook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -54,6 +54,7 @@ class EventLoop final : public Scheduler {
 
   // `flush_pool`, if any, shares the flushes of a busy iteration, and outlives the loop.
   explicit EventLoop(ForkJoinPool* flush_pool = nullptr);
+  ~EventLoop() override;
 
   // Runs the loop on the calling thread until Stop is called. It can be run again afterwards.
   void Run();
@@ -89,6 +90,11 @@ class EventLoop final : public Scheduler {
       boost::intrusive::list<Watcher, boost::intrusive::member_hook<Watcher, Hook, Member>,
                              boost::intrusive::constant_time_size<false>>;
 
+  struct RemoteCallback {
+    Callback callback;
+    RemoteCallback* next = nullptr;
+  };
+
   Duration GetPollTimeout() const;
   void WaitForEvents();
   void DispatchEvents();
@@ -114,9 +120,7 @@ class EventLoop final : public Scheduler {
   bool is_stopping_ = false;
 
   // Shared with other threads.
-  std::mutex mutex_;
-  std::vector<Callback> remote_callbacks_;
-  std::atomic<bool> has_remote_callbacks_ = false;
+  AtomicStack<RemoteCallback> remote_callbacks_;  // Owns its nodes.
   std::atomic<bool> is_sleeping_ = false;
 };
 

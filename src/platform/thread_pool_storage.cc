@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "platform/control_heap.h"
 #include "platform/limited_file_system.h"
 
 namespace godwit::platform {
@@ -49,7 +50,10 @@ void ThreadPoolStorage::WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock) 
   ++thread_count_;
   lock.unlock();
   try {
-    std::thread([this] { RunThread(); }).detach();
+    std::thread([this, creator_uses_control_heap = uses_control_heap] {
+      uses_control_heap = creator_uses_control_heap;
+      RunThread();
+    }).detach();
   } catch (const std::system_error& error) {
     // At the system's thread limit, the queued jobs wait for the existing threads.
     const std::lock_guard relock(mutex_);

@@ -11,6 +11,7 @@
 #include "node/node.h"
 #include "platform/allocator.h"
 #include "platform/async_log.h"
+#include "platform/control_heap.h"
 #include "platform/fork_join_pool.h"
 #include "platform/inline_storage.h"
 #include "platform/limited_file_system.h"
@@ -86,7 +87,7 @@ class Daemon {
         log_(self_.id, configuration.log_level, configuration.log_format),
         call_limiter_(budget.job_count),
         flush_pool_(configuration.send_thread_count),
-        control_(self_, log_.GetLogger(), nullptr, nullptr),
+        control_(self_, log_.GetControlLogger(), nullptr, nullptr),
         record_(self_, log_.GetLogger(), &flush_pool_, &lease_guard_, budget.job_count,
                 platform::IsOnFuse(configuration.node.membership.cluster_directory) ? &call_limiter_
                                                                                     : nullptr),
@@ -139,8 +140,8 @@ class Daemon {
         std::bind_front(&Hooks::HandleAddressChange, &monitoring_.GetHooks()));
     StartServer(native_server_, client_endpoint_.GetPort());
     if (smb_port_) StartServer(smb_server_, *smb_port_);
-    log_.GetLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION, getpid(),
-                          self_.incarnation);
+    log_.GetControlLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION,
+                                 getpid(), self_.incarnation);
     std::jthread signal_thread([this] { HandleSignals(); });
     std::thread([this] {
       pthread_setname_np(pthread_self(), "record");  // The threads of the loop inherit it.
@@ -148,6 +149,7 @@ class Daemon {
       LeaveCluster();
     }).detach();
     pthread_setname_np(signal_thread.native_handle(), "signal");
+    platform::uses_control_heap = true;
     control_.events.Run();
     host_.ExitProcess("the control loop stopped");
   }
@@ -184,8 +186,8 @@ class Daemon {
 
   void ScheduleMemoryRelease(Duration delay) {
     memory_release_timer_.Start(delay, [this] {
-      // The release takes every thread's allocator lock in turn. An overloaded record thread that
-      // is preempted with the control thread's would stop the heartbeats.
+      // Not on the record thread, which could be preempted with the kernel's lock on the address
+      // space.
       control_.events.Post([this] {
         control_.storage.Submit([](FileSystem&) { platform::ReleaseFreeMemory(); }, [] {});
       });

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -24,6 +25,7 @@ constexpr Duration kPollInterval = 20ms;
 struct Control {
   std::atomic<std::int32_t> is_control_loop_hung;
   std::atomic<std::int32_t> is_record_loop_hung;
+  std::atomic<std::int32_t> is_record_loop_in_allocator;
   std::atomic<std::int32_t> is_storage_stalled;
   std::atomic<std::int32_t> are_data_writes_stalled;
   std::atomic<std::int32_t> stalled_data_write_count;
@@ -62,10 +64,16 @@ void BlockOnDataWriteStall(int descriptor) {
   BlockWhile(control.are_data_writes_stalled);
 }
 
-void PollHangFlag(Scheduler& scheduler, const std::atomic<std::int32_t>& flag) {
-  scheduler.StartTimer(scheduler.GetTime() + kPollInterval, [&] {
-    BlockWhile(flag);
-    PollHangFlag(scheduler, flag);
+// Holds the lock of glibc's heap nearly all the time.
+void SpinInAllocatorWhile(const std::atomic<std::int32_t>& flag) {
+  while (flag != 0) mallinfo2();
+}
+
+void PollHangFlag(Scheduler& scheduler, const std::atomic<std::int32_t>& flag,
+                  decltype(&BlockWhile) hang_while = BlockWhile) {
+  scheduler.StartTimer(scheduler.GetTime() + kPollInterval, [&, hang_while] {
+    hang_while(flag);
+    PollHangFlag(scheduler, flag, hang_while);
   });
 }
 
@@ -82,6 +90,8 @@ void HandleEvent(std::string_view name) {
 void godwit::daemon::InstrumentEventLoops(const Environment& control, const Environment& record) {
   fault::PollHangFlag(control.scheduler, fault::GetControl().is_control_loop_hung);
   fault::PollHangFlag(record.scheduler, fault::GetControl().is_record_loop_hung);
+  fault::PollHangFlag(record.scheduler, fault::GetControl().is_record_loop_in_allocator,
+                      fault::SpinInAllocatorWhile);
   control.counters.SetObserver(fault::HandleEvent);
   record.counters.SetObserver(fault::HandleEvent);
 }

@@ -8,6 +8,7 @@ class Control(ctypes.Structure):
     _fields_ = [
         ("is_control_loop_hung", ctypes.c_int32),
         ("is_record_loop_hung", ctypes.c_int32),
+        ("is_record_loop_in_allocator", ctypes.c_int32),
         ("is_storage_stalled", ctypes.c_int32),
         ("are_data_writes_stalled", ctypes.c_int32),
         ("stalled_data_write_count", ctypes.c_int32),

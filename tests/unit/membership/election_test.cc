@@ -55,10 +55,10 @@ TEST(CrashTest, DeclaresCrashedNodeDeadInOneView) {
   cluster.StartAllNodes();
   for (NodeIndexes survivors = MakeRange(0, 24); survivors.size() > 1;) {
     const cluster_log::View view = cluster.latest_view;
-    const int victim =
+    const int failed_node =
         survivors.size() % 2 == 0 ? ToInteger(view.recovery_master) : survivors.back();
-    std::erase(survivors, victim);
-    cluster.CrashNode(victim);
+    std::erase(survivors, failed_node);
+    cluster.CrashNode(failed_node);
     ASSERT_TRUE(cluster.WaitForMembers(survivors, 30ms));
     EXPECT_EQ(ToInteger(cluster.latest_view.generation), ToInteger(view.generation) + 1);
   }

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <thread>
 
 #include <gmock/gmock.h>
@@ -39,6 +40,28 @@ TEST(EventLoopTest, FlushesOnceAfterThePostedCallbacks) {
   loop.Stop();
   loop.Run();
   EXPECT_THAT(events, ElementsAre("first", "second", "flush"));
+}
+
+// A callback that calls `hook` whenever it is moved, and so at every step of its way to the loop.
+struct MoveObserver {
+  explicit MoveObserver(Callback& move_hook) : hook(&move_hook) {}
+  MoveObserver(MoveObserver&& other) noexcept : hook(other.hook) { (*hook)(); }
+
+  void operator()() const {}
+
+  Callback* hook;
+};
+
+TEST(EventLoopTest, PostWaitsNeitherForAPreemptedCallerNorForAPreemptedLoop) {
+  EventLoop loop;
+  std::vector<std::future<void>> posts;
+  Callback post_from_another_thread = [&] {
+    posts.push_back(std::async(std::launch::async, [&] { loop.Post([] {}); }));
+    EXPECT_EQ(posts.back().wait_for(20s), std::future_status::ready);
+  };
+  loop.Post(MoveObserver(post_from_another_thread));
+  loop.RunIteration();
+  EXPECT_GE(posts.size(), 2U);
 }
 
 TEST(EventLoopTest, RunsTimersInDeadlineOrderUnlessCancelled) {

@@ -77,6 +77,20 @@ TEST(LinuxHostTest, RecordLoopBetweenTwoThreadsIsNotBlocked) {
   EXPECT_TRUE(test.host.GetRecordThreadActivity().is_runnable);
 }
 
+TEST(LinuxHostTest, RecordThreadThatWaitsForARunnableThreadIsNotBlocked) {
+  TestHost test;
+  std::thread([&] {
+    const Time deadline = test.loop.GetTime() + 10s;
+    while (test.host.GetRecordThreadActivity().is_runnable)
+      ASSERT_LT(test.loop.GetTime(), deadline);
+    const std::jthread lock_holder([](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) std::this_thread::yield();
+    });
+    while (!test.host.GetRecordThreadActivity().is_runnable)
+      ASSERT_LT(test.loop.GetTime(), deadline);
+  }).join();
+}
+
 TEST(LinuxHostTest, ConfiguredHostsHaveDifferentBootIds) {
   EXPECT_EQ(TestHost().host.GetIdentity().boot_id, TestHost().host.GetIdentity().boot_id);
   EXPECT_NE(TestHost({.host_id = "a"}).host.GetIdentity().boot_id,

@@ -49,3 +49,15 @@ def starve_nodes(experiment):
     with starve_record_loop(experiment, starved_node), experiment.record_fault("kill", [target]):
         target.kill_process()
     experiment.wait_until_settled()
+
+
+@register_scenario("starved-in-allocator", needs_root=True)
+def starve_lock_holder(experiment):
+    """A record loop gets almost no processor time while it holds the lock of its heap."""
+    node = experiment.cluster.get_master()
+    node.control.is_record_loop_in_allocator = True
+    time.sleep(0.1)
+    with starve_record_loop(experiment, node):
+        pass
+    node.control.is_record_loop_in_allocator = False
+    experiment.wait_until_settled()

@@ -10,6 +10,7 @@ namespace godwit::records {
 
 // Passes a contended lock directly from origin to origin, along the successors that its data master
 // has named, which saves the hop through that node. The data master makes the same grants later.
+// tests/model/hand_off.pml models the protocol.
 class HandOffs {
  public:
   struct HeldLock {
@@ -20,7 +21,7 @@ class HandOffs {
 
   HandOffs(Router& router, Outbox& outbox) : router_(router), outbox_(outbox) {}
 
-  // Fails if the handle already has one.
+  // Returns false, and has no effect, if the handle already has a HeldLock.
   bool AddLock(const HandleClaim& handle, HeldLock lock);
   void RemoveHandle(const HandleClaim& handle) { locks_.erase(handle.open.id); }
   void HandleFreeze() { locks_.clear(); }

@@ -15,6 +15,9 @@ MUTATIONS = {
     "delegation": [
         "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
         "DELEGATION_SURVIVES_FREEZE"],
+    "hand_off": [
+        "CANCELLED_SUCCESSOR_ACCEPTS", "NO_REPORT", "PENDING_REQUEST_IGNORED",
+        "UNANSWERED_RELEASE_IGNORED", "SUCCESSORS_SURVIVE_FREEZE"],
     "fencing": [
         "NO_LEASE_WAIT", "TIME_NOTED_AFTER_TAIL_READ", "COUNTER_ADVANCED_AFTER_TAIL_READ",
         "COUNTER_READ_BEFORE_EVICTION", "NO_KILL_TIMER", "POSTPONED_WITH_WRITE_IN_FLIGHT",
@@ -37,6 +40,8 @@ def run_verifier(directory, model, definitions):
     ("records", ["LOCK_COUNT=2", "RECOVERY_COUNT=2"]),
     ("waiter_order", []),
     ("delegation", []),
+    ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
+    ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),
     ("fencing", []),
 ])
 def test_model_has_no_violation(tmp_path, model, definitions):

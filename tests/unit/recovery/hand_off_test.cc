@@ -3,6 +3,8 @@
 namespace godwit::recovery {
 namespace {
 
+constexpr locking::RangeLock kSharedPart{{0, 5}, locking::RangeMode::kShared};
+
 // Node 0 is the data master. Node 1 holds the lock, and knows that node 2's waiter is next.
 class HandOffTest : public RecordCluster {
  protected:
@@ -75,6 +77,37 @@ TEST_F(HandOffTest, HoldersSharedLockStillBlocksTheSuccessor) {
   EXPECT_EQ(successor->GetStatus(), Status::kPending);
   Unlock(holder->handle);
   ExpectGrantOrder({successor, last});
+}
+
+TEST_F(HandOffTest, HoldersPendingRequestPreventsTheHandOff) {
+  const Handle& handle = holder->handle;
+  const simulation::Future lock(handle.service.Lock(handle.claim, {&kSharedPart, 1}));
+  StartUnlock();
+  ReleaseLink(1, 0);
+  RunUntilIdle();
+  ASSERT_EQ(successor->GetStatus(), Status::kPending);
+  Close(handle);
+  ExpectGrantOrder({successor, last});
+}
+
+// The successor's report would find a lock in the record that it cannot release.
+TEST_F(HandOffTest, HoldersUnansweredReleasePreventsTheHandOff) {
+  const Handle& handle = holder->handle;
+  ReleaseLink(1, 0);
+  ASSERT_TRUE(simulation.RunTask(handle.service.Lock(handle.claim, {&kSharedPart, 1})));
+  HoldLink(1, 0);
+  const simulation::Future release(handle.service.Unlock(handle.claim, kSharedPart.range));
+  StartUnlock();
+  ASSERT_EQ(successor->GetStatus(), Status::kPending);
+  ReleaseLink(1, 0);
+  RunUntilIdle();
+  ExpectGrantOrder({successor, last});
+}
+
+TEST_F(HandOffTest, PredecessorsDelayedReleaseRefusesNoRequestOfTheSuccessor) {
+  StartUnlock();
+  const Handle& handle = successor->handle;
+  EXPECT_TRUE(simulation.RunTask(handle.service.Lock(handle.claim, {&kSharedPart, 1})));
 }
 
 }  // namespace

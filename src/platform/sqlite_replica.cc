@@ -16,10 +16,16 @@ namespace {
 using persistent::Batch;
 
 // The replica is never synced: its reader verifies a checksum, and can rebuild it from the log.
-constexpr const char* kSchema = R"(
+constexpr const char* kSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA synchronous = OFF;
   PRAGMA journal_mode = WAL;
+)";
+
+// The file's user_version, which is 0 in a new file. It covers kSchema and the store's checksum.
+constexpr std::uint64_t kFormatVersion = 1;
+
+constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS outcomes (sequence_number INTEGER PRIMARY KEY, id_high, id_low, status);
   CREATE TABLE IF NOT EXISTS position (id INTEGER PRIMARY KEY, log_index, writer, log_size, checksum);
@@ -72,6 +78,26 @@ class Statement {
 void CreatePrivateDirectories(const std::filesystem::path& directory) {
   std::filesystem::path prefix;
   for (const std::filesystem::path& name : directory) mkdir((prefix /= name).c_str(), 0700);
+}
+
+Result<void, std::string> PrepareSchema(sqlite3* database) {
+  const auto execute_script = [database](const std::string& sql) {
+    return sqlite3_exec(database, sql.c_str(), nullptr, nullptr, nullptr) == SQLITE_OK;
+  };
+  std::uint64_t version = 0;
+  const auto set_version = [&](const Statement& row) { version = row.GetInteger(0); };
+  if (!execute_script(kSettings) ||
+      !Statement(database, "PRAGMA user_version").VisitRows(set_version)) {
+    return Fail(std::string(sqlite3_errmsg(database)));
+  }
+  if (version == kFormatVersion) return {};
+  if (version != 0) {
+    return Fail(fmt::format("format_version={} is unknown; expected format_version={}", version,
+                            kFormatVersion));
+  }
+  if (execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kFormatVersion)))
+    return {};
+  return Fail(std::string(sqlite3_errmsg(database)));
 }
 
 bool WriteEntries(sqlite3* database, std::span<const persistent::BatchPointer> batches) {
@@ -173,11 +199,9 @@ Result<void, std::string> SqliteReplica::OpenDatabase() {
   sqlite3* database = nullptr;
   const int status = sqlite3_open_v2(path_.c_str(), &database, SQLITE_OPEN_READWRITE, nullptr);
   database_.reset(database);
-  if (status == SQLITE_OK &&
-      sqlite3_exec(database, kSchema, nullptr, nullptr, nullptr) == SQLITE_OK) {
-    return {};
-  }
-  return Fail(DescribeError(sqlite3_errmsg(database)));
+  if (status != SQLITE_OK) return Fail(DescribeError(sqlite3_errmsg(database)));
+  return PrepareSchema(database).map_error(
+      [this](const std::string& cause) { return DescribeError(cause); });
 }
 
 std::string SqliteReplica::DescribeError(std::string_view cause) const {

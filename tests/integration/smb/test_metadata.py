@@ -42,6 +42,15 @@ def test_other_nodes_see_stored_attributes(cluster, connect_smb, path, extended_
     assert BASIC_INFORMATION.unpack(information) == (creation_time, READ_ONLY | HIDDEN | ARCHIVE)
 
 
+def test_attributes_of_the_first_release_are_read(cluster, connect_smb, path, extended_attributes):
+    (cluster.share_directory / path).touch()
+    value = bytes.fromhex("08 02 11 00ca9a3b00000000")  # Hidden; created 1 s after the Unix epoch.
+    os.setxattr(cluster.share_directory / path, "user.godwit.attributes", value)
+    client = connect_smb(cluster)
+    information = client.query_info(client.open_file(path, "r"), BASIC_CLASS)
+    assert BASIC_INFORMATION.unpack(information) == (116_444_736_010_000_000, HIDDEN | ARCHIVE)
+
+
 def test_modification_sets_the_archive_attribute(cluster, connect_smb, path, extended_attributes):
     client = connect_smb(cluster)
     file_id = client.open_file(path, "wm")

@@ -182,6 +182,19 @@ TEST_P(ConnectionTest, AppliesANewFrameSizeLimitToBufferedInput) {
   EXPECT_THAT(server.frames, ElementsAre("123", "12345"));
 }
 
+TEST_P(ConnectionTest, RunsOtherCallbacksBetweenBatchesOfBufferedFrames) {
+  server_options.max_consecutive_frame_count = 2;
+  std::vector<std::size_t> frame_counts;
+  server.after_frame = [&] { loop.Post([&] { frame_counts.push_back(server.frames.size()); }); };
+  Connect();
+  for (const char* frame : {"1", "2", "3", "4", "5"}) client.connection->SendFrame(frame);
+  client.connection.reset();
+  EXPECT_EQ(WaitForClose(server).kind, Kind::kOrderly);
+  ASSERT_TRUE(RunUntil(loop, [&] { return frame_counts.size() == 5; }));
+  EXPECT_THAT(server.frames, ElementsAre("1", "2", "3", "4", "5"));
+  EXPECT_THAT(frame_counts, ElementsAre(2, 2, 4, 4, 5));
+}
+
 TEST_P(ConnectionTest, PauseDelaysBufferedFramesAndTheOrderlyClose) {
   Connect();
   server.after_frame = [&] { server.connection->PauseReading(); };

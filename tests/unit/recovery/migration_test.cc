@@ -35,6 +35,18 @@ TEST_F(MigrationTest, SharedRecordStaysPinnedUntilOneNodeDominates) {
   EXPECT_TRUE(IsDataMaster(2));
 }
 
+TEST_F(MigrationTest, OperationsOfOneIterationShareOneRoundTrip) {
+  StartCluster({.migration_mode = kAdaptive});
+  Open(0);
+  const Handle handle = Open(1);
+  record_message_count = 0;
+  Waiter first(handle, std::nullopt);
+  Waiter second(handle, std::nullopt);
+  RunUntilIdle();
+  EXPECT_EQ(record_message_count, 2);
+  ExpectGrantOrder({&first, &second});
+}
+
 TEST_F(MigrationTest, PipelinedBatchNeedsNoReplyToItsPredecessor) {
   StartCluster({.migration_mode = kAdaptive});
   Open(0);

@@ -26,13 +26,6 @@ void Network::ReleaseLink(NodeId sender, NodeId recipient) {
   ScheduleDelivery(link);
 }
 
-bool Network::DeliverNext(NodeId sender, NodeId recipient) {
-  Link& link = links_[{sender, recipient}];
-  if (link.messages.empty()) return false;
-  DeliverFirst(link);
-  return true;
-}
-
 Endpoint* Network::FindEndpoint(NodeId node) const {
   const auto entry = endpoints_.find(node);
   return entry == endpoints_.end() ? nullptr : entry->second;

@@ -32,13 +32,6 @@ class Network {
   void HoldLink(NodeId sender, NodeId recipient) { ++links_[{sender, recipient}].hold_count; }
   void ReleaseLink(NodeId sender, NodeId recipient);
 
-  // Posts the oldest undelivered reliable message of a link, even if it is held or cut. Returns
-  // false if there is none.
-  bool DeliverNext(NodeId sender, NodeId recipient);
-  std::size_t CountUndelivered(NodeId sender, NodeId recipient) {
-    return links_[{sender, recipient}].messages.size();
-  }
-
   // Returns nullptr if no incarnation of `node` is running.
   Endpoint* FindEndpoint(NodeId node) const;
 

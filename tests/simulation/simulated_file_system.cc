@@ -126,14 +126,16 @@ SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
   return RunCall(FileOperation::kOpen, directory, path,
                  [&](File& base) -> SystemResult<Descriptor> {
                    std::vector<InodePointer> ancestors{base.inode};
-                   if (auto result = ResolvePath(ancestors, path); !result)
+                   if (auto result = ResolvePath(ancestors, path); !result) {
                      return Fail(result.error());
+                   }
                    const InodePointer& inode = ancestors.back();
                    if (IsDirectory(*inode) && IsWritable(mode)) return Fail(errc::is_a_directory);
                    const std::uint32_t bits =
                        (IsReadable(mode) ? kReadBit : 0) | (IsWritable(mode) ? kWriteBit : 0);
-                   if (auto result = CheckPermission(*inode, bits); !result)
+                   if (auto result = CheckPermission(*inode, bits); !result) {
                      return Fail(result.error());
+                   }
                    return descriptors_.AddFile({inode, JoinPath(base.path, path), mode});
                  });
 }
@@ -172,8 +174,9 @@ SystemResult<std::string> SimulatedFileSystem::ReadSymbolicLink(Descriptor direc
                  [&](File& parent) -> SystemResult<std::string> {
                    const auto inode = LookUpName(parent.inode, name);
                    if (!inode) return Fail(inode.error());
-                   if ((*inode)->metadata.type != FileType::kSymbolicLink)
+                   if ((*inode)->metadata.type != FileType::kSymbolicLink) {
                      return Fail(errc::invalid_argument);
+                   }
                    return (*inode)->data;
                  });
 }
@@ -217,8 +220,9 @@ SystemResult<std::string> SimulatedFileSystem::ReadExtendedAttribute(Descriptor 
                  [&](File& base) -> SystemResult<std::string> {
                    const auto inode = name.empty() ? base.inode : LookUpName(base.inode, name);
                    if (!inode) return Fail(inode.error());
-                   if (!(*inode)->extended_attributes.contains(key))
+                   if (!(*inode)->extended_attributes.contains(key)) {
                      return Fail(std::errc::no_message_available);
+                   }
                    return (*inode)->extended_attributes.at(key);
                  });
 }
@@ -251,8 +255,9 @@ SystemResult<> SimulatedFileSystem::WriteFile(Descriptor file, std::uint64_t off
     if (data.empty()) return {};
     std::string& content = target.inode->data;
     std::uint64_t max_size = content.size();
-    if (offset >= max_size || data.size() > max_size - offset)
+    if (offset >= max_size || data.size() > max_size - offset) {
       max_size += volume_.GetAvailableSpace();
+    }
     if (offset >= max_size) return Fail(errc::no_space_on_device);
     const std::string_view prefix = data.substr(0, max_size - offset);
     content.resize(std::max(content.size(), offset + prefix.size()));
@@ -299,8 +304,9 @@ SystemResult<std::vector<DirectoryEntry>> SimulatedFileSystem::ListDirectory(Des
                  [&](File& target) -> SystemResult<std::vector<DirectoryEntry>> {
                    if (!IsDirectory(*target.inode)) return Fail(errc::not_a_directory);
                    std::vector<DirectoryEntry> entries;
-                   for (const auto& [name, inode] : target.inode->entries)
+                   for (const auto& [name, inode] : target.inode->entries) {
                      entries.push_back({name, inode->metadata.inode});
+                   }
                    std::ranges::reverse(entries);  // Exposes a caller that assumes sorted names.
                    return entries;
                  });
@@ -336,8 +342,9 @@ SystemResult<> SimulatedFileSystem::LinkFile(Descriptor directory, const std::st
                  [&](File& new_parent) -> SystemResult<> {
                    const auto inode = LookUpName(descriptors_.GetFile(directory).inode, name);
                    if (!inode) return Fail(inode.error());
-                   if (auto result = CheckNewName(new_parent.inode, new_name); !result)
+                   if (auto result = CheckNewName(new_parent.inode, new_name); !result) {
                      return result;
+                   }
                    if (IsDirectory(**inode)) return Fail(errc::operation_not_permitted);
                    volume_.AddEntry(*new_parent.inode, new_name, *inode);
                    return {};

@@ -17,6 +17,7 @@ godwit_add_library(cluster_simulation
     run.cc
     scenario.cc
     transaction_workload.cc
+    workload.cc
   DEPENDS godwit::native_frontend godwit::node godwit::simulation absl::strings)
 
 godwit_add_executable(godwit-sim

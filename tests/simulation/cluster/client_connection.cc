@@ -145,8 +145,9 @@ Task<> ClientConnection::StartCalls() {
 Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acquisition) {
   spdlog::logger& logger = cluster_.GetLogger();
   const bool is_verbose = logger.should_log(spdlog::level::debug);
-  if (is_verbose)
+  if (is_verbose) {
     logger.debug("session {} at node {}: {}", index_, daemon_->GetId(), request.ShortDebugString());
+  }
   Daemon& daemon = *daemon_;
   const sessions::SessionPointer session = session_;
   std::optional<sessions::Session::RequestScope> request_scope;
@@ -185,8 +186,9 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
         "a node answered after it was declared dead: session={} request={}", index_, request.id()));
   }
   if (acquisition != nullptr) RecordAnswer(*acquisition, status);
-  if (const auto call = calls_.find(request.id()); call != calls_.end())
+  if (const auto call = calls_.find(request.id()); call != calls_.end()) {
     call->second.response = response;
+  }
   change_.NotifyAll();
 }
 
@@ -274,8 +276,9 @@ Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
   const sessions::SessionPointer old_session = session_;
   sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
   const auto session = co_await manager.FindResumableSession(old_session->GetResumeToken(), 0);
-  if (!is_following_ || session_ != old_session || IsLost() || !daemon.GetProcess().IsRunning())
+  if (!is_following_ || session_ != old_session || IsLost() || !daemon.GetProcess().IsRunning()) {
     co_return;
+  }
   if (session == Fail(Status::kRetry)) {
     const std::string redirect = manager.GetRedirectForResume(old_session->GetResumeToken());
     co_await SleepFor(client_scheduler_, 1ms);

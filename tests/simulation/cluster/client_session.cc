@@ -186,8 +186,9 @@ Task<> ClientSession::Unlock(ClientHandle& handle, std::uint64_t offset, std::ui
   });
   std::erase(handle.locks, lock);
   lock->release_request_time = simulation_.GetTime();
-  if (GetStatus(co_await Call(std::move(request))) == kSuccess)
+  if (GetStatus(co_await Call(std::move(request))) == kSuccess) {
     lock->release_answer_time = simulation_.GetTime();
+  }
 }
 
 Task<Result<std::string>> ClientSession::Read(ClientHandle& handle, std::uint64_t offset,

@@ -34,8 +34,9 @@ class DocumentWorkload final : public Workload {
         {.path = temporary_path, .share = 0, .disposition = proto::OpenRequest::CREATE});
     if (!handle) co_return;
     const Status write_status = co_await session.Write(*handle, 0, content);
-    if (co_await session.Close(*handle) != Status::kSuccess || write_status != Status::kSuccess)
+    if (co_await session.Close(*handle) != Status::kSuccess || write_status != Status::kSuccess) {
       co_return;
+    }
 
     const Duration request_time = simulation_.GetTime();
     confirmation_times_[content] = kNever;

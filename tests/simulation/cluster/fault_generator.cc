@@ -37,11 +37,11 @@ constexpr std::array kHandoverTriggers = {"handover.quiesced", "handover.copied"
                                           "handover.imported", "handover.completed"};
 
 // Returns the links of a symmetric, one-way or partial partition.
-std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, NodeId victim) {
-  std::vector<NodeId> side{victim};
+std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, NodeId target) {
+  std::vector<NodeId> side{target};
   if (random.DrawBool(0.5)) {
     std::ranges::copy_if(nodes, std::back_inserter(side),
-                         [&](NodeId node) { return node != victim && random.DrawBool(0.4); });
+                         [&](NodeId node) { return node != target && random.DrawBool(0.4); });
   }
   const auto [outbound_probability, inbound_probability] =
       random.DrawOneOf<std::pair<double, double>>({{1, 1}, {1, 1}, {1, 0}, {0, 1}, {0.5, 0.5}});
@@ -110,15 +110,15 @@ void FaultGenerator::ScheduleFault(Duration max_delay) {
   });
 }
 
-Fault& FaultGenerator::AddFault(std::string_view counter, Fault::Severity severity, Daemon& victim,
+Fault& FaultGenerator::AddFault(std::string_view counter, Fault::Severity severity, Daemon& target,
                                 Duration duration) {
-  cluster_.RecordEvent(counter, victim.GetId());
-  simulation_.Schedule(duration, [this, counter, node = victim.GetId()] {
+  cluster_.RecordEvent(counter, target.GetId());
+  simulation_.Schedule(duration, [this, counter, node = target.GetId()] {
     cluster_.GetLogger().info("{} ends: node={}", counter, node);
   });
   const Duration now = simulation_.GetTime();
   return faults_.emplace_back(Fault{.severity = severity,
-                                    .victims = {victim.GetId()},
+                                    .target_nodes = {target.GetId()},
                                     .start_time = now,
                                     .end_time = now + duration});
 }
@@ -137,7 +137,7 @@ void FaultGenerator::HandleCounter(Daemon& daemon, std::string_view counter) {
       random_.DrawOneOf({&FaultGenerator::KillProcess, &FaultGenerator::PowerOffHost,
                          &FaultGenerator::PauseBriefly, &FaultGenerator::PauseBeyondLease});
   const bool fails_peer =
-      std::exchange(is_trigger_victim_a_peer_, false) && daemon.GetProcess().IsRunning();
+      std::exchange(is_trigger_target_a_peer_, false) && daemon.GetProcess().IsRunning();
   const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
   (this->*injector)(fails_peer ? *random_.DrawElement(daemons) : daemon);
 }
@@ -163,10 +163,10 @@ std::optional<FileFault> FaultGenerator::DrawFileFault(const FileCall& call) {
   return FileFault{.is_applied = random_.DrawBool(0.5)};
 }
 
-void FaultGenerator::KillProcess(Daemon& victim) {
-  AddFault("fault.kill", kFailure, victim, {});
-  victim.Kill();
-  if (random_.DrawBool(0.5)) cluster_.DelayRestart(victim.GetId(), DrawOutageDuration());
+void FaultGenerator::KillProcess(Daemon& target) {
+  AddFault("fault.kill", kFailure, target, {});
+  target.Kill();
+  if (random_.DrawBool(0.5)) cluster_.DelayRestart(target.GetId(), DrawOutageDuration());
 }
 
 void FaultGenerator::KillAllOthers(Daemon& survivor) {
@@ -178,60 +178,61 @@ void FaultGenerator::KillAllOthers(Daemon& survivor) {
   }
 }
 
-void FaultGenerator::PowerOffHost(Daemon& victim) {
-  if (cluster_.GetFencingMethod() == FencingMethod::kProcess) return KillProcess(victim);
-  AddFault("fault.power_loss", kFailure, victim, {});
-  cluster_.PowerOffHost(victim.GetId());
-  if (random_.DrawBool(0.7)) cluster_.DelayRestart(victim.GetId(), DrawOutageDuration());
+void FaultGenerator::PowerOffHost(Daemon& target) {
+  if (cluster_.GetFencingMethod() == FencingMethod::kProcess) return KillProcess(target);
+  AddFault("fault.power_loss", kFailure, target, {});
+  cluster_.PowerOffHost(target.GetId());
+  if (random_.DrawBool(0.7)) cluster_.DelayRestart(target.GetId(), DrawOutageDuration());
 }
 
-void FaultGenerator::PowerOffAll(Daemon& victim) {
-  AddFault("fault.total_power_loss", kFailure, victim, {}).victims = cluster_.GetNodeIds();
+void FaultGenerator::PowerOffAll(Daemon& target) {
+  AddFault("fault.total_power_loss", kFailure, target, {}).target_nodes = cluster_.GetNodeIds();
   cluster_.PowerOffAll();
 }
 
-void FaultGenerator::PauseBriefly(Daemon& victim) {
-  PauseProcess(victim, kTolerated, random_.DrawDuration(10ms, 2s));
+void FaultGenerator::PauseBriefly(Daemon& target) {
+  PauseProcess(target, kTolerated, random_.DrawDuration(10ms, 2s));
 }
 
-void FaultGenerator::PauseBeyondLease(Daemon& victim) {
-  PauseProcess(victim, kFailure, DrawOutageDuration());
+void FaultGenerator::PauseBeyondLease(Daemon& target) {
+  PauseProcess(target, kFailure, DrawOutageDuration());
 }
 
-void FaultGenerator::PauseProcess(Daemon& victim, Fault::Severity severity, Duration duration) {
-  Process& process = victim.GetProcess();
+void FaultGenerator::PauseProcess(Daemon& target, Fault::Severity severity, Duration duration) {
+  Process& process = target.GetProcess();
   if (process.IsPaused()) return;
-  if (cluster_.GetScenario().is_fence_agent_inert && process.GetStorage().GetWriteCount() > 0)
+  if (cluster_.GetScenario().is_fence_agent_inert && process.GetStorage().GetWriteCount() > 0) {
     return;
-  AddFault(severity == kTolerated ? "fault.short_pause" : "fault.long_pause", severity, victim,
+  }
+  AddFault(severity == kTolerated ? "fault.short_pause" : "fault.long_pause", severity, target,
            duration);
   process.Pause();
-  simulation_.Schedule(duration, [this, &victim, &process] {
-    if (process.IsRunning() && victim.GetHistory().death_generation) {
-      cluster_.RecordEvent("host.dead_node_resumed", victim.GetId());
+  simulation_.Schedule(duration, [this, &target, &process] {
+    if (process.IsRunning() && target.GetHistory().death_generation) {
+      cluster_.RecordEvent("host.dead_node_resumed", target.GetId());
     }
     process.Resume();
   });
 }
 
-void FaultGenerator::HangEventLoop(Daemon& victim) {
+void FaultGenerator::HangEventLoop(Daemon& target) {
   const Duration duration = DrawOutageDuration();
   const Loop loop = random_.DrawOneOf({Loop::kRecord, Loop::kControl});
   AddFault(loop == Loop::kRecord ? "fault.hung_record_loop" : "fault.hung_control_loop", kFailure,
-           victim, duration);
-  EventLoop& event_loop = victim.GetProcess().GetEventLoop(loop);
+           target, duration);
+  EventLoop& event_loop = target.GetProcess().GetEventLoop(loop);
   event_loop.Pause();
   simulation_.Schedule(duration, [&event_loop] { event_loop.Resume(); });
 }
 
-void FaultGenerator::PartitionNetwork(Daemon& victim) {
+void FaultGenerator::PartitionNetwork(Daemon& target) {
   const Duration duration = DrawOutageDuration();
-  Fault& fault = AddFault("fault.partition", kDisruptive, victim, duration);
+  Fault& fault = AddFault("fault.partition", kDisruptive, target, duration);
   fault.can_block_recovery = true;
   Network& network = simulation_.GetNetwork();
-  for (const Link& link : DrawPartition(random_, cluster_.GetNodeIds(), victim.GetId())) {
+  for (const Link& link : DrawPartition(random_, cluster_.GetNodeIds(), target.GetId())) {
     cluster_.GetLogger().info("link cut: {} -> {}", link.first, link.second);
-    fault.victims.insert(fault.victims.end(), {link.first, link.second});
+    fault.target_nodes.insert(fault.target_nodes.end(), {link.first, link.second});
     network.CutLink(link.first, link.second);
     simulation_.Schedule(duration,
                          [&network, link] { network.RestoreLink(link.first, link.second); });
@@ -239,11 +240,11 @@ void FaultGenerator::PartitionNetwork(Daemon& victim) {
 }
 
 // A lost connection: the reliable transport reconnects while heartbeats continue.
-void FaultGenerator::HoldMessages(Daemon& victim) {
-  const Link link{victim.GetId(), random_.DrawElement(cluster_.GetNodeIds())};
+void FaultGenerator::HoldMessages(Daemon& target) {
+  const Link link{target.GetId(), random_.DrawElement(cluster_.GetNodeIds())};
   const Duration duration = random_.DrawDuration(10ms, 2s);
-  Fault& fault = AddFault("fault.held_link", kTolerated, victim, duration);
-  fault.victims = cluster_.GetNodeIds();
+  Fault& fault = AddFault("fault.held_link", kTolerated, target, duration);
+  fault.target_nodes = cluster_.GetNodeIds();
   fault.can_block_recovery = true;
   Network& network = simulation_.GetNetwork();
   network.HoldLink(link.first, link.second);
@@ -251,93 +252,93 @@ void FaultGenerator::HoldMessages(Daemon& victim) {
                        [&network, link] { network.ReleaseLink(link.first, link.second); });
 }
 
-void FaultGenerator::StallNodeStorage(Daemon& victim) {
+void FaultGenerator::StallNodeStorage(Daemon& target) {
   const Duration duration = DrawOutageDuration();
-  AddFault("fault.node_storage_stall", kDisruptive, victim, duration).can_block_recovery = true;
-  simulation_.Schedule(duration, [this, stall = simulation_.StallStorage(victim.GetId())] {
+  AddFault("fault.node_storage_stall", kDisruptive, target, duration).can_block_recovery = true;
+  simulation_.Schedule(duration, [this, stall = simulation_.StallStorage(target.GetId())] {
     simulation_.EndStall(stall);
   });
 }
 
-void FaultGenerator::StallAllStorage(Daemon& victim) {
+void FaultGenerator::StallAllStorage(Daemon& target) {
   const Duration duration = DrawOutageDuration();
   const bool kills_writers = cluster_.GetFencingMethod() == FencingMethod::kStorage;
   Fault& fault = AddFault("fault.total_storage_stall", kills_writers ? kDisruptive : kTolerated,
-                          victim, duration);
-  fault.victims = cluster_.GetNodeIds();
+                          target, duration);
+  fault.target_nodes = cluster_.GetNodeIds();
   fault.can_block_recovery = true;
   simulation_.Schedule(duration,
                        [this, stall = simulation_.StallStorage()] { simulation_.EndStall(stall); });
 }
 
-void FaultGenerator::FailLogCalls(Daemon& victim) {
-  Fault& fault = AddFault("fault.log_errors", kDisruptive, victim, DrawOutageDuration());
+void FaultGenerator::FailLogCalls(Daemon& target) {
+  Fault& fault = AddFault("fault.log_errors", kDisruptive, target, DrawOutageDuration());
   fault.can_block_recovery = true;
-  log_error_end_times_[victim.GetId()] = fault.end_time;
+  log_error_end_times_[target.GetId()] = fault.end_time;
 }
 
 // The node restarts with an empty disk the first time, and later with an old one.
-void FaultGenerator::ReplaceLocalDisk(Daemon& victim) {
-  cluster_.RecordEvent("fault.replaced_local_disk", victim.GetId());
-  KillProcess(victim);
-  std::swap(cluster_.GetReplica(victim.GetId()), old_replicas_[victim.GetId()]);
+void FaultGenerator::ReplaceLocalDisk(Daemon& target) {
+  cluster_.RecordEvent("fault.replaced_local_disk", target.GetId());
+  KillProcess(target);
+  std::swap(cluster_.GetReplica(target.GetId()), old_replicas_[target.GetId()]);
 }
 
-void FaultGenerator::FillLocalDisk(Daemon& victim) {
-  cluster_.RecordEvent("fault.full_local_disk", victim.GetId());
-  MemoryReplica& replica = cluster_.GetReplica(victim.GetId());
+void FaultGenerator::FillLocalDisk(Daemon& target) {
+  cluster_.RecordEvent("fault.full_local_disk", target.GetId());
+  MemoryReplica& replica = cluster_.GetReplica(target.GetId());
   replica.is_full = true;
   simulation_.Schedule(DrawOutageDuration(), [&replica] { replica.is_full = false; });
 }
 
 // It is not added to the history, because it excuses nothing.
-void FaultGenerator::StepWallClock(Daemon& victim) {
-  cluster_.RecordEvent("fault.clock_step", victim.GetId());
-  simulation_.GetHostClock(victim.GetId()).wall_offset += random_.DrawDuration({}, 7200s) - 3600s;
+void FaultGenerator::StepWallClock(Daemon& target) {
+  cluster_.RecordEvent("fault.clock_step", target.GetId());
+  simulation_.GetHostClock(target.GetId()).wall_offset += random_.DrawDuration({}, 7200s) - 3600s;
 }
 
-void FaultGenerator::FailFenceAgent(Daemon& victim) {
+void FaultGenerator::FailFenceAgent(Daemon& target) {
   const Duration duration = DrawOutageDuration();
-  AddFault("fault.fence_agent_failure", kTolerated, victim, duration).can_block_recovery = true;
+  AddFault("fault.fence_agent_failure", kTolerated, target, duration).can_block_recovery = true;
   cluster_.FailFenceAgentFor(duration);
-  PauseBeyondLease(victim);
+  PauseBeyondLease(target);
 }
 
 // It is not added to the history, because it excuses nothing.
-void FaultGenerator::DrainNode(Daemon& victim) {
-  cluster_.RecordEvent("fault.drain", victim.GetId());
-  const auto set_healthy = [&victim](bool is_healthy) {
-    victim.GetProcess().GetEventLoop().Post(
-        [&victim, is_healthy] { victim.GetNode().SetHealthy(is_healthy); });
+void FaultGenerator::DrainNode(Daemon& target) {
+  cluster_.RecordEvent("fault.drain", target.GetId());
+  const auto set_healthy = [&target](bool is_healthy) {
+    target.GetProcess().GetEventLoop().Post(
+        [&target, is_healthy] { target.GetNode().SetHealthy(is_healthy); });
   };
   set_healthy(false);
   simulation_.Schedule(std::min(random_.DrawDuration({}, 4s), end_time_ - simulation_.GetTime()),
                        std::bind_front(set_healthy, true));
 }
 
-void FaultGenerator::StopGracefully(Daemon& victim) {
-  cluster_.RecordEvent("fault.graceful_stop", victim.GetId());
-  victim.GetProcess().GetEventLoop().Post([this, &victim] {
-    victim.GetNode().PrepareToStop([this, &victim] { KillProcess(victim); });
+void FaultGenerator::StopGracefully(Daemon& target) {
+  cluster_.RecordEvent("fault.graceful_stop", target.GetId());
+  target.GetProcess().GetEventLoop().Post([this, &target] {
+    target.GetNode().PrepareToStop([this, &target] { KillProcess(target); });
   });
 }
 
-void FaultGenerator::ArmHandoverTrigger(Daemon& victim) {
+void FaultGenerator::ArmHandoverTrigger(Daemon& target) {
   trigger_counter_ = random_.DrawElement(kHandoverTriggers);
-  is_trigger_victim_a_peer_ = random_.DrawBool(0.5);
-  DrainNode(victim);
+  is_trigger_target_a_peer_ = random_.DrawBool(0.5);
+  DrainNode(target);
 }
 
-void FaultGenerator::ArmCounterTrigger(Daemon& victim) {
+void FaultGenerator::ArmCounterTrigger(Daemon& target) {
   if (random_.DrawBool(0.4)) {
     trigger_counter_ = random_.DrawElement(kRequestTriggers);
     return;
   }
   trigger_counter_ = random_.DrawElement(kRecoveryTriggers);
-  random_.DrawBool(0.5) ? KillProcess(victim) : PowerOffHost(victim);
+  random_.DrawBool(0.5) ? KillProcess(target) : PowerOffHost(target);
 }
 
-void FaultGenerator::ArmWriteTrigger(Daemon& /*victim*/) {
+void FaultGenerator::ArmWriteTrigger(Daemon& /*target*/) {
   using enum FileOperation;
   trigger_operation_ = random_.DrawOneOf({kWrite, kWrite, kRename, kUnlink, kLink});
 }

@@ -21,38 +21,38 @@ class FaultGenerator {
   bool IsFaultActive() const;
 
  private:
-  using Injector = void (FaultGenerator::*)(Daemon& victim);
+  using Injector = void (FaultGenerator::*)(Daemon& target);
 
   void ScheduleFault(Duration max_delay);
-  Fault& AddFault(std::string_view counter, Fault::Severity severity, Daemon& victim,
+  Fault& AddFault(std::string_view counter, Fault::Severity severity, Daemon& target,
                   Duration duration);
   Duration DrawOutageDuration();
   void HandleCounter(Daemon& daemon, std::string_view counter);
   void HandleCallStart(Daemon& daemon, const FileCall& call);
   std::optional<FileFault> DrawFileFault(const FileCall& call);
 
-  void KillProcess(Daemon& victim);
+  void KillProcess(Daemon& target);
   void KillAllOthers(Daemon& survivor);
-  void PowerOffHost(Daemon& victim);
-  void PowerOffAll(Daemon& victim);
-  void PauseBriefly(Daemon& victim);
-  void PauseBeyondLease(Daemon& victim);
-  void PauseProcess(Daemon& victim, Fault::Severity severity, Duration duration);
-  void HangEventLoop(Daemon& victim);
-  void PartitionNetwork(Daemon& victim);
-  void HoldMessages(Daemon& victim);
-  void StallNodeStorage(Daemon& victim);
-  void StallAllStorage(Daemon& victim);
-  void FailLogCalls(Daemon& victim);
-  void ReplaceLocalDisk(Daemon& victim);
-  void FillLocalDisk(Daemon& victim);
-  void StepWallClock(Daemon& victim);
-  void FailFenceAgent(Daemon& victim);
-  void DrainNode(Daemon& victim);
-  void StopGracefully(Daemon& victim);
-  void ArmHandoverTrigger(Daemon& victim);
-  void ArmCounterTrigger(Daemon& victim);
-  void ArmWriteTrigger(Daemon& victim);
+  void PowerOffHost(Daemon& target);
+  void PowerOffAll(Daemon& target);
+  void PauseBriefly(Daemon& target);
+  void PauseBeyondLease(Daemon& target);
+  void PauseProcess(Daemon& target, Fault::Severity severity, Duration duration);
+  void HangEventLoop(Daemon& target);
+  void PartitionNetwork(Daemon& target);
+  void HoldMessages(Daemon& target);
+  void StallNodeStorage(Daemon& target);
+  void StallAllStorage(Daemon& target);
+  void FailLogCalls(Daemon& target);
+  void ReplaceLocalDisk(Daemon& target);
+  void FillLocalDisk(Daemon& target);
+  void StepWallClock(Daemon& target);
+  void FailFenceAgent(Daemon& target);
+  void DrainNode(Daemon& target);
+  void StopGracefully(Daemon& target);
+  void ArmHandoverTrigger(Daemon& target);
+  void ArmCounterTrigger(Daemon& target);
+  void ArmWriteTrigger(Daemon& target);
 
   Cluster& cluster_;
   Simulation& simulation_;
@@ -61,7 +61,7 @@ class FaultGenerator {
   std::vector<Fault> faults_;
   Duration end_time_{};
   std::string_view trigger_counter_;                // The next node to increment it fails.
-  bool is_trigger_victim_a_peer_ = false;           // Another node fails instead.
+  bool is_trigger_target_a_peer_ = false;           // Another node fails instead.
   std::optional<FileOperation> trigger_operation_;  // The next node to start it is paused.
   std::map<NodeId, Duration> log_error_end_times_;
   std::map<NodeId, MemoryReplica> old_replicas_;

@@ -26,7 +26,7 @@ bool CanCauseEviction(const Fault& fault, std::span<const Fault> faults) {
 bool HasFault(std::span<const Fault> faults, NodeId node, Duration start_time, Duration end_time,
               absl::FunctionRef<bool(const Fault&)> predicate) {
   return std::ranges::any_of(faults, [&](const Fault& fault) {
-    return std::ranges::count(fault.victims, node) > 0 &&
+    return std::ranges::count(fault.target_nodes, node) > 0 &&
            OverlapsInterval(fault, start_time, end_time) && predicate(fault);
   });
 }
@@ -64,8 +64,9 @@ void CheckReleaseDeadlines(Cluster& cluster, std::span<const Fault> faults) {
           return fault.severity == Fault::Severity::kFailure &&
                  fault.start_time >= history.admission_time;
         });
-    if (history.admission_time > start_time || (history.stop_time > start_time && !is_silent))
+    if (history.admission_time > start_time || (history.stop_time > start_time && !is_silent)) {
       continue;
+    }
     for (Daemon* survivor : cluster.GetRunningDaemons()) {
       const bool has_released =
           history.death_generation &&

@@ -10,13 +10,13 @@ namespace godwit::simulation {
 struct Fault {
   enum class Severity : std::uint8_t {
     kTolerated,   // By itself it must cost no node its membership.
-    kDisruptive,  // Its victims may be evicted.
-    kFailure,     // Its victims are dead or silent throughout, so the 15 s promise applies.
+    kDisruptive,  // Its targets may be evicted.
+    kFailure,     // Its targets are dead or silent throughout, so the 15 s promise applies.
   };
 
   Severity severity{};
   bool can_block_recovery = false;  // It affects the storage, the network or the fence agent.
-  std::vector<NodeId> victims;
+  std::vector<NodeId> target_nodes;
   Duration start_time{};
   Duration end_time{};
 };

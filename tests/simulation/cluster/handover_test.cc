@@ -200,12 +200,12 @@ class HandoverFailureTest
       public testing::WithParamInterface<std::tuple<std::string_view, NodeId, bool>> {};
 
 TEST_P(HandoverFailureTest, SessionsSurviveUnlessTheirOwnerFails) {
-  const auto [step, victim, is_pause] = GetParam();
+  const auto [step, failed_node, is_pause] = GetParam();
   bool has_failed = false;
   cluster_.SetFaultHooks({.handle_counter = [&](Daemon&, std::string_view counter) {
     if (counter != fmt::format("handover.{}", step) || std::exchange(has_failed, true)) return;
-    is_pause ? GetDaemon(victim).GetProcess().Pause() : GetDaemon(victim).Kill();
-    cluster_.DelayRestart(victim, 1000s);
+    is_pause ? GetDaemon(failed_node).GetProcess().Pause() : GetDaemon(failed_node).Kill();
+    cluster_.DelayRestart(failed_node, 1000s);
   }});
   DrainSource();
   simulation_.RunFor(15s);
@@ -214,10 +214,10 @@ TEST_P(HandoverFailureTest, SessionsSurviveUnlessTheirOwnerFails) {
   // A message that a node sent just before its failure may or may not arrive.
   const auto counts = cluster_.SumCounters();
   bool do_sessions_survive = true;
-  if (victim == kSource) {
+  if (failed_node == kSource) {
     do_sessions_survive = step == "imported" || step == "completed" ||
                           (step == "committed" && counts.contains("handover.imported"));
-  } else if (victim == kDestination && (step == "imported" || step == "completed")) {
+  } else if (failed_node == kDestination && (step == "imported" || step == "completed")) {
     do_sessions_survive = counts.contains("handover.reverted");
   }
   ExpectGrantsInOrder(do_sessions_survive);

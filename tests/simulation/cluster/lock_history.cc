@@ -79,8 +79,9 @@ bool IsPossiblyPresent(const Acquisition& other, const Acquisition& request) {
   if (other.request_time > request.answer_time) return false;
   if (IsRefused(other) && !CanRefusedRequestAffect(other, request)) return false;
   const SessionHistory& session = *other.session;
-  if (session.death_generation && request.request_generation >= session.death_generation)
+  if (session.death_generation && request.request_generation >= session.death_generation) {
     return false;
+  }
   const bool has_failed = other.status != Status::kSuccess && other.status != Status::kPending;
   const Duration end = has_failed ? other.answer_time : other.release_answer_time;
   // A close answers its handle's waiters before the data master has removed them.

@@ -43,20 +43,8 @@ class LockWorkload final : public Workload {
     for (ClientHandle& handle : handles) std::ignore = co_await session.Close(handle);
   }
 
-  // CheckLockHistory reports a refusal of these requests, which only a leaked entry can cause.
   Task<> CheckFinalState(ClientSession& session) override {
-    for (OpenArguments arguments : files_) {
-      arguments.access = kAllAccess;
-      arguments.share = 0;
-      auto handle = co_await session.Open(arguments);
-      if (!handle) {
-        cluster_.ReportViolation(fmt::format("the final open failed: path={} status={}",
-                                             arguments.path, GetStatusName(handle.error())));
-        continue;
-      }
-      std::ignore = co_await session.Lock(*handle, {.offset = 0, .length = 2 * kFileSize});
-      std::ignore = co_await session.Close(*handle);
-    }
+    return CheckFilesAreUnused(cluster_, session, files_);
   }
 
  private:

@@ -40,8 +40,9 @@ Report RunSeeds(std::uint64_t first_seed, std::uint64_t seed_count, unsigned job
       const RunResult result = RunSeed(current_seed);
       const std::scoped_lock lock(report_mutex);
       report.AddResult(result);
-      if (!result.violations.empty())
+      if (!result.violations.empty()) {
         fmt::print(stderr, "seed {}: {}\n", current_seed, result.violations.front());
+      }
     }
   };
   std::vector<std::thread> threads(job_count);

@@ -10,7 +10,8 @@ constexpr int kLockCountPerIteration = 30;
 
 class QueueWorkload final : public Workload {
  public:
-  explicit QueueWorkload(Cluster& cluster) : simulation_(cluster.GetSimulation()) {
+  explicit QueueWorkload(Cluster& cluster)
+      : cluster_(cluster), simulation_(cluster.GetSimulation()) {
     Volume& volume = simulation_.GetVolume();
     for (int index = 0; index < kFileCount; ++index) {
       const std::string path = fmt::format("queues/{}", index);
@@ -34,14 +35,8 @@ class QueueWorkload final : public Workload {
     std::ignore = co_await session.Close(*handle);
   }
 
-  // CheckLockHistory reports a refusal of these requests, which only a leaked entry can cause.
   Task<> CheckFinalState(ClientSession& session) override {
-    for (const OpenArguments& file : files_) {
-      auto handle = co_await session.Open(file);
-      if (!handle) continue;
-      std::ignore = co_await session.Lock(*handle, {.length = 1});
-      std::ignore = co_await session.Close(*handle);
-    }
+    return CheckFilesAreUnused(cluster_, session, files_);
   }
 
  private:
@@ -53,6 +48,7 @@ class QueueWorkload final : public Workload {
             .interruption = random.DrawBool(0.1) ? random.DrawOneOf({kCancel, kClose}) : kNone};
   }
 
+  Cluster& cluster_;
   Simulation& simulation_;
   std::vector<OpenArguments> files_;
 };

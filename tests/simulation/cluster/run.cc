@@ -35,8 +35,9 @@ class Run {
   RunResult Execute() {
     RunPhases();
     CheckEvictionCauses(cluster_, faults_.GetFaults());
-    for (std::string& violation : clients_.CheckHistory())
+    for (std::string& violation : clients_.CheckHistory()) {
       cluster_.ReportViolation(std::move(violation));
+    }
     const EventQueue& events = simulation_.GetEventQueue();
     return {cluster_.GetViolations(), cluster_.SumCounters(), events.GetTraceHash(),
             events.GetEventCount(), events.GetTime()};
@@ -48,8 +49,9 @@ class Run {
     const Scenario& scenario = cluster_.GetScenario();
     const Duration end_time = simulation_.GetTime() + scenario.fault_phase_duration;
     faults_.Start(scenario.fault_phase_duration);
-    for (std::size_t index = 0; index < scenario.client_count; ++index)
+    for (std::size_t index = 0; index < scenario.client_count; ++index) {
       tasks_.Spawn(RunClient(end_time));
+    }
 
     const auto is_idle = [this] { return tasks_.IsEmpty(); };
     if (!WaitUntil("all requests are answered", is_idle)) return;
@@ -74,8 +76,9 @@ class Run {
         cluster_.ReportViolation(
             fmt::format("no progress until {}: is_livelocked={}", description, is_livelocked()));
       }
-      if (!cluster_.IsHealthy() || faults_.IsFaultActive())
+      if (!cluster_.IsHealthy() || faults_.IsFaultActive()) {
         last_unhealthy_time_ = simulation_.GetTime();
+      }
       clients_.RecordHealthyPeriod(last_unhealthy_time_);
       CheckReleaseDeadlines(cluster_, faults_.GetFaults());
     }

@@ -10,8 +10,9 @@ node::Options DrawNodeOptions(Random& random) {
   options.membership.cluster_directory = kClusterDirectory;
   options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
   const auto node_count = random.DrawOneOf<std::uint16_t>({1, 2, 2, 3, 3, 3, 3, 4, 4, 5, 5, 7});
-  for (std::uint16_t id = 0; id < node_count; ++id)
+  for (std::uint16_t id = 0; id < node_count; ++id) {
     options.membership.node_ids.push_back(NodeId{id});
+  }
   options.membership.fencing_method =
       random.DrawOneOf({FencingMethod::kProcess, FencingMethod::kCommand, FencingMethod::kStorage});
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "simulation/cluster/client_session.h"
 
@@ -18,6 +19,11 @@ class Workload {
   // Runs on the healthy cluster, after every other session has ended.
   virtual Task<> CheckFinalState(ClientSession& session) = 0;
 };
+
+// Opens and locks each of `files` exclusively. Only a leaked entry can cause a refusal, which is a
+// violation; CheckLockHistory reports that of a lock.
+Task<> CheckFilesAreUnused(Cluster& cluster, ClientSession& session,
+                           std::span<const OpenArguments> files);
 
 // Random share modes, locks, waits, reads and writes on a few files, for CheckLockHistory.
 std::unique_ptr<Workload> CreateLockWorkload(Cluster& cluster);

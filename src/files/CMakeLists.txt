@@ -18,6 +18,8 @@ godwit_add_library(files
     name_change_log.cc
     names.cc
     open.cc
+    open_jobs.cc
+    open_rules.cc
     owned_descriptor.cc
     path_resolver.cc
     range_locks.cc

@@ -6,6 +6,14 @@
 
 namespace godwit::files {
 
+AttemptSequence::AttemptSequence(Context& context, Duration timeout)
+    : context_(context), deadline_(context.environment.scheduler.GetTime() + timeout) {}
+
+bool AttemptSequence::ShouldRepeat(Status failure) const {
+  if (failure == Status::kRetry) return deadline_ || attempt_count_ < kMaxAttemptCount;
+  return deadline_ && context_.environment.scheduler.GetTime() <= *deadline_;
+}
+
 Task<> AttemptSequence::WaitForNextAttempt() {
   context_.environment.counters.Increment("files.retries");
   if (std::exchange(needs_drain_, false)) {

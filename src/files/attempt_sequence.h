@@ -14,10 +14,13 @@ struct Context;
 class AttemptSequence {
  public:
   explicit AttemptSequence(Context& context) : context_(context) {}
+  // For a step that cannot give the client kRetry, which is repeated without limit. Any other
+  // failure is repeated until `timeout` has passed.
+  AttemptSequence(Context& context, Duration timeout);
 
-  bool HasNextAttempt() const { return attempt_count_ < kMaxAttemptCount; }
+  bool ShouldRepeat(Status failure) const;
 
-  // Requires: if one of the methods below has returned kRetry, the caller holds no
+  // Requires: if one of the two methods below has returned kRetry, the caller holds no
   // RenameBarriers::Operation and no name lock.
   Task<> WaitForNextAttempt();
 
@@ -33,6 +36,7 @@ class AttemptSequence {
   static constexpr int kMaxAttemptCount = 24;
 
   Context& context_;
+  std::optional<Time> deadline_;
   int attempt_count_ = 1;
   bool needs_drain_ = false;
   std::vector<locking::EntryId> earlier_blockers_;

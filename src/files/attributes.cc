@@ -52,8 +52,9 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
   const bool reads_stored_attributes = handle.reads_stored_attributes;
   const auto info = co_await context_->storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
     auto result = file_system.GetMetadata(file).map(ToFileInfo);
-    if (result && reads_stored_attributes)
+    if (result && reads_stored_attributes) {
       result = AddStoredAttributes(file_system, file, "", *result);
+    }
     return result;
   });
   if (!info) co_return Fail(ToStatus(info));
@@ -62,8 +63,9 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
 
 Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
   if (!HasAny(handle.access, AccessMask::kWriteAttributes)) co_return Status::kAccessDenied;
-  if (handle.is_directory && IsTemporary(update.dos_attributes))
+  if (handle.is_directory && IsTemporary(update.dos_attributes)) {
     co_return Status::kInvalidParameter;
+  }
   const HandleTable::Call call(context_->handles, handle);
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();

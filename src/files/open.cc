@@ -3,7 +3,8 @@
 #include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
-#include "files/stored_attributes.h"
+#include "files/open_jobs.h"
+#include "files/open_rules.h"
 
 namespace godwit::files {
 namespace {
@@ -12,79 +13,6 @@ using locking::Access;
 
 // Twice the time within which a failed node's opens are released.
 constexpr Duration kReusedInodeTimeout = 30s;
-
-bool CanCreate(Disposition disposition) {
-  return disposition != Disposition::kOpen && disposition != Disposition::kOverwrite;
-}
-
-CreateAction GetActionOnExistingFile(Disposition disposition) {
-  if (disposition == Disposition::kSupersede) return CreateAction::kSuperseded;
-  const bool is_overwrite =
-      disposition == Disposition::kOverwrite || disposition == Disposition::kOverwriteIf;
-  return is_overwrite ? CreateAction::kOverwritten : CreateAction::kOpened;
-}
-
-bool IsTruncating(Disposition disposition) {
-  return GetActionOnExistingFile(disposition) != CreateAction::kOpened;
-}
-
-// Returns the access that the open of an existing file holds until it has truncated the file.
-Access GetInitialAccess(const OpenOptions& options) {
-  return GetAccessClasses(options.access) |
-         (IsTruncating(options.disposition) ? Access::kWrite : Access::kNone) |
-         (options.disposition == Disposition::kSupersede ? Access::kDelete : Access::kNone);
-}
-
-Status CheckOptions(const Tree& tree, const OpenOptions& options) {
-  if (options.disposition > Disposition::kOverwriteIf || options.share > Access::kAll ||
-      (options.is_delete_on_close && !HasAny(options.access, AccessMask::kDelete)) ||
-      (options.kind == FileKind::kDirectory &&
-       (IsTruncating(options.disposition) || IsTemporary(options.dos_attributes)))) {
-    return Status::kInvalidParameter;
-  }
-  const bool is_modifying = HasAny(GetInitialAccess(options), Access::kWrite | Access::kDelete) ||
-                            HasAny(options.access, AccessMask::kWriteAttributes);
-  return tree.options.is_read_only && is_modifying ? Status::kAccessDenied : Status::kSuccess;
-}
-
-Status CheckExistingFile(const Location& location, const OpenOptions& options) {
-  const FileMetadata& file = *location.metadata;
-  if (!IsDirectory(file) && options.kind == FileKind::kDirectory) return Status::kNotADirectory;
-  if (IsDirectory(file) &&
-      (options.kind == FileKind::kRegular || IsTruncating(options.disposition))) {
-    return Status::kFileIsADirectory;
-  }
-  if (IsReadOnly(file) && HasAny(GetInitialAccess(options), Access::kWrite)) {
-    return Status::kAccessDenied;
-  }
-  // Through a symbolic link, a deletion or rename would apply to a name that the client never gave.
-  if (HasAny(options.access, AccessMask::kDelete) &&
-      (!location.can_remove || location.is_symbolic_link_target)) {
-    return Status::kAccessDenied;
-  }
-  if (options.is_delete_on_close && location.is_root) return Status::kAccessDenied;
-  if (options.is_delete_on_close && IsReadOnly(file)) return Status::kCannotDelete;
-  return Status::kSuccess;
-}
-
-Status CheckNewFile(const Tree& tree, const Location& location, const OpenOptions& options) {
-  if (!CanCreate(options.disposition) || location.is_root) return Status::kObjectNameNotFound;
-  if (IsReservedName(GetLastName(location.path))) return Status::kObjectNameInvalid;
-  if (tree.options.is_read_only) return Status::kAccessDenied;
-  if (options.is_delete_on_close && options.is_created_read_only) return Status::kCannotDelete;
-  return Status::kSuccess;
-}
-
-// Returns the file's current metadata, or kRetry if the name no longer refers to it.
-Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& location) {
-  const auto current = file_system.GetMetadataAt(*location.parent.descriptor,
-                                                 location.is_root ? "." : location.GetName());
-  if (current && GetIdentity(*current) == GetIdentity(*location.metadata)) return *current;
-  if (current || current.error() == std::errc::no_such_file_or_directory) {
-    return Fail(Status::kRetry);
-  }
-  return Fail(ToStatus(current));
-}
 
 // One attempt to open a file. It fails with kRetry if it loses a race for the name.
 class OpenAttempt {
@@ -240,13 +168,9 @@ class OpenAttempt {
   // A refusal comes from a removed file with this inode number. If its node has failed during the
   // removal, that lasts until the recovery. A replacing rename, which gives kRetry, always ends.
   Task<Result<records::OpenGrant>> OpenNewRecord(records::OpenRequest request) {
-    Scheduler& scheduler = context_.environment.scheduler;
-    const Time deadline = scheduler.GetTime() + kReusedInodeTimeout;
-    for (AttemptSequence attempts(context_);;) {
+    for (AttemptSequence attempts(context_, kReusedInodeTimeout);;) {
       const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
-      if (grant || (grant.error() != Status::kRetry && scheduler.GetTime() > deadline)) {
-        co_return grant;
-      }
+      if (grant || !attempts.ShouldRepeat(grant.error())) co_return grant;
       co_await attempts.WaitForNextAttempt();
     }
   }
@@ -258,31 +182,14 @@ class OpenAttempt {
     const Status restore_status = co_await RestoreDescriptors(std::nullopt);
     if (restore_status != Status::kSuccess) co_return restore_status;
     std::vector<NameChangeLog::Change> changes{{&location_.parent, location_.GetName()}};
-    const Status status = ToStatus(co_await context_.changes.ApplyChange(
-        std::move(changes), [this](FileSystem& file_system) { return CreateEntry(file_system); }));
+    const Status status = ToStatus(
+        co_await context_.changes.ApplyChange(std::move(changes), [this](FileSystem& file_system) {
+          return CreateEntry(file_system, context_.closer, tree_, options_, location_);
+        }));
     // The parent was removed, or a program that bypasses the cluster took the name.
     const bool is_race =
         status == Status::kObjectNameNotFound || status == Status::kObjectNameCollision;
     co_return is_race ? Status::kRetry : status;
-  }
-
-  // The entry inherits its parent's permissions, so that those who share a directory share its
-  // files.
-  SystemResult<> CreateEntry(FileSystem& file_system) {
-    file_system.SetCredentials(tree_.options.credentials);
-    const Descriptor parent = *location_.parent.descriptor;
-    const std::string name = location_.GetName();
-    const std::uint32_t mode = (location_.parent.metadata.mode & 0777) | 0700 | kCreationMarker;
-    const std::uint32_t file_mask = 0111 | (options_.is_created_read_only ? kOwnerWriteBit : 0);
-    const auto opened = options_.kind == FileKind::kDirectory
-                            ? file_system.CreateDirectory(parent, name, mode).and_then([&] {
-                                return file_system.OpenFile(parent, name, OpenMode::kRead);
-                              })
-                            : file_system.CreateFile(parent, name, mode & ~file_mask);
-    if (!opened) return Fail(opened.error());
-    location_.descriptor = OwnedDescriptor(context_.closer, *opened);
-    return file_system.GetMetadata(*opened).map(
-        [this](const FileMetadata& metadata) { location_.metadata = metadata; });
   }
 
   Task<Result<OpenResult>> CompleteOpen(records::OpenGrant grant, Access granted_access,
@@ -299,9 +206,10 @@ class OpenAttempt {
                           (action == CreateAction::kCreated && !handle.is_directory);
     const JobLength length = is_short ? JobLength::kShort : JobLength::kLong;
     const auto prepare_file = [&](FileSystem& file_system) {
-      return PrepareFile(file_system, action).and_then([&](const FileMetadata& metadata) {
-        return ApplyDosAttributes(file_system, action, ToFileInfo(metadata));
-      });
+      if (action == CreateAction::kCreated) {
+        return PrepareNewFile(file_system, tree_, options_, location_);
+      }
+      return PrepareExistingFile(file_system, tree_, options_, location_, follows_rename_);
     };
     Result<FileInfo> info = Fail(status);
     if (status == Status::kSuccess) info = co_await context_.storage.Run(length, prepare_file);
@@ -341,56 +249,6 @@ class OpenAttempt {
     co_return follows_rename_;
   }
 
-  Result<FileInfo> ApplyDosAttributes(FileSystem& file_system, CreateAction action,
-                                      const FileInfo& info) {
-    if (!options_.dos_attributes) return info;
-    const DosAttributes attributes = *options_.dos_attributes | info.dos_attributes;
-    if (action == CreateAction::kCreated && attributes == info.dos_attributes) return info;
-    const Descriptor file = *location_.descriptor;
-    if (action != CreateAction::kOpened) {
-      const auto updated =
-          UpdateStoredAttributes(file_system, file, {.dos_attributes = attributes});
-      if (!updated) return Fail(ToStatus(updated));
-    }
-    return AddStoredAttributes(file_system, file, "", info);
-  }
-
-  // Does what must follow the grant, and returns the resulting metadata.
-  Result<FileMetadata> PrepareFile(FileSystem& file_system, CreateAction action) {
-    if (action == CreateAction::kCreated) {
-      const SystemResult<> cleared = ClearCreationMarker(file_system);
-      if (!cleared) return Fail(ToStatus(cleared));
-      return *location_.metadata;
-    }
-    const auto to_status = [](std::errc error) { return ToStatus(error); };
-    auto metadata = follows_rename_
-                        ? file_system.GetMetadata(*location_.descriptor).map_error(to_status)
-                        : VerifyName(file_system, location_);
-    if (!metadata || action == CreateAction::kOpened) return metadata;
-
-    const Descriptor file = *location_.descriptor;
-    if (options_.dos_attributes) {
-      // Overwriting must not remove these attributes (MS-FSA 2.1.5.1.2).
-      const DosAttributes required = AddStoredAttributes(file_system, file, "", {}).dos_attributes &
-                                     (DosAttributes::kHidden | DosAttributes::kSystem);
-      if ((*options_.dos_attributes & required) != required) return Fail(Status::kAccessDenied);
-    }
-    if (HasSetIdBit(*metadata)) file_system.SetCredentials(tree_.options.credentials);
-    SystemResult<> truncated = file_system.TruncateFile(file, 0);
-    file_system.SetCredentials(std::nullopt);
-    if (truncated && options_.is_created_read_only) {
-      truncated = file_system.SetMode(file, metadata->mode & ~(kOwnerWriteBit | kSetIdBits));
-    }
-    return truncated.and_then([&] { return file_system.GetMetadata(file); }).map_error(to_status);
-  }
-
-  SystemResult<> ClearCreationMarker(FileSystem& file_system) {
-    if (IsDirectory(*location_.metadata)) {
-      if (auto synced = SyncName(file_system, tree_, location_); !synced) return synced;
-    }
-    return file_system.SetMode(*location_.descriptor, location_.metadata->mode & ~kCreationMarker);
-  }
-
   FileService& service_;
   Context& context_;
   AttemptSequence& attempts_;
@@ -423,7 +281,7 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   while (true) {
     const auto result =
         co_await OpenAttempt(*this, context, attempts, tree, *normalized_path, options).Run();
-    if (result || result.error() != Status::kRetry || !attempts.HasNextAttempt()) co_return result;
+    if (result || !attempts.ShouldRepeat(result.error())) co_return result;
     co_await attempts.WaitForNextAttempt();
   }
 }

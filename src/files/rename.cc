@@ -283,7 +283,7 @@ Task<Status> AddName(Context& context, Handle& handle, NamingRequest request) {
   AttemptSequence attempts(context);
   while (true) {
     const Status status = co_await NamingAttempt(context, attempts, handle, request).Run();
-    if (status != Status::kRetry || !attempts.HasNextAttempt()) co_return status;
+    if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;
     co_await attempts.WaitForNextAttempt();
   }
 }

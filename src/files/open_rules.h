@@ -1,0 +1,22 @@
+#pragma once
+
+// What an open's options mean, and which of them a tree or file refuses. Nothing here does I/O.
+
+#include "files/location.h"
+#include "files/tree.h"
+#include "files/types.h"
+
+namespace godwit::files {
+
+bool CanCreate(Disposition disposition);
+bool IsTruncating(Disposition disposition);
+CreateAction GetActionOnExistingFile(Disposition disposition);
+
+// Returns the access that the open of an existing file holds until it has truncated the file.
+locking::Access GetInitialAccess(const OpenOptions& options);
+
+Status CheckOptions(const Tree& tree, const OpenOptions& options);
+Status CheckExistingFile(const Location& location, const OpenOptions& options);
+Status CheckNewFile(const Tree& tree, const Location& location, const OpenOptions& options);
+
+}  // namespace godwit::files

@@ -82,8 +82,9 @@ std::optional<EntryId> DelegationSet::FindCoveringOpen(NodeId holder,
 std::optional<EntryId> DelegationSet::FindCoveringRange(NodeId holder, RangeLock requested) const {
   std::optional<EntryId> id;
   const auto is_covering = [&](const RangeIndex::Entry& entry) {
-    if (entry.owner == EntryId{ToInteger(holder)} && entry.range.Contains(requested.range))
+    if (entry.owner == EntryId{ToInteger(holder)} && entry.range.Contains(requested.range)) {
       id = entry.id;
+    }
     return id.has_value();
   };
   for (const RangeMode mode : kRangeModes) {

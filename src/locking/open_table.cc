@@ -33,8 +33,9 @@ Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) cons
 
 Result<LinkId> OpenTable::Open(EntryId id, NameHash name, ShareMode mode, OpenState state,
                                Version version) {
-  if (const Status status = CheckOpen(name, mode, state); status != Status::kSuccess)
+  if (const Status status = CheckOpen(name, mode, state); status != Status::kSuccess) {
     return Fail(status);
+  }
   const LinkId link = ResolveLink(name);
   if (ToInteger(link) != ToInteger(name) && FindLink(link) == nullptr) {
     links_.push_front({.id = link, .original_name = name, .version = version});
@@ -112,8 +113,9 @@ void OpenTable::Restore(const LinkState& link) {
 std::vector<OpenEntry> OpenTable::GetEntries() const {
   std::vector<OpenEntry> entries;
   entries.reserve(opens_.size());
-  for (const auto& [id, handle] : opens_)
+  for (const auto& [id, handle] : opens_) {
     entries.push_back({id, handle.link, handle.mode, handle.state});
+  }
   return entries;
 }
 

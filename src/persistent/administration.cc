@@ -75,8 +75,9 @@ Task<AdminResult> Administration::CommitTransaction(const proto::DatabaseCommitR
 
 Task<AdminResult> Administration::ListDatabases(const proto::DatabaseNamesRequest& request) {
   if (!request.start_after().empty()) {
-    if (auto name = ValidateDatabaseName(request.start_after()); !name)
+    if (auto name = ValidateDatabaseName(request.start_after()); !name) {
       co_return Fail(name.error());
+    }
   }
   co_await databases_.WaitUntilAllReadable();
   const auto names = databases_.GetStore().ListDatabases(request.start_after(), kNamesPerPage);

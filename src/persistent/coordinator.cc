@@ -191,8 +191,9 @@ Task<bool> Coordinator::RunStep(const Group& group, Message step, std::optional<
 void Coordinator::WatchMembers(std::vector<NodeId> members) {
   awaited_members_ = std::move(members);
   step_duration_ = {};
-  if (!step_timer_.IsPending())
+  if (!step_timer_.IsPending()) {
     step_timer_.Start(kStepCheckInterval, [this] { CheckStepTimeout(); });
+  }
 }
 
 void Coordinator::CheckStepTimeout() {
@@ -227,8 +228,9 @@ Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
     const auto& [code, message] = appended.error();
     if (code == LogErrorCode::kOutcomeUnknown) is_outcome_unknown = true;
     const bool is_transient = code == LogErrorCode::kIoError && attempt < kMaxAppendAttemptCount;
-    if (code == LogErrorCode::kConflict || !(is_outcome_unknown || is_transient))
+    if (code == LogErrorCode::kConflict || !(is_outcome_unknown || is_transient)) {
       co_return appended;
+    }
     if (attempt == 1) context_.environment.logger.warn("cannot commit: {}; retrying", message);
     context_.environment.counters.Increment("persistent.append_retried");
     co_await SleepFor(context_.environment.scheduler, kLogRetryInterval);

@@ -26,8 +26,7 @@ class Participant {
 
   // Returns once the store has the replica's contents, and the batches that the log had then.
   Task<> WaitUntilLoaded();
-  // Returns once the store has every change of the matching keys that was committed before the
-  // call.
+  // Returns once the store has every change of the matching keys committed before the call.
   Task<> WaitUntilReadable(std::string stored_key, Match match);
   // Returns once the store has every batch that precedes the latest view.
   Task<> WaitUntilViewApplied();
@@ -66,8 +65,7 @@ class Participant {
   cluster_log::LogIndex applied_index_ = 0;
   bool is_loaded_ = false;
   Generation admitting_generation_{};
-  std::optional<Message>
-      next_step_;  // The master sends a step only after the previous one is done.
+  std::optional<Message> next_step_;  // The master sends one step at a time.
   std::optional<PreparedBatch> prepared_;
   std::uint64_t resolved_prepare_count_ = 0;
   std::uint64_t reserved_version_ = 0;

@@ -50,8 +50,9 @@ void Submitter::HandleAcknowledge(const Message::Acknowledge& acknowledge) {
 // The transactions of one iteration of the event loop share a message.
 void Submitter::QueueTransaction(TransactionId id) {
   if (context_.view.members.empty() || !context_.view.IsSettled()) return;
-  if (unsent_ids_.empty())
+  if (unsent_ids_.empty()) {
     context_.environment.scheduler.Post([this] { SendQueuedTransactions(); });
+  }
   unsent_ids_.push_back(id);
 }
 

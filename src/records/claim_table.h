@@ -46,8 +46,8 @@ struct FileClaims {
 
   RecordKey key;
   Version highest_version;
-  boost::intrusive::list<HandleClaim, boost::intrusive::constant_time_size<false>>
-      handles;  // Owned.
+  // Owns its elements.
+  boost::intrusive::list<HandleClaim, boost::intrusive::constant_time_size<false>> handles;
   std::forward_list<LinkClaim> links;
 };
 

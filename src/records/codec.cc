@@ -86,8 +86,9 @@ locking::RangeRequest Decode(const wire::RangeRequest& message) {
   const locking::RangeEntry first = Decode(message.entries(0));
   locking::RangeRequest request{
       .id = first.id, .owner = first.owner, .is_blocking = message.is_blocking()};
-  for (const wire::RangeEntry& entry : message.entries())
+  for (const wire::RangeEntry& entry : message.entries()) {
     request.locks.push_back(Decode(entry).lock);
+  }
   return request;
 }
 

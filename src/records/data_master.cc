@@ -133,8 +133,9 @@ wire::OperationResult DataMaster::ExecuteOperation(Record& record,
     record.IncrementSequenceNumber();
     SendResolution(resolution, record.sequence_number);
   }
-  if (store_.NeedsVacuum() && !vacuum_timer_.IsPending())
+  if (store_.NeedsVacuum() && !vacuum_timer_.IsPending()) {
     vacuum_timer_.Start({}, [this] { VacuumRecords(); });
+  }
   return result;
 }
 

@@ -29,13 +29,15 @@ void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& mes
     StoreNotice(notice);
     outbox_.GetMessage(sender).add_acknowledged_notice_ids(notice.notice_id());
   }
-  for (const std::uint64_t id : message.acknowledged_notice_ids())
+  for (const std::uint64_t id : message.acknowledged_notice_ids()) {
     HandleAcknowledgement(locking::EntryId{id});
+  }
 }
 
 void LinkPropagator::StoreNotice(const wire::LinkNotice& notice) {
-  if (FileClaims* file = claims_.Find(Decode(notice.key())))
+  if (FileClaims* file = claims_.Find(Decode(notice.key()))) {
     file->StoreLink(Decode(notice.state()));
+  }
 }
 
 void LinkPropagator::HandleThaw() {

@@ -81,8 +81,9 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
       });
   if (status != Status::kSuccess) {
     claims_.RemoveHandle(handle);
-    if (blocker && !co_await VerifyBlocker(*blocker, generation))
+    if (blocker && !co_await VerifyBlocker(*blocker, generation)) {
       co_return co_await Open(key, request);
+    }
     co_return Fail(status);
   }
   if (links_.IsPropagating(handle)) co_await links_.WaitUntilPropagated(handle);
@@ -92,8 +93,9 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
 Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
   const Generation generation = router_.GetGeneration();
   const auto [status, blocker] = co_await ExecuteProbe(router_, key, request);
-  if (blocker && !co_await VerifyBlocker(*blocker, generation))
+  if (blocker && !co_await VerifyBlocker(*blocker, generation)) {
     co_return co_await ProbeOpen(key, request);
+  }
   co_return status;
 }
 
@@ -181,8 +183,9 @@ Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,
                                                    locking::RangeLock reservation) {
   if (reservation.range.length == 0) co_return ScopedLock();
   if (handle.ranges) {
-    if (handle.ranges->HasLockConflict(handle.open.id, reservation))
+    if (handle.ranges->HasLockConflict(handle.open.id, reservation)) {
       co_return Fail(Status::kFileLockConflict);
+    }
     if (handle.ranges->HasCoveringLock(reservation.range)) co_return ScopedLock();
   }
   if (!HasAny(handle.open.mode.share, locking::kDataAccess)) co_return ScopedLock();

@@ -36,8 +36,9 @@ struct OpenRequest {
   // For the target of a replacing rename: fails with kAccessDenied if the file has any handle,
   // even an attribute-only one. While it is held, other opens fail with kRetry.
   bool is_replacing = false;
-  // The open and the handle's locks return their versions instead of zero. Only the data master
-  // assigns those, so such grants are never delegated.
+  // The open and the handle's locks return their versions instead of zero, for a client that needs
+  // fencing tokens. Off because only the data master assigns versions, so such a handle gains
+  // nothing from delegations and hand-offs. See journal/delegations.md.
   bool needs_versions = false;
 };
 
@@ -64,9 +65,10 @@ class [[nodiscard]] ScopedLock {
   Callback release_;
 };
 
-// The cluster-wide lock table, as the sessions of one node use it. Operations are linearizable,
-// and those of one handle take effect in call order. During a recovery they wait. The service does
-// not check the lease: the caller does, before it answers a client.
+// The cluster-wide lock table, as the sessions of one node use it. Operations are linearizable.
+// Overlapping ones of one handle take effect in call order, unless a recovery interrupts them: it
+// applies releases first, then blocking requests. During a recovery operations wait. The service
+// does not check the lease: the caller does, before it answers a client.
 class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
@@ -133,8 +135,7 @@ class LockService {
   void ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const;
 
   // These move claims between nodes, and give them new entry IDs. They require that this node is
-  // frozen and has not reported its claims, so that no record has the old IDs or lacks the new
-  // ones.
+  // frozen and has not reported its claims, so that every record has the new IDs only.
 
   // Requires: the request has no outcome.
   void ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const;

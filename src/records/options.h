@@ -7,16 +7,13 @@
 
 namespace godwit::records {
 
-// What a data master does with another node's operations. journal/migration-policy.md compares
-// them.
+// What a data master does with another node's operations; see journal/migration-policy.md.
 enum class MigrationMode : std::uint8_t {
-  // Sends the record, as CTDB does. It hands a single contended lock over in fewer hops, but a file
-  // that many nodes use at once migrates for each request. Off for that reason; turn it on to
-  // compare.
+  // Sends the record, as CTDB does, so the requester's next operation is local. Off because a file
+  // that many nodes use at once then migrates for each request; turn it on only to compare.
   kAlways,
-  // The same, but a node keeps a contended record for `pindown_time`, as with CTDB's sticky
-  // records.
-  // It gains little over kAlways; turn it on to compare.
+  // The same, but a node keeps a contended record for `pindown_time`, like CTDB's sticky records.
+  // Off because it gains little over kAlways; turn it on only to compare.
   kSticky,
   // Executes them itself while several nodes have the file open.
   kAdaptive,

@@ -41,23 +41,7 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   if (request.result) co_return *request.result;
 
   verifier_.AddPendingRequest(request.ranges.id, locks.size());
-  if (is_blocking) {
-    request.arrival_time = scheduler.GetTime();
-    if (wait->imported_ticket_) {
-      request.ticket = wait->imported_ticket_;
-      ObserveThawedGeneration(request.ticket->version.generation);
-    }
-    if (late_waiter_handler_) {
-      late_waiter_handler_(
-          {handle.file->key, MakeArrivalTicket(request, thawed_generation_), request.ranges});
-    }
-    wait->request_id_ = request.ranges.id;
-    wait->on_cancel_ = [this, &request] { StartCancel(request, Status::kCancelled); };
-    if (wait->timeout_) {
-      request.timeout.Start(*wait->timeout_,
-                            [this, &request] { StartCancel(request, Status::kLockNotGranted); });
-    }
-  }
+  if (is_blocking) StartWait(request);
   // At shutdown this task is destroyed while it waits, and destroying another can release a lock.
   const absl::Cleanup unregister = [&] { requests_.erase(request.ranges.id); };
   co_await request.completion.Wait();
@@ -130,6 +114,25 @@ void RangeRequests::HandleHandOff(const wire::HandOff& message) {
   environment_.counters.Increment("records.hand_offs");
 }
 
+void RangeRequests::StartWait(Request& request) {
+  LockWait& wait = *request.wait;
+  request.arrival_time = environment_.scheduler.GetTime();
+  if (wait.imported_ticket_) {
+    request.ticket = wait.imported_ticket_;
+    ObserveThawedGeneration(request.ticket->version.generation);
+  }
+  if (late_waiter_handler_) {
+    late_waiter_handler_(
+        {request.handle.file->key, MakeArrivalTicket(request, thawed_generation_), request.ranges});
+  }
+  wait.request_id_ = request.ranges.id;
+  wait.on_cancel_ = [this, &request] { StartCancel(request, Status::kCancelled); };
+  if (wait.timeout_) {
+    request.timeout.Start(*wait.timeout_,
+                          [this, &request] { StartCancel(request, Status::kLockNotGranted); });
+  }
+}
+
 void RangeRequests::Submit(Request& request) {
   wire::Operation operation;
   Encode(request.ranges, *operation.mutable_acquire());
@@ -157,8 +160,9 @@ void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> block
   if (!blocker) return Complete(request, Fail(status));
   request.is_queued = true;  // A freeze treats it as if the refusal had not arrived.
   verifier_.VerifyBlocker(*blocker, [this, id = request.ranges.id, status](bool is_confirmed) {
-    if (Request* refused = is_confirmed ? FindRequest(id) : nullptr)
+    if (Request* refused = is_confirmed ? FindRequest(id) : nullptr) {
       Complete(*refused, Fail(status));
+    }
   });
 }
 

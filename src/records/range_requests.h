@@ -102,6 +102,7 @@ class RangeRequests {
   };
 
   Ticket MakeArrivalTicket(const Request& request, Generation generation) const;
+  void StartWait(Request& request);
   void Submit(Request& request);
   void HandleResult(locking::EntryId id, const wire::OperationResult& result);
   void HandleRefusal(Request& request, std::optional<locking::EntryId> blocker);

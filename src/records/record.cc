@@ -111,8 +111,9 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
       record.table.GetRanges().Release(Decode(operation.release()), resolutions);
       break;
     case wire::Operation::kCancel:
-      if (record.table.GetRanges().Cancel(EntryId{operation.cancel()}, resolutions))
+      if (record.table.GetRanges().Cancel(EntryId{operation.cancel()}, resolutions)) {
         status = Status::kCancelled;
+      }
       break;
     case wire::Operation::kExpire:
       record.table.GetRanges().Expire(EntryId{operation.expire()}, resolutions);

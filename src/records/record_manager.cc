@@ -55,8 +55,9 @@ void RecordManager::Thaw() {
   links_.HandleThaw();
   router_.Thaw();
   ranges_.HandleThaw();
-  for (const auto& [sender, message] : std::exchange(held_messages_, {}))
+  for (const auto& [sender, message] : std::exchange(held_messages_, {})) {
     HandleMessage(sender, message);
+  }
 }
 
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {

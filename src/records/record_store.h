@@ -21,7 +21,8 @@ class RecordStore {
   RecordStore(const ClaimTable& claims, std::size_t recent_record_capacity)
       : claims_(claims), recent_record_capacity_(recent_record_capacity) {}
 
-  // Builds the record if it is implied. Its address is stable until Erase, Clear or Vacuum.
+  // Builds the record if it is implied. Its address is stable until a method below removes it or
+  // makes it implied.
   Record* Find(const RecordKey& key);
 
   // Adds an empty record. Requires: `key` is absent.

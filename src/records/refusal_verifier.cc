@@ -60,8 +60,9 @@ void RefusalVerifier::HandleFreeze() {
 }
 
 bool RefusalVerifier::IsConfirmed(EntryId id) const {
-  if (GetOrigin(id) != environment_.self.id)
+  if (GetOrigin(id) != environment_.self.id) {
     return id < lowest_pending_ids_[ToInteger(GetOrigin(id))];
+  }
   const auto next = pending_id_counts_.upper_bound(id);
   if (next == pending_id_counts_.begin()) return true;
   const auto [first_id, id_count] = *std::prev(next);

@@ -1,6 +1,5 @@
 #include "sessions/session.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace godwit::sessions {
@@ -135,120 +134,6 @@ Task<Status> Session::Close(HandleId handle_id) {
   co_return status;
 }
 
-Task<Result<Version>> Session::ChangeLocks(HandleId handle_id,
-                                           std::span<const files::LockElement> elements,
-                                           std::optional<WaitOptions> wait_options) {
-  if (wait_options && HasImportedRequest(wait_options->request_id)) {
-    return TakeOutcome(wait_options->request_id);
-  }
-  const bool is_unlock =
-      !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
-  return is_unlock ? Unlock(handle_id, elements)
-                   : Lock(handle_id, elements, std::move(wait_options));
-}
-
-Task<Result<Version>> Session::Lock(HandleId handle_id,
-                                    std::span<const files::LockElement> elements,
-                                    std::optional<WaitOptions> wait_options) {
-  const auto entry = handles_.find(handle_id);
-  if (entry == handles_.end()) co_return Fail(Status::kFileClosed);
-  if (elements.size() > context_.limits.max_range_count ||
-      lock_count_ + elements.size() > context_.limits.max_lock_count ||
-      context_.lock_count + elements.size() > context_.limits.max_node_lock_count ||
-      (wait_options && waiters_.size() >= context_.limits.max_waiter_count)) {
-    co_return Fail(Status::kInsufficientResources);
-  }
-
-  std::optional<records::LockWait> wait;
-  if (wait_options) {
-    wait.emplace(wait_options->timeout, [this, &wait_options] {
-      waiters_.at(wait_options->request_id).is_queued = true;
-      wait_options->on_queued();
-    });
-    if (!waiters_.emplace(wait_options->request_id, Waiter{&*wait, handle_id}).second) {
-      co_return Fail(Status::kInvalidParameter);
-    }
-  }
-  AdjustLockCount(handle_id, std::ssize(elements));
-  const auto version =
-      co_await context_.files.ChangeLocks(*entry->second.handle, elements, wait ? &*wait : nullptr);
-  if (!version) AdjustLockCount(handle_id, -std::ssize(elements));
-  if (wait_options) {
-    StoreOutcome(wait_options->request_id, version);
-    co_return co_await TakeOutcome(wait_options->request_id);
-  }
-  if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
-  co_return version;
-}
-
-void Session::StoreOutcome(RequestId request_id, Result<Version> outcome) {
-  Waiter& waiter = waiters_.at(request_id);
-  const bool is_orphaned =
-      outcome == Fail(Status::kCancelled) && !handles_.contains(waiter.handle_id);
-  waiter.outcome = is_orphaned ? Fail(Status::kRangeNotLocked) : outcome;
-  waiter.wait = nullptr;
-  state_change_.NotifyAll();
-}
-
-Task<Result<Version>> Session::TakeOutcome(RequestId request_id) {
-  waiters_.at(request_id).has_request = true;
-  do {
-    while (is_quiesced_ || !waiters_.at(request_id).outcome) co_await state_change_.Wait();
-    if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
-  } while (is_quiesced_);
-  const Result<Version> outcome = *waiters_.at(request_id).outcome;
-  waiters_.erase(request_id);
-  state_change_.NotifyAll();
-  co_return outcome;
-}
-
-// Releases one range at a time, because the lock count depends on how many precede a failure.
-Task<Result<Version>> Session::Unlock(HandleId handle_id,
-                                      std::span<const files::LockElement> elements) {
-  if (elements.size() > context_.limits.max_range_count) {
-    co_return Fail(Status::kInsufficientResources);
-  }
-  for (const files::LockElement& element : elements) {
-    if (element.flags != files::LockElement::kUnlock) co_return Fail(Status::kInvalidParameter);
-    const auto result =
-        co_await CallOnHandle(handle_id, &files::FileService::ChangeLocks, {&element, 1}, nullptr);
-    if (!result) co_return result;
-    AdjustLockCount(handle_id, -1);
-  }
-  co_return Version{};
-}
-
-void Session::AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference) {
-  // The removal of a handle has already subtracted all of its locks.
-  if (const auto entry = handles_.find(handle_id); entry != handles_.end()) {
-    entry->second.lock_count += static_cast<std::uint32_t>(difference);
-    AdjustTotalLockCounts(difference);
-  }
-}
-
-void Session::AdjustTotalLockCounts(std::ptrdiff_t difference) {
-  lock_count_ += difference;
-  context_.lock_count += difference;
-}
-
-void Session::CancelLock(RequestId request_id) {
-  const auto entry = waiters_.find(request_id);
-  if (entry != waiters_.end() && entry->second.wait != nullptr) entry->second.wait->Cancel();
-}
-
-bool Session::HasImportedRequest(RequestId request_id) const {
-  const auto entry = waiters_.find(request_id);
-  return entry != waiters_.end() && !entry->second.has_request;
-}
-
-std::vector<RequestId> Session::GetQueuedRequests() const {
-  std::vector<RequestId> request_ids;
-  for (const auto& [request_id, waiter] : waiters_) {
-    if (waiter.is_queued) request_ids.push_back(request_id);
-  }
-  return request_ids;
-}
-
 Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) return Fail(Status::kFileClosed);
@@ -280,23 +165,6 @@ Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
   AdminResult result = co_await context_.policy.Administer(user_, request);
   co_await context_.lease.WaitUntilValid();
   co_return result;
-}
-
-Task<> Session::CancelOrphanedWaiters() {
-  std::vector<RequestId> request_ids;
-  for (const auto& [request_id, waiter] : waiters_) {
-    if (!handles_.contains(waiter.handle_id)) request_ids.push_back(request_id);
-  }
-  // Latest first: cancelling a waiter can grant those behind it.
-  std::ranges::sort(request_ids, std::greater());
-  for (const RequestId request_id : request_ids) CancelLock(request_id);
-  const auto is_in_progress = [this](RequestId request_id) {
-    const auto entry = waiters_.find(request_id);
-    return entry != waiters_.end() && (entry->second.has_request || !entry->second.outcome);
-  };
-  for (const RequestId request_id : request_ids) {
-    while (is_in_progress(request_id)) co_await state_change_.Wait();
-  }
 }
 
 Task<Status> Session::CloseOrphanedHandles(CloseMode mode) {

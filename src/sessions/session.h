@@ -19,6 +19,7 @@
 #include "files/file_service.h"
 #include "membership/lease.h"
 #include "sessions/access_policy.h"
+#include "sessions/attachment.h"
 #include "sessions/limits.h"
 #include "sessions/replay_log.h"
 #include "sessions/request_budget.h"
@@ -42,38 +43,6 @@ struct Context {
   Limits limits;
   std::size_t lock_count = 0;  // Of all sessions.
 };
-
-// A front end's connection, as its session sees it.
-class ClientLink {
- public:
-  virtual ~ClientLink() = default;
-
-  // Sends one encoded response, which is `head` followed by `tail`.
-  virtual void SendResponse(std::string_view head, std::string_view tail) = 0;
-
-  // Closes the connection, which the session no longer refers to.
-  virtual void HandleDetached() = 0;
-
-  // Only a transferable session calls these two. While Session::IsQuiesced, no request may start.
-  virtual void HandleQuiescenceChange() {}
-  // The session, which no longer refers to this link, can be resumed at `server_address`.
-  virtual void HandleMoved(const std::string& /*server_address*/) {}
-};
-
-struct Attachment {
-  ClientLink* link = nullptr;  // Null while the session awaits a resume.
-  std::string client_address;  // host:port
-  std::string server_address;
-  // False if the client's protocol cannot resume the session on another node. A planned move then
-  // leaves the session and its address in place, or closes the session if it is forced.
-  bool is_transferable = true;
-};
-
-// Returns the host of "192.0.2.1:4455" or "[2001:db8::1]:4455".
-inline std::string GetHost(std::string_view address) {
-  const std::string_view host = address.substr(0, address.rfind(':'));
-  return std::string(host.starts_with('[') ? host.substr(1, host.size() - 2) : host);
-}
 
 struct OpenedFile {
   HandleId handle_id{};

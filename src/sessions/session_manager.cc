@@ -29,8 +29,9 @@ Task<Result<User>> SessionManager::Authenticate(std::string name, std::string pa
 
 Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment) {
   const Locator& locator = *dependencies_.locator;
-  if (!IsServing() || locator.FindSubstitute(attachment.server_address))
+  if (!IsServing() || locator.FindSubstitute(attachment.server_address)) {
     return Fail(Status::kRetry);
+  }
   SessionPointer session = AddSession(GenerateSessionId(), std::move(user));
   session->home_node_ = locator.GetHomeNode(attachment.server_address);
   session->attachment_ = std::move(attachment);

@@ -72,8 +72,9 @@ bool SessionTransfer::PrepareExport(Session& session) {
 std::size_t SessionTransfer::EstimateExportSize(const Session& session) const {
   std::size_t size = session.replay_log_.GetByteCount() + session.lock_count_ * kMaxRangeSize +
                      session.waiters_.size() * kMaxWaiterSize;
-  for (const auto& [id, entry] : session.handles_)
+  for (const auto& [id, entry] : session.handles_) {
     size += handles_.EstimateExportSize(*entry.handle);
+  }
   return size;
 }
 

@@ -50,7 +50,6 @@ struct FakeLink : ClientLink {
   bool is_detached = false;
 };
 
-// A session manager with small limits on node 0, and one session that has connected kTree.
 struct FakeLocator final : Locator {
   NodeId GetHomeNode(std::string_view /*server_address*/) const override { return {}; }
   std::optional<NodeId> FindSubstitute(std::string_view /*server_address*/) const override {
@@ -60,6 +59,7 @@ struct FakeLocator final : Locator {
   std::string GetClientAddress(NodeId /*node*/) const override { return {}; }
 };
 
+// A session manager with small limits on node 0, and one session that has connected kTree.
 class SessionFixture : public files::FileClusterTest {
  protected:
   SessionFixture() {

@@ -92,3 +92,26 @@ addresses. The list stayed, because it needs less state than waiting for each na
 The first hand-off code kept its successors across a freeze, and could then grant one lock twice. Over
 10,000 seeds passed, because they made about one hand-off each; a new fault scenario found it in its first
 runs. A workload in which all clients queue for one lock now finds that defect in 2 of 20,000 seeds.
+
+### The model
+
+Two double grants had involved hand-offs, so `tests/model/hand_off.pml` now models them. Its *events* are
+a cancel or timeout, a holder's shared lock, a delegation with its recall, and the failure of any node.
+It found no defect, and neither did a comparison of each of its steps with the code.
+
+| Lock requests | Events | States | Runs in |
+|---|---|---|---|
+| 4 | 1 | 0.4 million | `scripts/test` |
+| 3 | 2 | 0.6 million | `scripts/test` |
+| 4 | 3 | 4.2 million | 25 s, once |
+
+Each of five mutations fails. Three of their rules had no scripted test; each new test fails when its
+rule is removed from `hand_offs.cc`.
+
+The first version passed without the report, which exposed a gap: one of its three nodes had to hold the
+lock first, so no grant named two successors. A lock of the data master's own now lets all three queue.
+That version had 5.9 million states with three requests, until a freeze dropped its messages at once and
+the events shared one bound.
+
+The model omits migration, a close of a waiting handle, and separate thaws. `InterleavingTest` has all
+three, and the second double grant, a hand-off from a frozen node, needed the last.

@@ -67,6 +67,19 @@ only one, but a deferred operation looks for conflicts again, so it also waits f
 `RangeRequests` had gained the tickets and late waiters of a recovery, which moved to
 `waiter_recovery.cc`. Two copies of the probe were merged. The clone detector found no new pair.
 
+## Third review: the core before the release
+
+A reading of most of `effects`, `locking`, `records`, `persistent`, `files`, `sessions` and `inspection`,
+with a [model of the hand-off](delegations.md#the-model), found no wrong answer.
+
+- `LockService` promised that one handle's calls take effect in order. A recovery applies an unlock
+  before an earlier, unanswered lock request, so a pipelined downgrade can be refused. The client
+  protocol already requires waiting for such an answer, so only the header changed.
+- The simulator's queue workload skipped a failed final open, and its share mode could not detect a
+  leaked one. It now has the lock workload's check.
+- `open.cc` had three jobs and `session.cc` two. The [stored formats](stored-formats.md) had no sample.
+- Of the clone detector's 90 pairs, only that final check was repeated logic in these modules.
+
 ## Remaining risks
 
 - A hook's process still flushes each inherited file in its `execve`. On stalled storage it does not

@@ -107,15 +107,20 @@ TEST_P(ElectionTest, ShortPauseDuringAnotherEvictionIsTolerated) {
   ExpectSurvivors(ListAllExcept(23), 1300ms);
 }
 
-TEST(PauseTest, ResumedMasterDoesNotPreferDeadNodeToItsAccuser) {
-  TestCluster cluster(3, kStorage);
+// The master is node 0.
+void StartThreeNodesAndPauseMaster(TestCluster& cluster) {
   cluster.StartNode(0);
   ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
   for (const int index : {1, 2}) cluster.StartNode(index);
   cluster.RunFor(2s);
-  const Member accuser = cluster.GetDaemon(2).process.GetMember();
   cluster.GetDaemon(0).process.Pause();
   cluster.RunFor(300ms);
+}
+
+TEST(PauseTest, ResumedMasterDoesNotPreferDeadNodeToItsAccuser) {
+  TestCluster cluster(3, kStorage);
+  StartThreeNodesAndPauseMaster(cluster);
+  const Member accuser = cluster.GetDaemon(2).process.GetMember();
   cluster.PowerOffNode(1);
   cluster.RunFor(2s);
   cluster.GetDaemon(0).process.Resume();
@@ -127,13 +132,8 @@ TEST(PauseTest, ResumedMasterKeepsTheAccuserOfANodeThatResumesLater) {
   for (Duration delay = 1300ms; delay <= 1600ms; delay += 20ms) {
     TestCluster cluster(3, kStorage);
     cluster.has_kill_timer = false;
-    cluster.StartNode(0);
-    ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
-    for (const int index : {1, 2}) cluster.StartNode(index);
-    cluster.RunFor(2s);
+    StartThreeNodesAndPauseMaster(cluster);
     const Member accuser = cluster.GetDaemon(2).process.GetMember();
-    cluster.GetDaemon(0).process.Pause();
-    cluster.RunFor(300ms);
     cluster.GetDaemon(1).process.Pause();
     cluster.RunFor(2500ms);
     cluster.GetDaemon(0).process.Resume();

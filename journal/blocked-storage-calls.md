@@ -39,6 +39,15 @@ So a saturated MooseFS mount loses a quarter of its throughput, about the share 
 FUSE's `RELEASE` is asynchronous and cannot be counted; one that is overtaken by a blocking call takes a
 reserved thread.
 
+Five blocked files still block the data of all others. These remedies were considered, and none was measured:
+
+| Option | Verdict |
+|---|---|
+| Limits of six and eight | Moves the limit by one file, and leaves two threads for renewals, counter reads, a view and `RELEASE` |
+| Return the permit of a call that has blocked for long | Its FUSE thread is still occupied, so ten blocked files would cost the lease |
+| Limit calls only once one has blocked | By then ten may have begun |
+| A second mount for the cluster directory | Protects the lease without a limit, but ten blocked files block every open, and each host needs two mounts |
+
 ## Reservations
 
 On any storage, a blocked read kept its reservation, and with it every conflicting lock. After 1 to 2 s it

@@ -89,8 +89,12 @@ second it gave 0.1 and 3.2 s, twice. Overload is the likely cause, but that is n
 The same sequence, twice, on 8 cores and with logs, gave stalls of 16.4 to 18.6 s. The cluster served 5,600
 to 14,600 of the 150,000 offered requests per second, and the median open took 7.7 to 9.2 s. Every recovery
 took under 0.2 s on the node examined, and only the failed nodes were evicted. So queueing alone produces stalls
-of this order. The other candidate is the timeout of a recovery step or of a link, which under overload is
-exactly 30 s. It would now appear in the log as the reason of an eviction.
+of this order.
+
+A search for a 30 s timer in that version found no cause either. The timeouts of links and recovery steps
+reach 30 s under overload, but only since the changes above. Opens and locks do not wait for a commit step,
+a hook or a shutdown. A lost wake-up in the storage pool would last until a thread's idle timeout of 30 s, but
+each thread has its own condition variable, and its flag is set under the mutex. The stall remains unexplained.
 
 ## An eviction of a starved node
 

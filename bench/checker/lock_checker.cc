@@ -209,8 +209,8 @@ class LockChecker {
       if (operation.IsSuccess()) add_hold(operation.end_time, Timestamp::max(), kinds);
       if (!operation.was_queued) continue;
       // A waiter whose timeout expires during an outage is repeated without its position.
-      add_hold(operation.answer_time, operation.send_time + GetMinWaitTime(operation),
-               ToWaiterKinds(kinds));
+      const Timestamp deadline = operation.send_time + GetMinWaitTime(operation);
+      add_hold(operation.answer_time, std::min(deadline, operation.end_time), ToWaiterKinds(kinds));
     }
     return holds;
   }

@@ -149,6 +149,17 @@ TEST(LockCheckerTest, AcceptsOnlyGrantsInRequestOrder) {
   EXPECT_THAT(check_grant_order({1, 0}), IsOnly(kWaiterOvertaken));
 }
 
+TEST_F(CheckerTest, GrantEndsTheWaitForAnEmptyRange) {
+  Operation& holder = Lock(Open());
+  Operation& waiter = QueueLock(Open());
+  waiter.range = {5, 0};
+  Unlock(holder);
+  DelayAnswer(waiter);
+  Lock(waiter, kShared);
+  Close(waiter);
+  EXPECT_THAT(FindViolations(), IsEmpty());
+}
+
 TEST_F(CheckerTest, LetsOnlyTheBlockingHolderOvertakeAWaiter) {
   Operation& holder = Open();
   Operation& other = Open();

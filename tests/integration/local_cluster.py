@@ -41,7 +41,10 @@ def wait_until(predicate, timeout=30.0, description=None):
 
 def is_process_stopped(pid):
     status_paths = Path(f"/proc/{pid}/task").glob("*/status")
-    return all("State:\tT" in path.read_text() for path in status_paths)
+    try:
+        return all("State:\tT" in path.read_text() for path in status_paths)
+    except (FileNotFoundError, ProcessLookupError):  # A thread exited after the listing.
+        return False
 
 
 class LocalCluster:

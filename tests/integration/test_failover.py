@@ -19,11 +19,11 @@ def open_file(session, path="shared", share_mode="rw"):
     return session.open("data", path, "rw", share_mode, "open_if", fencing_tokens=True)
 
 
-def choose_nodes(cluster, victim_role="member"):
+def choose_nodes(cluster, failed_role="member"):
     """Returns the ID of the node that will fail, and a list of the other IDs."""
     master_id = cluster.get_status()["recovery_master"]
-    victim_id = (master_id + (victim_role != "recovery_master")) % cluster.node_count
-    return victim_id, [node_id for node_id in range(cluster.node_count) if node_id != victim_id]
+    failed_id = (master_id + (failed_role != "recovery_master")) % cluster.node_count
+    return failed_id, [node_id for node_id in range(cluster.node_count) if node_id != failed_id]
 
 
 def assert_granted_in_order(pending_locks, fault_time):
@@ -39,56 +39,56 @@ def assert_granted_in_order(pending_locks, fault_time):
 
 # A record's data master is the node that used it last. Only if that is the failed node do the
 # requests of the outage wait without a queue position.
-@pytest.mark.parametrize("last_user", ["victim", "survivor"])
-@pytest.mark.parametrize("victim_role", ["member", "recovery_master"])
+@pytest.mark.parametrize("last_user", ["failed_node", "survivor"])
+@pytest.mark.parametrize("failed_role", ["member", "recovery_master"])
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
 def test_failure_releases_only_the_locks_of_its_node_and_keeps_the_waiter_order(
-    fresh_cluster, connect, fault, victim_role, last_user
+    fresh_cluster, connect, fault, failed_role, last_user
 ):
-    victim_id, survivor_ids = choose_nodes(fresh_cluster, victim_role)
-    victim = connect(fresh_cluster, victim_id)
+    failed_id, survivor_ids = choose_nodes(fresh_cluster, failed_role)
+    failed_session = connect(fresh_cluster, failed_id)
     survivors = [connect(fresh_cluster, survivor_ids[index]) for index in [1, 0, 1, 1, 0, 1, 0]]
-    victim_handle = open_file(victim)
+    failed_handle = open_file(failed_session)
     handles = [open_file(session) for session in survivors]
-    open_file(victim, "victim_document", share_mode="")
+    open_file(failed_session, "failed_document", share_mode="")
     open_file(survivors[0], "survivor_document", share_mode="")
-    victim_token = victim_handle.lock(*CONTENDED_RANGE)
+    failed_token = failed_handle.lock(*CONTENDED_RANGE)
     handles[0].lock(*SURVIVOR_RANGE)
     pending_locks = []
     for handle in handles[:3]:
         pending_locks.append(handle.lock_async(*CONTENDED_RANGE))
         assert pending_locks[-1].wait_until_queued(timeout=30)
-    if last_user == "victim":
-        victim_handle.lock(200, 10)
+    if last_user == "failed_node":
+        failed_handle.lock(200, 10)
         with pytest.raises(godwit.SharingViolation):
-            open_file(victim, "survivor_document")
+            open_file(failed_session, "survivor_document")
 
     fault_time = time.monotonic()
-    getattr(fresh_cluster, fault)(victim_id)
+    getattr(fresh_cluster, fault)(failed_id)
     for handle in handles[3:]:
         pending_locks.append(handle.lock_async(*CONTENDED_RANGE))
         time.sleep(0.25)  # No answer confirms the arrival of a request during the outage.
 
-    assert victim_token < assert_granted_in_order(pending_locks, fault_time)[0]
-    open_file(survivors[1], "victim_document", share_mode="")
+    assert failed_token < assert_granted_in_order(pending_locks, fault_time)[0]
+    open_file(survivors[1], "failed_document", share_mode="")
     with pytest.raises(godwit.SharingViolation):
         open_file(survivors[1], "survivor_document")
     with pytest.raises(godwit.LockNotGranted):
         handles[1].lock(*SURVIVOR_RANGE)
     handles[0].unlock(*SURVIVOR_RANGE)
     with pytest.raises(godwit.SessionLost):
-        victim_handle.write(0, b"stale")
-    open_file(victim).lock(*SURVIVOR_RANGE)
-    assert victim.node_id in survivor_ids
+        failed_handle.write(0, b"stale")
+    open_file(failed_session).lock(*SURVIVOR_RANGE)
+    assert failed_session.node_id in survivor_ids
 
 
 def test_waiters_of_a_failed_node_leave_the_queue_and_shared_ones_are_granted_together(
     fresh_cluster, connect
 ):
-    victim_id, (first_id, second_id) = choose_nodes(fresh_cluster)
-    holder = open_file(connect(fresh_cluster, victim_id))
+    failed_id, (first_id, second_id) = choose_nodes(fresh_cluster)
+    holder = open_file(connect(fresh_cluster, failed_id))
     holder.lock(*CONTENDED_RANGE)
-    requests = [(victim_id, True), (first_id, True), (second_id, False), (victim_id, True),
+    requests = [(failed_id, True), (first_id, True), (second_id, False), (failed_id, True),
                 (first_id, False), (second_id, True)]
     pending_locks = []
     for node_id, exclusive in requests:
@@ -96,7 +96,7 @@ def test_waiters_of_a_failed_node_leave_the_queue_and_shared_ones_are_granted_to
         pending_locks.append(handle.lock_async(*CONTENDED_RANGE, exclusive))
         assert pending_locks[-1].wait_until_queued(timeout=30)
 
-    fresh_cluster.kill_node(victim_id)
+    fresh_cluster.kill_node(failed_id)
     groups = [[pending_locks[index] for index in indexes] for indexes in [[1], [2, 4], [5]]]
     while groups:
         group = groups.pop(0)
@@ -108,16 +108,16 @@ def test_waiters_of_a_failed_node_leave_the_queue_and_shared_ones_are_granted_to
 
 
 def test_short_pause_costs_no_lock(fresh_cluster, connect):
-    victim_id, survivor_ids = choose_nodes(fresh_cluster)
+    failed_id, survivor_ids = choose_nodes(fresh_cluster)
     generation = fresh_cluster.get_status()["generation"]
-    holder = open_file(connect(fresh_cluster, victim_id))
+    holder = open_file(connect(fresh_cluster, failed_id))
     holder.lock(*CONTENDED_RANGE)
     waiter = open_file(connect(fresh_cluster, survivor_ids[0])).lock_async(*CONTENDED_RANGE)
     assert waiter.wait_until_queued(timeout=30)
 
-    fresh_cluster.pause_node(victim_id)
+    fresh_cluster.pause_node(failed_id)
     time.sleep(2)
-    assert fresh_cluster.resume_node(victim_id)
+    assert fresh_cluster.resume_node(failed_id)
 
     holder.write(0, b"valid")
     assert not waiter.done()
@@ -130,23 +130,23 @@ def test_resumed_node_does_not_apply_the_write_that_it_received_while_paused(
     start_cluster, connect, exit_stack
 ):
     cluster = start_cluster(restart=True)
-    victim_id, survivor_ids = choose_nodes(cluster)
+    failed_id, survivor_ids = choose_nodes(cluster)
     new_holder = open_file(connect(cluster, survivor_ids[0]))
-    old_holder = open_file(connect(cluster, victim_id))
+    old_holder = open_file(connect(cluster, failed_id))
     old_holder.lock(*CONTENDED_RANGE)
 
-    cluster.pause_node(victim_id)
+    cluster.pause_node(failed_id)
     executor = exit_stack.enter_context(ThreadPoolExecutor())
     stale_write = executor.submit(old_holder.write, 0, b"stale")
     new_holder.lock_async(*CONTENDED_RANGE).result(LOCK_RELEASE_TIMEOUT)
     new_holder.write(0, b"valid")
-    cluster.resume_node(victim_id)
+    cluster.resume_node(failed_id)
 
     with pytest.raises(godwit.SessionLost):
         stale_write.result()
-    wait_until(lambda: victim_id in cluster.get_active_node_ids(), description="the rejoin")
+    wait_until(lambda: failed_id in cluster.get_active_node_ids(), description="the rejoin")
     with pytest.raises(godwit.LockNotGranted):
-        open_file(connect(cluster, victim_id)).lock(*CONTENDED_RANGE)
+        open_file(connect(cluster, failed_id)).lock(*CONTENDED_RANGE)
     assert new_holder.read(0, 5) == b"valid"
 
 
@@ -154,22 +154,23 @@ def test_resumed_node_does_not_apply_the_write_that_it_received_while_paused(
 def test_rejoined_node_enforces_current_locks_and_restores_no_old_one(
     fresh_cluster, connect, local_state
 ):
-    victim_id, survivor_ids = choose_nodes(fresh_cluster)
+    failed_id, survivor_ids = choose_nodes(fresh_cluster)
     paths = [f"document{index}" for index in range(30)]
-    victim, survivor = connect(fresh_cluster, victim_id), connect(fresh_cluster, survivor_ids[0])
+    failed_session = connect(fresh_cluster, failed_id)
+    survivor = connect(fresh_cluster, survivor_ids[0])
     for path in paths:
-        open_file(victim, path).lock(*CONTENDED_RANGE)
-    fresh_cluster.kill_node(victim_id)
+        open_file(failed_session, path).lock(*CONTENDED_RANGE)
+    fresh_cluster.kill_node(failed_id)
     for path in paths:
         open_file(survivor, path).lock(*SURVIVOR_RANGE)
-    wait_until(lambda: victim_id not in fresh_cluster.get_active_node_ids(), description="eviction")
+    wait_until(lambda: failed_id not in fresh_cluster.get_active_node_ids(), description="eviction")
     if local_state == "empty":
-        shutil.rmtree(fresh_cluster.directory / "nodes" / str(victim_id) / "state")
+        shutil.rmtree(fresh_cluster.directory / "nodes" / str(failed_id) / "state")
 
-    fresh_cluster.start_node(victim_id)
+    fresh_cluster.start_node(failed_id)
 
-    session = connect(fresh_cluster, victim_id)
-    assert session.node_id == victim_id
+    session = connect(fresh_cluster, failed_id)
+    assert session.node_id == failed_id
     for path in paths:
         handle = open_file(session, path)
         handle.lock(*CONTENDED_RANGE)
@@ -178,14 +179,14 @@ def test_rejoined_node_enforces_current_locks_and_restores_no_old_one(
 
 
 def test_last_node_keeps_its_locks_when_all_others_fail(fresh_cluster, connect):
-    survivor_id, victim_ids = choose_nodes(fresh_cluster)
+    survivor_id, failed_ids = choose_nodes(fresh_cluster)
     survivor = connect(fresh_cluster, survivor_id)
     open_file(survivor).lock(*SURVIVOR_RANGE)
-    for node_id in victim_ids:
+    for node_id in failed_ids:
         open_file(connect(fresh_cluster, node_id)).lock(*CONTENDED_RANGE, exclusive=False)
 
     fault_time = time.monotonic()
-    fresh_cluster.kill_node(*victim_ids)
+    fresh_cluster.kill_node(*failed_ids)
 
     handle = open_file(survivor)
     handle.lock(*CONTENDED_RANGE, timeout=LOCK_RELEASE_TIMEOUT)
@@ -221,13 +222,13 @@ def test_neither_a_start_nor_a_recovery_scans_the_share(fresh_cluster, connect):
         os.utime(directory, (0, time.time()))
 
     fresh_cluster.start()
-    victim_id, survivor_ids = choose_nodes(fresh_cluster)
+    failed_id, survivor_ids = choose_nodes(fresh_cluster)
     session = connect(fresh_cluster, survivor_ids[0])
-    open_file(connect(fresh_cluster, victim_id), "directory/file").lock(*CONTENDED_RANGE)
+    open_file(connect(fresh_cluster, failed_id), "directory/file").lock(*CONTENDED_RANGE)
     handle = open_file(session, "directory/file")
-    fresh_cluster.kill_node(victim_id)
+    fresh_cluster.kill_node(failed_id)
     handle.lock(*CONTENDED_RANGE, timeout=LOCK_RELEASE_TIMEOUT)
-    fresh_cluster.start_node(victim_id)
+    fresh_cluster.start_node(failed_id)
     assert [directory.stat().st_atime for directory in directories] == [0, 0]
 
     session.listdir("data")
@@ -236,14 +237,15 @@ def test_neither_a_start_nor_a_recovery_scans_the_share(fresh_cluster, connect):
 
 
 def test_pending_delete_completes_if_a_survivor_has_the_file_open(fresh_cluster, connect):
-    victim_id, survivor_ids = choose_nodes(fresh_cluster)
-    victim, survivor = connect(fresh_cluster, victim_id), connect(fresh_cluster, survivor_ids[0])
+    failed_id, survivor_ids = choose_nodes(fresh_cluster)
+    failed_session = connect(fresh_cluster, failed_id)
+    survivor = connect(fresh_cluster, survivor_ids[0])
     survivor_handle = open_file(survivor, "known", "rwd")
     for path in ["known", "unknown"]:
-        open_file(victim, path, "rwd").lock(*CONTENDED_RANGE)
-        victim.delete("data", path)
+        open_file(failed_session, path, "rwd").lock(*CONTENDED_RANGE)
+        failed_session.delete("data", path)
 
-    fresh_cluster.kill_node(victim_id)
+    fresh_cluster.kill_node(failed_id)
     survivor_handle.lock(*CONTENDED_RANGE, timeout=LOCK_RELEASE_TIMEOUT)
 
     with pytest.raises(godwit.DeletePending):

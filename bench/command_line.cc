@@ -11,7 +11,7 @@ namespace {
 
 struct Parameter {
   const char* name;
-  std::uint32_t WorkloadOptions::*field;
+  std::uint32_t WorkloadOptions::* field;
   std::uint32_t min;
   std::uint32_t max;
   const char* description;

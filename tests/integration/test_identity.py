@@ -194,5 +194,5 @@ def test_logons_and_locks_succeed_during_a_flood_of_wrong_passwords(fresh_cluste
         for client in clients:
             with client.socket:
                 assert client.receive_response().status == godwit.Status.LOGON_FAILURE
-    # A logon or lock that queued behind the failures would complete after all of their answers.
-    assert any(unanswered_counts)
+    # A logon or lock that queued behind a failure would follow its answer in every round.
+    assert max(unanswered_counts) == 100

@@ -1,5 +1,7 @@
 // FileService::List and FileService::ListPath.
 
+#include <set>
+
 #include <fmt/format.h>
 
 #include "files/context.h"
@@ -64,6 +66,25 @@ Task<> FollowSymbolicLink(Context& context, const Tree& tree, std::string_view d
   entry.info = ToFileInfo(*target->metadata);
 }
 
+// Returns sorted names that include all those that match `pattern`. SMB clients often ask for one
+// name, for which a large directory need not be scanned or searched.
+Task<Result<std::shared_ptr<const NameList>>> GetCandidateNames(DirectoryCache& cache,
+                                                                const Directory& directory,
+                                                                std::string_view pattern,
+                                                                bool can_be_outdated) {
+  // A valid name has no wildcard.
+  if (!IsValidName(pattern) || pattern == "." || pattern == "..") {
+    co_return co_await cache.GetSortedNames(directory, can_be_outdated);
+  }
+  const auto equivalents = co_await cache.FindEquivalents(directory, pattern);
+  if (!equivalents) co_return Fail(equivalents.error());
+  std::set<std::string_view> spellings(equivalents->names.begin(), equivalents->names.end());
+  spellings.insert(pattern);  // The cache can lack a name that bypassed the cluster.
+  const auto names = std::make_shared<NameList>();
+  for (const std::string_view spelling : spellings) names->AddName(spelling);
+  co_return names;
+}
+
 // A cursor is this node's incarnation and the last name returned. Any scan that this incarnation
 // has cached is at least as recent as the one that served the first page.
 Task<Result<ListPage>> ReadPage(Context& context, const Tree& tree, const Directory& directory,
@@ -76,8 +97,9 @@ Task<Result<ListPage>> ReadPage(Context& context, const Tree& tree, const Direct
     co_return Fail(Status::kInvalidParameter);
   }
   if (options.pattern.size() > kMaxNameSize) co_return Fail(Status::kObjectNameInvalid);
-  const auto names = co_await context.directories.GetSortedNames(
-      directory, /*can_be_outdated=*/options.cursor.starts_with(page.cursor_prefix));
+  const auto names = co_await GetCandidateNames(
+      context.directories, directory, options.pattern,
+      /*can_be_outdated=*/options.cursor.starts_with(page.cursor_prefix));
   if (!names) co_return Fail(names.error());
 
   const JobLength length =

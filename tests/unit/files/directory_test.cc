@@ -55,6 +55,26 @@ TEST_F(LargeDirectoryTest, FollowsChangesOfAllNodesWithoutRescanning) {
   EXPECT_EQ(GetScanCount(), 2);
 }
 
+TEST_F(LargeDirectoryTest, ListsOneNameWithoutRescanning) {
+  FillCache();
+  for (const char* name : {"new", "New", "new"}) {
+    EXPECT_EQ(second.Create(name), kSuccess);
+    EXPECT_THAT(first.ListNames("", "NEW"), ElementsAre(name));
+    EXPECT_THAT(first.ListNames("", name), ElementsAre(name));
+    EXPECT_EQ(second.Delete(name), kSuccess);
+    EXPECT_THAT(first.ListNames("", name), ElementsAre());
+  }
+  EXPECT_EQ(GetScanCount(), 2);
+}
+
+TEST_F(LargeDirectoryTest, ListsOneNameThatBypassedTheClusterAtTheSameTimestamp) {
+  volume.SetTimestampResolution(1s);
+  FillCache();
+  volume.WriteFile("/share/FILE", "");
+  EXPECT_THAT(first.ListNames("", "FILE"), ElementsAre("FILE", "file"));
+  for (const char* pattern : {".", ".."}) EXPECT_THAT(first.ListNames("", pattern), ElementsAre());
+}
+
 TEST_F(LargeDirectoryTest, CreatesANameInTheRequestedCaseAfterAnotherWasRemoved) {
   FillCache();
   EXPECT_EQ(second.Delete("file"), kSuccess);

@@ -13,16 +13,23 @@ namespace godwit::client {
 // A server that answers set-up requests and echoes by itself, and leaves the others to the test.
 class ScriptedNode {
  public:
-  ScriptedNode(platform::EventLoop& loop, const platform::TlsContext& tls) : tls_(tls) {
-    const auto accept = [this, &loop](platform::UniqueDescriptor socket) {
-      Peer& peer = peers_.emplace_back(*this);
-      peer.connection = platform::Connection::Accept(loop, std::move(socket), {.tls = &tls_}, peer);
-    };
-    listener_ =
-        platform::Listener::Listen(loop, *platform::Endpoint::Parse("127.0.0.1:0"), accept).value();
+  ScriptedNode(platform::EventLoop& loop, const platform::TlsContext& tls)
+      : loop_(loop), tls_(tls) {
+    StartListening();
   }
 
-  platform::Endpoint GetAddress() const { return listener_->GetLocalEndpoint(); }
+  void StartListening() {
+    const auto accept = [this](platform::UniqueDescriptor socket) {
+      Peer& peer = peers_.emplace_back(*this);
+      peer.connection =
+          platform::Connection::Accept(loop_, std::move(socket), {.tls = &tls_}, peer);
+    };
+    listener_ = platform::Listener::Listen(loop_, address_, accept).value();
+    address_ = listener_->GetLocalEndpoint();
+  }
+  void StopListening() { listener_.reset(); }
+
+  platform::Endpoint GetAddress() const { return address_; }
   void ResetConnection() { session_peer_->connection->Abort(); }
   void SendResponse(const proto::Response& response) {
     session_peer_->connection->SendFrame(response.SerializeAsString());
@@ -75,7 +82,10 @@ class ScriptedNode {
     peer.connection->SendFrame(response.SerializeAsString());
   }
 
+  platform::EventLoop& loop_;
   platform::TlsContext tls_;
+  // Not 127.0.0.1, on which another process can take the port while the node does not listen.
+  platform::Endpoint address_ = *platform::Endpoint::Parse("127.0.0.77:0");
   std::list<Peer> peers_;
   Peer* session_peer_ = nullptr;
   std::unique_ptr<platform::Listener> listener_;

@@ -107,6 +107,29 @@ TEST_F(SessionTest, RetriesWithNewIdAndRemainingLockTimeout) {
   EXPECT_EQ(WaitForStatus(lock), Status::kSuccess);
 }
 
+// This test and the next check only lower bounds, which a slow host cannot violate.
+TEST_F(SessionTest, IncreasesRetryDelay) {
+  const Time start_time = loop.GetTime();
+  Call stat = StartStat();
+  for (int index = 0; index < 12; ++index) node.SendStatus(ReceiveRequest(node), Status::kRetry);
+  node.SendStatus(ReceiveRequest(node), Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(stat), Status::kSuccess);
+  EXPECT_GE(loop.GetTime() - start_time, 200ms);
+}
+
+TEST_F(SessionTest, DelaysSecondResumeAttemptAfterRefusedConnection) {
+  Call stat = StartStat();
+  ReceiveRequest(node);
+  const Time failure_time = loop.GetTime();
+  node.StopListening();
+  node.ResetConnection();
+  RunUntil([&] { return other_node.resume_count > 0; });
+  node.StartListening();
+  node.SendStatus(ReceiveRequest(node), Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(stat), Status::kSuccess);
+  EXPECT_GE(loop.GetTime() - failure_time, 1s);
+}
+
 TEST_F(SessionTest, RepeatsUnansweredRequestsAndCancelAfterReset) {
   int queued_count = 0;
   Call remove = StartRemove();

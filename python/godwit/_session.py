@@ -204,6 +204,8 @@ class Session:
     ) -> None:
         """Applies `put` and `delete` on all nodes if each key in `compare` has its value, where
         None expects an absent key. Otherwise raises `CompareFailed`."""
+        if put and None in put.values():  # protobuf would store an empty value.
+            raise TypeError("a value in put is None; expected bytes, or the key in delete")
         self.administer(
             "database_commit",
             transaction_id=os.urandom(16),

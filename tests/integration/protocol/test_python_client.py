@@ -32,6 +32,11 @@ def test_large_read_reports_conflict_in_later_part(session, path):
         session.open("data", path, "r", "rw").read(0, 8 * MIB)
 
 
+def test_commit_refuses_none_as_new_value(session):
+    with pytest.raises(TypeError, match="put is None"):
+        session.commit("settings", put={b"key": None})
+
+
 def test_exception_has_exact_status_and_names_path(session, path):
     with pytest.raises(godwit.NotFound, match=path) as raised:
         session.open("data", f"{path}/child")

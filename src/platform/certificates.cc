@@ -1,7 +1,6 @@
 #include "platform/certificates.h"
 
 #include <array>
-#include <charconv>
 #include <span>
 
 #include <fcntl.h>
@@ -9,6 +8,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "base/parse_integer.h"
 #include "platform/openssl.h"
 #include "platform/random.h"
 #include "platform/unique_descriptor.h"
@@ -157,10 +157,8 @@ std::optional<NodeId> GetCertificateNodeId(const X509& certificate) {
                             buffer.size());
   const std::string_view name = buffer.data();
   if (!name.starts_with(kNodeNamePrefix)) return std::nullopt;
-  std::uint16_t id = 0;
-  const auto [end, error] = std::from_chars(name.begin() + kNodeNamePrefix.size(), name.end(), id);
-  if (error != std::errc() || end != name.end()) return std::nullopt;
-  return NodeId{id};
+  const auto id = ParseInteger<std::uint16_t>(name.substr(kNodeNamePrefix.size()));
+  return id ? std::optional(NodeId{*id}) : std::nullopt;
 }
 
 }  // namespace godwit::platform

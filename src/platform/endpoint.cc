@@ -1,12 +1,13 @@
 #include "platform/endpoint.h"
 
 #include <array>
-#include <charconv>
 #include <cstring>
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netdb.h>
+
+#include "base/parse_integer.h"
 
 namespace godwit::platform {
 namespace {
@@ -27,14 +28,13 @@ Endpoint::Endpoint(const sockaddr_storage& address) {
 std::optional<Endpoint> Endpoint::Parse(std::string_view text) {
   const std::size_t colon_index = text.rfind(':');
   if (colon_index == std::string_view::npos) return std::nullopt;
-  std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.begin() + colon_index + 1, text.end(), port);
-  if (error != std::errc() || end != text.end()) return std::nullopt;
+  const auto port = ParseInteger<std::uint16_t>(text.substr(colon_index + 1));
+  if (!port) return std::nullopt;
 
   const std::string_view address = text.substr(0, colon_index);
-  if (address.find(':') == std::string_view::npos) return Parse(address, port);
+  if (address.find(':') == std::string_view::npos) return Parse(address, *port);
   if (!address.starts_with('[') || !address.ends_with(']')) return std::nullopt;
-  return Parse(address.substr(1, address.size() - 2), port);
+  return Parse(address.substr(1, address.size() - 2), *port);
 }
 
 std::optional<Endpoint> Endpoint::Parse(std::string_view address, std::uint16_t port) {

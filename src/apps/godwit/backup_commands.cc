@@ -30,6 +30,7 @@ CommandTask RunTransfer(Function<CommandTask(std::string transfer_id)> transfer)
 }
 
 CommandTask DownloadBackup(Context& context, const std::string& path, std::string transfer_id) {
+  if (path == kStandardStream) co_return FailUsage(R"("-" is invalid; expected a regular file)");
   // The file has password verifiers.
   auto file = FileReplacement::Create(path, 0600);
   if (!file) co_return Fail(file.error());

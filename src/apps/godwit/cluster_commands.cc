@@ -77,7 +77,7 @@ CommandResult CreateCluster(const Arguments& arguments) {
       .storage_directory = std::filesystem::absolute(arguments.storage_directory),
       .state_directory = "/var/lib/godwit",
       .setting_overrides = arguments.options.setting_overrides};
-  return GenerateClusterFiles(layout, definition).map([&] {
+  return CreateClusterFiles(layout, definition).map([&] {
     fmt::print(
         "1. Create {1}/cluster and {1}/data on the shared storage.\n"
         "2. Copy the files of {0}/nodes/ID to /etc/godwit on each host.\n"

@@ -1,11 +1,52 @@
 #include "apps/godwit/command.h"
 
+#include <iostream>
+
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <fmt/format.h>
 
+#include "base/parse_integer.h"
 #include "client/run_task.h"
 
 namespace godwit::cli {
+namespace {
+
+// By itself, CLI11 converts "" to 0, "010" to 8, "-1" to the largest integer, and "7" to true.
+template <typename Value>
+std::string NormalizeValue(const Value& /*type*/, const std::string& text) {
+  const auto make_error = [&](std::string_view expected) {
+    return CLI::ValidationError(fmt::format("{:?} is invalid; expected {}", text, expected));
+  };
+  if constexpr (std::is_same_v<Value, bool>) {
+    if (!boost::iequals(text, "yes") && !boost::iequals(text, "no")) throw make_error("yes or no");
+  } else if constexpr (std::is_floating_point_v<Value>) {
+    if (text.empty()) throw make_error("a number");
+  } else if constexpr (std::is_integral_v<Value> || std::is_enum_v<Value>) {
+    using Integer = std::make_unsigned_t<Value>;
+    if (const auto value = ParseInteger<Integer>(text)) return fmt::to_string(*value);
+    throw make_error(fmt::format("an integer from 0 to {}", std::numeric_limits<Integer>::max()));
+  }
+  return text;
+}
+
+template <typename Value>
+std::string NormalizeValue(const std::optional<Value>& /*type*/, const std::string& text) {
+  return NormalizeValue(Value{}, text);
+}
+
+// std::filesystem and fmt::print throw, and a Task does not pass an exception to its caller.
+[[noreturn]] void ReportUncaughtException() {
+  if (!std::current_exception()) std::abort();
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    std::cerr << "godwit: " << error.what() << '\n';
+  }
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace
 
 // The global options, and the action that parsing selects.
 struct Command::Program {
@@ -42,6 +83,7 @@ struct Command::Program {
 int Command::RunProgram(int argument_count, char** arguments, void (*define_commands)(Command)) {
   // The server reports a name that is not UTF-8; Protocol Buffers need not print it as well.
   const google::protobuf::LogSilencer log_silencer;
+  std::set_terminate(ReportUncaughtException);
   Program program;
   CLI::App parser("Uses and administers a Godwit cluster.", "godwit");
   parser.fallthrough();
@@ -65,7 +107,13 @@ int Command::RunProgram(int argument_count, char** arguments, void (*define_comm
     result = program.action();
     if (result && std::fflush(stdout) != 0) result = FailSystemCall("write", "standard output");
   } catch (const CLI::ParseError& error) {
-    return parser.exit(error) == 0 ? 0 : GetExitCode(Status::kInvalidParameter);
+    // For a misspelled command, CLI11 would report only that a command is missing.
+    if (error.get_exit_code() == 0 || parser.remaining_size(/*recurse=*/true) == 0) {
+      return parser.exit(error) == 0 ? 0 : GetExitCode(Status::kInvalidParameter);
+    }
+    std::vector<std::string> words = parser.remaining(/*recurse=*/true);
+    std::erase(words, "--");
+    result = FailUsage(fmt::format("unexpected argument {:?}; see --help", words.front()));
   } catch (const std::system_error& error) {  // From std::filesystem and fmt::print.
     result = FailLocally(error.what());
   }
@@ -102,12 +150,7 @@ void Command::AddOption(const std::string& name, Value& value, const std::string
   CLI::Option& option = *parser_->add_option(name.substr(0, space_index), value, description);
   option.required(is_required)->type_name(is_positional ? "" : name.substr(space_index + 1));
   if (!is_positional) option.allow_extra_args(false);
-  if constexpr (std::is_constructible_v<std::optional<double>, Value>) {
-    // CLI11 would convert "-1" to the largest unsigned value.
-    option.check([](const std::string& text) {
-      return text.starts_with('-') ? text + " is invalid; expected a non-negative number" : "";
-    });
-  }
+  option.transform([&value](const std::string& text) { return NormalizeValue(value, text); });
 }
 
 void Command::AddFlag(const std::string& name, bool& value, const std::string& description) {

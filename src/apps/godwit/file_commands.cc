@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <fmt/chrono.h>
 
 #include "apps/godwit/commands.h"
@@ -127,12 +128,12 @@ struct MoveArguments {
 CommandTask MovePath(Context& context, const MoveArguments& arguments) {
   const RemotePath source = RemotePath::Parse(arguments.source);
   RemotePath destination = RemotePath::Parse(arguments.destination);
-  if (source.share != destination.share) {
+  if (!boost::iequals(source.share, destination.share)) {
     co_return FailUsage(fmt::format("cannot move from share {:?} to share {:?}; use get and put",
                                     source.share, destination.share));
   }
   // Only a slash selects a directory, because `mv data/old data/Old` names an existing one too.
-  if (arguments.destination.ends_with('/') || destination.path.empty()) {
+  if (destination.has_final_separator || destination.path.empty()) {
     destination = destination.GetChild(source.GetFileName());
   }
   const auto result = co_await source.GetShare(context.session)

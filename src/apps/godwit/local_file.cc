@@ -1,5 +1,8 @@
 #include "apps/godwit/local_file.h"
 
+#include <climits>
+#include <csignal>
+
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -29,8 +32,8 @@ CommandResult WriteBytes(int descriptor, std::string_view data, const std::strin
 
 Result<FileReplacement, Error> FileReplacement::Create(const std::filesystem::path& path,
                                                        mode_t mode) {
-  if (is_other(status(path))) {
-    return FailUsage(fmt::format("{:?} is a special file; expected a regular file", path.string()));
+  if (path.empty() || is_other(status(path))) {
+    return FailUsage(fmt::format("{:?} is invalid; expected a regular file", path.string()));
   }
   const std::filesystem::path target = weakly_canonical(absolute(path));
   FileReplacement replacement;
@@ -58,6 +61,20 @@ CommandResult FileReplacement::Commit() {
       open(std::filesystem::path(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   if (directory.IsOpen() && fsync(*directory) != 0) return FailSystemCall("write", path_);
   return {};
+}
+
+void DeleteOnSignal(const std::string& path) {
+  static char deleted_path[PATH_MAX];  // Has no destructor that a signal could follow.
+  path.copy(deleted_path, PATH_MAX - 1);
+  const auto handle_signal = [](int signal_number) {
+    unlink(deleted_path);
+    signal(signal_number, SIG_DFL);
+    raise(signal_number);
+  };
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    // An ignored signal stays so, as nohup requires.
+    if (signal(signal_number, handle_signal) == SIG_IGN) signal(signal_number, SIG_IGN);
+  }
 }
 
 CommandResult WritePrivateFile(const std::filesystem::path& path, std::string_view contents) {

@@ -11,6 +11,8 @@
 
 namespace godwit::cli {
 
+inline constexpr std::string_view kStandardStream = "-";
+
 // Reads `size` bytes, or fewer at the end of the input. `name` is for the error message.
 CommandResult ReadBytes(int descriptor, std::size_t size, std::string& buffer,
                         const std::string& name);
@@ -35,6 +37,9 @@ class FileReplacement {
   std::string temporary_path_;
   platform::UniqueDescriptor file_;  // Open while the temporary file exists.
 };
+
+// Makes SIGHUP, SIGINT and SIGTERM delete `path` before they end the process. Call it at most once.
+void DeleteOnSignal(const std::string& path);
 
 // Creates or atomically replaces a file that only its owner can read.
 CommandResult WritePrivateFile(const std::filesystem::path& path, std::string_view contents);

@@ -1,10 +1,13 @@
 #include "apps/godwit/remote_path.h"
 
+#include <algorithm>
 #include <filesystem>
 
 namespace godwit::cli {
 
-RemotePath RemotePath::Parse(std::string_view text) {
+RemotePath RemotePath::Parse(std::string_view argument) {
+  std::string text(argument);
+  std::ranges::replace(text, '\\', '/');
   RemotePath result;
   for (const std::filesystem::path& name : std::filesystem::path(text).relative_path()) {
     if (result.share.empty()) {
@@ -13,6 +16,7 @@ RemotePath RemotePath::Parse(std::string_view text) {
       result = result.GetChild(name.native());
     }
   }
+  result.has_final_separator = text.ends_with('/');
   return result;
 }
 
@@ -22,17 +26,6 @@ RemotePath RemotePath::GetChild(std::string_view name) const {
 
 RemotePath RemotePath::GetSibling(std::string_view name) const {
   return {share, path.substr(0, path.rfind('/') + 1).append(name)};
-}
-
-Task<Result<RemotePath, client::Error>> ResolveDestination(client::Session& session,
-                                                           std::string destination,
-                                                           std::string name) {
-  const RemotePath remote = RemotePath::Parse(destination);
-  if (destination.ends_with('/')) co_return remote.GetChild(name);
-  const auto info = co_await remote.GetShare(session).Stat(remote.path);
-  if (info && info->is_directory()) co_return remote.GetChild(name);
-  if (info || info.error().status == Status::kObjectNameNotFound) co_return remote;
-  co_return Fail(info.error());
 }
 
 }  // namespace godwit::cli

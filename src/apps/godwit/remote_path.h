@@ -9,8 +9,9 @@ namespace godwit::cli {
 
 // An argument of the form SHARE/PATH.
 struct RemotePath {
-  // Ignores leading, trailing and repeated slashes. The server validates the names.
-  static RemotePath Parse(std::string_view text);
+  // Ignores leading and repeated separators, which are slashes or backslashes. The server validates
+  // the names.
+  static RemotePath Parse(std::string_view argument);
 
   client::Share GetShare(client::Session& session) const { return {session, share}; }
   std::string GetFileName() const { return path.substr(path.rfind('/') + 1); }
@@ -20,11 +21,7 @@ struct RemotePath {
 
   std::string share;
   std::string path;  // Empty for the share's root.
+  bool has_final_separator = false;
 };
-
-// Returns `destination`, or its child `name` if it is a directory or ends with a slash.
-Task<Result<RemotePath, client::Error>> ResolveDestination(client::Session& session,
-                                                           std::string destination,
-                                                           std::string name);
 
 }  // namespace godwit::cli

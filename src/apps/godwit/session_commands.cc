@@ -6,20 +6,15 @@
 
 #include "apps/godwit/commands.h"
 #include "apps/godwit/session_output.h"
+#include "base/parse_integer.h"
 
 namespace godwit::cli {
 namespace {
 
 using proto::InspectRequest;
 
-std::optional<std::uint64_t> ParseInteger(std::string_view text, int base) {
-  std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
-}
-
 Result<std::uint64_t, Error> ParseSessionId(std::string_view text) {
-  if (const auto id = ParseInteger(text, 16)) return *id;
+  if (const auto id = ParseInteger<std::uint64_t>(text, 16)) return *id;
   return FailUsage(
       fmt::format("SESSION {:?} is invalid; expected an ID from `godwit session list`", text));
 }
@@ -87,7 +82,7 @@ CommandTask CloseSession(Context& context, const std::string& text) {
 CommandTask CloseHandle(Context& context, const std::string& text) {
   const std::size_t colon_index = text.find(':');
   const auto session_id = ParseSessionId(text.substr(0, colon_index));
-  const auto handle_id = ParseInteger(text.substr(colon_index + 1), 10);
+  const auto handle_id = ParseInteger<std::uint64_t>(text.substr(colon_index + 1));
   if (colon_index == std::string::npos || !session_id || !handle_id) {
     co_return FailUsage(fmt::format(
         "HANDLE {:?} is invalid; expected SESSION:NUMBER, as `godwit who` prints it", text));

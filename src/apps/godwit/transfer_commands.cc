@@ -13,31 +13,28 @@ namespace {
 
 using platform::UniqueDescriptor;
 
-constexpr std::string_view kStandardStream = "-";
+constexpr std::size_t kStreamBatchSize = 4 * client::kMaxTransferSize;
 
 struct TransferArguments {
   std::string source;
   std::string destination = ".";
 };
 
-CommandTask DownloadContents(const client::File& file,
-                             Function<CommandResult(std::string_view)> write_chunk) {
-  const std::uint64_t size = file.GetOpenResponse().info().size();
-  ProgressLine progress(size);
-  // Read to the end of the file, because another node's cached size can be outdated.
-  co_return co_await file.ReadChunks(0, INT64_MAX, [&](const std::string& chunk) {
-    progress.AddBytes(chunk.size());
-    return write_chunk(chunk);
-  });
-}
-
-// For standard output, pipes and devices, which cannot be replaced.
-CommandTask DownloadToStream(const client::File& file, const std::string& path) {
+// For standard output, pipes and devices, which cannot be replaced. A write to one can block for
+// any time, and a node resets a connection whose receive buffer stays full, so no read is in
+// flight during a write.
+CommandTask DownloadToStream(const client::File& file, const std::string& path,
+                             ProgressLine& progress) {
   const UniqueDescriptor stream(path == kStandardStream ? dup(STDOUT_FILENO)
                                                         : open(path.c_str(), O_WRONLY));
   if (!stream.IsOpen()) co_return FailSystemCall("open", path);
-  co_return co_await DownloadContents(
-      file, [&](std::string_view chunk) { return WriteBytes(*stream, chunk, path); });
+  for (std::uint64_t offset = 0;; offset += kStreamBatchSize) {
+    const auto data = co_await file.Read(offset, kStreamBatchSize);
+    if (!data) co_return Fail(data.error());
+    progress.AddBytes(data->size());
+    auto written = WriteBytes(*stream, *data, path);
+    if (!written || data->size() < kStreamBatchSize) co_return written;
+  }
 }
 
 // Returns the mode of an existing file, or else the one that a new file would get.
@@ -50,14 +47,19 @@ mode_t GetReplacementMode(const std::filesystem::path& path) {
   return DEFFILEMODE & ~mask;
 }
 
+// Reads to the end of the file, because another node's cached size can be outdated.
 CommandTask DownloadToPath(const client::File& file, std::filesystem::path path) {
+  ProgressLine progress(file.GetOpenResponse().info().size());
   if (path == kStandardStream || is_other(status(path))) {
-    co_return co_await DownloadToStream(file, path);
+    co_return co_await DownloadToStream(file, path, progress);
   }
   auto output = FileReplacement::Create(path, GetReplacementMode(path));
   if (!output) co_return Fail(output.error());
-  const auto result = co_await DownloadContents(
-      file, [&](std::string_view chunk) { return output->AppendBytes(chunk); });
+  DeleteOnSignal(output->GetTemporaryPath());
+  const auto result = co_await file.ReadChunks(0, INT64_MAX, [&](const std::string& chunk) {
+    progress.AddBytes(chunk.size());
+    return output->AppendBytes(chunk);
+  });
   co_return result.and_then([&] { return output->Commit(); });
 }
 
@@ -127,13 +129,30 @@ CommandTask UploadToPath(client::Session& session, int input, const std::string&
   co_return result;
 }
 
+// Returns the destination, or the source's name in it if it is a directory.
+Task<Result<RemotePath, Error>> ResolveDestination(client::Session& session,
+                                                   const TransferArguments& arguments) {
+  const RemotePath remote = RemotePath::Parse(arguments.destination);
+  if (!remote.has_final_separator) {
+    const auto info = co_await remote.GetShare(session).Stat(remote.path);
+    if (!info && info.error().status != Status::kObjectNameNotFound) co_return Fail(info.error());
+    if (!info || !info->is_directory()) co_return remote;
+  }
+  if (arguments.source == kStandardStream) {
+    co_return FailUsage("it is a directory; expected a file name for standard input");
+  }
+  const std::string name = std::filesystem::path(arguments.source).filename();
+  // The server would take a backslash for a separator.
+  if (name.find('\\') != std::string::npos) co_return Fail(Error{Status::kObjectNameInvalid});
+  co_return remote.GetChild(name);
+}
+
 CommandTask PutFile(Context& context, const TransferArguments& arguments) {
   const std::string& source = arguments.source;
   const UniqueDescriptor input(source == kStandardStream ? dup(STDIN_FILENO)
                                                          : open(source.c_str(), O_RDONLY));
   if (!input.IsOpen()) co_return FailSystemCall("open", source);
-  const auto destination = co_await ResolveDestination(context.session, arguments.destination,
-                                                       std::filesystem::path(source).filename());
+  const auto destination = co_await ResolveDestination(context.session, arguments);
   if (!destination) co_return FailOperation("put", arguments.destination, destination.error());
   CommandResult result = co_await CheckNotInUse(context.session, *destination);
   if (result) result = co_await UploadToPath(context.session, *input, source, *destination);

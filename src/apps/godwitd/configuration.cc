@@ -1,9 +1,9 @@
 #include "apps/godwitd/configuration.h"
 
 #include <algorithm>
-#include <charconv>
 #include <set>
 
+#include "base/parse_integer.h"
 #include "platform/setting.h"
 
 namespace godwit::daemon {
@@ -91,12 +91,8 @@ std::optional<platform::InterfaceAddress> ParsePublicAddress(std::string_view te
   const std::size_t slash = text.find('/');
   const auto address = platform::Endpoint::Parse(text.substr(0, slash), /*port=*/0);
   if (!address || slash == std::string_view::npos) return std::nullopt;
-  std::uint8_t length = 0;
-  const char* const end = text.data() + text.size();
-  if (std::from_chars(text.data() + slash + 1, end, length).ptr != end || length == 0 ||
-      length > 8 * address->GetAddressBytes().size()) {
-    return std::nullopt;
-  }
+  const auto length = ParseInteger<std::uint8_t>(text.substr(slash + 1)).value_or(0);
+  if (length == 0 || length > 8 * address->GetAddressBytes().size()) return std::nullopt;
   return platform::InterfaceAddress{.address = *address, .prefix_length = length};
 }
 

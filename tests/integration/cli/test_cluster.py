@@ -136,6 +136,8 @@ def test_created_node_directories_are_self_contained(tmp_path, exit_stack):
     arguments = ["create", "--storage", tmp_path / "storage", "--set", "state_directory=state",
                  "--host", f"{network}.1", "--public-address", f"{network}.101/8",
                  "--host", f"{network}.2", "--public-address", f"{network}.102/8"]
+    refused = run_cluster_command(tmp_path / "office", *arguments, "--set", "1:cluster.fencng=x")
+    assert refused.returncode == 2 and 'unknown key "cluster.fencng"' in refused.stderr
     assert run_cluster_command(tmp_path / "office", *arguments).returncode == 0
     assert run_cluster_command(tmp_path / "office", *arguments).returncode == 6
     for node_id in range(2):

@@ -1,14 +1,19 @@
 """The commands that use files, and what all commands share."""
 
+import io
 import json
 import os
 import pty
 import random
 import select
+import shlex
+import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from local_cluster import run_program, wait_until
+from local_cluster import get_program_path, run_program, wait_until
 
 MIB = 1 << 20
 
@@ -60,18 +65,62 @@ def test_control_characters_are_escaped(cluster, remote_directory, storage_direc
     ("mv {0}/a other/a", 2),
     ("lock --offset=-1 {0}/a -- true", 2),
     ("lock {0}/a", 2),
+    ("get {0}/a ''", 2),
+    ("put - {0}", 2),
+    ("db backup -", 2),
     ("ls {0}/absent", 3),
     ("ls absent", 3),
     ("put absent {0}", 3),
     ("mv {0}/a {0}/b", 6),
     ("mv --force {0}/a {0}/b", 0),
+    ("mv {0}/a {1}/c", 0),
 ])
 def test_exit_code(cluster, remote_directory, storage_directory, tmp_path, command,
                    expected_exit_code):
     for name in "ab":
         (storage_directory / name).touch()
-    result = cluster.run_cli(*command.format(remote_directory).split(), check=False, cwd=tmp_path)
+    arguments = shlex.split(command.format(remote_directory, remote_directory.upper()))
+    result = cluster.run_cli(*arguments, check=False, cwd=tmp_path, input="")
     assert result.returncode == expected_exit_code, result.stderr
+
+
+@pytest.mark.parametrize("command, expected_message", [
+    ("node enable ''", 'ID: "" is invalid'),
+    ("--timeout '' status", '--timeout: "" is invalid'),
+    ("--node 65536 status", "expected an integer from 0 to 65535"),
+    ("lock --offset 18446744073709551616 absent/a -- true", "expected an integer"),
+    ("share set absent --guests 7", "expected yes or no"),
+    ("user lsit", 'unexpected argument "lsit"'),
+])
+def test_invalid_argument_is_named(cluster, command, expected_message):
+    result = cluster.run_cli(*shlex.split(command), check=False)
+    assert result.returncode == 2 and expected_message in result.stderr
+
+
+def test_number_with_leading_zero_is_decimal(cluster, shared_session, test_directory):
+    with shared_session.open("data", f"{test_directory}/file", "rw", "rw", "create") as handle:
+        handle.lock(10, 1)
+        result = cluster.run_cli("lock", "--nonblock", "--offset", "010", "--length", 1,
+                                 f"data/{test_directory}/file", "--", "true", check=False)
+    assert result.returncode == 4, result.stderr
+
+
+def test_backslash_separates_names(cluster, remote_directory, tmp_path):
+    directory = f"{remote_directory}/a/b".replace("/", "\\")
+    cluster.run_cli("mkdir", "-p", directory)
+    cluster.run_cli("put", "-", f"{directory}\\note", input="text")
+    cluster.run_cli("get", f"{directory}\\note", tmp_path)
+    local_path = (tmp_path / "note").rename(tmp_path / "a\\note")
+    assert cluster.run_cli("put", local_path, remote_directory, check=False).returncode == 2
+
+
+def test_full_output_device_is_reported(cluster, remote_directory, storage_directory):
+    for index in range(500):  # The listing exceeds the output buffer.
+        (storage_directory / str(index)).touch()
+    command = [get_program_path("godwit"), "--config", cluster.config_path, "ls", remote_directory]
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1 and "No space left" in result.stderr
 
 
 def test_put_over_open_file_changes_nothing(cluster, shared_session, test_directory,
@@ -104,6 +153,38 @@ def test_failed_get_changes_nothing(cluster, shared_session, test_directory, rem
     assert result.returncode == 4, result.stderr
     assert os.listdir(tmp_path) == ["file"]
     assert (tmp_path / "file").read_text() == "old"
+
+
+def test_terminated_get_leaves_no_file(cluster, start_cli, remote_directory, storage_directory,
+                                       tmp_path):
+    (storage_directory / "file").touch()
+    os.truncate(storage_directory / "file", 1 << 35)
+    get = start_cli(cluster.config_path, "get", f"{remote_directory}/file", tmp_path)
+    wait_until(lambda: any(path.stat().st_size > 0 for path in tmp_path.iterdir()))
+    get.terminate()
+    assert get.wait() == -signal.SIGTERM
+    assert os.listdir(tmp_path) == []
+
+
+def get_receive_queue_size(pid):
+    """Returns the number of unread bytes in the TCP sockets of a process."""
+    targets = {os.readlink(path) for path in Path(f"/proc/{pid}/fd").iterdir()}
+    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    return sum(int(row[4].partition(":")[2], 16) for row in rows if f"socket:[{row[9]}]" in targets)
+
+
+def test_blocked_get_leaves_no_response_unread(cluster, start_cli, remote_directory,
+                                               storage_directory):
+    """A node resets a connection whose receive buffer has been full for 60 s."""
+    data = random.Random(0).randbytes(12 * MIB)
+    (storage_directory / "file").write_bytes(data)
+    get = start_cli(cluster.config_path, "get", f"{remote_directory}/file", "-")
+    output = io.BufferedReader(get.stdout)
+    for offset in range(0, len(data), MIB):
+        output.peek(1)  # The command is now in a write that exceeds the pipe's capacity.
+        assert get_receive_queue_size(get.pid) < 1024  # The answer to an echo can remain.
+        assert output.read(MIB) == data[offset:offset + MIB]
+    assert output.read() == b"" and get.wait() == 0
 
 
 def test_get_keeps_symbolic_link_and_mode(cluster, remote_directory, storage_directory, tmp_path):

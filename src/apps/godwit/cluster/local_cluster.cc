@@ -2,16 +2,17 @@
 
 #include <map>
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include "apps/godwit/cluster/generator.h"
 #include "apps/godwit/cluster/node_processes.h"
 #include "apps/godwit/cluster/setting_overrides.h"
 #include "apps/godwit/cluster/supervisor.h"
 #include "apps/godwit/local_file.h"
-#include "client/run_task.h"
-#include "platform/child_process.h"
+#include "apps/godwit/process.h"
 #include "platform/core_count.h"
 #include "platform/random.h"
 
@@ -20,16 +21,29 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr Duration kDaemonCommandTimeout = 60s;
-
+// The daemon prints the cause of a failure.
 CommandResult RunDaemonCommand(const Path& configuration, const std::string& option) {
-  platform::EventLoop loop;
-  const platform::ChildCommand command{
-      .arguments = {GetDaemonPath(), "--config", configuration, option},
-      .timeout = kDaemonCommandTimeout};
-  const auto result = client::RunTask(loop, platform::ProcessLauncher(loop).RunCommand(command));
-  if (!result) return FailUsage(result.error());
+  const auto discard_output = [] { dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDOUT_FILENO); };
+  const auto process_id =
+      StartProcess({GetDaemonPath(), "--config", configuration, option}, discard_output);
+  if (!process_id) return Fail(process_id.error());
+  int wait_status = 0;
+  if (waitpid(*process_id, &wait_status, 0) < 0) return FailSystemCall("wait for", "godwitd");
+  if (wait_status != 0) return FailUsage(fmt::format("`godwitd {}` failed", option));
   return {};
+}
+
+// Generates the cluster's files in a temporary directory, for the daemon to check them.
+CommandResult CheckDefinition(const ClusterDefinition& definition) {
+  std::string directory = std::filesystem::temp_directory_path() / "godwit-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) return FailSystemCall("create", directory);
+  const ClusterLayout layout{std::filesystem::absolute(directory)};
+  CommandResult result = GenerateClusterFiles(layout, definition);
+  for (const NodeId id : layout.ListNodes()) {
+    if (result) result = RunDaemonCommand(layout.GetNodeConfiguration(id), "--check");
+  }
+  remove_all(layout.root);
+  return result;
 }
 
 // Two clusters get the same random network and ports with a probability of about 1e-8.
@@ -125,6 +139,12 @@ CommandResult FailMissingCluster(const ClusterLayout& layout) {
 }
 
 }  // namespace
+
+CommandResult CreateClusterFiles(const ClusterLayout& layout, const ClusterDefinition& definition) {
+  return CheckDefinition(definition).and_then([&] {
+    return GenerateClusterFiles(layout, definition);
+  });
+}
 
 CommandResult StartLocalCluster(const ClusterLayout& layout, const LocalClusterOptions& options) {
   if (options.node_count < 1 || options.node_count > kMaxNodeCount) {

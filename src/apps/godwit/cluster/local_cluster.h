@@ -3,10 +3,10 @@
 #include <string>
 #include <vector>
 
-#include "apps/godwit/cluster/layout.h"
+#include "apps/godwit/cluster/generator.h"
 #include "apps/godwit/errors.h"
 
-// A cluster whose nodes are processes of this host, on loopback addresses.
+// The operations of `godwit cluster`. A local cluster runs on this host's loopback addresses.
 namespace godwit::cli {
 
 struct LocalClusterOptions {
@@ -14,6 +14,9 @@ struct LocalClusterOptions {
   bool is_restart_disabled = false;
   std::vector<std::string> setting_overrides;  // They remain for later starts.
 };
+
+// Writes no file unless the daemon accepts every node's configuration.
+CommandResult CreateClusterFiles(const ClusterLayout& layout, const ClusterDefinition& definition);
 
 // Creates the cluster's files if they are absent, starts the nodes that are not running, and
 // returns when all serve. A failure stops the nodes that this call started.

@@ -1,18 +1,13 @@
 #include "apps/godwit/cluster/setting_overrides.h"
 
-#include <charconv>
 #include <sstream>
 
 #include <fmt/format.h>
 
+#include "base/parse_integer.h"
+
 namespace godwit::cli {
 namespace {
-
-std::optional<std::size_t> ParseIndex(std::string_view text) {
-  std::size_t index = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
-  return error == std::errc() && end == text.end() ? std::optional(index) : std::nullopt;
-}
 
 std::optional<toml::table> ParseToml(std::string_view text) {
   try {
@@ -38,7 +33,8 @@ bool MergeNode(const toml::node& changes, toml::node* target) {
   for (const auto& [key, value] : *changes.as_table()) {
     if (toml::table* table = target->as_table()) {
       if (!MergeNode(value, table->get(key))) table->insert_or_assign(key, value);
-    } else if (!MergeNode(value, target->as_array()->get(ParseIndex(key).value_or(SIZE_MAX)))) {
+    } else if (const auto index = ParseInteger<std::size_t>(key);
+               !index || !MergeNode(value, target->as_array()->get(*index))) {
       return false;
     }
   }
@@ -51,7 +47,7 @@ CommandResult ApplySettingOverrides(std::span<const std::string> overrides, Node
                                     toml::table& configuration) {
   for (const std::string_view text : overrides) {
     const std::size_t colon_index = text.find(':');
-    const auto selected_id = ParseIndex(text.substr(0, colon_index));
+    const auto selected_id = ParseInteger<std::size_t>(text.substr(0, colon_index));
     const auto changes = ParseAssignment(selected_id ? text.substr(colon_index + 1) : text);
     if (!changes || (selected_id && !configuration["nodes"][*selected_id])) {
       return FailUsage(fmt::format(

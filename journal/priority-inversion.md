@@ -68,3 +68,17 @@ the starvation had begun, and passed without the fix.
 Threads that a starved thread starts are starved as well, and one may hold the arena's lock. The record thread
 then sleeps, which counted as stuck after 2 s. This was found by reading. A sleeping record thread is now judged
 by any other runnable thread: if that gets no processor time, the limit is 20 s, and if it spins, still 2 s.
+
+## Results
+
+`starved-record-loop` passed 53 of 53 runs on hosts with 2 cores, beside a second scenario. It also passed one run
+each with 11, 12, 14 and 17 s of starvation instead of 10, so a slow host does not bring it near another timeout.
+
+The changes have no measurable cost. A record still takes 471 bytes. The control heap had 0.4 MiB resident,
+both after 286 handshakes and after 3,622. These are thousands of requests per second, from alternating runs on
+24 nodes; the hypervisor withheld processor time in the first two pairs:
+
+| Workload | Before | After |
+|---|---|---|
+| `private-files` | 623, 626, 669, 705 | 608, 517, 700, 741 |
+| `hot-file` | 599, 629, 772, 807 | 731, 629, 760, 814 |

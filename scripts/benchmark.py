@@ -1,12 +1,15 @@
 """Runs workloads on a new local cluster, and prints one line of results for each."""
 
 import argparse
+import contextlib
 import json
+import re
 import shlex
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +19,7 @@ OMITTED_FIELDS = {
     "open_not_found_percent", "request_count", "send_delay_ms", "status_counts"}
 HEADLINE_OPERATIONS = ("open", "lock")
 REJOIN_TIMEOUT_SECONDS = 30
+MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
 
 
 def format_value(value: Any) -> str:
@@ -42,24 +46,41 @@ def summarize_report(report: dict[str, Any]) -> str:
                     if value and name not in OMITTED_FIELDS)
 
 
-def wait_for_all_nodes(config: Path) -> None:
-    """The node that failed in the previous workload may still be restarting."""
+def wait_for_all_nodes(config: Path) -> list[int]:
+    """Returns their process IDs. A node that failed in the previous workload may be restarting."""
     command = [str(PROGRAM_DIRECTORY / "godwit"), "--config", str(config), "status", "--json"]
     deadline = time.monotonic() + REJOIN_TIMEOUT_SECONDS
-    while any(node["state"] != "active"
-              for node in json.loads(subprocess.check_output(command))["nodes"]):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"a node is not active after {REJOIN_TIMEOUT_SECONDS} s")
+    while time.monotonic() < deadline:
+        nodes = json.loads(subprocess.check_output(command))["nodes"]
+        if all(node["state"] == "active" for node in nodes):
+            return [node["pid"] for node in nodes]
         time.sleep(0.2)
+    raise TimeoutError(f"a node is not active after {REJOIN_TIMEOUT_SECONDS} s")
+
+
+def read_anonymous_memory_mib(process_ids: list[int]) -> int:
+    """Returns the sum over the processes that are still running."""
+    total_kib = 0
+    for process_id in process_ids:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            status = Path(f"/proc/{process_id}/status").read_text()
+            total_kib += sum(map(int, re.findall(r"RssAnon:\s*(\d+)", status)))
+    return total_kib // 1024
 
 
 def run_workload(config: Path, workload: str) -> bool:
-    wait_for_all_nodes(config)
-    result = subprocess.run(
-        [str(PROGRAM_DIRECTORY / "godwit-bench"), "--config", str(config), "--json", "run",
-         *shlex.split(workload)], capture_output=True, text=True)
+    process_ids = wait_for_all_nodes(config)
+    command = [str(PROGRAM_DIRECTORY / "godwit-bench"), "--config", str(config), "--json", "run",
+               *shlex.split(workload)]
+    peak_memory_mib = 0
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(lambda: subprocess.run(command, capture_output=True, text=True))
+        while not run.done():
+            peak_memory_mib = max(peak_memory_mib, read_anonymous_memory_mib(process_ids))
+            time.sleep(MEMORY_SAMPLE_INTERVAL_SECONDS)
+    result = run.result()
     summary = summarize_report(json.loads(result.stdout)) if result.stdout else "no result"
-    print(f"{workload}: {summary}", flush=True)
+    print(f"{workload}: {summary} peak_node_memory_mib={peak_memory_mib}", flush=True)
     if result.returncode != 0:
         print(result.stderr, file=sys.stderr)
     return result.returncode == 0

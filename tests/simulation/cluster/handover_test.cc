@@ -115,6 +115,31 @@ TEST_F(HandoverTest, StoppingNodeExitsWithoutSessionsOrAddresses) {
   ExpectGrantsInOrder(true);
 }
 
+TEST_F(HandoverTest, FailbackIsDelayedByTenTimesTheRejoinsFreeze) {
+  Daemon& source = GetDaemon(kSource);
+  source.GetNode().PrepareToStop([&] { source.Kill(); });
+  const node::Node& destination = GetDaemon(kDestination).GetNode();
+  const auto run_until = [&](absl::FunctionRef<bool()> condition) {
+    EXPECT_TRUE(simulation_.RunUntil(condition));
+    return simulation_.GetTime();
+  };
+  const auto count_moves = [&] { return cluster_.SumCounters()["handover.quiesced"]; };
+  run_until([&] { return destination.GetView().members.size() == 3; });
+  const std::uint64_t move_count = count_moves();
+
+  const Duration freeze_time = run_until([&] { return destination.GetView().members.size() == 4; });
+  const Duration thaw_time = run_until(
+      [&] { return destination.GetThawedGeneration() == destination.GetView().generation; });
+  const Duration delay = run_until([&] { return count_moves() > move_count; }) - thaw_time;
+  const Duration expected_delay = 10 * (thaw_time - freeze_time);
+  EXPECT_GE(delay, expected_delay);
+  EXPECT_LE(delay, expected_delay + 50ms);
+
+  simulation_.RunFor(30s);
+  EXPECT_TRUE(GetDaemon(kSource).GetAddressBackend().IsHolding("192.0.2.1"));
+  ExpectGrantsInOrder(true);
+}
+
 TEST_F(HandoverTest, SpreadsManySessionsOverAllServingNodes) {
   StartIdleSessions(kSource, 300);
   DrainSource();

@@ -63,3 +63,63 @@ The survivors' p99 cannot fall below the freeze, during which about half of thei
 With 120,000 handles a crash froze the cluster for 55 to 104 ms, and a rejoin mostly for 25 to 42. We guessed
 that the nodes spent the difference on TLS handshakes, and delayed those until the thaw. Six later runs, not
 alternated with the others, gave 48 to 72 ms, with a median of 69 instead of 61.
+
+## A profile of the freeze with 120,000 handles
+
+A temporary build logged the clock, the processor time and the run queue time at each step of every node, in
+`failover` runs of 2 or 2.5 s that killed a member other than the master. The hypervisor withheld up to 0.6
+cores. In the second column a frozen node read only its peers' connections. Each figure is the median of
+nine runs, and of the nodes unless stated.
+
+| ms since the first node had the view | As shipped | Clients not read |
+|---|--:|--:|
+| Frozen | 2 | 2 |
+| Records discarded and keys reported | 7 | 7 |
+| All reports received | 15 | 15 |
+| Select step complete | 25 | 24 |
+| Merge step complete | 38 | 30 |
+| Queue step complete | 44 | 31 |
+| Thawed | 53 | 34 |
+| The last node has thawed | 61 | 44 |
+
+| A node's ms while frozen | As shipped | Clients not read |
+|---|--:|--:|
+| Processor time of all threads | 36 | 16 |
+| Of that: reporting keys and handling recovery messages | 9 | 9 |
+| Of that: TLS handshakes | 5 | 0 |
+| The record loop waits for a processor | 6 | 2 |
+
+**Roofline.** A node needs 2 ms to freeze and 9 ms for its 5,000 handles. The six message delays add about 1 ms
+on an idle host: 12 ms in all. But five of them are barriers, which wait for the slowest of 23 nodes, and the
+host has no spare cores. Our guess of handshakes was wrong: they take a tenth of the freeze. The largest
+cost, about 15 ms, is the clients' requests, whose storage calls continue on a frozen node.
+
+| Variant | Runs | Longest freeze of a node: median (range) | Survivors' p99: median (range) |
+|---|--:|---|---|
+| As shipped | 9 | 58 (38-80) | 80 (48-253) |
+| A frozen node polls its peers after every 8 other connections | 6 | 55 (43-69) | 88 (72-141) |
+| The failed node's clients wait 150 ms before they reconnect | 3 | 62 (44-71) | 99 (56-120) |
+| A frozen node reads no client, for at most 60 ms | 9 | 40 (31-51) | 124 (83-164) |
+
+The variants alternated, and none was kept. The last would meet the 50 ms target in eight of nine runs, but
+only by moving work into the backlog: the survivors' p99 was worse in eight of the nine rounds. It also
+hides the order in which waiters arrive during the freeze. Merging the Queue and Thaw steps could save
+up to 9 ms. That changes the modelled protocol, and was not tried.
+
+## Idle clients of a silent node
+
+On 24 machines the failed node's clients had a new session after 4.4 s at the median, but the last after 7.5 s.
+We first suspected the [back-off from slow nodes](overload.md), which would have given over 8 s. The cause was
+the reduced load: a client sent a request every 1.2 s on average, and noticed the silence 2.25 s after its next one.
+The longest of 100 such exponential intervals is about 6 s. A tickle ACK would have reset the connection, but
+that network cannot move addresses, so the clients used fixed ones.
+
+| Option | Verdict |
+|---|---|
+| Let the benchmark's clients poll | Changes the measurement, not the product |
+| A short TCP keepalive | Ends the connection in any brief outage, and a request just before its expiry restarts the wait |
+| A shorter silence timeout after idleness | Every stall would cause TLS handshakes, and an idle holder would still not learn of its loss |
+| **An echo after 2 s of idleness** | Every session asks another node within 4.25 s. 30,000 idle sessions send 15,000 echoes/s; those of `office-peak` are hardly ever idle so long |
+
+The Python client has no event for a loss, and still sends nothing while idle. The back-off remains too: in
+`silent-host`, sessions whose logon had been slow 2 s before the fault leave the node after 8.25 s.

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kEchoInterval = 1s;
 constexpr Duration kInitialSilenceTimeout = 2s;
+// With kInitialSilenceTimeout, this is about the time after which a silent node is declared dead.
+constexpr Duration kIdleEchoInterval = 2s;
 constexpr Duration kMaxSilenceTimeout = 32s;
 // A node that answers after kSlowSilence is slow, not dead, and attempts to resume would add to its
 // load. For kSlowPeriod, the silence timeout is at least kSlowSilenceTimeout.
@@ -97,8 +99,7 @@ void Session::SubmitCall(Call& call) {
     return StartConnector();
   }
   ConnectTree(call.request_);
-  if (sent_calls_.empty()) silence_start_time_ = loop_.GetTime();
-  if (!silence_timer_.IsPending()) silence_timer_.Start(kEchoInterval, [this] { CheckSilence(); });
+  if (!IsAwaitingResponse()) silence_start_time_ = loop_.GetTime();
   call.state_ = Call::State::kSent;
   call.epoch_ = epoch_;
   call.request_.set_id(next_request_id_++);
@@ -212,22 +213,32 @@ void Session::SendEcho() {
   request.set_id(next_request_id_++);
   request.mutable_echo();
   SendRequest(request);
+  is_awaiting_echo_ = true;
 }
 
 void Session::EndSilence(Time now) {
-  const bool was_waiting = !sent_calls_.empty() || !node_id_;
+  const bool was_waiting = IsAwaitingResponse() || !node_id_;
   if (was_waiting && now - silence_start_time_ >= kSlowSilence)
     slow_period_end_time_ = now + kSlowPeriod;
   silence_start_time_ = now;
+  is_awaiting_echo_ = false;
 }
 
 void Session::CheckSilence() {
-  if (!channel_ || sent_calls_.empty()) return;
-  const Duration silence = loop_.GetTime() - silence_start_time_;
-  if (silence >= kEchoInterval) SendEcho();
-  const bool is_slow = silence_start_time_ < slow_period_end_time_;
-  if (silence >= silence_timeout_ && (!is_slow || silence >= kSlowSilenceTimeout)) StartConnector();
-  silence_timer_.Start(kEchoInterval - silence % kEchoInterval, [this] { CheckSilence(); });
+  if (!channel_) return;
+  const Time now = loop_.GetTime();
+  const Duration silence = now - silence_start_time_;
+  if (IsAwaitingResponse()) {
+    if (silence >= kEchoInterval) SendEcho();
+    const bool is_slow = silence_start_time_ < slow_period_end_time_;
+    if (silence >= silence_timeout_ && (!is_slow || silence >= kSlowSilenceTimeout))
+      StartConnector();
+  } else if (silence >= kIdleEchoInterval) {
+    silence_start_time_ = now;
+    SendEcho();
+  }
+  silence_timer_.Start(kEchoInterval - (now - silence_start_time_) % kEchoInterval,
+                       [this] { CheckSilence(); });
 }
 
 void Session::StartConnector() {
@@ -276,14 +287,15 @@ void Session::HandleConnected(std::unique_ptr<Channel> channel,
   address_ = channel_->GetAddress();
   resume_token_ = session.resume_token();
   node_id_ = static_cast<NodeId>(session.node_id());
+  silence_start_time_ = loop_.GetTime();
+  is_awaiting_echo_ = false;
+  CheckSilence();
   if (is_resumed) {
     for (Call& call : sent_calls_) SendRequest(call.request_, call.options_.data);
     for (const Call& call : sent_calls_) {
       if (call.is_cancelled_) SendCancel(call);
     }
     SendEcho();
-    silence_start_time_ = loop_.GetTime();
-    CheckSilence();
     ReportEvent(SessionEvent::kResumed);
   }
   SubmitCalls(unsent_calls_);

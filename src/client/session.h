@@ -87,6 +87,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void SendCancel(const Call& call);
   void SendEcho();
 
+  bool IsAwaitingResponse() const { return is_awaiting_echo_ || !sent_calls_.empty(); }
   void EndSilence(Time now);
   void CheckSilence();
   void StartConnector();
@@ -126,10 +127,11 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   Call::List retrying_calls_;  // They wait for retry_timer_.
   std::vector<Tree> trees_;    // Indexed by tree ID - 1.
 
+  bool is_awaiting_echo_ = false;  // Nothing has arrived since the last echo was sent.
   Time silence_start_time_;
   Duration silence_timeout_;
   Time slow_period_end_time_;
-  // A response does not cancel it, so a busy session starts one timer per second, not per request.
+  // Expires once per second while there is a channel, so that no request has to start a timer.
   Timer silence_timer_;
   Timer retry_timer_;
 };

@@ -177,6 +177,19 @@ TEST_F(SessionTest, KeepsSilentConnectionUntilLossAndThenRepeatsOnlySafeRequests
   EXPECT_THAT(events, ElementsAre(SessionEvent::kLost));
 }
 
+TEST_F(SessionTest, IdleSessionLeavesSilentNode) {
+  Call stat = StartStat();
+  node.SendStatus(ReceiveRequest(node), Status::kSuccess);
+  ASSERT_EQ(WaitForStatus(stat), Status::kSuccess);
+  node.is_silent = true;
+  other_node.resume_status = Status::kSessionLost;
+  RunUntil([&] { return file.IsLost(); });
+  Call later_stat = StartStat();
+  other_node.SendStatus(ReceiveRequest(other_node), Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(later_stat), Status::kSuccess);
+  EXPECT_THAT(events, ElementsAre(SessionEvent::kLost));
+}
+
 TEST_F(SessionTest, TriesToResumeLaterAfterASlowAnswer) {
   const auto count_resumes_during_slow_answer = [&] {
     Call stat = StartStat();

@@ -446,6 +446,17 @@ TEST_F(CheckerTest, ForcedCloseMissesASessionAtMostOnce) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
 }
 
+TEST_F(CheckerTest, RefusedForcedCloseHasAnEffectOnlyIfANodeFailsBeforeItsAnswer) {
+  Operation& close =
+      AddOperation(2, 20, 50, {.kind = kForceClose, .target_index = GetIndex(GetOpen(0))},
+                   Status::kObjectNameNotFound);
+  AddOperation(0, 30, 31, {.kind = kFlush}, Status::kFileClosed);
+  FailFirstNode(40);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  close.receive_time = ToTime(39);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+}
+
 TEST_F(CheckerTest, ForcedCloseExplainsOnlyALaterLossOfItsSession) {
   Operation& close = AddOperation(2, 20, 40, {.kind = kForceClose, .target_index = 0});
   AddOperation(0, 30, 31, {.kind = kFlush}, Status::kSessionLost);

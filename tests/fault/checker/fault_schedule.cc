@@ -64,6 +64,12 @@ Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path
   return faults;
 }
 
+bool MayHaveNodeFailure(const FaultSchedule& faults, Time start, Time end) {
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    return !fault.nodes.empty() && fault.AffectsInterval(start, end);
+  });
+}
+
 Time GetDeadline(const FaultSchedule& faults, Time start_time) {
   Time deadline = start_time + kReleaseTimeout;
   for (const Fault& fault : faults) {

@@ -34,6 +34,9 @@ using FaultSchedule = std::vector<Fault>;
 
 Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path& path);
 
+// Whether a fault that may end a node's sessions affects the interval.
+bool MayHaveNodeFailure(const FaultSchedule& faults, Time start, Time end);
+
 // Returns start_time + kReleaseTimeout. The timeout restarts at the end of each fault with
 // `extends_deadlines` that interrupts it.
 Time GetDeadline(const FaultSchedule& faults, Time start_time);

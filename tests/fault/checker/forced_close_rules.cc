@@ -19,7 +19,9 @@ void CheckForcedCloses(const CheckContext& context) {
   std::set<OperationIndex> missed_targets;
   for (const Operation& close : operations) {
     if (close.kind != OperationKind::kForceClose) continue;
-    if (close.MayHaveEffect()) possible_closes.emplace(close.target_index, &close);
+    if (MayHaveForcedClose(close, context.faults)) {
+      possible_closes.emplace(close.target_index, &close);
+    }
     if (close.IsSuccessful()) confirmed_closes.emplace(close.target_index, &close);
     // One request can miss a session that moves at that moment, so the administrator sends two.
     if (!close.IsRefused() || missed_targets.insert(close.target_index).second) continue;

@@ -88,13 +88,16 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
     session.last_sent = &operation;
     session.can_move |= operation.can_move;
     if (ProvesSessionExists(operation)) session.last_answered = &operation;
+    if (MayHaveForcedClose(operation, faults)) {
+      LimitBounds(
+          bounds[operation.target_index],
+          {operation.send_time, operation.IsSuccessful() ? operation.receive_time : kNever});
+    }
     if (!operation.MayHaveEffect()) continue;
     if (operation.kind == OperationKind::kClose) {
       LimitBounds(bounds[operation.open_index], GetReleaseBounds(operation));
     } else if (operation.kind == OperationKind::kUnlock) {
       LimitBounds(bounds[operation.lock_index], GetReleaseBounds(operation));
-    } else if (operation.kind == OperationKind::kForceClose) {
-      LimitBounds(bounds[operation.target_index], GetReleaseBounds(operation));
     }
   }
   for (auto& [index, session] : sessions) {
@@ -121,6 +124,14 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
 bool ProvesSessionExists(const Operation& operation) {
   return operation.kind != OperationKind::kCommit &&
          (operation.IsSuccessful() || operation.IsRefused());
+}
+
+bool MayHaveForcedClose(const Operation& operation, const FaultSchedule& faults) {
+  if (operation.kind != OperationKind::kForceClose) return false;
+  // If the target's node dies before it confirms the close, no remaining node has the target.
+  if (operation.IsRefused())
+    return MayHaveNodeFailure(faults, operation.send_time, operation.receive_time);
+  return operation.MayHaveEffect();
 }
 
 Time GetEarliestTimeout(const Operation& lock) {

@@ -26,6 +26,9 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
 // may repeat a commit in a new session, so its answer does not.
 bool ProvesSessionExists(const Operation& operation);
 
+// Whether `operation` is a kForceClose that may have ended its target.
+bool MayHaveForcedClose(const Operation& operation, const FaultSchedule& faults);
+
 // The earliest time at which the server may end the waiting `lock` because of its timeout.
 Time GetEarliestTimeout(const Operation& lock);
 

@@ -164,12 +164,7 @@ class ReplacementChecker {
   bool MayHaveDied(const Handle& handle, Time start, Time end) const {
     start = std::max(start, GetEnd(handle.index).earliest);
     end = std::min(end, GetEnd(handle.index).latest);
-    return !handle.was_closed && start < end &&
-           std::ranges::any_of(
-               context_.faults,
-               [&](const Fault& fault) {
-                 return !fault.nodes.empty() && fault.AffectsInterval(start, end);
-               });
+    return !handle.was_closed && start < end && MayHaveNodeFailure(context_.faults, start, end);
   }
 
   // Returns the time by which some kReplace that was sent after `time` had taken effect, or kNever.

@@ -11,7 +11,8 @@ from ..scenario import register_scenario
 from .clients import kill_clients
 from .handover import drain_nodes
 from .network import exclude_nodes, partition_network
-from .recovery import RECOVERY_EVENTS, fail_at_event, kill_member_in_recovery
+from .recovery import RECOVERY_EVENTS, fail_at_event
+from .recovery import kill_member_in_recovery, pause_master_in_recovery
 from .scale import inject_overlapping_faults
 
 REPETITIVE_LOAD = LoadSize(
@@ -129,6 +130,7 @@ def register_repetitive_variant(name, inject_faults, **options):
 register_repetitive_variant("delegation-client-crash", kill_clients)
 register_repetitive_variant("delegation-random", inject_overlapping_faults, node_count=6)
 register_repetitive_variant("delegation-second-failure", kill_member_in_recovery, node_count=5)
+register_repetitive_variant("delegation-master-paused", pause_master_in_recovery, node_count=5)
 register_repetitive_variant(
     "delegation-drain",
     drain_nodes,

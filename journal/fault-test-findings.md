@@ -132,3 +132,27 @@ it fails now that a node checks that it sends no record message while frozen.
 | A fixed recovery master in the handover tests (33212e7) | As strict: no expectation changed, and the lost announcement is a further fault |
 | The benchmark's reconnecting clients have their own processes (4603ed9) | No answer is checked less, but survivors' latencies are not comparable with earlier ones |
 | Blocking locks are queued in a recovery's last step | The checker's allowance is gone: a retryable error before the timeout is always a violation |
+
+## The release check
+
+No history had a deletion, a rename over another file or a forced close. The *replacing* load adds them.
+Counts cannot order the files of one name, because a saver need not have read the file that it replaces.
+Instead each file has unique content, and keeps the name at least from its first observation until its
+last handle's release. Two such intervals must not overlap, and a missing name needs a deletion that no
+later file has certainly superseded. A replacing rename counts as an open that shares nothing, so the
+existing rules judge its refusals.
+
+| Report | Cause |
+|---|---|
+| A replacing rename got `DELETE_PENDING`, once in 6,500 (`replacing-kill`) | The product's. A recovery restores a closing handle before its close is repeated, and in between the target was delete-pending without counting as open. It now gives `ACCESS_DENIED`. Test: `ReplacementIsDeniedWhileTheLastHandleOfADeletedFileCloses` |
+| A lock was refused without a cause, in 1 of 28 runs on 2 cores (`starved-record-loop`) | The product's. The cause was a waiter that had timed out before it was queued. It got no interim answer, and the next freeze ended it with the retryable error, so to its client it had never existed. Accepting every retried lock as a cause would have weakened the rule; such a waiter now gets its interim answer. Test: `WaiterThatIsQueuedAfterItsTimeoutGetsItsInterimAnswer` |
+| A share mode outlived P3's deadline | The new rule's. A session survived a partition that could have ended it, and was force-closed 15 s later |
+| A handle was closed although its forced close got `OBJECT_NAME_NOT_FOUND` | The new rule's. The node closed it and was killed 3 ms later, before its answer. Test: `RefusedForcedCloseHasAnEffectOnlyIfANodeFailsBeforeItsAnswer` |
+
+Nothing else appeared in about 90 further runs with the new load: in 32 of the older scenarios, on ext4,
+which reuses inode numbers, with a MooseFS mount per node, with AddressSanitizer, with 1,024 descriptors,
+and in the other migration and recovery modes. The counters of one `delegation-slow-recoveries` run
+showed 58,020 delegated grants, 6,589 hand-offs, and 62 accepted and 6 rejected late waiters.
+
+Three further gaps got scenarios, which found nothing: TCP resets of client and peer connections, and,
+under the repetitive load, a killed member and a paused master in each recovery step.

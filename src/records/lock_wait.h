@@ -25,7 +25,8 @@ struct Ticket {
 class LockWait {
  public:
   // Without a `timeout` the request waits forever. `on_queued` runs at most once, when the request
-  // has a queue position that survives recovery; it must not call the LockService.
+  // has a queue position that survives recovery until its timeout; it must not call the
+  // LockService.
   LockWait(std::optional<Duration> timeout, Callback on_queued)
       : timeout_(timeout), on_queued_(std::move(on_queued)) {}
 

@@ -166,13 +166,14 @@ void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> block
   });
 }
 
+// A waiter that has already timed out is reported too: until it is removed, it can cause refusals.
 void RangeRequests::HandleQueued(Request& request) {
-  request.is_queued = true;
-  if (request.cancel_status) {
-    SubmitCancel(request);
-  } else if (request.wait != nullptr && request.wait->on_queued_) {
+  const bool was_queued = std::exchange(request.is_queued, true);
+  if (request.cancel_status == Status::kCancelled) return SubmitCancel(request);
+  const bool has_expired = request.cancel_status.has_value();
+  if (!was_queued && request.wait != nullptr && request.wait->on_queued_)
     request.wait->on_queued_();
-  }
+  if (has_expired) SubmitCancel(request);
 }
 
 // The cancel is sent only once the request is queued. A request that timed out on its way to the

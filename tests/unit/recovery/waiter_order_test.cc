@@ -212,6 +212,14 @@ TEST_P(WaiterOrderTest, GrantLostToSecondRecoveryIsNoRefusal) {
   EXPECT_EQ(waiter.GetStatus(), Status::kRetry);
 }
 
+TEST_P(WaiterOrderTest, WaiterThatIsQueuedAfterItsTimeoutGetsItsInterimAnswer) {
+  CrashNode(0);
+  Waiter& waiter = StartWaiter(handles[1], 1ms);
+  StartRecovery();
+  ASSERT_TRUE(simulation.RunUntil([this] { return !GetRecords(1).IsFrozen(); }));
+  EXPECT_EQ(waiter.interim_answer_count, 1);
+}
+
 TEST_P(WaiterOrderTest, TimeoutDuringOutageIsNoRefusalWithoutConflict) {
   CrashNode(0);
   Waiter& first = StartWaiter(handles[1], 1ms);

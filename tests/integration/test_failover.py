@@ -259,9 +259,11 @@ def test_pending_delete_completes_if_a_survivor_has_the_file_open(fresh_cluster,
     "fault, reason",
     [("kill_node", "it is proven dead"), ("pause_node", "nodes [0,1] do not hear it")],
 )
-def test_log_names_the_reason_of_an_eviction(fresh_cluster, fault, reason):
-    getattr(fresh_cluster, fault)(2)
-    log_paths = list(fresh_cluster.directory.glob("nodes/*/godwitd.log"))
+def test_log_names_the_reason_of_an_eviction(start_cluster, fault, reason):
+    # The kill timer could end a paused node just before its peers evict it for its silence.
+    cluster = start_cluster(arguments=["--set=2:testing.kill_timer=false"])
+    getattr(cluster, fault)(2)
+    log_paths = list(cluster.directory.glob("nodes/*/godwitd.log"))
     wait_until(lambda: any(f"evict node 2: {reason}" in path.read_text() for path in log_paths))
 
 

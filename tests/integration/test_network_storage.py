@@ -99,7 +99,10 @@ def test_blocked_files_delay_neither_lease_renewals_nor_opens(
     cluster.kill_node(0)
     shutil.move(cluster.directory / "storage/cluster", backing_directory)
     (cluster.directory / "storage/cluster").symlink_to(caching_mount / "cluster")
+    incarnation_directory = backing_directory / "cluster/incarnations"
+    old_host_paths = set(incarnation_directory.glob("*.host"))
     cluster.start_node(0)
+    (host_path,) = set(incarnation_directory.glob("*.host")) - old_host_paths
     (caching_mount / "share").mkdir()
     cluster.run_cli("share", "add", "remote", caching_mount / "share", "--write=admin")
     session = connect(cluster, timeout=5)
@@ -117,7 +120,7 @@ def test_blocked_files_delay_neither_lease_renewals_nor_opens(
         stalls.callback(stall_flag.unlink)
     writes = [executor.submit(writer.write, 0, b"new") for writer in writers]
 
-    counter_path = min((backing_directory / "cluster/incarnations").iterdir())
+    counter_path = host_path.with_suffix("")
     for _ in range(3):
         counter = counter_path.read_bytes()
         wait_until(lambda: counter_path.read_bytes() != counter)

@@ -147,7 +147,7 @@ class Roofline {
         tls_context_(protocol.has_tls ? MakeTlsContext() : nullptr),
         listeners_(std::min(options.server_count, options.client_count)),
         message_(options.request_size, 'x'),
-        start_barrier_(worker_count) {}
+        start_barrier_(worker_count + listeners_.size()) {}
 
   Interval Run(History& history) {
     RunWorkers(worker_count_ + listeners_.size(), [&](std::size_t index) {
@@ -169,6 +169,8 @@ class Roofline {
       connections.emplace_back(RequireSuccess(descriptor, "accept"), tls_context_.get(),
                                SSL_accept);
     }
+    // A message that arrived during a handshake would be read ahead, and epoll would not report it.
+    start_barrier_.Arrive();
     Poller(connections, EPOLLIN).PollUntilFinished([&](Connection& connection) {
       if (!connection.Receive(message_)) return false;
       if (protocol_.has_replies) connection.Send(message_);

@@ -1,10 +1,12 @@
 """Fixtures that start clusters and sessions, and end them even if the test fails."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import sys
 import uuid
+from pathlib import Path
 
 import pytest
 
@@ -87,3 +89,12 @@ def mount_point(tmp_path):
     yield tmp_path
     if tmp_path.is_mount():
         subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+@pytest.fixture(scope="session")
+def faulty_environment(tmp_path_factory):
+    """Environment variables that preload faulty_host.c."""
+    library = tmp_path_factory.mktemp("preload") / "faulty_host.so"
+    source = Path(__file__).with_name("faulty_host.c")
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return os.environ | {"LD_PRELOAD": str(library)}

@@ -75,6 +75,11 @@ def test_workload_runs_without_violation(cluster, workload):
     assert report[result_field]
 
 
+def test_tls_echo_waits_for_the_handshake_of_a_slow_server(cluster, faulty_environment):
+    arguments = "run tls-echo --clients 1 --servers 1 --warmup 0 --duration 0.1".split()
+    run_bench(cluster, *arguments, env=faulty_environment | {"READ_DELAY_MS": "150"})
+
+
 def test_office_peak_follows_its_mix_and_reuses_its_data_set(cluster):
     arguments = ["run", *SMALL_OFFICE.split(), "--warmup", 0.5, "--duration", 2]
     get_report(cluster, *arguments, "--share-directory", "")

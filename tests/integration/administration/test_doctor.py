@@ -3,7 +3,6 @@
 import os
 import resource
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -38,14 +37,6 @@ def start_daemon(degraded_cluster, exit_stack):
         wait_until(lambda: degraded_cluster.get_active_node_ids() == {0, 1, 2})
 
     return start_process
-
-
-@pytest.fixture(scope="module")
-def faulty_environment(tmp_path_factory):
-    library = tmp_path_factory.mktemp("preload") / "faulty_host.so"
-    source = Path(__file__).with_name("faulty_host.c")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
-    return os.environ | {"LD_PRELOAD": str(library)}
 
 
 def test_new_cluster_passes(fresh_cluster):

@@ -1,5 +1,5 @@
-// Preloaded into a daemon, this gives it a wrong wall clock, and storage on which other nodes do
-// not see the data that a coherence check writes.
+// Preloaded into a program, this can give it a wrong wall clock, delayed reads, or storage on which
+// other nodes do not see the data that a coherence check writes.
 #define _GNU_SOURCE
 
 #include <stdlib.h>
@@ -18,4 +18,10 @@ int clock_gettime(clockid_t clock_id, struct timespec* time) {
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   if (getenv("HIDE_CHALLENGE") != NULL && size == 6 && memcmp(data, "master", size) == 0) return 6;
   return syscall(SYS_pwrite64, descriptor, data, size, offset);
+}
+
+ssize_t read(int descriptor, void* data, size_t size) {
+  const char* delay = getenv("READ_DELAY_MS");
+  if (delay != NULL) usleep(1000 * atoi(delay));
+  return syscall(SYS_read, descriptor, data, size);
 }

@@ -22,6 +22,7 @@ class Call:
     """
 
     outcome: "messages.Response | Error | None" = None
+    response_data: memoryview | None = None  # See ResponseDecoder.
     response_epoch = 0
     retry_count = 0
     first_retry_time = 0.0

@@ -230,9 +230,10 @@ class Channel:
     def _dispatch_responses(self, connection: Connection) -> None:
         self._silence_start_time = time.monotonic()
         while connection.responses and connection is self._connection:
-            response = connection.responses.popleft()
+            response, data = connection.responses.popleft()
             self._sequence_number = max(self._sequence_number, response.sequence_number)
             if (call := self._calls.get(response.id)) is not None:
+                call.response_data = data
                 self._handle_response(call, response)
             elif response.HasField("session_moved"):
                 self._address = parse_address(response.session_moved.address)

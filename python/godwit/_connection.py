@@ -10,11 +10,10 @@ import time
 
 import godwit.proto.client_pb2 as messages
 from godwit._config import Address, Config
+from godwit._decoder import FRAME_LENGTH, TLS_RECORD_SIZE, ResponseDecoder
 
 MAX_FRAME_SIZE = 2 << 20
 
-_LENGTH = struct.Struct(">I")
-_TLS_RECORD_SIZE = 16 << 10
 _BULK_RECEIVE_SIZE = 256 << 10
 
 
@@ -28,8 +27,8 @@ class Connection:
         """Connects and completes the TLS handshake within `timeout` seconds."""
         deadline = time.monotonic() + timeout
         self.address = address
-        self.responses: collections.deque[messages.Response] = collections.deque()
-        self._input = bytearray()
+        self._decoder = ResponseDecoder()
+        self.responses = self._decoder.responses
         self._output: collections.deque[memoryview] = collections.deque()
         self._tls_input = ssl.MemoryBIO()
         self._tls_output = ssl.MemoryBIO()
@@ -49,15 +48,15 @@ class Connection:
     def send(self, *payloads: bytes) -> bool:
         """Queues one frame for each payload, and returns the result of `flush`."""
         for payload in payloads:
-            self._tls.write(_LENGTH.pack(len(payload)) + payload)
+            self._tls.write(FRAME_LENGTH.pack(len(payload)) + payload)
         self._output.append(memoryview(self._tls_output.read()))
         return self.flush()
 
     def send_frame(self, head: bytes, tail: bytes | memoryview) -> bool:
         """Equals `send(head + tail)`, but does not copy a large `tail` before encrypting it."""
-        if len(tail) < _TLS_RECORD_SIZE:
+        if len(tail) < TLS_RECORD_SIZE:
             return self.send(head + tail)
-        self._tls.write(_LENGTH.pack(len(head) + len(tail)) + head)
+        self._tls.write(FRAME_LENGTH.pack(len(head) + len(tail)) + head)
         self._tls.write(tail)
         return self.send()
 
@@ -79,11 +78,11 @@ class Connection:
         if not self._receive_ciphertext():
             return False
         try:
-            while self._tls_input.pending and (plaintext := self._tls.read(_TLS_RECORD_SIZE)):
-                self._input += plaintext
+            while self._tls_input.pending or self._tls.pending():
+                if not self._decoder.read_record(self._tls):
+                    break
         except ssl.SSLWantReadError:
             pass
-        self._decode_frames()
         return True
 
     def wait_for_response(self, timeout: float) -> messages.Response:
@@ -92,7 +91,7 @@ class Connection:
             self._wait_until(deadline)
             self.flush()
             self.receive()
-        return self.responses.popleft()
+        return self.responses.popleft()[0]
 
     def wait_until_ready(self, timeout: float, wakeup_descriptor: int | None = None) -> bool:
         """Returns True once `flush` or `receive` can make progress, or `wakeup_descriptor` is
@@ -139,20 +138,12 @@ class Connection:
             raise TimeoutError("the node did not answer")
 
     def _receive_ciphertext(self) -> bool:
+        size = _BULK_RECEIVE_SIZE if self._decoder.has_partial_frame() else TLS_RECORD_SIZE
         try:
-            data = self._socket.recv(_BULK_RECEIVE_SIZE if self._input else _TLS_RECORD_SIZE)
+            data = self._socket.recv(size)
         except BlockingIOError:
             return False
         if not data:
             raise ConnectionResetError("the node closed the connection")
         self._tls_input.write(data)
         return True
-
-    def _decode_frames(self) -> None:
-        while len(self._input) >= _LENGTH.size:
-            end = _LENGTH.size + _LENGTH.unpack_from(self._input)[0]
-            if len(self._input) < end:
-                return
-            with memoryview(self._input) as view:
-                self.responses.append(messages.Response.FromString(view[_LENGTH.size:end]))
-            del self._input[:end]

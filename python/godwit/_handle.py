@@ -10,6 +10,7 @@ from typing import Self
 import godwit.proto.client_pb2 as messages
 from godwit._call import WAIT_FOREVER_MS, Call
 from godwit._channel import Channel
+from godwit._decoder import MAX_IO_SIZE
 from godwit._errors import Error, SessionLost, Status
 from godwit._values import (
     DirectoryEntry,
@@ -20,7 +21,6 @@ from godwit._values import (
     decode_file_info,
 )
 
-_MAX_IO_SIZE = 1 << 20
 _PIPELINE_DEPTH = 4
 
 
@@ -120,10 +120,10 @@ class Handle:
             for call in calls:
                 if call.outcome is not None and call.outcome.status == Status.END_OF_FILE:
                     break
-                chunk: bytes = self._get_response(call).data
-                if length <= _MAX_IO_SIZE:
-                    return chunk
-                if output.write(chunk) < _MAX_IO_SIZE:
+                chunk = call.response_data or self._get_response(call).data
+                if length <= MAX_IO_SIZE:
+                    return bytes(chunk)
+                if output.write(chunk) < MAX_IO_SIZE:
                     break
         return output.getvalue()
 
@@ -277,8 +277,8 @@ class Handle:
 
 def _split_transfer(length: int) -> Iterator[tuple[int, int]]:
     """Yields (start, size) for each request. An empty transfer has one, to check the handle."""
-    for start in range(0, max(length, 1), _MAX_IO_SIZE):
-        yield start, min(_MAX_IO_SIZE, length - start)
+    for start in range(0, max(length, 1), MAX_IO_SIZE):
+        yield start, min(MAX_IO_SIZE, length - start)
 
 
 def list_entries(

@@ -229,7 +229,11 @@ class Session:
     def call(self, request: messages.Request) -> messages.Response:
         """Sends any request of client.proto, and raises unless it succeeds. Handle IDs in
         `request` are not checked against the loss of their session."""
-        return self._channel.execute(request).get_response()
+        call = self._channel.execute(request)
+        response = call.get_response()
+        if call.response_data:
+            response.data = bytes(call.response_data)
+        return response
 
     def connect_tree(self, share: str) -> int:
         """Returns the tree ID of `share`. The other methods call this when they need it."""

@@ -9,6 +9,7 @@ import threading
 import pytest
 
 import godwit
+from godwit.proto.client_pb2 import Request
 from local_cluster import wait_until
 
 MIB = 1 << 20
@@ -22,6 +23,19 @@ def test_transfer_of_any_size(session, path, size, data_type):
         assert handle.write(5, data) == size
         assert handle.read(5, size) == data
         assert handle.read(5, 2**50) == data
+
+
+def test_call_returns_data_of_largest_read(session, path):
+    data = random.Random(0).randbytes(MIB)
+    with session.open("data", path, "rw", disposition="create") as handle:
+        handle.write(0, data)
+        assert session.call(Request(read={"handle_id": handle.id, "length": MIB})).data == data
+
+
+def test_largest_value_is_not_decoded_as_a_read(session):
+    value = random.Random(0).randbytes(MIB)
+    session.commit("largest-value", put={b"": value})
+    assert session.get("largest-value", b"") == value
 
 
 def test_large_read_reports_conflict_in_later_part(session, path):

@@ -150,8 +150,8 @@ class Channel:
         try:
             if not self._connection.send_frame(head, call.data):
                 self._wake_waiters()  # The reader must also poll for writability.
-        except OSError:
-            self._handle_connection_failure()
+        except BaseException as error:
+            self._handle_transfer_error(error)
 
     def _cancel(self, call: Call) -> None:
         call.is_cancelled = True
@@ -209,8 +209,8 @@ class Channel:
         try:
             has_input = connection.receive()
             connection.flush()
-        except OSError:
-            return self._handle_connection_failure()
+        except BaseException as error:
+            return self._handle_transfer_error(error)
         if has_input:
             self._cancel_reconnection()
             self._dispatch_responses(connection)
@@ -284,6 +284,12 @@ class Channel:
             self._wake_waiters()
 
     # Reconnecting.
+
+    def _handle_transfer_error(self, error: BaseException) -> None:
+        """Any exception, KeyboardInterrupt too, can have removed a part of the stream."""
+        self._handle_connection_failure()
+        if not isinstance(error, OSError):
+            raise error
 
     def _handle_connection_failure(self) -> None:
         assert self._connection is not None

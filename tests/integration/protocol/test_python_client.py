@@ -4,6 +4,7 @@ import gc
 import random
 import shutil
 import signal
+import ssl
 import threading
 
 import pytest
@@ -36,6 +37,45 @@ def test_largest_value_is_not_decoded_as_a_read(session):
     value = random.Random(0).randbytes(MIB)
     session.commit("largest-value", put={b"": value})
     assert session.get("largest-value", b"") == value
+
+
+def test_interrupt_within_a_frame_does_not_corrupt_the_file(session, path, monkeypatch):
+    """The rest of a partly sent write must not be taken from the next request."""
+    write_plaintext = ssl.SSLObject.write
+
+    def interrupt_data(tls, data):
+        if len(data) == MIB:
+            monkeypatch.undo()
+            raise KeyboardInterrupt
+        return write_plaintext(tls, data)
+
+    with session.open("data", path, "rw", disposition="create") as handle:
+        monkeypatch.setattr(ssl.SSLObject, "write", interrupt_data)
+        with pytest.raises(KeyboardInterrupt):
+            handle.write(0, b"a" * MIB)
+        handle.write(MIB, b"b" * MIB)
+        assert set(handle.read(0, MIB)) in ({0}, set(b"a"))
+
+
+def test_interrupt_does_not_discard_another_response(session, path, monkeypatch):
+    read_plaintext = ssl.SSLObject.read
+
+    def interrupt_after_read(*arguments):
+        if threading.current_thread() is not threading.main_thread():
+            return read_plaintext(*arguments)
+        monkeypatch.undo()
+        read_plaintext(*arguments)
+        raise KeyboardInterrupt
+
+    with session.open("data", path, "rw", disposition="create") as handle:
+        pending = handle.lock_async(0, 1)
+        monkeypatch.setattr(ssl.SSLObject, "read", interrupt_after_read)
+        with pytest.raises(KeyboardInterrupt):
+            pending.result()
+            session.echo()  # In case the monitor thread has received the grant.
+        handle.lock(1, 1)
+        handle.unlock(1, 1)  # Acknowledges all earlier responses.
+        assert pending.done()
 
 
 def test_large_read_reports_conflict_in_later_part(session, path):

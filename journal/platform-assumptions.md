@@ -23,6 +23,7 @@ An independent reading against the manuals and RFC 8446. Each wrong assumption h
 | intel-ipsec-mb selects only usable instructions | Version 1.3 reads CPUID but not whether the kernel enabled AVX (its issue 153). SIGILL under `qemu -cpu Haswell,-xsave` | `__builtin_cpu_supports` is asked first |
 | The handshake determines only the suite and the secrets | OpenSSL also accepts `max_fragment_length`, so such a client rejected our long records | Records have the negotiated length |
 | A record's cost is proportional to its size | 256 KiB hold 9,709 key updates; producing and receiving them took 114 ms. This needs no logon | At most 32 per read. A limit on consecutive ones, as in BoringSSL, is reset by one byte of data |
+| `TCP_USER_TIMEOUT` ends only connections whose peer is silent | It also counts the time for which the peer's window is closed, so `get` into a stalled pipe [lost its session](new-user-review.md) | `get` has no read in flight while it writes to a stream |
 | A deferred FUSE open can finish with the job's credentials | It checked permissions again, so a handle failed after a `chmod` | It finishes as the daemon |
 
 These hold:

@@ -108,11 +108,11 @@ int Command::RunProgram(int argument_count, char** arguments, void (*define_comm
     if (result && std::fflush(stdout) != 0) result = FailSystemCall("write", "standard output");
   } catch (const CLI::ParseError& error) {
     // For a misspelled command, CLI11 would report only that a command is missing.
-    if (error.get_exit_code() == 0 || parser.remaining_size(/*recurse=*/true) == 0) {
-      return parser.exit(error) == 0 ? 0 : GetExitCode(Status::kInvalidParameter);
-    }
     std::vector<std::string> words = parser.remaining(/*recurse=*/true);
     std::erase(words, "--");
+    if (error.get_exit_code() == 0 || words.empty()) {
+      return parser.exit(error) == 0 ? 0 : GetExitCode(Status::kInvalidParameter);
+    }
     result = FailUsage(fmt::format("unexpected argument {:?}; see --help", words.front()));
   } catch (const std::system_error& error) {  // From std::filesystem and fmt::print.
     result = FailLocally(error.what());

@@ -91,6 +91,7 @@ def test_exit_code(cluster, remote_directory, storage_directory, tmp_path, comma
     ("lock --offset 18446744073709551616 absent/a -- true", "expected an integer"),
     ("share set absent --guests 7", "expected yes or no"),
     ("user lsit", 'unexpected argument "lsit"'),
+    ("-- --", "subcommand is required"),
 ])
 def test_invalid_argument_is_named(cluster, command, expected_message):
     result = cluster.run_cli(*shlex.split(command), check=False)

@@ -121,5 +121,16 @@ that network cannot move addresses, so the clients used fixed ones.
 | A shorter silence timeout after idleness | Every stall would cause TLS handshakes, and an idle holder would still not learn of its loss |
 | **An echo after 2 s of idleness** | Every session asks another node within 4.25 s. 30,000 idle sessions send 15,000 echoes/s; those of `office-peak` are hardly ever idle so long |
 
+Three alternating runs of `failover` on 24 machines, in ms after the fault:
+
+| Client | First waiter's grant | Median reconnection | Last reconnection |
+|---|---|---|---|
+| Without the echo | 4,037, 4,067, 4,031 | 4,136, 4,161, 4,105 | 7,942, 8,340, 8,285 |
+| With it | 4,169, 4,020, 4,040 | 4,262, 4,091, 4,108 | 4,320, 4,290, 4,206 |
+
+The echoes' processor time was not measured. In the run with 2 million records, the rejoin froze the
+cluster for 276 ms, instead of 147 in the earlier run. The joiner had the view 108 ms after the master,
+and the other members within 42 ms. The Select step then took up to 137 ms, which we have not explained.
+
 The Python client has no event for a loss, and still sends nothing while idle. The back-off remains too: in
 `silent-host`, sessions whose logon had been slow 2 s before the fault leave the node after 8.25 s.

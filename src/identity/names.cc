@@ -36,6 +36,11 @@ bool IsForbidden(char character) {
          kForbiddenCharacters.find(character) != std::string_view::npos;
 }
 
+// U+0080 to U+009F, in UTF-8.
+bool IsC1Control(unsigned char first_byte, unsigned char second_byte) {
+  return first_byte == 0xC2 && second_byte < 0xA0;
+}
+
 std::optional<std::string> ParseSid(const std::string& sid) {
   const std::vector<std::string> parts = absl::StrSplit(sid, '-');
   if (parts.size() <= kAuthorityIndex + 1 ||
@@ -63,7 +68,8 @@ std::string FoldName(std::string_view name) {
 
 RequestResult<> ValidateName(std::string_view parameter, std::string_view name) {
   if (!FoldName(name).empty() && std::ranges::none_of(name, IsForbidden) &&
-      !name.starts_with(' ') && !name.ends_with(' ')) {
+      std::ranges::adjacent_find(name, IsC1Control) == name.end() && !name.starts_with(' ') &&
+      !name.ends_with(' ')) {
     return {};
   }
   return FailRequest(Status::kInvalidParameter,

@@ -171,6 +171,9 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
                             const ShareDirectory& directory, const DeviceMap& share_devices) {
   if (auto name = ValidateName("share", request.name()); !name) return name;
+  if (FoldName(request.name()) == "ipc$") {
+    return FailRequest(Status::kInvalidParameter, "share={:?} is reserved by SMB", request.name());
+  }
   if (const auto existing = records.FindRecord(kShares, request.name())) {
     return FailRequest(Status::kObjectNameCollision, "share={:?} already exists", existing->name());
   }

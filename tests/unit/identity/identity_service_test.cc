@@ -102,6 +102,7 @@ TEST_F(IdentityTest, InvalidRequestsChangeNothing) {
       {add_user("name: '' password: 'x'"), kInvalidParameter},
       {add_user("name: '*' password: 'x'"), kInvalidParameter},
       {add_user("name: 'a\\nb' password: 'x'"), kInvalidParameter},
+      {add_user("name: 'a\\302\\233b' password: 'x'"), kInvalidParameter},
       {add_user("name: 'a'"), kInvalidParameter},
       {add_user("name: 'a' password: ''"), kInvalidParameter},
       {add_user("name: 'a' password: 'x' sid: 'S-1-5'"), kInvalidParameter},
@@ -122,6 +123,7 @@ TEST_F(IdentityTest, InvalidRequestsChangeNothing) {
       {add_share("path: '/storage/data/inner' file_system_id: 1"), kInvalidParameter},
       {add_share("path: '/storage/data' read_list: 'unknown'"), kObjectNameNotFound},
       {"share_set { name: 'data' path: '/storage/data/inner' }", kInvalidParameter},
+      {"share_set { create: true name: 'Ipc$' path: '/storage/data' }", kInvalidParameter},
       {"share_remove { name: 's' }", kObjectNameNotFound},
   };
   const std::uint64_t version = services[0].GetVersion();

@@ -11,6 +11,9 @@ from .programs import wait_until
 # Enough for the clients that failed over to return to their home nodes.
 SETTLE_TIME = 2.0
 
+# The states of a node whose last incarnation was declared dead.
+DEAD_STATES = ("down", "joining")
+
 
 def read_boot_clock():
     return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
@@ -30,14 +33,15 @@ class Experiment:
     def record_fault(self, name, nodes=(), clients=(), **flags):
         """Records the block as a fault, which may end the sessions of `nodes` and `clients` only.
 
-        `flags` are the other fields of the fault file in docs/fault-tests.md.
+        The block may add to `nodes`. `flags` are the other fields of the fault file in
+        docs/fault-tests.md.
         """
         fault = {"name": name, "start_ns": read_boot_clock(), **flags}
-        fault["nodes"] = [node.id for node in nodes]
         fault["clients"] = [client.name for client in clients]
         try:
             yield
         finally:
+            fault["nodes"] = [node.id for node in nodes]
             with self._fault_path.open("a") as file:
                 print(json.dumps(fault | {"end_ns": read_boot_clock()}), file=file)
 
@@ -58,7 +62,7 @@ class Experiment:
     def wait_until_declared_dead(self, nodes):
         observer = self.choose_node(*nodes)
         for node in nodes:
-            self.wait_for_state(node, observer, "down", "joining")
+            self.wait_for_state(node, observer, *DEAD_STATES)
 
     def wait_for_state(self, node, observer, *states):
         wait_until(

@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import json
-import math
 import sys
 import time
 from collections.abc import Callable
@@ -48,7 +47,6 @@ class Scenario:
     fencing: str = "process"
     settings: tuple[str, ...] = ()
     prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
-    max_lost_session_count: float = math.inf  # For faults that leave the choice of targets open.
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
 
@@ -143,7 +141,5 @@ def run_scenario(scenario, directory, seed, settings):
         problems += [f"{rule} ({entry['count']}): {example}" for example in entry["examples"]]
     required_answers = list_required_answers(scenario.load_size)
     problems += [f"no {name}" for name in required_answers if name not in report["answer_counts"]]
-    if report["lost_session_count"] > scenario.max_lost_session_count:
-        problems.append(f"expected lost_session_count <= {scenario.max_lost_session_count}")
     fields = ("operation_count", "queued_lock_count", "lost_session_count", "max_latency_ms")
     return " ".join(f"{field}={report[field]}" for field in fields), problems

@@ -2,18 +2,24 @@
 
 import time
 
+from ..experiment import DEAD_STATES
 from ..load import LoadSize
+from ..programs import wait_until
 from ..scenario import register_scenario
 
 # Longer than P3's deadline, so that the cluster has to recover while the partition lasts.
 PARTITION_TIME = 16
 
 
+def block_directions(experiment, *directions):
+    """Each direction is a pair of node lists: senders and receivers."""
+    for direction in directions:
+        experiment.network.drop_packets(*([node.id for node in side] for side in direction))
+
+
 def partition_network(experiment, possible_targets, *blocked_directions):
-    """Each blocked direction is a pair of node lists: senders and receivers."""
     with experiment.record_fault("partition", possible_targets):
-        for direction in blocked_directions:
-            experiment.network.drop_packets(*([node.id for node in side] for side in direction))
+        block_directions(experiment, *blocked_directions)
         time.sleep(PARTITION_TIME)
         experiment.network.restore_connectivity()
 
@@ -61,13 +67,27 @@ def disconnect_two_nodes(experiment):
     node_count=24,
     fencing="storage",
     load_size=LoadSize(session_count=72, smb_session_count=24, think_time_ms=100),
-    max_lost_session_count=48,
 )
 def split_cluster_evenly(experiment):
-    """The cluster splits into two random halves."""
+    """The cluster splits into two random halves. Only one loses sessions, until it is dead."""
     half = experiment.random.sample(experiment.nodes, 12)
     others = exclude_nodes(experiment, half)
-    partition_network(experiment, experiment.nodes, (half, others), (others, half))
+
+    def find_dead_half():
+        for observers, nodes in ((half, others), (others, half)):
+            status = experiment.cluster.get_status(observers[0])
+            if status and all(status["nodes"][node.id]["state"] in DEAD_STATES for node in nodes):
+                return nodes
+        return None
+
+    dead_nodes = []
+    with experiment.record_fault("partition"):
+        with experiment.record_fault("eviction", dead_nodes):
+            block_directions(experiment, (half, others), (others, half))
+            end_time = time.monotonic() + PARTITION_TIME
+            dead_nodes += wait_until(find_dead_half, "the death of one half", PARTITION_TIME - 1)
+        time.sleep(max(end_time - time.monotonic(), 0))
+        experiment.network.restore_connectivity()
     experiment.wait_until_settled()
 
 

@@ -156,3 +156,20 @@ showed 58,020 delegated grants, 6,589 hand-offs, and 62 accepted and 6 rejected 
 
 Three further gaps got scenarios, which found nothing: TCP resets of client and peer connections, and,
 under the repetitive load, a killed member and a paused master in each recovery step.
+
+### `partition-12-12` with other seeds
+
+**Clients learned of a lost session only after 18 s**, when the partition had ended. The evicted half had
+restarted and could not join, so it answered each resume with the retryable error. The C++ client repeats
+that request on the same connection, to save a survivor a handshake, and took the end of the attempt for
+a slow node: it stayed for 2, 4 and then 8 s at each address. Seed 32 evicts nodes 0 to 9, whose
+addresses are consecutive, so a constant 2 s would not have been enough either. Such a node now sets
+`is_node_joining`, and the client continues after 250 ms, for one pass over the addresses. A member
+without a lease does not set it, because overload would then cause a storm of handshakes. The longest
+request fell from 9.2-18.0 s in four runs to 3.9-5.6 s in four. Test:
+`DoesNotAskAJoiningNodeAgainBeforeTheNextAddress`.
+
+**The scenario's limit of 48 lost sessions was wrong.** Four of seven runs lost 49, with exactly 12 nodes
+evicted: an SMB client failed over to another evicted node, which restarted about 35 ms later. The limit
+stood for "only one half dies". The scenario now requires that of the status, and gives the checker that
+half and the time of its death, instead of all nodes and the whole partition.

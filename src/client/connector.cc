@@ -150,6 +150,11 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
   } else if (status == Status::kRetry || status == Status::kInsufficientResources) {
     const bool is_redirected = connector_.FollowRedirect(response.session_moved().address());
     if (is_redirected && IsPreferred()) return;
+    // Only for one pass: if all nodes are joining, further handshakes would delay their start.
+    if (response.is_node_joining() && !IsPreferred() &&
+        connector_.skipped_address_count_++ < connector_.GetAddressCount()) {
+      return ScheduleAttempt(kOtherAddressDelay);
+    }
     // Asking again on the same connection saves the surviving nodes a TLS handshake.
     delay_timer_.Start(kRetryDelay * (attempt_timeout_ / kAttemptTimeout),
                        [this] { SendSessionRequest(); });

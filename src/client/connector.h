@@ -80,6 +80,7 @@ class Connector {
   Options options_;
   Handler& handler_;
   std::size_t next_address_index_;
+  std::size_t skipped_address_count_ = 0;  // Of nodes that were joining.
   std::size_t protocol_error_count_ = 0;
   bool is_redirected_ = false;
   std::string last_failure_ = "no answer";

@@ -185,9 +185,9 @@ SessionPointer SessionManager::FindSession(SessionId id) const {
   return entry == sessions_.end() ? nullptr : entry->second;
 }
 
-bool SessionManager::IsServing() const {
-  return view_.HasMember(context_.environment.self) && context_.lease.IsValid();
-}
+bool SessionManager::IsMember() const { return view_.HasMember(context_.environment.self); }
+
+bool SessionManager::IsServing() const { return IsMember() && context_.lease.IsValid(); }
 
 bool SessionManager::MayBeAlive(Member host, Generation generation) const {
   return view_.generation < generation || view_.HasMember(host) ||

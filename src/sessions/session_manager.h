@@ -78,6 +78,9 @@ class SessionManager {
     for (const auto& [id, session] : sessions_) visitor(*session);
   }
 
+  // Whether this node is in the latest view that it knows.
+  bool IsMember() const;
+
  private:
   friend class SessionTransfer;
 

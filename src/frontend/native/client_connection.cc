@@ -191,6 +191,7 @@ Status ClientConnection::NegotiateVersion(Exchange& exchange) {
 Task<Status> ClientConnection::StartSession(Exchange& exchange) {
   const proto::SessionSetupRequest& request = exchange.GetRequest().session_setup();
   sessions::Attachment attachment = MakeAttachment();
+  exchange.GetResponse().set_is_node_joining(!server_.sessions.IsMember());
   SetRedirect(server_.sessions.GetRedirectForSetup(attachment.server_address),
               exchange.GetResponse());
   if (exchange.GetResponse().has_session_moved()) co_return Status::kRetry;
@@ -214,6 +215,7 @@ Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
   auto session =
       co_await server_.sessions.FindResumableSession(token, request.acknowledged_sequence_number());
   if (session == Fail(Status::kRetry)) {
+    exchange.GetResponse().set_is_node_joining(!server_.sessions.IsMember());
     SetRedirect(server_.sessions.GetRedirectForResume(token), exchange.GetResponse());
   }
   if (!session) co_return session.error();

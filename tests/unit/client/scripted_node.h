@@ -45,6 +45,7 @@ class ScriptedNode {
   std::deque<proto::Request> requests;
   Status resume_status = Status::kSuccess;
   bool is_silent = false;
+  bool is_joining = false;
   int tree_connect_count = 0;
   int resume_count = 0;
   bool is_session_connection_closed = false;
@@ -72,6 +73,7 @@ class ScriptedNode {
     if (request.has_session_setup() || request.has_session_resume()) {
       resume_count += request.has_session_resume() ? 1 : 0;
       response.set_status(request.has_session_resume() ? ToInteger(resume_status) : 0);
+      response.set_is_node_joining(is_joining);
       response.mutable_session()->set_resume_token("token");
       if (response.status() == 0) session_peer_ = &peer;
     } else if (request.has_tree_connect()) {

@@ -208,6 +208,20 @@ TEST_F(SessionTest, TriesToResumeLaterAfterASlowAnswer) {
   EXPECT_EQ(count_resumes_during_slow_answer(), 0);
 }
 
+TEST_F(SessionTest, DoesNotAskAJoiningNodeAgainBeforeTheNextAddress) {
+  ScriptedNode third_node{loop, tls.second};
+  configuration.node_addresses.emplace(NodeId{2}, third_node.GetAddress());
+  const Call stat = StartStat();
+  ReceiveRequest(node);
+  for (ScriptedNode* joining_node : {&node, &other_node, &third_node}) {
+    joining_node->resume_status = Status::kRetry;
+    joining_node->is_joining = true;
+  }
+  node.ResetConnection();
+  RunUntil([&] { return other_node.resume_count > 0 && third_node.resume_count > 0; });
+  EXPECT_EQ(other_node.resume_count + third_node.resume_count, 2);
+}
+
 TEST_F(SessionTest, FollowsMoveWithItsHandles) {
   Call lock = file.StartLock({});
   const proto::Request original = ReceiveRequest(node);

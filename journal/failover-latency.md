@@ -134,3 +134,17 @@ and the other members within 42 ms. The Select step then took up to 137 ms, whic
 
 The Python client has no event for a loss, and still sends nothing while idle. The back-off remains too: in
 `silent-host`, sessions whose logon had been slow 2 s before the fault leave the node after 8.25 s.
+
+## Complete runs with 10 million records
+
+These runs of `recovery --duration 5` include the final verification, which needed no change. Each found
+exactly the expected records enforced and released, and no violation. The earlier 289 ms did not recur.
+
+| Records | Cores withheld | Frozen, ms | For the rejoin | First grant | Longest stall | Overtaken waiters | Peak memory, MiB |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 million | 0.03 | 144 | 83 | 322 | 351 | 0 | 1,384 |
+| 2 million | 1.6 | 96 | 63 | 160 | 302 | 1 | 1,378 |
+| 10 million | 0.01 | 484 | 282 | 569 | 773 | 2 | 4,959 |
+| 10 million | 5.4 | 616 | 375 | 776 | 1,241 | 11 | 5,053 |
+
+The checker accepted the overtaken waiters, so none was known to be queued when the later one was sent.

@@ -173,3 +173,17 @@ request fell from 9.2-18.0 s in four runs to 3.9-5.6 s in four. Test:
 evicted: an SMB client failed over to another evicted node, which restarted about 35 ms later. The limit
 stood for "only one half dies". The scenario now requires that of the status, and gives the checker that
 half and the time of its death, instead of all nodes and the whole partition.
+
+### Results
+
+| Commit | One host | Five hosts | Blocked files | Violations without `blocked_files` |
+|---|---|---|---|---|
+| `8050e7a` | 70 of 70 scenarios | 883,157 operations in two runs | 7 | 126 |
+| `fa73e01` | | 236,138, in a trial of the replacing load | 1 | 27 |
+| `628fa85` | 87 of 87, in the first attempt | 277,871, 544,077 and 244,018 | 2, 2 and 0 | 16, 56 and 0 |
+
+With `blocked_files`, no run had a violation. In one run at `628fa85`, two failures 30 s apart took 7.0 and
+7.3 s instead of about 4.2. The agent succeeded at once, but each node was declared dead only 3.7 s after
+its eviction. That matches the full wait for a lease whose counter cannot be read. Probably MooseFS blocked
+the first node's counter file, and `DeathMonitor` has only one read of the counters in progress; the logs
+do not prove it.

@@ -149,6 +149,10 @@ existing rules judge its refusals.
 | A share mode outlived P3's deadline | The new rule's. A session survived a partition that could have ended it, and was force-closed 15 s later |
 | A handle was closed although its forced close got `OBJECT_NAME_NOT_FOUND` | The new rule's. The node closed it and was killed 3 ms later, before its answer. Test: `RefusedForcedCloseHasAnEffectOnlyIfANodeFailsBeforeItsAnswer` |
 
+An independent review found that both corrections of the new rules excused too much. The failure of any node
+let a refused forced close take effect, and a session that was lost after an unconfirmed one had no deadline.
+The failed node must now be the target's, and the deadline is 15 s after the forced close.
+
 Nothing else appeared in about 90 further runs with the new load: in 32 of the older scenarios, on ext4,
 which reuses inode numbers, with a MooseFS mount per node, with AddressSanitizer, with 1,024 descriptors,
 and in the other migration and recovery modes. The counters of one `delegation-slow-recoveries` run

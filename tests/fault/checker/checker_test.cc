@@ -457,6 +457,30 @@ TEST_F(CheckerTest, RefusedForcedCloseHasAnEffectOnlyIfANodeFailsBeforeItsAnswer
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
 }
 
+TEST_F(CheckerTest, FailureOfAnotherNodeExcusesNoRefusedForcedClose) {
+  AddOperation(2, 20, 50, {.kind = kForceClose, .target_index = GetIndex(GetOpen(0))},
+               Status::kObjectNameNotFound);
+  AddOperation(0, 30, 31, {.kind = kFlush}, Status::kFileClosed);
+  faults.push_back({ToTime(40), ToTime(40), {NodeId{0}}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  faults[0].nodes = {NodeId{1}};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+}
+
+TEST_F(CheckerTest, UnconfirmedForcedCloseReleasesALostSessionWithinFifteenSeconds) {
+  AddLock(0, 10, 11);
+  AddOperation(2, 20'000, 20'001, {.kind = kForceClose, .target_index = 0}, Status::kSessionLost);
+  faults.push_back({ToTime(20'000), ToTime(20'000), {NodeId{2}}});
+  AddOperation(0, 20'010, 20'011, {.kind = kFlush}, Status::kSessionLost);
+  Operation& lock = AddLock(1, 36'000, 36'001, Status::kLockNotGranted);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  lock.first_send_time = lock.send_time = ToTime(34'000);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  // The session may have survived an earlier fault.
+  faults.insert(faults.begin(), {ToTime(20), ToTime(20), {NodeId{0}}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, ForcedCloseExplainsOnlyALaterLossOfItsSession) {
   Operation& close = AddOperation(2, 20, 40, {.kind = kForceClose, .target_index = 0});
   AddOperation(0, 30, 31, {.kind = kFlush}, Status::kSessionLost);

@@ -19,7 +19,7 @@ void CheckForcedCloses(const CheckContext& context) {
   std::set<OperationIndex> missed_targets;
   for (const Operation& close : operations) {
     if (close.kind != OperationKind::kForceClose) continue;
-    if (MayHaveForcedClose(close, context.faults)) {
+    if (MayHaveForcedClose(close, context.history, context.faults)) {
       possible_closes.emplace(close.target_index, &close);
     }
     if (close.IsSuccessful()) confirmed_closes.emplace(close.target_index, &close);

@@ -25,6 +25,11 @@ bool MayHaveCausedResume(const Operation& logoff, const FaultSchedule& faults) {
           std::ranges::any_of(faults, may_have_reset));
 }
 
+// A moving session can end with a node that its client has not reached yet.
+bool MayFailSessionNode(const Fault& fault, NodeId node, bool can_move) {
+  return can_move ? !fault.nodes.empty() : fault.nodes.contains(node);
+}
+
 void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
   bounds.earliest = std::min(bounds.earliest, limit.earliest);
   bounds.latest = std::min(bounds.latest, limit.latest);
@@ -42,10 +47,7 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   EndBounds end;
   for (const Fault& fault : faults) {
     const bool is_client_failure = fault.clients.contains(process_name);
-    // A moving session can end with a node that its client has not reached yet.
-    const bool is_node_failure =
-        session.can_move ? !fault.nodes.empty() : fault.nodes.contains(answered.node);
-    if (!is_client_failure && !is_node_failure) continue;
+    if (!is_client_failure && !MayFailSessionNode(fault, answered.node, session.can_move)) continue;
     if (!fault.AffectsInterval(answered.send_time, loss_time)) continue;
     end.earliest = std::min(end.earliest, std::max(fault.start_time, answered.send_time));
     end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time));
@@ -57,7 +59,8 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   }
   // The session may have survived the faults until its forced close.
   if (was_force_closed) {
-    return {end.earliest, std::max(end.latest, GetDeadline(faults, session.forced_close_time))};
+    const Time deadline = GetDeadline(faults, session.forced_close_time);
+    return {end.earliest, end.latest == kNever ? deadline : std::max(end.latest, deadline)};
   }
   if (end.earliest != kNever) return end;
   report.AddViolation("session_lost_without_fault", last);
@@ -88,7 +91,7 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
     session.last_sent = &operation;
     session.can_move |= operation.can_move;
     if (ProvesSessionExists(operation)) session.last_answered = &operation;
-    if (MayHaveForcedClose(operation, faults)) {
+    if (MayHaveForcedClose(operation, history, faults)) {
       LimitBounds(
           bounds[operation.target_index],
           {operation.send_time, operation.IsSuccessful() ? operation.receive_time : kNever});
@@ -126,12 +129,17 @@ bool ProvesSessionExists(const Operation& operation) {
          (operation.IsSuccessful() || operation.IsRefused());
 }
 
-bool MayHaveForcedClose(const Operation& operation, const FaultSchedule& faults) {
+bool MayHaveForcedClose(const Operation& operation, const History& history,
+                        const FaultSchedule& faults) {
   if (operation.kind != OperationKind::kForceClose) return false;
+  if (!operation.IsRefused()) return operation.MayHaveEffect();
   // If the target's node dies before it confirms the close, no remaining node has the target.
-  if (operation.IsRefused())
-    return MayHaveNodeFailure(faults, operation.send_time, operation.receive_time);
-  return operation.MayHaveEffect();
+  const Operation& target = history.operations[operation.target_index];
+  const bool can_move = history.operations[target.connect_index].can_move;
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    return MayFailSessionNode(fault, target.node, can_move) &&
+           fault.AffectsInterval(operation.send_time, operation.receive_time);
+  });
 }
 
 Time GetEarliestTimeout(const Operation& lock) {

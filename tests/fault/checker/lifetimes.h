@@ -27,7 +27,8 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
 bool ProvesSessionExists(const Operation& operation);
 
 // Whether `operation` is a kForceClose that may have ended its target.
-bool MayHaveForcedClose(const Operation& operation, const FaultSchedule& faults);
+bool MayHaveForcedClose(const Operation& operation, const History& history,
+                        const FaultSchedule& faults);
 
 // The earliest time at which the server may end the waiting `lock` because of its timeout.
 Time GetEarliestTimeout(const Operation& lock);

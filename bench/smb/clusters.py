@@ -17,6 +17,7 @@ SHARE = "bench"
 USER = "nobody"
 PASSWORD = "comparison"
 START_TIMEOUT = 300
+STOP_TIMEOUT = 60
 
 SAMBA_CONFIGURATION = """
 [global]
@@ -56,6 +57,15 @@ def run_command(*command: object, standard_input: str = "") -> str:
                           stdout=subprocess.PIPE, text=True, check=True, timeout=900).stdout
 
 
+def wait_until_listeners_close() -> None:
+    """The processes of a killed PID namespace keep their ports for a while."""
+    deadline = time.monotonic() + STOP_TIMEOUT
+    while listeners := run_command("ss", "--no-header", "--listening", "--tcp", "--numeric"):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"still listening after {STOP_TIMEOUT} s:\n{listeners}")
+        time.sleep(0.2)
+
+
 @contextlib.contextmanager
 def run_godwit(directory: Path, share_directory: Path, node_count: int) -> Iterator[list[str]]:
     program = PROGRAM_DIRECTORY / "godwit"
@@ -77,6 +87,7 @@ def run_samba(directory: Path, share_directory: Path, node_count: int,
               tuning: str) -> Iterator[list[str]]:
     addresses = [f"127.0.1.{index + 1}" for index in range(node_count)]
     with contextlib.ExitStack() as stack:
+        stack.callback(wait_until_listeners_close)
         processes = {}
         for address in addresses:
             node = directory / address

@@ -21,5 +21,5 @@ allocation cache:
 | `malloc_trim` every 15 s (chosen) | 22.4 | 23.3 | 23.1 | 23.5 |
 
 Those trimmed from a preloaded library. The daemon's own timer gave 22.2, 23.8 and 23.1 MiB in a run of
-10 minutes. A trim occupies the record loop for 0.1 to 0.9 ms at the load of `office-peak`, and for 7 to 17 ms
+10 minutes. A trim, which now runs on a pool thread, takes 0.1 to 0.9 ms at the load of `office-peak`, and 7 to 17 ms
 once after a node has freed 20 to 40 MB.

@@ -93,3 +93,25 @@ the record loop changes threads.
 
 At saturation a request costs 82-89 us: about 54 in the kernel, 21 in the nodes' code and 8 in the
 generator's. 400,000 requests/s would allow 80 us with no idle core, so that target is **missed**.
+
+## A comparison that the hypervisor spoiled
+
+`hot-open` reached 573,000-700,000 requests/s at `628fa85`, after 703,000-834,000 at an earlier commit, so we
+suspected the [control heap](priority-inversion.md) or the idle echo. Four alternating pairs could neither show
+nor exclude that, because other guests took up to 12 cores. No run had a violation or lost a session. Each cell
+is `8936e7a`, then `628fa85`:
+
+| Cores withheld | Echo, 1,000/s | `hot-open`, 1,000/s | `office-peak`, 1,000/s | Its open p99, ms |
+|---|---|---|---|---|
+| 9.6; 12.4 | 68; 130 | 204; 47 | 64; 50 | 6,858; 7,893 |
+| 11.1; 6.0 | 344; 201 | 59; 421 | 69; 101 | 6,917; 2,840 |
+| 4.2; 0.6 | 966; 1,326 | 117; 365 | 149; 150 | 174; 12 |
+| 1.5; 0.6 | 940; 1,064 | 746; 743 | 149; 150 | 96; 33 |
+
+## Traces of other shapes
+
+Twelve new traces of 240 clients ran once each at `4364e8b`, without a violation. The slowest were left as
+they are. Saves by rename reach 54,000 requests/s in private directories, 14,000 in one common directory of 500
+files, and 6,400 in one of 20,000. With 500 files the host is 63% idle, and the kernel's directory lock is the
+probable limit. Opens whose 14 path components all have the wrong letter case reach 25,000 requests/s, because each
+component costs two lookups.

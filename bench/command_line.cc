@@ -4,7 +4,7 @@
 
 #include "bench/driver/workers.h"
 #include "bench/workloads/workloads.h"
-#include "platform/core_count.h"
+#include "platform/runtime/core_count.h"
 
 namespace godwit::bench {
 namespace {

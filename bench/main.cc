@@ -12,8 +12,8 @@
 #include "bench/driver/workers.h"
 #include "bench/workloads/failure.h"
 #include "bench/workloads/workloads.h"
-#include "platform/allocator.h"
-#include "platform/core_count.h"
+#include "platform/runtime/allocator.h"
+#include "platform/runtime/core_count.h"
 
 namespace godwit::bench {
 namespace {

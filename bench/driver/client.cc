@@ -6,7 +6,7 @@
 #include "base/ids.h"
 #include "bench/driver/workers.h"
 #include "godwit/proto/client.pb.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::bench {
 namespace {

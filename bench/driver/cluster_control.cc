@@ -11,7 +11,7 @@
 #include "bench/driver/connect.h"
 #include "bench/driver/workers.h"
 #include "client/run_task.h"
-#include "platform/unique_descriptor.h"
+#include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::bench {
 namespace {

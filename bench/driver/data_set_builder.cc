@@ -11,8 +11,8 @@
 
 #include "bench/driver/tasks.h"
 #include "bench/driver/workers.h"
-#include "platform/core_count.h"
-#include "platform/unique_descriptor.h"
+#include "platform/runtime/core_count.h"
+#include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::bench {
 namespace {

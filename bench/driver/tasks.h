@@ -6,7 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/task.h"
-#include "platform/event_loop.h"
+#include "platform/runtime/event_loop.h"
 
 namespace godwit::bench {
 

@@ -3,8 +3,8 @@
 #include "files/names.h"
 #include "frontend/smb/encoding.h"
 #include "frontend/smb/hashes.h"
-#include "platform/openssl_cryptography.h"
-#include "platform/random.h"
+#include "platform/tls/openssl_cryptography.h"
+#include "platform/tls/random.h"
 
 namespace godwit::bench {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "frontend/smb/status_codes.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::bench {
 

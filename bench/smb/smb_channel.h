@@ -8,7 +8,7 @@
 #include "bench/smb/ntlm_client.h"
 #include "effects/wait_queue.h"
 #include "frontend/smb/message_protection.h"
-#include "platform/connection.h"
+#include "platform/network/connection.h"
 
 namespace godwit::bench {
 

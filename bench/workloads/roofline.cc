@@ -16,9 +16,9 @@
 #include <sys/epoll.h>
 
 #include "bench/driver/workers.h"
-#include "platform/clock.h"
-#include "platform/openssl.h"
-#include "platform/socket.h"
+#include "platform/network/socket.h"
+#include "platform/runtime/clock.h"
+#include "platform/tls/openssl.h"
 
 namespace godwit::bench {
 namespace {

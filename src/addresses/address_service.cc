@@ -3,8 +3,8 @@
 namespace godwit::addresses {
 
 AddressService::AddressService(Environment environment, Options options, Storage& storage,
-                               const membership::Lease& lease, Backend* backend, Clients& clients,
-                               PeerSender<proto::AddressesMessage> send)
+                               const membership::NodeLease& lease, Backend* backend,
+                               Clients& clients, PeerSender<proto::AddressesMessage> send)
     : options_(std::move(options)),
       send_(std::move(send)),
       holder_(environment, options_, lease, backend, clients, send_),

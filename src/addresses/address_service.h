@@ -13,7 +13,7 @@ class AddressService {
  public:
   // `backend` may be null if `options` has no address. `clients` may still be under construction.
   AddressService(Environment environment, Options options, Storage& storage,
-                 const membership::Lease& lease, Backend* backend, Clients& clients,
+                 const membership::NodeLease& lease, Backend* backend, Clients& clients,
                  PeerSender<proto::AddressesMessage> send);
 
   void HandleView(const cluster_log::View& view);

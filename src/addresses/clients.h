@@ -9,12 +9,12 @@ class Clients {
  public:
   virtual ~Clients() = default;
 
-  // Returns true while `address` has a session that cannot be handed over, or that VacateAddress is
+  // Returns true while `address` has a session that cannot be handed over, or that DrainAddress is
   // still handing over.
   virtual bool IsPinned(const std::string& address) const = 0;
 
   // Returns true if `address` has no session. Otherwise it starts to hand them over, if all can be.
-  virtual bool VacateAddress(const std::string& address) = 0;
+  virtual bool DrainAddress(const std::string& address) = 0;
 };
 
 }  // namespace godwit::addresses

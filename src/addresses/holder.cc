@@ -14,7 +14,7 @@ constexpr Duration kFirstAnnouncementInterval = 250ms;
 
 }  // namespace
 
-Holder::Holder(Environment environment, const Options& options, const membership::Lease& lease,
+Holder::Holder(Environment environment, const Options& options, const membership::NodeLease& lease,
                Backend* backend, Clients& clients, PeerSender<proto::AddressesMessage>& send)
     : environment_(environment),
       options_(options),
@@ -82,7 +82,7 @@ Task<> Holder::MaintainAddresses() {
 Task<> Holder::ReleaseRequestedAddresses() {
   while (!requested_addresses_.empty()) {
     const std::string address = requested_addresses_.extract(requested_addresses_.begin()).value();
-    if (held_addresses_.contains(address) && !clients_.VacateAddress(address)) {
+    if (held_addresses_.contains(address) && !clients_.DrainAddress(address)) {
       environment_.counters.Increment("addresses.release_refused");
       continue;
     }

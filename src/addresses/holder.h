@@ -12,7 +12,7 @@
 #include "effects/environment.h"
 #include "effects/poll_timer.h"
 #include "effects/transport.h"
-#include "membership/lease.h"
+#include "membership/node_lease.h"
 
 namespace godwit::addresses {
 
@@ -22,7 +22,7 @@ namespace godwit::addresses {
 // that state. A later assignment therefore settles it: the address moved, or is held again.
 class Holder {
  public:
-  Holder(Environment environment, const Options& options, const membership::Lease& lease,
+  Holder(Environment environment, const Options& options, const membership::NodeLease& lease,
          Backend* backend, Clients& clients, PeerSender<proto::AddressesMessage>& send);
 
   void HandleView(const cluster_log::View& view);
@@ -53,7 +53,7 @@ class Holder {
 
   Environment environment_;
   const Options& options_;
-  const membership::Lease& lease_;
+  const membership::NodeLease& lease_;
   Backend* backend_;
   Clients& clients_;
   PeerSender<proto::AddressesMessage>& send_;

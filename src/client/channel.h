@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "godwit/proto/client.pb.h"
-#include "platform/connection.h"
+#include "platform/network/connection.h"
 
 namespace godwit::client {
 

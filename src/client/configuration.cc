@@ -1,7 +1,7 @@
 #include "client/configuration.h"
 
-#include "platform/certificates.h"
-#include "platform/setting.h"
+#include "platform/host/setting.h"
+#include "platform/tls/certificates.h"
 
 namespace godwit::client {
 namespace {

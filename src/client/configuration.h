@@ -7,8 +7,8 @@
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "platform/endpoint.h"
-#include "platform/tls_context.h"
+#include "platform/network/endpoint.h"
+#include "platform/tls/tls_context.h"
 
 namespace godwit::client {
 

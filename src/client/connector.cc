@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::client {
 namespace {

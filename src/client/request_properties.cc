@@ -1,6 +1,6 @@
 #include "client/request_properties.h"
 
-#include "platform/admin_idempotency.h"
+#include "platform/network/admin_idempotency.h"
 
 namespace godwit::client {
 namespace {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/task.h"
-#include "platform/event_loop.h"
+#include "platform/runtime/event_loop.h"
 
 namespace godwit::client {
 

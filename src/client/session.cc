@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "client/request_properties.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::client {
 namespace {

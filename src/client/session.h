@@ -9,7 +9,7 @@
 #include "client/call.h"
 #include "client/configuration.h"
 #include "client/connector.h"
-#include "platform/event_loop.h"
+#include "platform/runtime/event_loop.h"
 
 namespace godwit::client {
 

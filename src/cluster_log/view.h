@@ -55,7 +55,7 @@ struct View {
   }
 
   // A settled view starts a recovery; until then the members serve in the previous generation.
-  bool IsSettled() const { return evicted.empty(); }
+  bool AreEvictedNodesFenced() const { return evicted.empty(); }
 
   friend bool operator==(const View&, const View&) = default;
 };

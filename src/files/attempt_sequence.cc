@@ -39,7 +39,7 @@ Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,
   co_return Status::kRetry;
 }
 
-Status AttemptSequence::YieldToAbandonedHandles(records::RecordKey key) {
+Status AttemptSequence::RetryAfterPendingCloses(records::RecordKey key) {
   abandoned_file_ = key;
   return Status::kRetry;
 }

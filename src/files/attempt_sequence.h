@@ -30,7 +30,7 @@ class AttemptSequence {
   Task<Status> HandleOtherLinkConflict(records::RecordKey key, records::OpenRequest request);
 
   // Returns kRetry. The next attempt follows the close of the file's abandoned handles.
-  Status YieldToAbandonedHandles(records::RecordKey key);
+  Status RetryAfterPendingCloses(records::RecordKey key);
 
  private:
   static constexpr int kMaxAttemptCount = 24;

@@ -162,7 +162,7 @@ Task<Status> DirectoryCache::Refresh(Entry& entry, const Directory& directory, P
 Task<std::optional<DirectoryCache::LoggedChanges>> DirectoryCache::ReadChangeLogs(
     const Entry& entry) {
   const cluster_log::View& view = poll_.GetView();
-  if (!view.IsSettled() || !view.HasMember(environment_.self)) co_return std::nullopt;
+  if (!view.AreEvictedNodesFenced() || !view.HasMember(environment_.self)) co_return std::nullopt;
   // After a view change, the log of a node that has died may be missing.
   const std::optional<LogCursor>& cursor = entry.additions.cursor;
   LoggedChanges logged{.cursor = {.generation = view.generation},

@@ -127,7 +127,7 @@ class OpenAttempt {
   // lost the name.
   Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
     const records::RecordKey key = location_.GetFileKey();
-    if (has_abandoned_handle_) co_return attempts_.YieldToAbandonedHandles(key);
+    if (has_abandoned_handle_) co_return attempts_.RetryAfterPendingCloses(key);
     if (refusal == Status::kOtherLinkConflict) {
       refusal = co_await attempts_.HandleOtherLinkConflict(key, request);
     }

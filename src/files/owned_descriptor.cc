@@ -13,15 +13,16 @@ void DescriptorCloser::CloseLater(Descriptor descriptor) {
   ++pending_count_;
   budget_.AddUsage(1);
   if (batch_.size() == 1) timer_.Start(kMaxDelay, [this] { SubmitBatch(); });
-  if (batch_.size() == kBatchSize || budget_.HasWaiters() || budget_.IsExceeded()) ExpediteBatch();
+  if (batch_.size() == kBatchSize || budget_.HasWaiters() || budget_.IsExceeded())
+    ScheduleImmediateFlush();
 }
 
 WaitQueue::Awaiter DescriptorCloser::WaitForBatch() {
-  ExpediteBatch();
+  ScheduleImmediateFlush();
   return batch_completion_.Wait();
 }
 
-void DescriptorCloser::ExpediteBatch() {
+void DescriptorCloser::ScheduleImmediateFlush() {
   if (batch_.empty() || std::exchange(is_batch_due_, true)) return;
   timer_.Start(Duration::zero(), [this] { SubmitBatch(); });
 }

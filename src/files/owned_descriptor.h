@@ -23,7 +23,7 @@ class DescriptorCloser {
   WaitQueue::Awaiter WaitForBatch();
 
  private:
-  void ExpediteBatch();
+  void ScheduleImmediateFlush();
   void SubmitBatch();
 
   Storage& storage_;

@@ -126,9 +126,9 @@ class ExactLookup {
 };
 
 // Chooses the spellings to look up after a last name was absent in the requested one.
-class SpellingSearch {
+class CaseVariantSearch {
  public:
-  explicit SpellingSearch(std::string_view requested_name) : requested_name_(requested_name) {}
+  explicit CaseVariantSearch(std::string_view requested_name) : requested_name_(requested_name) {}
 
   // Returns nullopt if the name is absent. `equivalents` was read after the last failed lookup.
   std::optional<std::string> SelectNextName(DirectoryCache::Equivalents equivalents) {
@@ -176,7 +176,7 @@ Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
   using Outcome = ExactLookup::Outcome;
   int own_link_count = 0;
   int& link_count = outer_link_count != nullptr ? *outer_link_count : own_link_count;
-  std::optional<SpellingSearch> search;
+  std::optional<CaseVariantSearch> search;
   std::optional<records::ScopedLock> name_lock;  // Not held during a nested resolution.
 
   // Each iteration corrects one part of `path`.

@@ -37,7 +37,7 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   }
   context_.view = view;
   placement_.HandleView();
-  if (!view.IsSettled()) return;
+  if (!view.AreEvictedNodesFenced()) return;
   context_.freeze_generation = view.generation;
   context_.is_frozen = true;
   has_reported_claims_ = false;
@@ -114,7 +114,7 @@ bool HandoverService::IsPinned(const std::string& address) const {
   return is_pinned;
 }
 
-bool HandoverService::VacateAddress(const std::string& address) {
+bool HandoverService::DrainAddress(const std::string& address) {
   if (IsPinned(address)) return false;
   placement_.MarkLeaving(address);
   poll_timer_.Expire();
@@ -127,7 +127,7 @@ NodeId HandoverService::GetHomeNode(std::string_view server_address) const {
   return placement_.GetHomeNode(server_address);
 }
 
-std::optional<NodeId> HandoverService::FindSubstitute(std::string_view server_address) const {
+std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view server_address) const {
   return placement_.FindDestination(GetHomeNode(server_address), server_address,
                                     context_.scheduler.GetTime().time_since_epoch() / 1us);
 }
@@ -145,7 +145,7 @@ Task<> HandoverService::RunMoves() {
   bool is_idle = false;
   while (true) {
     co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
-    is_idle = context_.is_frozen || !context_.view.IsSettled();  // A thaw will follow.
+    is_idle = context_.is_frozen || !context_.view.AreEvictedNodesFenced();  // A thaw will follow.
     if (is_idle) continue;
     RequestOwnMode();
     if (IsForced()) {

@@ -14,7 +14,7 @@ namespace godwit::handover {
 
 // Carries out planned moves, so that a drain, a stop or the move of a public address costs no
 // session. Runs on the record loop.
-class HandoverService final : public addresses::Clients, public sessions::Locator {
+class HandoverService final : public addresses::Clients, public sessions::RedirectResolver {
  public:
   struct Dependencies {
     Environment environment;
@@ -46,10 +46,10 @@ class HandoverService final : public addresses::Clients, public sessions::Locato
   void PrepareToStop(Callback completion);
 
   bool IsPinned(const std::string& address) const override;
-  bool VacateAddress(const std::string& address) override;
+  bool DrainAddress(const std::string& address) override;
 
   NodeId GetHomeNode(std::string_view server_address) const override;
-  std::optional<NodeId> FindSubstitute(std::string_view server_address) const override;
+  std::optional<NodeId> FindRedirectTarget(std::string_view server_address) const override;
   std::optional<NodeId> FindMovedSession(sessions::SessionId id) const override;
   std::string GetClientAddress(NodeId node) const override;
 

@@ -97,7 +97,7 @@ Task<> Source::WaitForDecisions() {
     const bool has_timed_out = context_.scheduler.GetTime() >= deadline;
     for (const NodeId destination : ListDestinations()) {
       if (transfers_.at(destination).state == State::kCommitted) continue;
-      if (has_timed_out || !context_.view.IsSettled()) AbortTransfer(destination);
+      if (has_timed_out || !context_.view.AreEvictedNodesFenced()) AbortTransfer(destination);
     }
   }
 }

@@ -29,7 +29,7 @@ void LockTable::ImportContents(const TableContents& contents) {
   for (const RangeEntry& range : contents.ranges) GetRanges().Restore(range);
   for (const RangeRequest& waiter : contents.waiters) {
     const RangeOutcome outcome = GetRanges().Acquire(waiter);
-    GODWIT_CHECK(outcome == RangeOutcome::kWaiting, "imported waiter id={} has no obstacle",
+    GODWIT_CHECK(outcome == RangeOutcome::kWaiting, "imported waiter id={} has no wait reason",
                  waiter.id);
   }
 }

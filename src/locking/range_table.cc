@@ -47,7 +47,7 @@ RangeOutcome RangeTable::Acquire(RangeRequest request) {
 void RangeTable::Release(const RangeEntry& entry, std::vector<Resolution>& resolutions) {
   if (!granted_.Erase(entry)) {
     Cancel(entry.id, resolutions);
-  } else if (MayBeObstacle(entry.id)) {
+  } else if (MayBlockWaiter(entry.id)) {
     ResolveWaiters(resolutions);
   }
 }
@@ -56,14 +56,14 @@ bool RangeTable::Cancel(EntryId id, std::vector<Resolution>& resolutions) {
   const auto waiter = FindWaiter(id);
   if (waiter == waiters_.end()) return false;
   RemoveWaiter(waiter);
-  if (MayBeObstacle(id)) ResolveWaiters(resolutions);
+  if (MayBlockWaiter(id)) ResolveWaiters(resolutions);
   return true;
 }
 
 void RangeTable::Expire(EntryId id, std::vector<Resolution>& resolutions) {
   const auto waiter = FindWaiter(id);
   if (waiter == waiters_.end()) return;
-  if (!MayBeObstacle(id)) {
+  if (!MayBlockWaiter(id)) {
     resolutions.push_back({.id = id, .blocker = FindConflictingLock(waiter->request)});
     RemoveWaiter(waiter);
     return;
@@ -121,32 +121,32 @@ RangeTable::Queue::iterator RangeTable::RemoveWaiter(Queue::iterator waiter) {
 RangeOutcome RangeTable::TryGrant(Waiter& waiter, Queue::const_iterator position) {
   const RangeRequest& request = waiter.request;
   EntryId blocker{};
-  std::tie(waiter.obstacle, blocker) = FindObstacle(request, position);
-  if (waiter.obstacle == Obstacle::kBlocked && !request.is_blocking) return RangeOutcome::kRefused;
-  if (waiter.obstacle == Obstacle::kBlocked) blockers_.insert(blocker);
-  has_delayed_waiter_ |= waiter.obstacle == Obstacle::kDelayed;
-  if (waiter.obstacle != Obstacle::kNone) return RangeOutcome::kWaiting;
+  std::tie(waiter.reason, blocker) = FindWaitReason(request, position);
+  if (waiter.reason == WaitReason::kBlocked && !request.is_blocking) return RangeOutcome::kRefused;
+  if (waiter.reason == WaitReason::kBlocked) blockers_.insert(blocker);
+  has_delayed_waiter_ |= waiter.reason == WaitReason::kDelayed;
+  if (waiter.reason != WaitReason::kNone) return RangeOutcome::kWaiting;
   for (std::size_t index = 0; index < request.locks.size(); ++index) {
     granted_.Insert(request.GetEntry(index));
   }
   return RangeOutcome::kGranted;
 }
 
-std::pair<RangeTable::Obstacle, EntryId> RangeTable::FindObstacle(
+std::pair<RangeTable::WaitReason, EntryId> RangeTable::FindWaitReason(
     const RangeRequest& request, Queue::const_iterator position) const {
-  if (const auto lock = FindConflictingLock(request)) return {Obstacle::kBlocked, *lock};
+  if (const auto lock = FindConflictingLock(request)) return {WaitReason::kBlocked, *lock};
   bool is_delayed = std::ranges::any_of(request.locks, [&](RangeLock lock) {
     return granted_.HasReservationConflict(request.owner, lock);
   });
   for (auto earlier = waiters_.begin(); earlier != position; ++earlier) {
     if (!HasConflict(request, earlier->request)) continue;
     if (request.IsReservation() || !earlier->request.is_blocking) {
-      is_delayed |= earlier->obstacle == Obstacle::kDelayed;
+      is_delayed |= earlier->reason == WaitReason::kDelayed;
     } else if (!HasLockConflict(earlier->request, request.owner)) {
-      return {Obstacle::kBlocked, earlier->request.id};
+      return {WaitReason::kBlocked, earlier->request.id};
     }
   }
-  return {is_delayed ? Obstacle::kDelayed : Obstacle::kNone, {}};
+  return {is_delayed ? WaitReason::kDelayed : WaitReason::kNone, {}};
 }
 
 bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const {
@@ -157,7 +157,7 @@ bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<Entr
 
 std::vector<EntryId> RangeTable::FindSuccessors(const RangeEntry& held) const {
   std::vector<EntryId> ids;
-  for (const auto& [request, obstacle] : waiters_) {
+  for (const auto& [request, reason] : waiters_) {
     const bool is_same_lock = request.locks.size() == 1 && request.locks.front() == held.lock;
     if (!is_same_lock || !IsWaitingFor(request, held) || ids.size() == kMaxSuccessorCount) break;
     ids.push_back(request.id);
@@ -165,14 +165,14 @@ std::vector<EntryId> RangeTable::FindSuccessors(const RangeEntry& held) const {
   return ids;
 }
 
-// One pass suffices, because a grant never changes the obstacle of an earlier waiter.
+// One pass suffices, because a grant never changes the wait reason of an earlier waiter.
 void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
   std::optional<RangeEntry> last_grant;  // In a long queue it usually blocks all later waiters.
   blockers_.clear();
   has_delayed_waiter_ = false;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     if (last_grant && IsWaitingFor(waiter->request, *last_grant)) {
-      waiter++->obstacle = Obstacle::kBlocked;
+      waiter++->reason = WaitReason::kBlocked;
       continue;
     }
     const RangeOutcome outcome = TryGrant(*waiter, waiter);

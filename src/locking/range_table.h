@@ -82,23 +82,23 @@ class RangeTable {
   std::vector<RangeRequest> GetWaiters() const;
 
  private:
-  enum class Obstacle : std::uint8_t { kNone, kDelayed, kBlocked };
+  enum class WaitReason : std::uint8_t { kNone, kDelayed, kBlocked };
 
   struct Waiter {
     RangeRequest request;
-    Obstacle obstacle = Obstacle::kNone;
+    WaitReason reason = WaitReason::kNone;
   };
   using Queue = std::list<Waiter>;
 
   Queue::iterator FindWaiter(EntryId id);
   Queue::iterator RemoveWaiter(Queue::iterator waiter);  // Returns the next one.
   // Returns false if every other waiter would still be blocked without the range or waiter `id`.
-  bool MayBeObstacle(EntryId id) const { return has_delayed_waiter_ || blockers_.contains(id); }
+  bool MayBlockWaiter(EntryId id) const { return has_delayed_waiter_ || blockers_.contains(id); }
   // Grants the request if it can, given the waiters before `position`.
   RangeOutcome TryGrant(Waiter& waiter, Queue::const_iterator position);
   // Also returns the lock or waiter that blocks the request.
-  std::pair<Obstacle, EntryId> FindObstacle(const RangeRequest& request,
-                                            Queue::const_iterator position) const;
+  std::pair<WaitReason, EntryId> FindWaitReason(const RangeRequest& request,
+                                                Queue::const_iterator position) const;
   bool HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const;
   std::vector<EntryId> FindSuccessors(const RangeEntry& held) const;
   void ResolveWaiters(std::vector<Resolution>& resolutions);

@@ -10,7 +10,7 @@ godwit_add_library(membership
     fencer.cc
     incarnation_file.cc
     joiner.cc
-    lease_keeper.cc
+    lease_renewer.cc
     membership.cc
     record_loop_monitor.cc
     status_report.cc

@@ -7,7 +7,7 @@
 namespace godwit::membership {
 namespace {
 
-constexpr Duration kApplicantTimeout = 1s;
+constexpr Duration kPendingJoinTimeout = 1s;
 
 // Unless all nodes are present, a group is admitted when it stops growing, or after the maximum.
 constexpr Duration kGroupIdleDelay = 150ms;
@@ -35,10 +35,10 @@ void Admission::HandleView(const cluster_log::View& previous_view) {
     if (!view.HasMember(member)) RecordRemoval(member.id);
   }
   for (const Member member : view.members) {
-    if (!previous_view.HasMember(member)) RemoveApplicant(member.id);
+    if (!previous_view.HasMember(member)) RemovePendingJoin(member.id);
   }
   // Readiness refers to the members of one view.
-  for (auto& [id, applicant] : applicants_) applicant.ready_time.reset();
+  for (auto& [id, join] : pending_joins_) join.ready_time.reset();
 }
 
 void Admission::HandleRecoveryCompletion() {
@@ -49,45 +49,45 @@ void Admission::HandleRecoveryCompletion() {
 }
 
 void Admission::HandleTick() {
-  const Time oldest_time = context_.GetTime() - kApplicantTimeout;
-  for (auto next = applicants_.begin(); next != applicants_.end();) {
-    const auto& [id, applicant] = *next++;
-    if (applicant.request_time < oldest_time) RemoveApplicant(id);
+  const Time oldest_time = context_.GetTime() - kPendingJoinTimeout;
+  for (auto next = pending_joins_.begin(); next != pending_joins_.end();) {
+    const auto& [id, join] = *next++;
+    if (join.request_time < oldest_time) RemovePendingJoin(id);
   }
 }
 
 void Admission::HandleRequest(Member sender, const proto::MembershipMessage& message) {
   if (context_.GetView().HasMember(sender)) return;
-  if (applicants_[sender.id].incarnation != sender.incarnation) RemoveApplicant(sender.id);
-  Applicant& applicant = applicants_[sender.id];
-  applicant.incarnation = sender.incarnation;
-  applicant.process_id = message.process_id();
-  applicant.request_time = context_.GetTime();
+  if (pending_joins_[sender.id].incarnation != sender.incarnation) RemovePendingJoin(sender.id);
+  PendingJoin& join = pending_joins_[sender.id];
+  join.incarnation = sender.incarnation;
+  join.process_id = message.process_id();
+  join.request_time = context_.GetTime();
 
   const proto::JoinRequest& request = message.join_request();
   if (!request.is_ready() || Generation{message.generation()} != context_.GetView().generation) {
-    applicant.ready_time.reset();
-  } else if (!applicant.ready_time) {
-    applicant.ready_time = applicant.request_time;
+    join.ready_time.reset();
+  } else if (!join.ready_time) {
+    join.ready_time = join.request_time;
   }
 
   if (Incarnation{request.challenger_incarnation()} != context_.self.incarnation) return;
-  if (applicant.challenge_state == ChallengeState::kWritten) {
+  if (join.challenge_state == ChallengeState::kWritten) {
     SendChallenge(sender);
-  } else if (applicant.challenge_state == ChallengeState::kNone) {
-    applicant.challenge_state = ChallengeState::kWriting;
+  } else if (join.challenge_state == ChallengeState::kNone) {
+    join.challenge_state = ChallengeState::kWriting;
     tasks_.Spawn(WriteChallenge(sender));
   }
 }
 
-void Admission::RemoveApplicant(NodeId id) {
-  const auto entry = applicants_.extract(id);
+void Admission::RemovePendingJoin(NodeId id) {
+  const auto entry = pending_joins_.extract(id);
   if (entry && entry.mapped().challenge_file) context_.CloseFile(*entry.mapped().challenge_file);
 }
 
 std::optional<std::uint32_t> Admission::FindProcessId(NodeId id) const {
-  const auto entry = applicants_.find(id);
-  if (entry == applicants_.end()) return std::nullopt;
+  const auto entry = pending_joins_.find(id);
+  if (entry == pending_joins_.end()) return std::nullopt;
   return entry->second.process_id;
 }
 
@@ -97,13 +97,13 @@ std::vector<Member> Admission::SelectJoiners() const {
   std::vector<Member> joiners;
   Time first_ready_time = Time::max();
   Time last_ready_time = Time::min();
-  for (const auto& [id, applicant] : applicants_) {
-    if (!applicant.ready_time || std::ranges::count(members, id, &Member::id) > 0) continue;
+  for (const auto& [id, join] : pending_joins_) {
+    if (!join.ready_time || std::ranges::count(members, id, &Member::id) > 0) continue;
     if (context_.GetView().IsExcluded(id)) continue;
     if (backoffs_.contains(id) && now < backoffs_.at(id).end_time) continue;
-    joiners.push_back({id, applicant.incarnation});
-    first_ready_time = std::min(first_ready_time, *applicant.ready_time);
-    last_ready_time = std::max(last_ready_time, *applicant.ready_time);
+    joiners.push_back({id, join.incarnation});
+    first_ready_time = std::min(first_ready_time, *join.ready_time);
+    last_ready_time = std::max(last_ready_time, *join.ready_time);
   }
   const bool is_due = members.size() + joiners.size() >= context_.options.node_ids.size() ||
                       last_ready_time <= now - kGroupIdleDelay ||
@@ -116,8 +116,8 @@ Task<> Admission::WriteChallenge(Member joiner) {
   const auto file = co_await context_.RunIncarnationJob([&](const Directory& directory) {
     return WriteCoherenceChallenge(directory, joiner, context_.self);
   });
-  const auto entry = applicants_.find(joiner.id);
-  if (entry == applicants_.end() || entry->second.incarnation != joiner.incarnation ||
+  const auto entry = pending_joins_.find(joiner.id);
+  if (entry == pending_joins_.end() || entry->second.incarnation != joiner.incarnation ||
       entry->second.challenge_state != ChallengeState::kWriting) {
     if (file && *file) context_.CloseFile(**file);
   } else if (file) {

@@ -9,8 +9,8 @@
 
 namespace godwit::membership {
 
-// A member's side of admission. Every member tracks the applicants; the master challenges them and
-// admits them in groups, since each view costs a recovery.
+// A member's side of admission. Every member tracks the pending joins; the master challenges them
+// and admits them in groups, since each view costs a recovery.
 class Admission {
  public:
   explicit Admission(const Context& context) : context_(context) {}
@@ -19,18 +19,18 @@ class Admission {
   void HandleRecoveryCompletion();
   void HandleTick();
   void HandleRequest(Member sender, const proto::MembershipMessage& message);
-  void RemoveApplicant(NodeId id);
+  void RemovePendingJoin(NodeId id);
 
-  // Returns nullopt unless `id` is an applicant.
+  // Returns nullopt unless `id` has a pending join.
   std::optional<std::uint32_t> FindProcessId(NodeId id) const;
 
-  // Returns the applicants to admit now.
+  // Returns the pending joins to admit now.
   std::vector<Member> SelectJoiners() const;
 
  private:
   enum class ChallengeState : std::uint8_t { kNone, kWriting, kWritten };
 
-  struct Applicant {
+  struct PendingJoin {
     Incarnation incarnation{};
     std::uint32_t process_id = 0;
     Time request_time;
@@ -49,7 +49,7 @@ class Admission {
   void RecordRemoval(NodeId id);
 
   const Context& context_;
-  std::map<NodeId, Applicant> applicants_;
+  std::map<NodeId, PendingJoin> pending_joins_;
   std::map<NodeId, Backoff> backoffs_;
   std::optional<Time> failover_start_time_;  // The latest view of a recovery that removes a member.
   Time admission_time_ = Time::min();

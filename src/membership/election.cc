@@ -74,7 +74,7 @@ std::optional<View> Election::PlanSuccessor() {
   if (!evicted_ids->empty()) return BuildView(*evicted_ids, {});
   if (!context_.IsMaster()) return std::nullopt;
 
-  if (!context_.GetView().IsSettled()) {
+  if (!context_.GetView().AreEvictedNodesFenced()) {
     View view = BuildView({}, {});
     if (view.evicted == context_.GetView().evicted) return std::nullopt;
     return view;

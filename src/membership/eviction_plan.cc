@@ -53,8 +53,8 @@ NodeSet FindCandidates(const std::vector<MemberHealth>& members) {
 
 // The greedy approximation of a maximum independent set. It is exact when the failed links isolate
 // single nodes or separate groups. Ties favor the master, then low IDs.
-NodeSet ChooseSide(const FailedLinks& links, NodeSet candidates, NodeId master,
-                   std::optional<NodeId> first) {
+NodeSet SelectConnectedSubset(const FailedLinks& links, NodeSet candidates, NodeId master,
+                              std::optional<NodeId> first) {
   NodeSet side;
   while (candidates.any()) {
     std::optional<std::tuple<bool, std::size_t, bool, NodeId>> best;
@@ -95,7 +95,7 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   const FailedLinks silent_links = CollectLinks(members, &MemberHealth::silent_ids);
   const FailedLinks suspected_links = CollectLinks(members, &MemberHealth::suspected_ids);
   const NodeSet candidates = FindCandidates(members);
-  const NodeSet side = ChooseSide(silent_links, candidates, master, self);
+  const NodeSet side = SelectConnectedSubset(silent_links, candidates, master, self);
 
   EvictionPlan plan;
   for (const MemberHealth& member : members) {
@@ -104,7 +104,7 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
     }
   }
   if (self != master && !std::ranges::binary_search(plan.evicted_ids, master)) return {};
-  const NodeSet best_side = ChooseSide(silent_links, candidates, master, std::nullopt);
+  const NodeSet best_side = SelectConnectedSubset(silent_links, candidates, master, std::nullopt);
   plan.delay =
       best_side.test(ToInteger(self)) ? ComputeDelay(members, side, self, master) : kExcludedDelay;
   return plan;

@@ -41,7 +41,7 @@ Duration FailureDetector::GetSilence(const Peer& peer) const {
   return context_.running_clock.GetElapsed() - peer.heard_at;
 }
 
-bool FailureDetector::HearsMajority() const {
+bool FailureDetector::HasMajorityHeartbeats() const {
   const std::size_t member_count = context_.GetView().members.size();
   return 2 * (member_count - GetOwnHealth().silent_ids.size()) > member_count;
 }

@@ -30,7 +30,7 @@ class FailureDetector {
 
   const std::map<Member, Peer>& GetPeers() const { return peers_; }
   Duration GetSilence(const Peer& peer) const;
-  bool HearsMajority() const;
+  bool HasMajorityHeartbeats() const;
   bool IsAnyPeerOverloaded() const;
 
   // Returns this node's own report of whom it does not hear.

@@ -34,11 +34,11 @@ Membership::Membership(Environment environment, Options options, Storage& storag
       fencer_(context_, monitor_),
       admission_(context_),
       joiner_(context_, detector_, [this](const std::string& reason) { RefuseToServe(reason); }),
-      lease_keeper_(
+      lease_renewer_(
           context_, detector_, [this](ClusterState state) { HandleState(std::move(state)); },
           [this](Time expiry) { HandleLease(expiry); }),
       election_(context_, detector_, monitor_, fencer_, admission_,
-                [this] { lease_keeper_.RequestRenewal(); }),
+                [this] { lease_renewer_.RequestRenewal(); }),
       tick_timer_(environment.scheduler) {
   transport.SetReceiver(
       [this](Member sender, std::string_view payload) { HandleMessage(sender, payload); });
@@ -53,7 +53,7 @@ void Membership::AddNode(NodeId id) {
 
 void Membership::HandleConnectionLoss(NodeId peer) {
   monitor_.ExpectDeath(peer);
-  admission_.RemoveApplicant(peer);
+  admission_.RemovePendingJoin(peer);
 }
 
 void Membership::HandleRecoveryCompletion(Generation generation) {
@@ -130,7 +130,7 @@ Task<> Membership::RegisterAndJoin() {
   registration_ = std::move(*registration);
   HandleState(std::move(state));
   monitor_.Start(*registration_);
-  lease_keeper_.Start();
+  lease_renewer_.Start();
   HandleTick();
 }
 
@@ -159,10 +159,10 @@ void Membership::HandleTick() {
   }
   if (context_.IsMember()) {
     if (context_.GetTime() >= next_heartbeat_time_) BroadcastHeartbeat();
-    lease_keeper_.PostponeKillTimer();
+    lease_renewer_.PostponeKillTimer();
     fencer_.HandleTick();
   } else {
-    lease_keeper_.ArmJoinerKillTimer();
+    lease_renewer_.ArmJoinerKillTimer();
     joiner_.RequestAdmission(is_ready_to_join_);
   }
   election_.ProposeIfDue();
@@ -214,7 +214,8 @@ void Membership::AnnounceView(const ClusterState& previous_state) {
   // Each member must read a planned view, so that no session moves to one that has lost the
   // storage.
   const View& previous_view = previous_state.view;
-  if (previous_view.IsSettled() && previous_view.members == context_.GetView().members) return;
+  if (previous_view.AreEvictedNodesFenced() && previous_view.members == context_.GetView().members)
+    return;
   proto::MembershipMessage message;
   message.mutable_view_announcement()->set_entry(cluster_log::EncodeState(
       {previous_state.index, previous_state.view.generation}, context_.state));
@@ -252,7 +253,7 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
   }
   if (message.has_view_announcement()) HandleViewAnnouncement(message);
   if (Generation{message.generation()} > context_.GetView().generation) {
-    lease_keeper_.RequestRenewal();
+    lease_renewer_.RequestRenewal();
   }
   switch (message.content_case()) {
     case proto::MembershipMessage::kHeartbeat:

@@ -18,7 +18,7 @@
 #include "membership/fencer.h"
 #include "membership/host.h"
 #include "membership/joiner.h"
-#include "membership/lease_keeper.h"
+#include "membership/lease_renewer.h"
 #include "membership/options.h"
 #include "membership/record_loop_monitor.h"
 
@@ -110,7 +110,7 @@ class Membership {
   Fencer fencer_;
   Admission admission_;
   Joiner joiner_;
-  LeaseKeeper lease_keeper_;
+  LeaseRenewer lease_renewer_;
   Election election_;
 
   std::optional<Registration> registration_;  // Until it is set, messages are dropped.

@@ -50,7 +50,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                 {.generate_random_bytes = std::bind_front(
                      &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
                  .is_frozen = [this] { return records_.IsFrozen(); },
-                 .locator = &handover_}),
+                 .redirect_resolver = &handover_}),
       inspector_(
           {environment_, record_loop.storage, records_, recovery_, addresses_, identities_, files_,
            sessions_},

@@ -7,8 +7,8 @@
 #include "files/file_service.h"
 #include "handover/handover_service.h"
 #include "inspection/inspector.h"
-#include "membership/lease.h"
 #include "membership/membership.h"
+#include "membership/node_lease.h"
 #include "node/access_control.h"
 #include "node/peer_dispatcher.h"
 #include "records/record_manager.h"
@@ -107,7 +107,7 @@ class Node {
   std::function<void()> handle_recovery_;
   Generation thawed_generation_{};
   membership::Membership membership_;
-  membership::Lease lease_;
+  membership::NodeLease lease_;
   PeerDispatcher dispatcher_;
   records::RecordManager records_;
   recovery::Recovery recovery_;

@@ -8,7 +8,7 @@
 #include "effects/storage.h"
 #include "effects/transport.h"
 #include "godwit/proto/persistent.pb.h"
-#include "membership/lease.h"
+#include "membership/node_lease.h"
 #include "persistent/options.h"
 #include "persistent/replica.h"
 
@@ -22,7 +22,7 @@ inline constexpr Duration kLogRetryInterval = 200ms;
 struct Dependencies {
   Environment environment;
   Storage& storage;
-  membership::Lease& lease;
+  membership::NodeLease& lease;
   Replica& replica;
   std::string cluster_directory;
   PeerSender<Message> send;

@@ -68,8 +68,9 @@ void Coordinator::HandleView() {
 
 void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
   // An evicted node can serve reads until it is declared dead, and it gets no prepare.
-  GODWIT_CHECK(context_.view.IsSettled(), "node {} submitted in the unsettled generation {}",
-               origin, context_.view.generation);
+  GODWIT_CHECK(context_.view.AreEvictedNodesFenced(),
+               "node {} submitted in the unsettled generation {}", origin,
+               context_.view.generation);
   for (const Transaction& transaction : submit.transactions()) {
     queue_.push_back({origin, transaction});
   }

@@ -1,36 +1,64 @@
 # What a client needs as well.
 godwit_add_library(network
-  SOURCES certificates.cc connection.cc endpoint.cc event_loop.cc fork_join_pool.cc listener.cc
-          openssl_aead.cc random.cc socket.cc tls_cipher.cc tls_context.cc tls_record_layer.cc
-          tls_session.cc vectorized_aead.cc
+  SOURCES
+    network/connection.cc
+    network/endpoint.cc
+    network/listener.cc
+    network/socket.cc
+    runtime/event_loop.cc
+    runtime/fork_join_pool.cc
+    tls/certificates.cc
+    tls/openssl_aead.cc
+    tls/random.cc
+    tls/tls_cipher.cc
+    tls/tls_context.cc
+    tls/tls_record_layer.cc
+    tls/tls_session.cc
+    tls/vectorized_aead.cc
   DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   target_link_libraries(godwit_network PRIVATE IPSec_MB)
 endif()
 
 # A program that depends on it gets its operator new and operator delete.
-godwit_add_library(allocation_cache SOURCES allocation_cache.cc DEPENDS godwit::base)
+godwit_add_library(allocation_cache SOURCES runtime/allocation_cache.cc DEPENDS godwit::base)
 
 # A program that depends on it gets its malloc and free.
-godwit_add_library(control_heap SOURCES control_heap.cc DEPENDS godwit::base Boost::headers)
+godwit_add_library(control_heap SOURCES runtime/control_heap.cc DEPENDS godwit::base Boost::headers)
 
-godwit_add_library(settings SOURCES setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)
+godwit_add_library(settings SOURCES host/setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)
 
 godwit_add_library(platform
-  SOURCES async_log.cc call_limiter.cc child_process.cc inline_storage.cc isolated_thread.cc
-          kill_timer.cc lease_guard.cc limited_file_system.cc linux_file_system.cc linux_host.cc
-          peer_mesh.cc tcp_datagram_transport.cc tcp_reliable_transport.cc thread_activity.cc
-          thread_credentials.cc thread_pool_storage.cc
+  SOURCES
+    host/child_process.cc
+    host/kill_timer.cc
+    host/linux_host.cc
+    host/thread_activity.cc
+    network/peer_mesh.cc
+    network/tcp_datagram_transport.cc
+    network/tcp_reliable_transport.cc
+    runtime/async_log.cc
+    runtime/isolated_thread.cc
+    storage/call_limiter.cc
+    storage/inline_storage.cc
+    storage/lease_guard.cc
+    storage/limited_file_system.cc
+    storage/linux_file_system.cc
+    storage/thread_credentials.cc
+    storage/thread_pool_storage.cc
   DEPENDS godwit::membership godwit::network godwit::transport_proto Boost::json)
 
 godwit_add_library(public_addresses
-  SOURCES address_announcement.cc network_interface.cc public_addresses.cc
+  SOURCES
+    network/address_announcement.cc
+    network/network_interface.cc
+    network/public_addresses.cc
   DEPENDS godwit::addresses godwit::network PkgConfig::mnl)
 
 godwit_add_library(sqlite_replica
-  SOURCES sqlite_replica.cc
+  SOURCES storage/sqlite_replica.cc
   DEPENDS godwit::persistent SQLite::SQLite3)
 
 godwit_add_library(openssl_cryptography
-  SOURCES openssl_cryptography.cc
+  SOURCES tls/openssl_cryptography.cc
   DEPENDS godwit::network)

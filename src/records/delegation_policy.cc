@@ -44,7 +44,8 @@ DelegationPolicy::Scopes DelegationPolicy::SelectScopes(const RecordKey& key, Re
   if (!operation.has_release()) return {};
   const locking::RangeLock lock = Decode(operation.release()).lock;
   if (IsReservation(lock.mode)) return {MakeIoScope(lock.range.offset, lock.mode)};
-  if (lock.range.length > 0 && CountRelease(key, lock, requester) >= options_.lock_streak_length) {
+  if (lock.range.length > 0 &&
+      CountRelease(key, lock, requester) >= options_.min_consecutive_release_count) {
     return {lock};
   }
   return {};
@@ -55,13 +56,13 @@ std::uint32_t DelegationPolicy::CountRelease(const RecordKey& key, locking::Rang
   std::size_t hash = hash_value(key);
   boost::hash_combine(hash, lock.range.offset);
   boost::hash_combine(hash, lock.range.length);
-  // Several nodes can hold delegations for one shared lock, so each has its own streak.
+  // Several nodes can hold delegations for one shared lock, so each has its own count.
   if (lock.mode == RangeMode::kShared) boost::hash_combine(hash, node);
 
-  if (streaks_.size() > options_.lock_streak_capacity) streaks_.clear();
-  LockStreak& streak = streaks_[hash];
-  if (streak.node != node) streak = {node};
-  return ++streak.count;
+  if (release_counts_.size() > options_.release_count_capacity) release_counts_.clear();
+  ConsecutiveReleaseCount& releases = release_counts_[hash];
+  if (releases.node != node) releases = {node};
+  return ++releases.count;
 }
 
 }  // namespace godwit::records

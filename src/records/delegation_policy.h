@@ -26,7 +26,7 @@ class DelegationPolicy {
   void CountRecall(RecordUsage& usage) const { usage.delegation_credit -= options_.recall_penalty; }
 
  private:
-  struct LockStreak {
+  struct ConsecutiveReleaseCount {
     NodeId node{};
     std::uint32_t count = 0;
   };
@@ -35,7 +35,8 @@ class DelegationPolicy {
   std::uint32_t CountRelease(const RecordKey& key, locking::RangeLock lock, NodeId node);
 
   Options options_;
-  boost::unordered_flat_map<std::size_t, LockStreak> streaks_;  // By the hash of the key and lock.
+  boost::unordered_flat_map<std::size_t, ConsecutiveReleaseCount>
+      release_counts_;  // By the hash of the key and lock.
 };
 
 }  // namespace godwit::records

@@ -33,8 +33,8 @@ struct Options {
   std::int32_t delegation_threshold = 8;
   std::int32_t recall_penalty = 64;
   // A lock is delegated to a node that has released it this many times in a row.
-  std::uint32_t lock_streak_length = 3;
-  std::size_t lock_streak_capacity = 8192;
+  std::uint32_t min_consecutive_release_count = 3;
+  std::size_t release_count_capacity = 8192;
   // A node returns a delegation that it has not used for one to two times this long.
   Duration delegation_idle_time = 5s;
   // Recently used records that a data master keeps even if empty, so that a reopen is local.

@@ -52,7 +52,7 @@ Recovery::Recovery(Environment environment, records::RecordManager& records,
 Recovery::~Recovery() = default;
 
 void Recovery::HandleView(const cluster_log::View& view) {
-  if (!view.IsSettled() || !view.HasMember(environment_.self)) {
+  if (!view.AreEvictedNodesFenced() || !view.HasMember(environment_.self)) {
     // An attempt that waits for an evicted node is stalled through no fault of the members.
     progress_timer_.Cancel();
     return;

@@ -31,7 +31,7 @@ struct Limits {
   std::size_t max_transfer_bytes = std::size_t{240} << 20;
   Duration resume_timeout = 10s;
   // After a planned move. It equals the time in which TCP keepalive detects a vanished client.
-  Duration follow_timeout = 60s;
+  Duration migration_resume_timeout = 60s;
 };
 
 }  // namespace godwit::sessions

@@ -17,7 +17,7 @@
 #include "effects/operation_tracker.h"
 #include "effects/wait_queue.h"
 #include "files/file_service.h"
-#include "membership/lease.h"
+#include "membership/node_lease.h"
 #include "sessions/access_policy.h"
 #include "sessions/attachment.h"
 #include "sessions/limits.h"
@@ -37,7 +37,7 @@ enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
 // What the sessions of one node share.
 struct Context {
   Environment environment;
-  membership::Lease& lease;
+  membership::NodeLease& lease;
   files::FileService& files;
   AccessPolicy& policy;
   Limits limits;

@@ -28,12 +28,12 @@ Task<Result<User>> SessionManager::Authenticate(std::string name, std::string pa
 }
 
 Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment) {
-  const Locator& locator = *dependencies_.locator;
-  if (!IsServing() || locator.FindSubstitute(attachment.server_address)) {
+  const RedirectResolver& redirect_resolver = *dependencies_.redirect_resolver;
+  if (!IsServing() || redirect_resolver.FindRedirectTarget(attachment.server_address)) {
     return Fail(Status::kRetry);
   }
   SessionPointer session = AddSession(GenerateSessionId(), std::move(user));
-  session->home_node_ = locator.GetHomeNode(attachment.server_address);
+  session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
   session->attachment_ = std::move(attachment);
   context_.environment.counters.Increment("sessions.started");
   return session;
@@ -61,7 +61,7 @@ Task<Result<SessionPointer>> SessionManager::FindResumableSession(
   if (!session) {
     const Member self = context_.environment.self;
     const Member host{static_cast<NodeId>(token.node_id()), Incarnation{token.incarnation()}};
-    const std::optional<NodeId> new_host = dependencies_.locator->FindMovedSession(id);
+    const std::optional<NodeId> new_host = dependencies_.redirect_resolver->FindMovedSession(id);
     const bool may_exist = new_host
                                ? new_host != self.id
                                : host != self && MayBeAlive(host, Generation{token.generation()});
@@ -100,15 +100,17 @@ Task<SessionPointer> SessionManager::FindSettledSession(SessionId id) {
 }
 
 std::string SessionManager::GetRedirectForSetup(std::string_view server_address) const {
-  const std::optional<NodeId> node = dependencies_.locator->FindSubstitute(server_address);
-  return node ? dependencies_.locator->GetClientAddress(*node) : "";
+  const std::optional<NodeId> node =
+      dependencies_.redirect_resolver->FindRedirectTarget(server_address);
+  return node ? dependencies_.redirect_resolver->GetClientAddress(*node) : "";
 }
 
 std::string SessionManager::GetRedirectForResume(const std::string& resume_token) const {
   proto::ResumeToken token;
   token.ParseFromString(resume_token);
-  const auto node = dependencies_.locator->FindMovedSession(SessionId{token.session_id()});
-  return node ? dependencies_.locator->GetClientAddress(*node) : "";
+  const auto node =
+      dependencies_.redirect_resolver->FindMovedSession(SessionId{token.session_id()});
+  return node ? dependencies_.redirect_resolver->GetClientAddress(*node) : "";
 }
 
 void SessionManager::AttachSession(Session& session, Attachment attachment) {
@@ -136,7 +138,7 @@ void SessionManager::SetQuiesced(Session& session, bool is_quiesced) {
 }
 
 Duration SessionManager::GetResumeTimeoutAfterMove(const Session& session) const {
-  return session.attachment_.link != nullptr ? context_.limits.follow_timeout
+  return session.attachment_.link != nullptr ? context_.limits.migration_resume_timeout
                                              : session.remaining_timeout_;
 }
 

@@ -9,7 +9,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster_log/view.h"
-#include "sessions/locator.h"
+#include "sessions/redirect_resolver.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -20,7 +20,8 @@ class SessionManager {
   struct Dependencies {
     Function<std::string(std::size_t size)> generate_random_bytes;  // Unpredictable in a daemon.
     Function<bool()> is_frozen;                                     // True during a recovery.
-    const Locator* locator = nullptr;  // Required; it may still be under construction.
+    const RedirectResolver* redirect_resolver =
+        nullptr;  // Required; it may still be under construction.
   };
 
   SessionManager(const Context& context, Dependencies dependencies);

@@ -8,7 +8,7 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
-#include "platform/connection.h"
+#include "platform/network/connection.h"
 
 namespace godwit::platform {
 namespace {

@@ -4,7 +4,7 @@
 #include "apps/godwit/admin_requests.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/local_file.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::cli {
 namespace {

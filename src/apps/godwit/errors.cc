@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "platform/system_error.h"
+#include "platform/runtime/system_error.h"
 
 namespace godwit::cli {
 namespace {

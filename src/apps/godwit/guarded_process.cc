@@ -5,7 +5,7 @@
 #include <sys/wait.h>
 
 #include "apps/godwit/process.h"
-#include "platform/signals.h"
+#include "platform/runtime/signals.h"
 
 namespace godwit::cli {
 namespace {

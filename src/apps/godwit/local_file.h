@@ -7,7 +7,7 @@
 #include <sys/types.h>
 
 #include "apps/godwit/errors.h"
-#include "platform/unique_descriptor.h"
+#include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::cli {
 

@@ -1,5 +1,5 @@
 #include "apps/godwit/commands.h"
-#include "platform/allocator.h"
+#include "platform/runtime/allocator.h"
 
 namespace godwit::cli {
 namespace {

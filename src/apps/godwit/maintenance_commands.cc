@@ -5,7 +5,7 @@
 #include "apps/godwit/admin_requests.h"
 #include "apps/godwit/cluster_status.h"
 #include "apps/godwit/commands.h"
-#include "platform/clock.h"
+#include "platform/runtime/clock.h"
 
 namespace godwit::cli {
 namespace {

@@ -4,9 +4,9 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include "platform/child_process.h"
-#include "platform/signals.h"
-#include "platform/system_error.h"
+#include "platform/host/child_process.h"
+#include "platform/runtime/signals.h"
+#include "platform/runtime/system_error.h"
 
 namespace godwit::cli {
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "platform/clock.h"
+#include "platform/runtime/clock.h"
 
 namespace godwit::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "apps/godwit/local_file.h"
 #include "apps/godwit/progress_line.h"
 #include "apps/godwit/remote_path.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "apps/godwit/admin_requests.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
-#include "platform/first_line.h"
+#include "platform/host/first_line.h"
 
 namespace godwit::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/parse_integer.h"
-#include "platform/setting.h"
+#include "platform/host/setting.h"
 
 namespace godwit::daemon {
 namespace {

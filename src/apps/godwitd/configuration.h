@@ -9,11 +9,11 @@
 
 #include "frontend/smb/options.h"
 #include "node/node.h"
-#include "platform/core_count.h"
-#include "platform/endpoint.h"
-#include "platform/linux_host.h"
-#include "platform/network_interface.h"
-#include "platform/tls_context.h"
+#include "platform/host/linux_host.h"
+#include "platform/network/endpoint.h"
+#include "platform/network/network_interface.h"
+#include "platform/runtime/core_count.h"
+#include "platform/tls/tls_context.h"
 
 namespace godwit::daemon {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "apps/godwitd/configuration.h"
-#include "platform/child_process.h"
+#include "platform/host/child_process.h"
 
 namespace godwit::daemon {
 

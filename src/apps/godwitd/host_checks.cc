@@ -6,8 +6,8 @@
 #include <unistd.h>
 
 #include "inspection/report.h"
-#include "platform/certificates.h"
-#include "platform/system_error.h"
+#include "platform/runtime/system_error.h"
+#include "platform/tls/certificates.h"
 
 namespace godwit::daemon {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/function.h"
 #include "base/status.h"
-#include "platform/endpoint.h"
+#include "platform/network/endpoint.h"
 
 struct mg_context;
 

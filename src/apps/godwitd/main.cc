@@ -6,8 +6,8 @@
 
 #include "apps/godwitd/daemon.h"
 #include "cluster_log/cluster_log.h"
-#include "platform/linux_file_system.h"
-#include "platform/random.h"
+#include "platform/storage/linux_file_system.h"
+#include "platform/tls/random.h"
 
 namespace godwit::daemon {
 namespace {

@@ -3,7 +3,7 @@
 #include "apps/godwitd/hooks.h"
 #include "apps/godwitd/host_checks.h"
 #include "apps/godwitd/http_server.h"
-#include "platform/connection_registry.h"
+#include "platform/network/connection_registry.h"
 
 namespace godwit::daemon {
 

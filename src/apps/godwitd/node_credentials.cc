@@ -2,9 +2,9 @@
 
 #include <fstream>
 
-#include "platform/certificates.h"
-#include "platform/first_line.h"
-#include "platform/system_error.h"
+#include "platform/host/first_line.h"
+#include "platform/runtime/system_error.h"
+#include "platform/tls/certificates.h"
 
 namespace godwit::daemon {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "apps/godwitd/configuration.h"
-#include "platform/tls_context.h"
+#include "platform/tls/tls_context.h"
 
 namespace godwit::daemon {
 

@@ -10,8 +10,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "platform/allocator.h"
-#include "platform/signals.h"
+#include "platform/runtime/allocator.h"
+#include "platform/runtime/signals.h"
 
 namespace godwit::daemon {
 namespace {

@@ -9,7 +9,7 @@
 #include <absl/container/btree_set.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "platform/connection.h"
+#include "platform/network/connection.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::frontend::native {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "platform/admin_idempotency.h"
+#include "platform/network/admin_idempotency.h"
 
 namespace godwit::frontend::native {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "platform/connection_registry.h"
+#include "platform/network/connection_registry.h"
 
 namespace godwit::frontend::native {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "frontend/native/client_connection.h"
-#include "platform/listener.h"
+#include "platform/network/listener.h"
 
 namespace godwit::frontend::native {
 

@@ -1,7 +1,7 @@
 #include "frontend/smb/authenticator.h"
 
 #include "identity/constant_time.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::frontend::smb {
 

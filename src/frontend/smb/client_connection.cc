@@ -1,7 +1,7 @@
 #include "frontend/smb/client_connection.h"
 
 #include "frontend/smb/compound.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::frontend::smb {
 namespace {

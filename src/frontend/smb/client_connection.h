@@ -9,7 +9,7 @@
 
 #include "frontend/smb/credit_window.h"
 #include "frontend/smb/smb_session.h"
-#include "platform/connection.h"
+#include "platform/network/connection.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::frontend::smb {

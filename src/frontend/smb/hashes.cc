@@ -10,7 +10,7 @@
 #include <openssl/rc4.h>
 
 #include "base/check.h"
-#include "platform/openssl.h"
+#include "platform/tls/openssl.h"
 
 namespace godwit::frontend::smb {
 namespace {

@@ -9,8 +9,8 @@
 #include <openssl/evp.h>
 
 #include "frontend/smb/messages.h"
-#include "platform/aead.h"
-#include "platform/openssl.h"
+#include "platform/tls/aead.h"
+#include "platform/tls/openssl.h"
 
 namespace godwit::frontend::smb {
 

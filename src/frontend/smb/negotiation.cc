@@ -4,7 +4,7 @@
 #include "frontend/smb/hashes.h"
 #include "frontend/smb/spnego.h"
 #include "frontend/smb/status_codes.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::frontend::smb {
 namespace {

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "frontend/smb/client_connection.h"
-#include "platform/connection_registry.h"
-#include "platform/listener.h"
+#include "platform/network/connection_registry.h"
+#include "platform/network/listener.h"
 
 namespace godwit::frontend::smb {
 

@@ -4,7 +4,7 @@
 #include <openssl/objects.h>
 
 #include "base/ids.h"
-#include "platform/openssl.h"
+#include "platform/tls/openssl.h"
 
 namespace godwit::frontend::smb {
 namespace {

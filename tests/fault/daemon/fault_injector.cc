@@ -14,7 +14,7 @@
 
 #include "apps/godwitd/instrumentation.h"
 #include "base/check.h"
-#include "platform/unique_descriptor.h"
+#include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::fault {
 namespace {

@@ -7,7 +7,7 @@
 #include <sys/mman.h>
 
 #include "base/check.h"
-#include "platform/system_error.h"
+#include "platform/runtime/system_error.h"
 
 namespace godwit::fault {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "fault/history/operation.h"
-#include "platform/unique_descriptor.h"
+#include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::fault {
 

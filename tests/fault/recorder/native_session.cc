@@ -4,7 +4,7 @@
 
 #include "client/file.h"
 #include "fault/recorder/value_encoding.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::fault {
 namespace {

@@ -1,7 +1,7 @@
 // The steps of WorkloadClient that replace and delete files, and that force closes.
 
 #include "fault/recorder/workload.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::fault {
 namespace {

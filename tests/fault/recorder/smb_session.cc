@@ -4,7 +4,7 @@
 
 #include "fault/recorder/value_encoding.h"
 #include "files/types.h"
-#include "platform/random.h"
+#include "platform/tls/random.h"
 
 namespace godwit::fault {
 namespace {

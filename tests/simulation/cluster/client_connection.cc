@@ -55,9 +55,9 @@ void ClientConnection::Close() {
 void ClientConnection::RecordHealthyPeriod(Duration start_time) {
   const Duration now = simulation_.GetTime();
   // The new node does not know of a close during the move.
-  const Duration delay = GetNewHosts().empty()
-                             ? release_delay_
-                             : cluster_.GetScenario().node_options.sessions.follow_timeout;
+  const Duration delay =
+      GetNewHosts().empty() ? release_delay_
+                            : cluster_.GetScenario().node_options.sessions.migration_resume_timeout;
   if (now - std::max(start_time, history_.end_time) >= delay + kReleaseTime) {
     history_.release_time = std::min(history_.release_time, now);
   }

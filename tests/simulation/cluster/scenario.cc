@@ -23,7 +23,7 @@ node::Options DrawNodeOptions(Random& random) {
     }
   }
 
-  options.sessions.follow_timeout = 20s;
+  options.sessions.migration_resume_timeout = 20s;
   for (const NodeId id : options.membership.node_ids) {
     options.client_addresses[id] = fmt::format("198.51.100.{}:4455", id);
   }
@@ -34,7 +34,7 @@ node::Options DrawNodeOptions(Random& random) {
   options.records.pindown_time = random.DrawOneOf({1ms, 50ms});
   options.records.has_delegations = random.DrawBool(0.8);
   options.records.recall_penalty = random.DrawOneOf({0, 0, 2, 64});
-  options.records.lock_streak_length = random.DrawOneOf({1, 1, 3});
+  options.records.min_consecutive_release_count = random.DrawOneOf({1, 1, 3});
   options.records.delegation_idle_time = random.DrawOneOf({20ms, 500ms, 5000ms});
   using enum recovery::SelectionMode;
   options.recovery.selection_mode = random.DrawOneOf({kCentralized, kDistributed});
@@ -47,7 +47,7 @@ node::Options DrawNodeOptions(Random& random) {
   shrink_limit(options.records.dominance_threshold);
   shrink_limit(options.records.pipeline_depth);
   shrink_limit(options.records.delegation_threshold);
-  shrink_limit(options.records.lock_streak_capacity);
+  shrink_limit(options.records.release_count_capacity);
   shrink_limit(options.records.load_imbalance_threshold);
   shrink_limit(options.records.recent_record_capacity);
   shrink_limit(options.records.location_cache_capacity);

@@ -59,7 +59,7 @@ struct TestNode final : Backend, Clients {
     co_return;
   }
   bool IsPinned(const std::string& address) const override { return connections.contains(address); }
-  bool VacateAddress(const std::string& address) override { return !IsPinned(address); }
+  bool DrainAddress(const std::string& address) override { return !IsPinned(address); }
   TcpConnections ListConnections(const std::string& address) const override {
     return IsPinned(address) ? connections.at(address) : TcpConnections{};
   }
@@ -73,7 +73,7 @@ struct TestNode final : Backend, Clients {
   bool is_releasing = false;
   bool has_failed_interface = false;
   simulation::Process process;
-  membership::Lease lease;
+  membership::NodeLease lease;
   AddressService service;
 };
 

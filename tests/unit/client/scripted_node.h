@@ -5,8 +5,8 @@
 
 #include "base/status.h"
 #include "godwit/proto/client.pb.h"
-#include "platform/connection.h"
-#include "platform/listener.h"
+#include "platform/network/connection.h"
+#include "platform/network/listener.h"
 
 namespace godwit::client {
 

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "client/file.h"
-#include "platform/certificates.h"
+#include "platform/tls/certificates.h"
 #include "unit/client/scripted_node.h"
 
 namespace godwit::client {

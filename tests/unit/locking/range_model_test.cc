@@ -82,7 +82,7 @@ void CheckStep(const std::vector<Resolution>& actual, LockTable& table, Model& m
   RC_ASSERT(table.GetSize() == model.granted.size() + model.queue.size());
 }
 
-// Aborts if a waiter has no obstacle.
+// Aborts if a waiter has no wait reason.
 void MigrateTable(LockTable& table) {
   table.ImportContents(std::exchange(table, {}).ExportContents());
 }

@@ -86,7 +86,7 @@ TEST(FencingTest, SuccessfulAgentDoesNotShortenLease) {
   cluster.StallStorage(NodeId{2});
   ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.GetDaemon(2).HasLease(); }));
   EXPECT_EQ(cluster.GetCount("membership.fence_agent_success"), 1);
-  EXPECT_FALSE(cluster.latest_view.IsSettled());
+  EXPECT_FALSE(cluster.latest_view.AreEvictedNodesFenced());
   EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
 }
 
@@ -185,7 +185,7 @@ TEST(FencingTest, NewMasterDoesNotRestartLeaseWait) {
   NodeIndexes survivors = MakeRange(0, 4);
   ASSERT_EQ(std::erase(survivors, master), 1);
   cluster.PowerOffNode(4);
-  ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.latest_view.IsSettled(); }));
+  ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.latest_view.AreEvictedNodesFenced(); }));
   cluster.PowerOffNode(master);
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.members.size() == 3; }));
   EXPECT_EQ(cluster.latest_view.evicted,

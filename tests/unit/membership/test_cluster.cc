@@ -69,7 +69,7 @@ void TestDaemon::HandleView(const View& new_view) {
     cluster_.latest_view = view;
     cluster_.CheckLeases();
   }
-  if (!view.IsSettled() || !cluster_.completes_recoveries) return;
+  if (!view.AreEvictedNodesFenced() || !cluster_.completes_recoveries) return;
   process.GetEventLoop(Loop::kControl).Post([this, generation = view.generation] {
     membership->HandleRecoveryCompletion(generation);
   });
@@ -159,7 +159,8 @@ bool TestCluster::WaitForMembers(const NodeIndexes& indexes, Duration timeout) {
   };
   return RunUntil(
       [&] {
-        return latest_view.IsSettled() && latest_view.members.size() == indexes.size() &&
+        return latest_view.AreEvictedNodesFenced() &&
+               latest_view.members.size() == indexes.size() &&
                std::ranges::all_of(indexes, is_active);
       },
       timeout);

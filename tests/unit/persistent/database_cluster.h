@@ -32,7 +32,7 @@ struct DatabaseNode {
   std::uint64_t GetCount(std::string_view name) { return process.GetCounters().GetCount(name); }
 
   simulation::Process process;
-  membership::Lease lease;
+  membership::NodeLease lease;
   node::PeerDispatcher dispatcher;
   std::string refusal_reason;
   std::vector<NodeId> eviction_requests;

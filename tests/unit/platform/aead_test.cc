@@ -1,12 +1,12 @@
-#include "platform/aead.h"
+#include "platform/tls/aead.h"
 
 #include <algorithm>
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 
-#include "platform/openssl.h"
-#include "platform/random.h"
+#include "platform/tls/openssl.h"
+#include "platform/tls/random.h"
 
 namespace godwit::platform {
 namespace {

@@ -1,4 +1,4 @@
-#include "platform/call_limiter.h"
+#include "platform/storage/call_limiter.h"
 
 #include <atomic>
 #include <future>

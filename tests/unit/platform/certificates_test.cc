@@ -1,4 +1,4 @@
-#include "platform/certificates.h"
+#include "platform/tls/certificates.h"
 
 #include <gmock/gmock.h>
 

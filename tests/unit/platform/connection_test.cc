@@ -1,11 +1,11 @@
-#include "platform/connection.h"
+#include "platform/network/connection.h"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include "platform/fork_join_pool.h"
-#include "platform/listener.h"
-#include "platform/random.h"
+#include "platform/network/listener.h"
+#include "platform/runtime/fork_join_pool.h"
+#include "platform/tls/random.h"
 #include "unit/platform/fixtures.h"
 
 namespace godwit::platform {

@@ -1,4 +1,4 @@
-#include "platform/control_heap.h"
+#include "platform/runtime/control_heap.h"
 
 #include <future>
 #include <random>
@@ -8,9 +8,9 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
-#include "platform/async_log.h"
-#include "platform/thread_activity.h"
-#include "platform/thread_pool_storage.h"
+#include "platform/host/thread_activity.h"
+#include "platform/runtime/async_log.h"
+#include "platform/storage/thread_pool_storage.h"
 
 namespace godwit::platform {
 namespace {

@@ -1,4 +1,4 @@
-#include "platform/endpoint.h"
+#include "platform/network/endpoint.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "platform/event_loop.h"
+#include "platform/runtime/event_loop.h"
 
 #include <condition_variable>
 #include <deque>

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "platform/limited_file_system.h"
+#include "platform/storage/limited_file_system.h"
 #include "simulation/process.h"
 #include "unit/platform/fixtures.h"
 

@@ -6,9 +6,9 @@
 #include <string>
 
 #include "base/check.h"
-#include "platform/certificates.h"
-#include "platform/event_loop.h"
-#include "platform/tls_context.h"
+#include "platform/runtime/event_loop.h"
+#include "platform/tls/certificates.h"
+#include "platform/tls/tls_context.h"
 
 namespace godwit::platform {
 

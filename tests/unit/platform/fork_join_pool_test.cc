@@ -1,4 +1,4 @@
-#include "platform/fork_join_pool.h"
+#include "platform/runtime/fork_join_pool.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "platform/inline_storage.h"
+#include "platform/storage/inline_storage.h"
 
 #include <future>
 #include <thread>

@@ -1,4 +1,4 @@
-#include "platform/linux_host.h"
+#include "platform/host/linux_host.h"
 
 #include <csignal>
 #include <thread>

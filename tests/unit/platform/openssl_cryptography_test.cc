@@ -1,4 +1,4 @@
-#include "platform/openssl_cryptography.h"
+#include "platform/tls/openssl_cryptography.h"
 
 #include <boost/algorithm/hex.hpp>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "platform/sqlite_replica.h"
+#include "platform/storage/sqlite_replica.h"
 
 #include <fstream>
 

@@ -1,4 +1,4 @@
-#include "platform/thread_pool_storage.h"
+#include "platform/storage/thread_pool_storage.h"
 
 #include <future>
 

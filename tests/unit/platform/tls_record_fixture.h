@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "platform/tls_record_layer.h"
+#include "platform/tls/tls_record_layer.h"
 
 namespace godwit::platform {
 

@@ -1,4 +1,4 @@
-#include "platform/tls_record_layer.h"
+#include "platform/tls/tls_record_layer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 // The peer in these tests is OpenSSL with its own record layer.
 
-#include "platform/tls_session.h"
+#include "platform/tls/tls_session.h"
 
 #include <gmock/gmock.h>
 

@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ostream_sink.h>
 
-#include "platform/random.h"
-#include "platform/socket.h"
-#include "platform/tcp_datagram_transport.h"
-#include "platform/tcp_reliable_transport.h"
+#include "platform/network/socket.h"
+#include "platform/network/tcp_datagram_transport.h"
+#include "platform/network/tcp_reliable_transport.h"
+#include "platform/tls/random.h"
 #include "unit/platform/fixtures.h"
 
 namespace godwit::platform {

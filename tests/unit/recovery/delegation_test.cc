@@ -17,7 +17,7 @@ class DelegationTest : public RecordCluster {
     needs_versions = false;
     StartCluster({.delegation_threshold = 1,
                   .recall_penalty = 0,
-                  .lock_streak_length = 1,
+                  .min_consecutive_release_count = 1,
                   .delegation_idle_time = kIdleTime});
     Open(0);
   }

@@ -24,7 +24,7 @@ class RandomRun : public RecordCluster {
                   .dominance_threshold = random_.DrawOneOf({1U, 32U}),
                   .delegation_threshold = 1,
                   .recall_penalty = random_.DrawOneOf({0, 8}),
-                  .lock_streak_length = 1,
+                  .min_consecutive_release_count = 1,
                   .delegation_idle_time = random_.DrawOneOf<Duration>({1ms, 5s}),
                   .recent_record_capacity = random_.DrawBelow(2)});
     for (int step = 0; step < 3000; ++step) {

@@ -50,9 +50,9 @@ struct FakeLink : ClientLink {
   bool is_detached = false;
 };
 
-struct FakeLocator final : Locator {
+struct FakeRedirectResolver final : RedirectResolver {
   NodeId GetHomeNode(std::string_view /*server_address*/) const override { return {}; }
-  std::optional<NodeId> FindSubstitute(std::string_view /*server_address*/) const override {
+  std::optional<NodeId> FindRedirectTarget(std::string_view /*server_address*/) const override {
     return std::nullopt;
   }
   std::optional<NodeId> FindMovedSession(SessionId /*id*/) const override { return std::nullopt; }
@@ -76,7 +76,7 @@ class SessionFixture : public files::FileClusterTest {
                   return bytes;
                 },
             .is_frozen = [this] { return is_frozen; },
-            .locator = &locator};
+            .redirect_resolver = &redirect_resolver};
   }
 
   SessionPointer StartSession() {
@@ -111,7 +111,7 @@ class SessionFixture : public files::FileClusterTest {
   static constexpr Duration kLeaseDuration = 100s;
 
   Environment environment = first.process.GetEnvironment();
-  membership::Lease lease{environment.scheduler};
+  membership::NodeLease lease{environment.scheduler};
   FakePolicy policy;
   FakeLink link;
   std::mt19937 random{1};
@@ -125,7 +125,7 @@ class SessionFixture : public files::FileClusterTest {
                    .max_lock_count = 4,
                    .max_waiter_count = 2,
                    .max_node_lock_count = 6}};
-  FakeLocator locator;
+  FakeRedirectResolver redirect_resolver;
   SessionManager manager{context, MakeDependencies()};
   SessionPointer session;
 };

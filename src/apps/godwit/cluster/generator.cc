@@ -4,8 +4,8 @@
 
 #include "apps/godwit/cluster/setting_overrides.h"
 #include "apps/godwit/local_file.h"
-#include "platform/certificates.h"
-#include "platform/random.h"
+#include "platform/tls/certificates.h"
+#include "platform/tls/random.h"
 
 namespace godwit::cli {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "apps/godwit/cluster/layout.h"
 #include "apps/godwit/errors.h"
-#include "platform/endpoint.h"
+#include "platform/network/endpoint.h"
 
 namespace godwit::cli {
 

@@ -13,8 +13,8 @@
 #include "apps/godwit/cluster/supervisor.h"
 #include "apps/godwit/local_file.h"
 #include "apps/godwit/process.h"
-#include "platform/core_count.h"
-#include "platform/random.h"
+#include "platform/runtime/core_count.h"
+#include "platform/tls/random.h"
 
 namespace godwit::cli {
 namespace {

@@ -9,7 +9,7 @@
 #include "apps/godwit/cluster/supervisor.h"
 #include "apps/godwit/cluster_status.h"
 #include "apps/godwit/local_file.h"
-#include "platform/clock.h"
+#include "platform/runtime/clock.h"
 
 namespace godwit::cli {
 namespace {

@@ -12,8 +12,8 @@
 #include <sys/wait.h>
 
 #include "apps/godwit/process.h"
-#include "platform/clock.h"
-#include "platform/signals.h"
+#include "platform/runtime/clock.h"
+#include "platform/runtime/signals.h"
 
 namespace godwit::cli {
 namespace {

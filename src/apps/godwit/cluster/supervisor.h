@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "apps/godwit/errors.h"
-#include "platform/unique_descriptor.h"
+#include "platform/runtime/unique_descriptor.h"
 
 // A supervisor is a detached process that runs one node, and kills it when it ends itself. It holds
 // a lock on a file for as long as it exists, so the kernel knows its PID and none is ever stale.

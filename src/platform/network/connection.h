@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstddef>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "platform/network/endpoint.h"
+#include "platform/runtime/event_loop.h"
+#include "platform/runtime/unique_descriptor.h"
+#include "platform/tls/tls_context.h"
+
+namespace godwit::platform {
+
+class ConnectionRegistry;
+
+struct CloseReason {
+  enum class Kind : std::uint8_t {
+    kOrderly,        // FIN or TLS close_notify.
+    kReset,          // RST, keepalive timeout or another socket error.
+    kConnectFailed,  // Refused or unreachable.
+    kProtocolError,  // TLS failure, such as an untrusted certificate, or an oversized frame.
+  };
+
+  Kind kind = Kind::kOrderly;
+  std::string message;
+};
+
+struct ConnectionOptions {
+  const TlsContext* tls = nullptr;                    // Null selects plain TCP.
+  std::size_t max_frame_size = std::size_t{2} << 20;  // Of a received payload.
+  std::optional<Endpoint> source;                     // Connect only. Port 0 selects any port.
+  // The connection is reset when the peer's host has been unreachable for this long.
+  std::chrono::seconds user_timeout = 60s;
+  bool has_handshake_priority = false;  // Its handshake precedes those that are queued.
+  // After this many frames, the loop serves its other connections first.
+  std::size_t max_consecutive_frame_count = std::numeric_limits<std::size_t>::max();
+  ConnectionRegistry* registry = nullptr;  // Accept only. It outlives the connection.
+};
+
+// A TCP connection, plain or TLS 1.3, that carries frames: a 4-byte big-endian length, then the
+// payload. Its owner limits the time to connect and to authenticate.
+//
+// The destructor closes it in an orderly way, after sending as much of the unsent output as the
+// socket accepts without blocking.
+class Connection {
+ public:
+  // Its methods are called from the event loop, never inside a method of Connection. Each may
+  // call any method of the connection or destroy it.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+
+    // The destination's kernel has accepted the connection. Connect only.
+    virtual void HandleTcpConnected() {}
+    // The TCP and TLS handshakes are complete. Precedes the first frame.
+    virtual void HandleConnected() {}
+    // `payload` is valid during the call, while the connection exists.
+    virtual void HandleFrame(std::string_view payload) = 0;
+    // The unsent byte count has returned to zero.
+    virtual void HandleDrained() {}
+    // The last call. The socket is already closed.
+    virtual void HandleClosed(const CloseReason& reason) = 0;
+  };
+
+  // Both report failures through handler.HandleClosed.
+  static std::unique_ptr<Connection> Accept(EventLoop& loop, UniqueDescriptor socket,
+                                            const ConnectionOptions& options, Handler& handler);
+  static std::unique_ptr<Connection> Connect(EventLoop& loop, const Endpoint& destination,
+                                             const ConnectionOptions& options, Handler& handler);
+  virtual ~Connection() = default;
+
+  // Queues a frame and returns its `payload_size` bytes, which the caller fills before its next
+  // call on any connection. Frames can be queued before HandleConnected; after the close they are
+  // discarded. The queue is unbounded: see GetUnsentByteCount.
+  virtual char* AllocateFrame(std::size_t payload_size) = 0;
+  // Queues a frame whose payload is `head` followed by `tail`.
+  void SendFrame(std::string_view head, std::string_view tail = {});
+  // Returns the size of the queued output that the kernel has not accepted yet.
+  virtual std::size_t GetUnsentByteCount() const = 0;
+
+  // While paused, no frame and no orderly close is delivered. A reset is.
+  virtual void PauseReading() = 0;
+  virtual void ResumeReading() = 0;
+  virtual void SetMaxFrameSize(std::size_t max_frame_size) = 0;
+
+  // Resets the connection and discards its unsent output. The handler gets no further call.
+  virtual void Abort() = 0;
+
+  virtual const Endpoint& GetLocalEndpoint() const = 0;
+  virtual const Endpoint& GetRemoteEndpoint() const = 0;
+  // Returns the node that the peer's verified certificate names. Requires: HandleConnected ran.
+  virtual std::optional<NodeId> GetPeerNodeId() const = 0;
+};
+
+}  // namespace godwit::platform

@@ -1,0 +1,77 @@
+#include "platform/network/network_interface.h"
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include <fmt/format.h>
+#include <libmnl/libmnl.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+
+#include "platform/runtime/system_error.h"
+
+namespace godwit::platform {
+namespace {
+
+struct alignas(nlmsghdr) MessageBuffer : std::array<char, 1024> {};
+
+// These functions return an errno code, or zero.
+int ExchangeMessage(const nlmsghdr& request) {
+  const std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> socket(
+      mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_socket_close);
+  if (!socket || mnl_socket_sendto(socket.get(), &request, request.nlmsg_len) < 0) return errno;
+  MessageBuffer reply{};
+  const ssize_t size = mnl_socket_recvfrom(socket.get(), reply.data(), reply.size());
+  return size < 0 || mnl_cb_run(reply.data(), size, 0, 0, nullptr, nullptr) < 0 ? errno : 0;
+}
+
+// Removes the address if `lifetime` is nullopt.
+int ChangeAddress(const InterfaceAddress& address, std::optional<std::chrono::seconds> lifetime) {
+  const unsigned interface_index = if_nametoindex(address.interface_name.c_str());
+  if (interface_index == 0) return errno;
+  MessageBuffer buffer{};
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = lifetime ? RTM_NEWADDR : RTM_DELADDR;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
+  const bool is_ipv6 = address.address.IsIpv6();
+  auto* header = static_cast<ifaddrmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ifaddrmsg)));
+  header->ifa_family = is_ipv6 ? AF_INET6 : AF_INET;
+  header->ifa_prefixlen = address.prefix_length;
+  // Duplicate address detection takes a second, and fails while a crashed holder's host answers.
+  header->ifa_flags = is_ipv6 ? IFA_F_NODAD : 0;
+  header->ifa_index = interface_index;
+  const auto bytes = address.address.GetAddressBytes();
+  mnl_attr_put(request, IFA_LOCAL, bytes.size(), bytes.data());
+  if (lifetime) {
+    request->nlmsg_flags |= NLM_F_CREATE | NLM_F_REPLACE;
+    // Without a preferred lifetime, IPv6 does not choose it as the source of a new connection.
+    const ifa_cacheinfo lifetimes{.ifa_prefered = 0,
+                                  .ifa_valid = static_cast<std::uint32_t>(lifetime->count())};
+    mnl_attr_put(request, IFA_CACHEINFO, sizeof(lifetimes), &lifetimes);
+  }
+  return ExchangeMessage(*request);
+}
+
+std::string DescribeError(std::string_view operation, const InterfaceAddress& address, int error) {
+  return fmt::format("cannot {} {}/{} on interface {:?}: {}", operation,
+                     address.address.GetAddress(), address.prefix_length, address.interface_name,
+                     DescribeErrno(error));
+}
+
+}  // namespace
+
+Result<void, std::string> AddInterfaceAddress(const InterfaceAddress& address,
+                                              std::chrono::seconds lifetime) {
+  const int error = ChangeAddress(address, lifetime);
+  if (error != 0) return Fail(DescribeError("add", address, error));
+  return {};
+}
+
+Result<void, std::string> RemoveInterfaceAddress(const InterfaceAddress& address) {
+  const int error = ChangeAddress(address, std::nullopt);
+  if (error != 0 && error != EADDRNOTAVAIL) return Fail(DescribeError("remove", address, error));
+  return {};
+}
+
+}  // namespace godwit::platform

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+#include "base/status.h"
+#include "platform/network/endpoint.h"
+
+// Adds and removes addresses through rtnetlink. The calls need CAP_NET_ADMIN, and can block on the
+// kernel's routing lock. Errors name the address, the interface and the cause.
+namespace godwit::platform {
+
+struct InterfaceAddress {
+  std::string interface_name;
+  Endpoint address;  // Its port is ignored.
+  std::uint8_t prefix_length = 0;
+};
+
+// The kernel removes the address after `lifetime`, which a repeated call restarts.
+Result<void, std::string> AddInterfaceAddress(const InterfaceAddress& address,
+                                              std::chrono::seconds lifetime);
+
+// Succeeds if the address is absent.
+Result<void, std::string> RemoveInterfaceAddress(const InterfaceAddress& address);
+
+}  // namespace godwit::platform

@@ -1,0 +1,98 @@
+#include "platform/network/public_addresses.h"
+
+#include "platform/network/address_announcement.h"
+#include "platform/runtime/clock.h"
+
+namespace godwit::platform {
+namespace {
+
+// The kernel counts a lifetime in whole seconds. A new lease is just short of a whole number.
+constexpr Duration kLifetimeRounding = 100ms;
+
+}  // namespace
+
+void ListeningBackend::AddPort(std::uint16_t port, Listener::AcceptHandler handler) {
+  handlers_.emplace(port, std::move(handler));
+}
+
+Task<Result<void, std::string>> ListeningBackend::HoldAddress(const std::string& address,
+                                                              Time /*expiry*/) {
+  if (listeners_.contains(address)) co_return {};
+  std::vector<std::unique_ptr<Listener>> listeners;
+  for (auto& [port, handler] : handlers_) {
+    auto listener = Listener::Listen(loop_, *Endpoint::Parse(address, port), std::ref(handler),
+                                     Listener::Binding::kTakeover);
+    if (!listener) co_return Fail(std::move(listener.error()));
+    listeners.push_back(std::move(*listener));
+  }
+  listeners_.emplace(address, std::move(listeners));
+  observer_(address, true);
+  co_return {};
+}
+
+Task<> ListeningBackend::ReleaseAddress(const std::string& address) {
+  if (listeners_.erase(address) > 0) observer_(address, false);
+  co_return;
+}
+
+// On one host, the kernel itself resets the connections of a process that exits.
+Task<> ListeningBackend::AnnounceAddress(const std::string& /*address*/,
+                                         const addresses::TcpConnections& /*old_connections*/) {
+  co_return;
+}
+
+addresses::TcpConnections ListeningBackend::ListConnections(const std::string& /*address*/) const {
+  return {};
+}
+
+InterfaceBackend::InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry, Storage& storage,
+                                   spdlog::logger& logger,
+                                   std::map<std::string, InterfaceAddress> addresses)
+    : ListeningBackend(loop, registry),
+      storage_(storage),
+      logger_(logger),
+      addresses_(std::move(addresses)) {}
+
+Task<Result<void, std::string>> InterfaceBackend::HoldAddress(const std::string& address,
+                                                              Time expiry) {
+  const InterfaceAddress& configured = addresses_.at(address);
+  bool has_expired = false;
+  const auto added = co_await storage_.Run([&](FileSystem&) -> Result<void, std::string> {
+    const auto lifetime =
+        std::chrono::floor<std::chrono::seconds>(expiry + kLifetimeRounding - ReadBootClock());
+    has_expired = lifetime <= 0s;
+    if (has_expired) return {};
+    return AddInterfaceAddress(configured, lifetime);
+  });
+  if (!added || has_expired) co_return added;
+  co_return co_await ListeningBackend::HoldAddress(address, expiry);
+}
+
+Task<> InterfaceBackend::ReleaseAddress(const std::string& address) {
+  co_await ListeningBackend::ReleaseAddress(address);
+  const InterfaceAddress& configured = addresses_.at(address);
+  const auto removed =
+      co_await storage_.Run([&](FileSystem&) { return RemoveInterfaceAddress(configured); });
+  if (!removed) logger_.warn("{}; it remains until its lifetime ends", removed.error());
+}
+
+Task<> InterfaceBackend::AnnounceAddress(const std::string& address,
+                                         const addresses::TcpConnections& old_connections) {
+  const InterfaceAddress& announced = addresses_.at(address);
+  const auto sent = co_await storage_.Run([&](FileSystem&) {
+    return AnnounceToNeighbors(announced).and_then(
+        [&] { return SendTickleAcks(announced.address, old_connections); });
+  });
+  if (!sent) logger_.warn("public address {}: {}", address, sent.error());
+}
+
+addresses::TcpConnections InterfaceBackend::ListConnections(const std::string& address) const {
+  addresses::TcpConnections connections;
+  for (const Connection* connection : GetRegistry().GetUsage(address).connections) {
+    connections.insert(
+        {connection->GetLocalEndpoint().GetPort(), connection->GetRemoteEndpoint().ToString()});
+  }
+  return connections;
+}
+
+}  // namespace godwit::platform

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <spdlog/logger.h>
+
+#include "addresses/backend.h"
+#include "effects/storage.h"
+#include "platform/network/connection_registry.h"
+#include "platform/network/listener.h"
+#include "platform/network/network_interface.h"
+
+namespace godwit::platform {
+
+// Holds an address by listening on it. That is all that an address in 127.0.0.0/8 needs.
+class ListeningBackend : public addresses::Backend {
+ public:
+  // `registry` must contain the connections of every port.
+  ListeningBackend(EventLoop& loop, ConnectionRegistry& registry)
+      : loop_(loop), registry_(registry) {}
+
+  // Accepts clients at `port` of every held address. Requires: no address is held yet.
+  void AddPort(std::uint16_t port, Listener::AcceptHandler handler);
+
+  // Makes the public addresses of added nodes known. Listening needs no such preparation.
+  virtual void AddAddresses(const std::map<std::string, InterfaceAddress>& /*addresses*/) {}
+
+  // `observer` runs when this node starts or stops accepting clients at an address.
+  using Observer = Function<void(const std::string& address, bool is_held)>;
+  void SetObserver(Observer observer) { observer_ = std::move(observer); }
+
+  Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
+  Task<> ReleaseAddress(const std::string& address) override;
+  Task<> AnnounceAddress(const std::string& address,
+                         const addresses::TcpConnections& old_connections) override;
+  addresses::TcpConnections ListConnections(const std::string& address) const override;
+
+ protected:
+  EventLoop& GetLoop() const { return loop_; }
+  ConnectionRegistry& GetRegistry() const { return registry_; }
+
+ private:
+  EventLoop& loop_;
+  ConnectionRegistry& registry_;
+  std::map<std::uint16_t, Listener::AcceptHandler> handlers_;
+  Observer observer_ = [](const std::string&, bool) {};
+  std::map<std::string, std::vector<std::unique_ptr<Listener>>> listeners_;
+};
+
+// Also adds the address to a network interface, and announces it.
+class InterfaceBackend final : public ListeningBackend {
+ public:
+  // `addresses` has every public address. The system calls run as jobs of `storage`.
+  InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry, Storage& storage,
+                   spdlog::logger& logger, std::map<std::string, InterfaceAddress> addresses);
+
+  void AddAddresses(const std::map<std::string, InterfaceAddress>& addresses) override {
+    addresses_.insert(addresses.begin(), addresses.end());
+  }
+  Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
+  Task<> ReleaseAddress(const std::string& address) override;
+  Task<> AnnounceAddress(const std::string& address,
+                         const addresses::TcpConnections& old_connections) override;
+  addresses::TcpConnections ListConnections(const std::string& address) const override;
+
+ private:
+  Storage& storage_;
+  spdlog::logger& logger_;
+  std::map<std::string, InterfaceAddress> addresses_;  // Jobs use only references to its values.
+};
+
+}  // namespace godwit::platform

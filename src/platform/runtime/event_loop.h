@@ -1,0 +1,127 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <boost/intrusive/list.hpp>
+#include <sys/epoll.h>
+
+#include "effects/scheduler.h"
+#include "platform/runtime/atomic_stack.h"
+#include "platform/runtime/unique_descriptor.h"
+
+namespace godwit::platform {
+
+class ForkJoinPool;
+
+// A Scheduler over epoll, run by one thread at a time. One iteration handles the ready descriptors,
+// the expired timers, the posted callbacks and then the flushes, so that all output that an
+// iteration produces for one connection leaves in one system call.
+//
+// Post and Stop are thread-safe, and neither the caller nor the loop waits for the other. Every
+// other call, also on the objects that use the loop, is made on the loop's thread or while the loop
+// is not running. The loop outlives those objects and every call that another thread makes.
+class EventLoop final : public Scheduler {
+  using Hook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+ public:
+  // The target of the loop's I/O calls. Destroying it cancels its scheduled calls.
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+
+    // `events` is a level-triggered epoll mask.
+    virtual void HandleEvents(std::uint32_t /*events*/) {}
+    // May precede HandleFlush, to do a part of its work. It runs on any thread, concurrently with
+    // that of other watchers but with nothing else, and accesses only this watcher.
+    virtual void PrepareFlush() {}
+    virtual void HandleFlush() {}
+    virtual void HandleBackgroundWork() {}
+
+   private:
+    friend EventLoop;
+
+    Hook flush_hook_;
+    Hook background_hook_;
+  };
+
+  enum class QueueEnd : std::uint8_t { kFront, kBack };
+
+  // `flush_pool`, if any, shares the flushes of a busy iteration, and outlives the loop.
+  explicit EventLoop(ForkJoinPool* flush_pool = nullptr);
+  ~EventLoop() override;
+
+  // Runs the loop on the calling thread until Stop is called. It can be run again afterwards.
+  void Run();
+  // Waits for work and runs one iteration. Returns false if the loop was stopped.
+  bool RunIteration();
+  // The same in two parts. Output of callbacks that run between them leaves in the same flush.
+  void BeginIteration();
+  void RunPostedCallbacks();
+  bool EndIteration();
+  // The current or next Run returns once the callbacks posted so far have run.
+  void Stop();
+
+  Time GetTime() const override;
+  WallTime GetWallTime() const override;
+  void Post(Callback callback) override;
+  TimerId StartTimer(Time deadline, Callback callback) override;
+  void CancelTimer(TimerId id) override;
+
+  // Starts watching `descriptor`, or replaces its event mask.
+  void WatchDescriptor(int descriptor, std::uint32_t events, Watcher& watcher);
+  // Must precede the closing of a watched descriptor. Does nothing if it is not watched.
+  void UnwatchDescriptor(int descriptor);
+  // Calls watcher.HandleFlush() once at the end of this iteration.
+  void ScheduleFlush(Watcher& watcher);
+  // Calls watcher.HandleBackgroundWork() once. For expensive steps, such as TLS
+  // handshakes: an iteration runs one, and more only while they have taken less time than the rest
+  // of the iteration.
+  void ScheduleBackgroundWork(Watcher& watcher, QueueEnd end = QueueEnd::kBack);
+
+ private:
+  template <Hook Watcher::* Member>
+  using WatcherQueue =
+      boost::intrusive::list<Watcher, boost::intrusive::member_hook<Watcher, Hook, Member>,
+                             boost::intrusive::constant_time_size<false>>;
+
+  struct RemoteCallback {
+    Callback callback;
+    RemoteCallback* next = nullptr;
+  };
+
+  Duration GetPollTimeout() const;
+  void WaitForEvents();
+  void DispatchEvents();
+  void TakeRemoteCallbacks();
+  void RunExpiredTimers();
+  void PrepareFlushes();
+  void RunFlushes();
+  void RunBackgroundWork();
+
+  ForkJoinPool* const flush_pool_;
+  UniqueDescriptor epoll_;
+  UniqueDescriptor wakeup_event_;
+  std::vector<Watcher*> watchers_;  // Indexed by descriptor.
+  std::array<epoll_event, 128> event_buffer_{};
+  std::span<epoll_event> pending_events_;
+  WatcherQueue<&Watcher::flush_hook_> flush_queue_;
+  WatcherQueue<&Watcher::background_hook_> background_queue_;
+  absl::btree_map<TimerId, Callback> timers_;
+  std::uint64_t timer_count_ = 0;
+  std::vector<Callback> posted_callbacks_;
+  std::vector<Callback> running_callbacks_;
+  Time iteration_start_;
+  bool is_stopping_ = false;
+
+  // Shared with other threads.
+  AtomicStack<RemoteCallback> remote_callbacks_;  // Owns its nodes.
+  std::atomic<bool> is_sleeping_ = false;
+};
+
+}  // namespace godwit::platform

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/function.h"
+#include "effects/file_system.h"
+#include "platform/runtime/thread_semaphore.h"
+
+namespace godwit::platform {
+
+// Keeps a node's file operations from occupying all worker threads of a FUSE server, of which
+// libfuse has ten. The other three serve the control loop's calls, which are not limited. Further
+// calls wait in their threads. Thread-safe. See journal/blocked-storage-calls.md.
+class CallLimiter {
+ public:
+  static constexpr std::size_t kMaxCallCount = 7;
+  // Fewer, so that lookups and opens continue however many files are blocked.
+  static constexpr std::size_t kMaxFileCallCount = 5;
+
+  struct FileId {
+    std::uint64_t device = 0;
+    std::uint64_t inode = 0;
+
+    friend auto operator<=>(const FileId&, const FileId&) = default;
+  };
+
+  explicit CallLimiter(std::size_t max_deferred_close_count)
+      : max_deferred_close_count_(max_deferred_close_count) {}
+
+  auto RunCall(auto call) { return calls_.RunWithPermit(std::move(call)); }
+
+  // For a call that blocks while the storage withholds the file. Those of one file run one at a
+  // time, so a blocked file occupies one worker thread.
+  auto RunFileCall(FileId id, auto call) {
+    BeginFileCall(id, std::unique_lock(mutex_));
+    auto result = file_calls_.RunWithPermit([&] { return RunCall(call); });
+    EndFileCall(id);
+    return result;
+  }
+
+  // A close blocks behind any other call on its file. If there is one, this returns at once, and
+  // that call's thread runs `close` afterwards. Beyond `max_deferred_close_count`, it waits.
+  void RunClose(FileId id, Callback close);
+
+  // An open can block in the same way. This runs `open` unless the file has another call. Then it
+  // returns false, and the caller defers the open until the descriptor's first RunFileCall.
+  bool TryRunOpen(FileId id, Callback open);
+  void DeferOpen(Descriptor file, OpenMode mode);
+  std::optional<OpenMode> ExtractDeferredOpen(Descriptor file);
+
+ private:
+  // Exists while a call on the file runs.
+  struct File {
+    ThreadQueue waiters;
+    std::vector<Callback> deferred_closes;
+  };
+
+  // Waits for the earlier calls on the file. `lock` holds `mutex_`.
+  void BeginFileCall(FileId id, std::unique_lock<std::mutex> lock);
+  // Runs the deferred closes first.
+  void EndFileCall(FileId id);
+
+  const std::size_t max_deferred_close_count_;
+  ThreadSemaphore calls_{kMaxCallCount};
+  ThreadSemaphore file_calls_{kMaxFileCallCount};
+
+  std::mutex mutex_;  // Guards the members below.
+  std::map<FileId, File> files_;
+  std::size_t deferred_close_count_ = 0;
+  std::map<Descriptor, OpenMode> deferred_opens_;
+};
+
+}  // namespace godwit::platform

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <future>
+#include <list>
+
+#include "effects/storage.h"
+#include "platform/runtime/event_loop.h"
+#include "platform/runtime/moving_average.h"
+#include "platform/runtime/unique_descriptor.h"
+#include "platform/storage/lease_guard.h"
+#include "platform/storage/thread_pool_storage.h"
+
+namespace godwit::platform {
+
+// Runs short jobs on the event loop's own thread, before each iteration's flush, which saves two
+// thread switches per job. A thread pool runs the long jobs, and the short ones while the storage
+// is slow or the loop is saturated.
+//
+// A blocked job does not block the loop: within kWatchdogTimeout, a watchdog continues the loop on
+// a new thread. The old thread posts the job's completion and exits. Code on the loop must
+// therefore not depend on its thread's identity from one iteration to the next.
+class InlineStorage final : public Storage {
+ public:
+  static constexpr Duration kWatchdogTimeout = 2ms;
+
+  // The arguments are those of ThreadPoolStorage.
+  InlineStorage(EventLoop& loop, LeaseGuard* lease_guard,
+                std::size_t max_thread_count = ThreadPoolStorage::kMaxThreadCount,
+                CallLimiter* limiter = nullptr);
+  ~InlineStorage() override;
+
+  // Replaces EventLoop::Run; the calling thread becomes the watchdog. Returns when the loop has
+  // stopped. Only the destructor waits for blocked jobs.
+  void RunLoop();
+
+  // The thread that runs the loop at present. Any thread may read it.
+  const std::atomic<pid_t>& GetLoopThreadId() const { return loop_thread_id_; }
+
+  void Submit(Job job, Callback completion) override;
+  void SubmitShort(Job job, Callback completion) override;
+
+ private:
+  // Numbers the threads that run the loop, one after the other.
+  using ThreadNumber = std::uint64_t;
+  static constexpr ThreadNumber kNoThread = 0;
+
+  struct Work {
+    Job job;
+    Callback completion;
+  };
+
+  struct LoopThread {
+    ThreadNumber number;
+    std::unique_ptr<FileSystem> file_system;
+    Time watchdog_deadline;
+  };
+
+  bool IsStorageSlow() const;
+  void RunLoopThread(ThreadNumber number);
+  // These two return false if the loop has moved to another thread.
+  bool RunQueuedJobs(LoopThread& thread);
+  bool RunJob(LoopThread& thread, Work work);
+  void SubmitToPool(Work work);
+  void StartWatchdogTimer(Duration delay);
+
+  EventLoop& loop_;
+  LeaseGuard* const lease_guard_;
+  CallLimiter* const limiter_;
+  ThreadPoolStorage pool_;
+  std::deque<Work> queue_;
+  MovingAverage<128> job_duration_;
+
+  // Shared with the watchdog and with former threads of the loop.
+  UniqueDescriptor watchdog_timer_;
+  // The loop's thread while it is in a job. Whoever resets it to kNoThread owns the loop.
+  std::atomic<ThreadNumber> thread_in_job_ = kNoThread;
+  std::atomic<pid_t> loop_thread_id_ = 0;
+  std::atomic<int> thread_count_ = 0;
+  std::atomic<bool> has_loop_stopped_ = false;
+
+  std::list<std::future<void>> threads_;
+};
+
+}  // namespace godwit::platform

@@ -1,0 +1,180 @@
+#include "platform/storage/limited_file_system.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "base/ids.h"
+#include "platform/storage/linux_file_system.h"
+
+namespace godwit::platform {
+namespace {
+
+// Sends no request to the storage. After a failure, all fields are zero.
+struct statx ReadCachedStatus(Descriptor file) {
+  struct statx status{};
+  statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status);
+  return status;
+}
+
+CallLimiter::FileId GetFileId(Descriptor file) {
+  const struct statx status = ReadCachedStatus(file);
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+}
+
+class LimitedFileSystem final : public FileSystem {
+ public:
+  LimitedFileSystem(std::unique_ptr<FileSystem> base, CallLimiter& limiter)
+      : base_(std::move(base)), limiter_(limiter) {}
+
+  void SetCredentials(std::optional<Credentials> credentials) override {
+    credentials_ = credentials;
+    base_->SetCredentials(credentials);
+  }
+  std::uint32_t GetUserId() const override { return base_->GetUserId(); }
+
+  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
+                                    OpenMode mode) override {
+    const auto found =
+        limiter_.RunCall([&] { return base_->OpenFile(directory, path, OpenMode::kPath); });
+    if (!found || mode == OpenMode::kPath) return found;
+    ScopedDescriptor file(*this, *found);
+    return RunOrDeferOpen(*file, mode).map([&] { return file.Release(); });
+  }
+
+  void CloseFile(Descriptor file) override {
+    limiter_.ExtractDeferredOpen(file);
+    // Not through `base_`, whose thread can exit before a deferred close.
+    limiter_.RunClose(GetFileId(file), [file] { close(ToInteger(file)); });
+  }
+
+  SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
+    return RunFileCall(file, [&] { return base_->SetMode(file, mode); });
+  }
+  SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
+                          std::optional<WallTime> modification_time) override {
+    return RunFileCall(file, [&] { return base_->SetTimes(file, access_time, modification_time); });
+  }
+  SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
+                                        std::string_view value) override {
+    return RunFileCall(file, [&] { return base_->WriteExtendedAttribute(file, key, value); });
+  }
+  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
+                                     std::span<char> buffer) override {
+    return RunFileCall(file, [&] { return base_->ReadFile(file, offset, buffer); });
+  }
+  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override {
+    return RunFileCall(file, [&] { return base_->WriteFile(file, offset, data); });
+  }
+  SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
+    return RunFileCall(file, [&] { return base_->TruncateFile(file, size); });
+  }
+  SystemResult<> SyncFile(Descriptor file) override {
+    return RunFileCall(file, [&] { return base_->SyncFile(file); });
+  }
+  SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {
+    return limiter_.RunCall([&] { return base_->OpenRoot(absolute_path); });
+  }
+  SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
+                                      std::uint32_t mode) override {
+    return limiter_.RunCall([&] { return base_->CreateFile(directory, name, mode); });
+  }
+  SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
+    return limiter_.RunCall([&] { return base_->GetMetadata(file); });
+  }
+  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override {
+    return limiter_.RunCall([&] { return base_->GetMetadataAt(directory, name); });
+  }
+  SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
+                                             const std::string& name) override {
+    return limiter_.RunCall([&] { return base_->ReadSymbolicLink(directory, name); });
+  }
+  SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override {
+    return limiter_.RunCall([&] { return base_->GetSpaceUsage(file); });
+  }
+  SystemResult<> CheckWriteAccess(Descriptor file) override {
+    return limiter_.RunCall([&] { return base_->CheckWriteAccess(file); });
+  }
+  SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
+                                                  const char* key) override {
+    return limiter_.RunCall([&] { return base_->ReadExtendedAttribute(directory, name, key); });
+  }
+  SystemResult<bool> TryLockFile(Descriptor file) override {
+    return RunFileCall(file, [&] { return base_->TryLockFile(file); });
+  }
+  SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) override {
+    return limiter_.RunCall([&] { return base_->ListDirectory(directory); });
+  }
+  SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
+                                 std::uint32_t mode) override {
+    return limiter_.RunCall([&] { return base_->CreateDirectory(directory, name, mode); });
+  }
+  SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) override {
+    return limiter_.RunCall([&] { return base_->RemoveDirectory(directory, name); });
+  }
+  SystemResult<> UnlinkFile(Descriptor directory, const std::string& name) override {
+    return limiter_.RunCall([&] { return base_->UnlinkFile(directory, name); });
+  }
+  SystemResult<> LinkFile(Descriptor directory, const std::string& name, Descriptor new_directory,
+                          const std::string& new_name) override {
+    return limiter_.RunCall(
+        [&] { return base_->LinkFile(directory, name, new_directory, new_name); });
+  }
+  SystemResult<> RenameFile(Descriptor directory, const std::string& name, Descriptor new_directory,
+                            const std::string& new_name) override {
+    return limiter_.RunCall(
+        [&] { return base_->RenameFile(directory, name, new_directory, new_name); });
+  }
+
+ private:
+  SystemResult<> RunOrDeferOpen(Descriptor file, OpenMode mode) {
+    if (!S_ISREG(ReadCachedStatus(file).stx_mode)) {
+      return limiter_.RunCall([&] { return ReopenFile(file, mode); });
+    }
+    SystemResult<> result;
+    if (limiter_.TryRunOpen(GetFileId(file), [&] { result = ReopenFile(file, mode); }))
+      return result;
+    result = limiter_.RunCall([&] { return CheckAccess(file, mode); });
+    if (result) limiter_.DeferOpen(file, mode);
+    return result;
+  }
+
+  // Runs as the daemon, because the permissions may have changed since the open checked them.
+  SystemResult<> FinishDeferredOpen(Descriptor file) {
+    const std::optional<OpenMode> mode = limiter_.ExtractDeferredOpen(file);
+    if (!mode) return {};
+    base_->SetCredentials(std::nullopt);
+    const SystemResult<> result = ReopenFile(file, *mode);
+    base_->SetCredentials(credentials_);
+    if (!result) limiter_.DeferOpen(file, *mode);
+    return result;
+  }
+
+  template <typename Call, typename Value = std::invoke_result_t<Call>>
+  Value RunFileCall(Descriptor file, Call call) {
+    return limiter_.RunFileCall(GetFileId(file),
+                                [&] { return FinishDeferredOpen(file).and_then(call); });
+  }
+
+  const std::unique_ptr<FileSystem> base_;
+  CallLimiter& limiter_;
+  std::optional<Credentials> credentials_;
+};
+
+}  // namespace
+
+bool IsOnFuse(const std::string& path) {
+  struct statfs status{};
+  return statfs(path.c_str(), &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
+}
+
+std::unique_ptr<FileSystem> CreateLimitedFileSystem(LeaseGuard* lease_guard, CallLimiter* limiter) {
+  auto base = CreateLinuxFileSystem(lease_guard);
+  if (limiter == nullptr) return base;
+  return std::make_unique<LimitedFileSystem>(std::move(base), *limiter);
+}
+
+}  // namespace godwit::platform

@@ -1,0 +1,344 @@
+#include "platform/storage/linux_file_system.h"
+
+#include <array>
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "base/ids.h"
+#include "platform/runtime/clock.h"
+#include "platform/runtime/unique_descriptor.h"
+#include "platform/storage/thread_credentials.h"
+
+namespace godwit::platform {
+namespace {
+
+auto FailWithErrno() { return Fail(static_cast<std::errc>(errno)); }
+
+SystemResult<> CheckResult(long result) {
+  if (result < 0) return FailWithErrno();
+  return {};
+}
+
+SystemResult<Descriptor> CheckDescriptor(long result) {
+  if (result < 0) return FailWithErrno();
+  return static_cast<Descriptor>(result);
+}
+
+int ToOpenFlags(OpenMode mode) {
+  constexpr int kDataFlags = O_CLOEXEC | O_NOCTTY | O_NONBLOCK;
+  switch (mode) {
+    case OpenMode::kRead:
+      return O_RDONLY | kDataFlags;
+    case OpenMode::kWrite:
+      return O_WRONLY | kDataFlags;
+    case OpenMode::kReadWrite:
+      return O_RDWR | kDataFlags;
+    case OpenMode::kPath:
+      break;
+  }
+  return O_PATH | O_CLOEXEC;
+}
+
+FileType ToFileType(mode_t mode) {
+  if (S_ISREG(mode)) return FileType::kRegular;
+  if (S_ISDIR(mode)) return FileType::kDirectory;
+  return S_ISLNK(mode) ? FileType::kSymbolicLink : FileType::kOther;
+}
+
+// Saturates, because a file system can store times beyond WallTime's years 1678 to 2262.
+WallTime ToWallTime(statx_timestamp time) {
+  constexpr auto kLimit = std::chrono::floor<std::chrono::seconds>(Duration::max()) - 1s;
+  return WallTime(std::clamp(std::chrono::seconds(time.tv_sec), -kLimit, kLimit) +
+                  Duration(time.tv_nsec));
+}
+
+timespec ToTimeUpdate(std::optional<WallTime> time) {
+  return time ? ToTimespec(time->time_since_epoch()) : timespec{.tv_nsec = UTIME_OMIT};
+}
+
+SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, int flags) {
+  struct statx status{};
+  if (statx(ToInteger(directory), name, flags, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) {
+    return FailWithErrno();
+  }
+  return FileMetadata{.type = ToFileType(status.stx_mode),
+                      .device = makedev(status.stx_dev_major, status.stx_dev_minor),
+                      .inode = status.stx_ino,
+                      .size = status.stx_size,
+                      .allocated_size = status.stx_blocks * S_BLKSIZE,
+                      .mode = status.stx_mode & mode_t{ALLPERMS},
+                      .link_count = status.stx_nlink,
+                      .uid = status.stx_uid,
+                      .gid = status.stx_gid,
+                      .birth_time = (status.stx_mask & STATX_BTIME) != 0
+                                        ? ToWallTime(status.stx_btime)
+                                        : WallTime(),
+                      .access_time = ToWallTime(status.stx_atime),
+                      .modification_time = ToWallTime(status.stx_mtime),
+                      .change_time = ToWallTime(status.stx_ctime)};
+}
+
+// The kernel locks the directory for one call only. Between two calls, a rename can move an entry
+// into the part already read, so that neither of its names is returned. The listing therefore
+// starts again until the buffer has room for all of it.
+SystemResult<std::vector<DirectoryEntry>> ReadDirectoryEntries(int directory,
+                                                               std::span<char> buffer) {
+  constexpr std::size_t kMinEntrySize = 24;
+  std::vector<DirectoryEntry> entries;
+  while (const ssize_t size = getdents64(directory, buffer.data(), buffer.size())) {
+    if (size < 0) return FailWithErrno();
+    if (size + sizeof(dirent64) > buffer.size()) {
+      if (lseek(directory, 0, SEEK_SET) < 0) return FailWithErrno();
+      const auto larger_buffer = std::make_unique_for_overwrite<char[]>(buffer.size() * 8);
+      return ReadDirectoryEntries(directory, {larger_buffer.get(), buffer.size() * 8});
+    }
+    entries.reserve(size / kMinEntrySize);
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") entries.push_back({std::string(name), entry->d_ino});
+      offset += entry->d_reclen;
+    }
+  }
+  return entries;
+}
+
+// A network file system can answer a read from the size that it saw when the file was opened.
+// See journal/separate-hosts.md.
+SystemResult<> RevalidateFile(Descriptor file) {
+  struct statx status{};
+  return CheckResult(
+      statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status));
+}
+
+// Returns like pwrite. A network file system can keep written data on this host until a descriptor
+// of the file is closed. Unlike a sync, closing a duplicate waits for no disk on coherent storage.
+ssize_t WriteAndPublish(Descriptor file, std::uint64_t offset, std::string_view data) {
+  const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
+  if (duplicate < 0) return -1;
+  const ssize_t size = pwrite(duplicate, data.data(), data.size(), offset);
+  return close(duplicate) == 0 ? size : -1;
+}
+
+// fchmod and futimens reject an O_PATH descriptor; its name under /proc works with every kind.
+std::string GetProcPath(Descriptor file) {
+  return fmt::format("/proc/self/fd/{}", ToInteger(file));
+}
+
+class LinuxFileSystem final : public FileSystem {
+ public:
+  explicit LinuxFileSystem(LeaseGuard* lease_guard) : lease_guard_(lease_guard) {}
+
+  void SetCredentials(std::optional<Credentials> credentials) override {
+    credentials_.SetCredentials(credentials);
+  }
+
+  std::uint32_t GetUserId() const override { return credentials_.GetUserId(); }
+
+  SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {
+    return CheckDescriptor(open(absolute_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  }
+
+  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
+                                    OpenMode mode) override {
+    const open_how how{.flags = static_cast<std::uint64_t>(ToOpenFlags(mode)),
+                       .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
+    // EAGAIN: a rename anywhere on the host raced with the resolution of "..".
+    constexpr int kMaxAttemptCount = 64;
+    for (int attempt = 1;; ++attempt) {
+      const long result = syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how));
+      if (result >= 0 || errno != EAGAIN || attempt == kMaxAttemptCount)
+        return CheckDescriptor(result);
+    }
+  }
+
+  SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
+                                      std::uint32_t mode) override {
+    credentials_.ApplyGroupId();
+    return CheckDescriptor(RunWrite([&] {
+      return openat(ToInteger(directory), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC,
+                    mode);
+    }));
+  }
+
+  void CloseFile(Descriptor file) override { close(ToInteger(file)); }
+
+  SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
+    return ReadMetadata(file, "", AT_EMPTY_PATH);
+  }
+
+  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override {
+    return ReadMetadata(directory, name.c_str(), AT_SYMLINK_NOFOLLOW);
+  }
+
+  SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
+                                             const std::string& name) override {
+    std::array<char, PATH_MAX> target{};
+    const ssize_t size =
+        readlinkat(ToInteger(directory), name.c_str(), target.data(), target.size());
+    if (size < 0) return FailWithErrno();
+    return std::string(target.data(), size);
+  }
+
+  SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override {
+    struct statvfs status{};
+    if (fstatvfs(ToInteger(file), &status) != 0) return FailWithErrno();
+    return SpaceUsage{.total_bytes = status.f_blocks * status.f_frsize,
+                      .available_bytes = status.f_bavail * status.f_frsize};
+  }
+
+  SystemResult<> CheckWriteAccess(Descriptor file) override {
+    return CheckAccess(file, OpenMode::kWrite);
+  }
+
+  SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
+    const auto result = CheckResult(RunWrite([&] { return fchmod(ToInteger(file), mode); }));
+    if (result || result.error() != std::errc::bad_file_descriptor) return result;
+    const std::string path = GetProcPath(file);
+    return CheckResult(RunWrite([&] { return chmod(path.c_str(), mode); }));
+  }
+
+  SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
+                          std::optional<WallTime> modification_time) override {
+    const std::string path = GetProcPath(file);
+    const std::array times = {ToTimeUpdate(access_time), ToTimeUpdate(modification_time)};
+    return CheckResult(
+        RunWrite([&] { return utimensat(AT_FDCWD, path.c_str(), times.data(), 0); }));
+  }
+
+  SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
+                                                  const char* key) override {
+    std::array<char, 256> value;
+    ssize_t size = 0;
+    if (!name.empty()) {
+      size =
+          lgetxattr((GetProcPath(directory) + '/' + name).c_str(), key, value.data(), value.size());
+    } else if (size = fgetxattr(ToInteger(directory), key, value.data(), value.size());
+               size < 0 && errno == EBADF) {
+      size = getxattr(GetProcPath(directory).c_str(), key, value.data(), value.size());
+    }
+    if (size < 0) return FailWithErrno();
+    return std::string(value.data(), size);
+  }
+
+  SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
+                                        std::string_view value) override {
+    const std::string path = GetProcPath(file);
+    return CheckResult(
+        RunWrite([&] { return setxattr(path.c_str(), key, value.data(), value.size(), 0); }));
+  }
+
+  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
+                                     std::span<char> buffer) override {
+    if (const auto revalidated = RevalidateFile(file); !revalidated)
+      return Fail(revalidated.error());
+    std::size_t total_size = 0;
+    while (total_size < buffer.size()) {
+      const ssize_t size = pread(ToInteger(file), buffer.data() + total_size,
+                                 buffer.size() - total_size, offset + total_size);
+      if (size < 0) return FailWithErrno();
+      if (size == 0) break;
+      total_size += size;
+    }
+    return total_size;
+  }
+
+  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override {
+    while (!data.empty()) {
+      const ssize_t size = RunWrite([&] { return WriteAndPublish(file, offset, data); });
+      if (size < 0) return FailWithErrno();
+      data.remove_prefix(size);
+      offset += size;
+    }
+    return {};
+  }
+
+  SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
+    return CheckResult(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
+  }
+
+  SystemResult<> SyncFile(Descriptor file) override { return CheckResult(fsync(ToInteger(file))); }
+
+  SystemResult<bool> TryLockFile(Descriptor file) override {
+    const struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    if (fcntl(ToInteger(file), F_OFD_SETLK, &lock) == 0) return true;
+    if (errno == EAGAIN || errno == EACCES) return false;
+    return FailWithErrno();
+  }
+
+  SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) override {
+    // Concurrent jobs share `directory`, so the listing needs a read position of its own.
+    const int listing = openat(ToInteger(directory), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (listing < 0) return FailWithErrno();
+    alignas(dirent64) std::array<char, std::size_t{96} << 10> buffer;
+    return ReadDirectoryEntries(ToInteger(*ScopedDescriptor(*this, Descriptor{listing})), buffer);
+  }
+
+  SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
+                                 std::uint32_t mode) override {
+    credentials_.ApplyGroupId();
+    return CheckResult(RunWrite([&] { return mkdirat(ToInteger(directory), name.c_str(), mode); }));
+  }
+
+  SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) override {
+    return CheckResult(
+        RunWrite([&] { return unlinkat(ToInteger(directory), name.c_str(), AT_REMOVEDIR); }));
+  }
+
+  SystemResult<> UnlinkFile(Descriptor directory, const std::string& name) override {
+    return CheckResult(RunWrite([&] { return unlinkat(ToInteger(directory), name.c_str(), 0); }));
+  }
+
+  SystemResult<> LinkFile(Descriptor directory, const std::string& name, Descriptor new_directory,
+                          const std::string& new_name) override {
+    return CheckResult(RunWrite([&] {
+      return linkat(ToInteger(directory), name.c_str(), ToInteger(new_directory), new_name.c_str(),
+                    0);
+    }));
+  }
+
+  SystemResult<> RenameFile(Descriptor directory, const std::string& name, Descriptor new_directory,
+                            const std::string& new_name) override {
+    return CheckResult(RunWrite([&] {
+      return renameat(ToInteger(directory), name.c_str(), ToInteger(new_directory),
+                      new_name.c_str());
+    }));
+  }
+
+ private:
+  // `write` makes one modification, and does not block before it.
+  long RunWrite(auto write) {
+    return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
+  }
+
+  LeaseGuard* const lease_guard_;
+  ThreadCredentials credentials_;
+};
+
+}  // namespace
+
+SystemResult<> CheckAccess(Descriptor file, OpenMode mode) {
+  const int permissions =
+      (mode == OpenMode::kWrite ? 0 : R_OK) | (mode == OpenMode::kRead ? 0 : W_OK);
+  return CheckResult(faccessat(ToInteger(file), "", permissions, AT_EACCESS | AT_EMPTY_PATH));
+}
+
+SystemResult<> ReopenFile(Descriptor file, OpenMode mode) {
+  const UniqueDescriptor reopened(open(GetProcPath(file).c_str(), ToOpenFlags(mode)));
+  return CheckResult(reopened.IsOpen() ? dup3(*reopened, ToInteger(file), O_CLOEXEC) : -1);
+}
+
+std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard) {
+  return std::make_unique<LinuxFileSystem>(lease_guard);
+}
+
+}  // namespace godwit::platform

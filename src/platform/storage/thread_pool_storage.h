@@ -1,0 +1,72 @@
+#pragma once
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "effects/storage.h"
+#include "platform/runtime/event_loop.h"
+#include "platform/storage/call_limiter.h"
+#include "platform/storage/lease_guard.h"
+
+namespace godwit::platform {
+
+// Runs jobs on threads that are created on demand and exit when idle.
+//
+// While a job is queued, one thread without a job is awake or being woken: a thread that takes a
+// job and leaves others behind first wakes its successor. A blocked job therefore delays no other,
+// up to the thread limit, yet a burst of short jobs wakes few threads.
+class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
+ public:
+  static constexpr std::size_t kMaxThreadCount = 1024;
+
+  // See CreateLimitedFileSystem for `lease_guard` and `limiter`.
+  ThreadPoolStorage(EventLoop& loop, LeaseGuard* lease_guard,
+                    std::size_t max_thread_count = kMaxThreadCount, CallLimiter* limiter = nullptr)
+      : loop_(loop),
+        lease_guard_(lease_guard),
+        limiter_(limiter),
+        max_thread_count_(std::min(max_thread_count, kMaxThreadCount)) {}
+  // Waits for the running jobs and discards the others.
+  ~ThreadPoolStorage() override;
+
+  void Submit(Job job, Callback completion) override;
+
+ private:
+  struct Work {
+    Job job;
+    Callback completion;
+  };
+
+  struct IdleThread {
+    std::condition_variable wakeup;
+    bool is_woken = false;
+  };
+
+  // Hands the jobs of one iteration of the loop to the threads.
+  void HandleFlush() override;
+  void WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock);
+  void RunThread();
+  // Returns false if the thread is to exit.
+  bool WaitForWork(std::unique_lock<std::mutex>& lock, const std::shared_ptr<IdleThread>& self);
+
+  EventLoop& loop_;
+  LeaseGuard* const lease_guard_;
+  CallLimiter* const limiter_;
+  const std::size_t max_thread_count_;
+  std::vector<std::unique_ptr<Work>> submitted_work_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::deque<std::unique_ptr<Work>> queue_;
+  // A stack, so that the thread with the most recent cache contents runs and the surplus expires.
+  std::vector<std::shared_ptr<IdleThread>> idle_threads_;
+  std::size_t thread_count_ = 0;
+  bool is_wakeup_pending_ = false;
+  bool is_stopping_ = false;
+  std::condition_variable thread_exit_;
+};
+
+}  // namespace godwit::platform

@@ -1,0 +1,102 @@
+// NTLM prescribes MD4, whose EVP interface would need the whole legacy provider.
+#define OPENSSL_SUPPRESS_DEPRECATED
+
+#include "platform/tls/openssl_cryptography.h"
+
+#include <thread>
+
+#include <boost/endian/conversion.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/md4.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "platform/tls/openssl.h"
+#include "platform/tls/random.h"
+
+namespace godwit::platform {
+namespace {
+
+constexpr std::size_t kKeySize = 32;
+constexpr std::uint64_t kScryptCost = 1 << 15;
+constexpr std::uint64_t kScryptBlockSize = 8;
+constexpr std::uint64_t kScryptMemoryLimit = 64 << 20;  // It uses 32 MiB.
+constexpr int kHashThreadNiceValue = 10;
+constexpr std::size_t kNonceSize = 16;  // Key wrap by itself is deterministic.
+constexpr std::size_t kKeyWrapOverhead = 8;
+
+std::string ComputeHmac(std::string_view key, std::string_view data) {
+  std::string hash(kKeySize, '\0');
+  GODWIT_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), ToUnsigned(data),
+                    data.size(), ToUnsigned(hash.data()), nullptr) != nullptr,
+               "HMAC failed: {}", TakeOpenSslError());
+  return hash;
+}
+
+std::optional<std::string> RunKeyWrap(std::string_view key, std::string_view input,
+                                      bool is_encryption) {
+  const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
+  std::string output(input.size() + kKeyWrapOverhead, '\0');
+  int size = 0;
+  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), ToUnsigned(key), nullptr, is_encryption) !=
+          1 ||
+      EVP_CipherUpdate(context.get(), ToUnsigned(output.data()), &size, ToUnsigned(input),
+                       static_cast<int>(input.size())) != 1) {
+    ERR_clear_error();
+    return std::nullopt;
+  }
+  output.resize(size);
+  return output;
+}
+
+}  // namespace
+
+std::string ComputeNtHash(std::string_view password) {
+  std::u16string text = boost::locale::conv::utf_to_utf<char16_t>(std::string(password));
+  for (char16_t& code_unit : text) boost::endian::native_to_little_inplace(code_unit);
+  std::string hash(MD4_DIGEST_LENGTH, '\0');
+  MD4(reinterpret_cast<const unsigned char*>(text.data()), text.size() * sizeof(char16_t),
+      ToUnsigned(hash.data()));
+  return hash;
+}
+
+OpenSslCryptography::OpenSslCryptography(std::string_view cluster_secret)
+    : hash_key_(ComputeHmac(cluster_secret, "keyed_hash")),
+      wrap_key_(ComputeHmac(cluster_secret, "sealed_nt_hash")) {}
+
+std::string OpenSslCryptography::GenerateRandomBytes(std::size_t size) {
+  return platform::GenerateRandomBytes(size);
+}
+
+std::string OpenSslCryptography::DeriveKey(std::string_view password, std::string_view salt) {
+  std::string key(kKeySize, '\0');
+  // A new thread, because an unprivileged one cannot restore its priority.
+  std::thread([&] {
+    setpriority(PRIO_PROCESS, gettid(), kHashThreadNiceValue);
+    GODWIT_CHECK(EVP_PBE_scrypt(password.data(), password.size(), ToUnsigned(salt), salt.size(),
+                                kScryptCost, kScryptBlockSize, /*p=*/1, kScryptMemoryLimit,
+                                ToUnsigned(key.data()), key.size()) == 1,
+                 "scrypt failed: {}", TakeOpenSslError());
+  }).join();
+  return key;
+}
+
+std::string OpenSslCryptography::ComputeKeyedHash(std::string_view data) {
+  return ComputeHmac(hash_key_, data);
+}
+
+std::string OpenSslCryptography::SealNtHash(std::string_view password) {
+  const std::string plaintext = ComputeNtHash(password) + GenerateRandomBytes(kNonceSize);
+  return RunKeyWrap(wrap_key_, plaintext, /*is_encryption=*/true).value();
+}
+
+std::optional<std::string> OpenSslCryptography::UnsealNtHash(std::string_view sealed) {
+  const auto plaintext = RunKeyWrap(wrap_key_, sealed, /*is_encryption=*/false);
+  if (!plaintext || plaintext->size() != MD4_DIGEST_LENGTH + kNonceSize) return std::nullopt;
+  return plaintext->substr(0, MD4_DIGEST_LENGTH);
+}
+
+}  // namespace godwit::platform

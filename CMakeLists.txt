@@ -29,6 +29,7 @@ set(GODWIT_MODULES
   records
   recovery
   persistent
+  access
   identity
   addresses
   files

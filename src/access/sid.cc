@@ -1,0 +1,58 @@
+#include "access/sid.h"
+
+#include <vector>
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "base/ids.h"
+#include "base/parse_integer.h"
+
+namespace godwit::access {
+namespace {
+
+constexpr std::string_view kSidPrefix = "S-1-";
+constexpr int kAuthorityBitCount = 48;
+constexpr std::uint64_t kUnixAuthority = 22;
+
+}  // namespace
+
+std::optional<Sid> ParseSid(std::string_view text) {
+  if (!absl::StartsWithIgnoreCase({text.data(), text.size()}, kSidPrefix.data())) {
+    return std::nullopt;
+  }
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(text.substr(kSidPrefix.size())),
+                     absl::MaxSplits('-', Sid::kMaxSubauthorityCount));
+  const auto authority = ParseInteger<std::uint64_t>(parts.front());
+  if (parts.size() < 2 || !authority || *authority >> kAuthorityBitCount != 0) return std::nullopt;
+  std::vector<std::uint32_t> subauthorities;
+  for (const std::string& part : std::span(parts).subspan(1)) {
+    const auto subauthority = ParseInteger<std::uint32_t>(part);
+    if (!subauthority) return std::nullopt;
+    subauthorities.push_back(*subauthority);
+  }
+  return Sid(*authority, subauthorities);
+}
+
+std::string FormatSid(const Sid& sid) {
+  std::string text = fmt::format("{}{}", kSidPrefix, sid.GetAuthority());
+  for (const std::uint32_t subauthority : sid.GetSubauthorities()) {
+    text += fmt::format("-{}", subauthority);
+  }
+  return text;
+}
+
+Sid MakeUnixSid(UnixId id) { return {kUnixAuthority, {ToInteger(id.type), id.value}}; }
+
+std::optional<UnixId> GetUnixId(const Sid& sid) {
+  if (sid.GetSubauthorities().empty()) return std::nullopt;
+  for (const UnixIdType type : {UnixIdType::kUser, UnixIdType::kGroup}) {
+    const UnixId id{type, sid.GetSubauthorities().back()};
+    if (sid == MakeUnixSid(id)) return id;
+  }
+  return std::nullopt;
+}
+
+}  // namespace godwit::access

@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 #include <system_error>
+#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -48,9 +50,18 @@ struct SpaceUsage {
   std::uint64_t available_bytes = 0;
 };
 
+// The mount through which this host reaches a file, as /proc/self/mountinfo describes it.
+struct MountInfo {
+  std::string type;     // For example "xfs", "nfs4" or "fuse.ceph-fuse".
+  std::string options;  // Those of the file system, separated by commas.
+  // Only this kernel accesses the file system, so all nodes that reach it share one cache.
+  bool is_local = false;
+};
+
 struct Credentials {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
+  std::vector<std::uint32_t> supplementary_gids;
 
   friend bool operator==(const Credentials&, const Credentials&) = default;
 };
@@ -61,6 +72,24 @@ enum class OpenMode : std::uint8_t {
   kWrite,
   kReadWrite,
 };
+
+// How a descriptor of a regular file transfers data. Offsets, sizes and buffers reach the storage
+// unchanged. Network file systems accept any alignment; a local one may reject a direct open or an
+// unaligned direct transfer with invalid_argument, and needs neither.
+enum class IoMode : std::uint8_t {
+  kBuffered,    // Through this host's cache, which other hosts' writes may not invalidate.
+  kDirect,      // O_DIRECT: every read and write reaches the storage before it returns.
+  kDirectSync,  // O_DIRECT | O_DSYNC: a write is also durable when it returns.
+};
+
+enum class RenameMode : std::uint8_t {
+  kReplace,
+  // Fails with file_exists if the new name exists. NFS and ceph-fuse lack this mode and fail with
+  // invalid_argument; RenameWithoutReplacing works there too.
+  kNoReplace,
+};
+
+inline constexpr std::size_t kMaxExtendedAttributeSize = std::size_t{64} << 10;
 
 // Blocking POSIX file calls, available inside a Storage job.
 //
@@ -74,7 +103,7 @@ class FileSystem {
   // The remaining calls of this job check permissions as `credentials`, and create files that it
   // owns; nullopt selects the daemon's own, with which every job starts. Has no effect in a daemon
   // that does not run as root.
-  virtual void SetCredentials(std::optional<Credentials> credentials) = 0;
+  virtual void SetCredentials(const std::optional<Credentials>& credentials) = 0;
   // Returns the user as whom this job's calls check permissions.
   virtual std::uint32_t GetUserId() const = 0;
 
@@ -82,12 +111,15 @@ class FileSystem {
   virtual SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) = 0;
   // Never blocks on a FIFO. A directory can be opened with kPath or kRead.
   virtual SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
-                                            OpenMode mode) = 0;
+                                            OpenMode mode, IoMode io_mode = IoMode::kBuffered) = 0;
   // Creates a regular file and opens it for reading and writing, or fails with file_exists.
   // No umask applies to `mode`.
   virtual SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
-                                              std::uint32_t mode) = 0;
-  virtual void CloseFile(Descriptor file) = 0;
+                                              std::uint32_t mode,
+                                              IoMode io_mode = IoMode::kBuffered) = 0;
+  // Releases `file` even if it fails. An error means that earlier writes may be lost. The storage
+  // reports that loss once, here or to a WriteFile or SyncFile, so a later sync can succeed.
+  virtual SystemResult<> CloseFile(Descriptor file) = 0;
 
   virtual SystemResult<FileMetadata> GetMetadata(Descriptor file) = 0;
   virtual SystemResult<FileMetadata> GetMetadataAt(Descriptor directory,
@@ -95,18 +127,27 @@ class FileSystem {
   virtual SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
                                                      const std::string& name) = 0;
   virtual SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) = 0;
+  virtual SystemResult<MountInfo> GetMountInfo(Descriptor file) = 0;
   // Succeeds if the current credentials may write `file`, or create names in it if it is a
   // directory.
   virtual SystemResult<> CheckWriteAccess(Descriptor file) = 0;
   virtual SystemResult<> SetMode(Descriptor file, std::uint32_t mode) = 0;
+  // nullopt keeps that ID.
+  virtual SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
+                                  std::optional<std::uint32_t> gid) = 0;
   virtual SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
                                   std::optional<WallTime> modification_time) = 0;
-  // Reads a value of at most 256 bytes from `name`, or from `directory` itself if `name` is empty.
+
+  // These access an attribute of `name`, or of `directory` itself, which can then be any file, if
+  // `name` is empty. An absent attribute gives no_message_available, and storage without such
+  // attributes operation_not_supported. A value has at most kMaxExtendedAttributeSize bytes.
   virtual SystemResult<std::string> ReadExtendedAttribute(Descriptor directory,
                                                           const std::string& name,
                                                           const char* key) = 0;
-  virtual SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
-                                                std::string_view value) = 0;
+  virtual SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
+                                                const char* key, std::string_view value) = 0;
+  virtual SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
+                                                 const char* key) = 0;
 
   // Returns the byte count, which is below `buffer.size()` only at the end of the file. The read
   // sees every WriteFile and TruncateFile that has returned on any host.
@@ -131,12 +172,26 @@ class FileSystem {
   virtual SystemResult<> UnlinkFile(Descriptor directory, const std::string& name) = 0;
   virtual SystemResult<> LinkFile(Descriptor directory, const std::string& name,
                                   Descriptor new_directory, const std::string& new_name) = 0;
-  // Replaces `new_name` if it exists.
   virtual SystemResult<> RenameFile(Descriptor directory, const std::string& name,
-                                    Descriptor new_directory, const std::string& new_name) = 0;
+                                    Descriptor new_directory, const std::string& new_name,
+                                    RenameMode mode = RenameMode::kReplace) = 0;
 };
 
-// Closes a descriptor at the end of a scope inside a Storage job.
+// Opens a file whose reads and writes other hosts must see at once: in `io_mode`, or buffered if
+// `directory` is on a local file system. That costs a GetMountInfo, and a write is then not synced.
+SystemResult<Descriptor> OpenUncachedFile(FileSystem& file_system, Descriptor directory,
+                                          const std::string& path, OpenMode mode, IoMode io_mode);
+
+// Renames on any storage, and fails with file_exists if `new_name` exists. Where the storage lacks
+// RenameMode::kNoReplace this takes two steps. A crash between them leaves the file with both
+// names, or with `name` and an empty file at `new_name`. A directory can replace an empty one that
+// another host creates during the call.
+SystemResult<> RenameWithoutReplacing(FileSystem& file_system, Descriptor directory,
+                                      const std::string& name, Descriptor new_directory,
+                                      const std::string& new_name);
+
+// Closes a descriptor at the end of a scope inside a Storage job, and ignores the result. After a
+// write that no successful sync has followed, call Close.
 class ScopedDescriptor {
  public:
   ScopedDescriptor(FileSystem& file_system, Descriptor descriptor)
@@ -149,10 +204,12 @@ class ScopedDescriptor {
     return *this;
   }
   ~ScopedDescriptor() {
-    if (file_system_ != nullptr) file_system_->CloseFile(descriptor_);
+    if (file_system_ != nullptr) std::ignore = Close();
   }
 
   Descriptor operator*() const { return descriptor_; }
+
+  SystemResult<> Close() { return std::exchange(file_system_, nullptr)->CloseFile(descriptor_); }
 
   // Transfers ownership to the caller.
   [[nodiscard]] Descriptor Release() {

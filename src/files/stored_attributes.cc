@@ -12,7 +12,7 @@ std::int64_t ToNanoseconds(WallTime time) { return time.time_since_epoch().count
 SystemResult<> WriteValue(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
                           std::string_view value) {
   const auto write_value = [&] {
-    return file_system.WriteExtendedAttribute(file, kAttributeKey, value);
+    return file_system.WriteExtendedAttribute(file, "", kAttributeKey, value);
   };
   SystemResult<> result = write_value();
   // A daemon that does not run as root needs the write permission.

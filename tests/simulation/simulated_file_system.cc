@@ -108,7 +108,7 @@ std::invoke_result_t<Apply, SimulatedFileSystem::File&> SimulatedFileSystem::Run
   });
 }
 
-void SimulatedFileSystem::SetCredentials(std::optional<Credentials> credentials) {
+void SimulatedFileSystem::SetCredentials(const std::optional<Credentials>& credentials) {
   credentials_ = credentials.value_or(Credentials{});
 }
 
@@ -122,7 +122,8 @@ SystemResult<Descriptor> SimulatedFileSystem::OpenRoot(const std::string& absolu
 }
 
 SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
-                                                       const std::string& path, OpenMode mode) {
+                                                       const std::string& path, OpenMode mode,
+                                                       IoMode io_mode) {
   return RunCall(FileOperation::kOpen, directory, path,
                  [&](File& base) -> SystemResult<Descriptor> {
                    std::vector<InodePointer> ancestors{base.inode};
@@ -136,20 +137,27 @@ SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
                    if (auto result = CheckPermission(*inode, bits); !result) {
                      return Fail(result.error());
                    }
-                   return descriptors_.AddFile({inode, JoinPath(base.path, path), mode});
+                   return descriptors_.AddFile({inode, JoinPath(base.path, path), mode, io_mode});
                  });
 }
 
 SystemResult<Descriptor> SimulatedFileSystem::CreateFile(Descriptor directory,
                                                          const std::string& name,
-                                                         std::uint32_t mode) {
-  return RunCall(
-      FileOperation::kCreate, directory, name, [&](File& parent) -> SystemResult<Descriptor> {
-        if (auto result = CheckNewName(parent.inode, name); !result) return Fail(result.error());
-        const auto inode = volume_.CreateInode(FileType::kRegular, mode, credentials_);
-        volume_.AddEntry(*parent.inode, name, inode);
-        return descriptors_.AddFile({inode, JoinPath(parent.path, name), OpenMode::kReadWrite});
-      });
+                                                         std::uint32_t mode, IoMode io_mode) {
+  return RunCall(FileOperation::kCreate, directory, name,
+                 [&](File& parent) -> SystemResult<Descriptor> {
+                   if (auto result = CheckNewName(parent.inode, name); !result)
+                     return Fail(result.error());
+                   const auto inode = volume_.CreateInode(FileType::kRegular, mode, credentials_);
+                   volume_.AddEntry(*parent.inode, name, inode);
+                   return descriptors_.AddFile(
+                       {inode, JoinPath(parent.path, name), OpenMode::kReadWrite, io_mode});
+                 });
+}
+
+SystemResult<> SimulatedFileSystem::CloseFile(Descriptor file) {
+  descriptors_.CloseFile(file);
+  return {};
 }
 
 SystemResult<FileMetadata> SimulatedFileSystem::GetMetadata(Descriptor file) {
@@ -187,6 +195,10 @@ SystemResult<SpaceUsage> SimulatedFileSystem::GetSpaceUsage(Descriptor file) {
   });
 }
 
+SystemResult<MountInfo> SimulatedFileSystem::GetMountInfo(Descriptor) {
+  return MountInfo{.type = "simulated", .is_local = true};
+}
+
 SystemResult<> SimulatedFileSystem::CheckWriteAccess(Descriptor file) {
   return RunCall(FileOperation::kGetMetadata, file, "",
                  [&](File& target) { return CheckPermission(*target.inode, kWriteBit); });
@@ -197,6 +209,21 @@ SystemResult<> SimulatedFileSystem::SetMode(Descriptor file, std::uint32_t mode)
     if (auto result = CheckOwner(*target.inode); !result) return result;
     target.inode->metadata.mode = mode;
     target.inode->metadata.change_time = volume_.GetTimestamp();
+    return {};
+  });
+}
+
+SystemResult<> SimulatedFileSystem::SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
+                                             std::optional<std::uint32_t> gid) {
+  return RunCall(FileOperation::kSetAttributes, file, "", [&](File& target) -> SystemResult<> {
+    if (auto result = CheckOwner(*target.inode); !result) return result;
+    FileMetadata& metadata = target.inode->metadata;
+    const bool needs_root = uid.value_or(metadata.uid) != metadata.uid ||
+                            (gid && *gid != metadata.gid && !IsInGroup(*gid));
+    if (needs_root && credentials_.uid != 0) return Fail(errc::operation_not_permitted);
+    metadata.uid = uid.value_or(metadata.uid);
+    metadata.gid = gid.value_or(metadata.gid);
+    metadata.change_time = volume_.GetTimestamp();
     return {};
   });
 }
@@ -227,11 +254,27 @@ SystemResult<std::string> SimulatedFileSystem::ReadExtendedAttribute(Descriptor 
                  });
 }
 
-SystemResult<> SimulatedFileSystem::WriteExtendedAttribute(Descriptor file, const char* key,
+SystemResult<> SimulatedFileSystem::WriteExtendedAttribute(Descriptor directory,
+                                                           const std::string& name, const char* key,
                                                            std::string_view value) {
-  return RunCall(FileOperation::kSetAttributes, file, "", [&](File& target) -> SystemResult<> {
-    target.inode->extended_attributes[key] = value;
-    target.inode->metadata.change_time = volume_.GetTimestamp();
+  return RunCall(FileOperation::kSetAttributes, directory, name, [&](File& base) -> SystemResult<> {
+    if (value.size() > kMaxExtendedAttributeSize) return Fail(errc::argument_list_too_long);
+    const auto inode = name.empty() ? base.inode : LookUpName(base.inode, name);
+    if (!inode) return Fail(inode.error());
+    (*inode)->extended_attributes[key] = value;
+    (*inode)->metadata.change_time = volume_.GetTimestamp();
+    return {};
+  });
+}
+
+SystemResult<> SimulatedFileSystem::RemoveExtendedAttribute(Descriptor directory,
+                                                            const std::string& name,
+                                                            const char* key) {
+  return RunCall(FileOperation::kSetAttributes, directory, name, [&](File& base) -> SystemResult<> {
+    const auto inode = name.empty() ? base.inode : LookUpName(base.inode, name);
+    if (!inode) return Fail(inode.error());
+    if ((*inode)->extended_attributes.erase(key) == 0) return Fail(errc::no_message_available);
+    (*inode)->metadata.change_time = volume_.GetTimestamp();
     return {};
   });
 }
@@ -353,7 +396,7 @@ SystemResult<> SimulatedFileSystem::LinkFile(Descriptor directory, const std::st
 
 SystemResult<> SimulatedFileSystem::RenameFile(Descriptor directory, const std::string& name,
                                                Descriptor new_directory,
-                                               const std::string& new_name) {
+                                               const std::string& new_name, RenameMode mode) {
   return RunCall(
       FileOperation::kRename, new_directory, new_name, [&](File& new_parent) -> SystemResult<> {
         const InodePointer& parent = descriptors_.GetFile(directory).inode;
@@ -361,6 +404,10 @@ SystemResult<> SimulatedFileSystem::RenameFile(Descriptor directory, const std::
         if (!inode) return Fail(inode.error());
         if (ContainsInode(**inode, *new_parent.inode)) return Fail(errc::invalid_argument);
         const auto replaced_inode = LookUpName(new_parent.inode, new_name);
+        if (mode == RenameMode::kNoReplace) {
+          if (replaced_inode) return Fail(errc::file_exists);
+          if (!volume_.has_no_replace_rename_) return Fail(errc::invalid_argument);
+        }
         if (replaced_inode == inode) return {};
         auto result = replaced_inode ? RemoveName(new_parent.inode, new_name, IsDirectory(**inode))
                                      : CheckNewName(new_parent.inode, new_name);
@@ -377,11 +424,15 @@ SystemResult<> SimulatedFileSystem::CheckPermission(const Inode& inode,
   std::uint32_t granted_bits = metadata.mode;
   if (credentials_.uid == metadata.uid) {
     granted_bits >>= 6;
-  } else if (credentials_.gid == metadata.gid) {
+  } else if (IsInGroup(metadata.gid)) {
     granted_bits >>= 3;
   }
   if (credentials_.uid == 0 || (granted_bits & permission_bits) == permission_bits) return {};
   return Fail(errc::permission_denied);
+}
+
+bool SimulatedFileSystem::IsInGroup(std::uint32_t gid) const {
+  return gid == credentials_.gid || std::ranges::count(credentials_.supplementary_gids, gid) != 0;
 }
 
 SystemResult<> SimulatedFileSystem::CheckOwner(const Inode& inode) const {

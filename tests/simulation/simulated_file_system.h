@@ -17,6 +17,7 @@ class DescriptorTable {
     std::shared_ptr<Inode> inode;
     std::string path;
     OpenMode mode{};
+    IoMode io_mode{};
     bool holds_lock = false;
   };
 
@@ -47,27 +48,33 @@ class SimulatedFileSystem final : public FileSystem {
                       CallGate gate = nullptr)
       : volume_(volume), descriptors_(descriptors), caller_(caller), gate_(std::move(gate)) {}
 
-  void SetCredentials(std::optional<Credentials> credentials) override;
+  void SetCredentials(const std::optional<Credentials>& credentials) override;
   std::uint32_t GetUserId() const override { return credentials_.uid; }
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override;
-  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
-                                    OpenMode mode) override;
+  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path, OpenMode mode,
+                                    IoMode io_mode = IoMode::kBuffered) override;
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
-                                      std::uint32_t mode) override;
-  void CloseFile(Descriptor file) override { descriptors_.CloseFile(file); }
+                                      std::uint32_t mode,
+                                      IoMode io_mode = IoMode::kBuffered) override;
+  SystemResult<> CloseFile(Descriptor file) override;
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override;
   SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override;
   SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
                                              const std::string& name) override;
   SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override;
+  SystemResult<MountInfo> GetMountInfo(Descriptor file) override;
   SystemResult<> CheckWriteAccess(Descriptor file) override;
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override;
+  SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
+                          std::optional<std::uint32_t> gid) override;
   SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
                           std::optional<WallTime> modification_time) override;
   SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
                                                   const char* key) override;
-  SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
-                                        std::string_view value) override;
+  SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
+                                        const char* key, std::string_view value) override;
+  SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
+                                         const char* key) override;
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
                                      std::span<char> buffer) override;
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override;
@@ -82,7 +89,8 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> LinkFile(Descriptor directory, const std::string& name, Descriptor new_directory,
                           const std::string& new_name) override;
   SystemResult<> RenameFile(Descriptor directory, const std::string& name, Descriptor new_directory,
-                            const std::string& new_name) override;
+                            const std::string& new_name,
+                            RenameMode mode = RenameMode::kReplace) override;
 
  private:
   using File = DescriptorTable::OpenFile;
@@ -98,6 +106,7 @@ class SimulatedFileSystem final : public FileSystem {
                                              std::string_view name, Apply apply);
 
   SystemResult<> CheckPermission(const Inode& inode, std::uint32_t permission_bits) const;
+  bool IsInGroup(std::uint32_t gid) const;
   SystemResult<> CheckOwner(const Inode& inode) const;
   SystemResult<InodePointer> LookUpName(const InodePointer& directory, std::string_view name) const;
   SystemResult<InodePointer> LookUpRemovableName(const InodePointer& directory,

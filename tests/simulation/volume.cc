@@ -88,7 +88,8 @@ std::uint64_t Volume::GetAvailableSpace() const {
   return capacity_ - std::min(capacity_, used_space);
 }
 
-std::shared_ptr<Inode> Volume::CreateInode(FileType type, std::uint32_t mode, Credentials owner) {
+std::shared_ptr<Inode> Volume::CreateInode(FileType type, std::uint32_t mode,
+                                           const Credentials& owner) {
   auto inode = std::make_shared<Inode>();
   inode->metadata = {.type = type, .mode = mode, .uid = owner.uid, .gid = owner.gid};
   if (has_birth_times_) inode->metadata.birth_time = GetTimestamp();

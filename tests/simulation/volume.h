@@ -90,6 +90,7 @@ class Volume {
   void SetCapacity(std::uint64_t byte_count) { capacity_ = byte_count; }
   void SetTimestampResolution(Duration resolution) { timestamp_resolution_ = resolution; }
   void DisableBirthTimes() { has_birth_times_ = false; }
+  void DisableNoReplaceRename() { has_no_replace_rename_ = false; }
 
   // `injector` runs at the instant at which each call takes effect, so it can observe calls too.
   using FaultInjector = Function<std::optional<FileFault>(const FileCall&)>;
@@ -107,7 +108,7 @@ class Volume {
 
   WallTime GetTimestamp() const;
   std::uint64_t GetAvailableSpace() const;
-  std::shared_ptr<Inode> CreateInode(FileType type, std::uint32_t mode, Credentials owner);
+  std::shared_ptr<Inode> CreateInode(FileType type, std::uint32_t mode, const Credentials& owner);
   void AssignNumber(const std::shared_ptr<Inode>& inode);
   void FreeIfUnreferenced(const Inode& inode);
   void AddEntry(Inode& directory, std::string_view name, const std::shared_ptr<Inode>& inode);
@@ -120,6 +121,7 @@ class Volume {
   std::uint64_t capacity_ = std::uint64_t{1} << 30;
   Duration timestamp_resolution_ = 4ms;
   bool has_birth_times_ = true;
+  bool has_no_replace_rename_ = true;
   FaultInjector injector_;
   std::map<std::uint64_t, std::shared_ptr<Inode>> inodes_;  // Those with a name or a descriptor.
   std::shared_ptr<Inode> root_;

@@ -26,15 +26,21 @@ bool CallLimiter::TryRunOpen(FileId id, Callback open) {
   return true;
 }
 
-void CallLimiter::DeferOpen(Descriptor file, OpenMode mode) {
+void CallLimiter::DeferOpen(Descriptor file, DeferredOpen open) {
   const std::lock_guard lock(mutex_);
-  deferred_opens_[file] = mode;
+  deferred_opens_[file] = open;
 }
 
-std::optional<OpenMode> CallLimiter::ExtractDeferredOpen(Descriptor file) {
+std::optional<CallLimiter::DeferredOpen> CallLimiter::ExtractDeferredOpen(Descriptor file) {
   const std::lock_guard lock(mutex_);
   const auto entry = deferred_opens_.extract(file);
   return entry ? std::optional(entry.mapped()) : std::nullopt;
+}
+
+bool CallLimiter::SetHasUnsyncedWrites(Descriptor file, bool has_unsynced_writes) {
+  const std::lock_guard lock(mutex_);
+  return has_unsynced_writes ? !unsynced_descriptors_.insert(file).second
+                             : unsynced_descriptors_.erase(file) != 0;
 }
 
 void CallLimiter::BeginFileCall(FileId id, std::unique_lock<std::mutex> lock) {

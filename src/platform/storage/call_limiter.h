@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/function.h"
@@ -29,6 +30,11 @@ class CallLimiter {
     friend auto operator<=>(const FileId&, const FileId&) = default;
   };
 
+  struct DeferredOpen {
+    OpenMode mode{};
+    IoMode io_mode{};
+  };
+
   explicit CallLimiter(std::size_t max_deferred_close_count)
       : max_deferred_close_count_(max_deferred_close_count) {}
 
@@ -50,8 +56,12 @@ class CallLimiter {
   // An open can block in the same way. This runs `open` unless the file has another call. Then it
   // returns false, and the caller defers the open until the descriptor's first RunFileCall.
   bool TryRunOpen(FileId id, Callback open);
-  void DeferOpen(Descriptor file, OpenMode mode);
-  std::optional<OpenMode> ExtractDeferredOpen(Descriptor file);
+  void DeferOpen(Descriptor file, DeferredOpen open);
+  std::optional<DeferredOpen> ExtractDeferredOpen(Descriptor file);
+
+  // The close of a descriptor with unsynced writes can report their loss, so it is not deferred.
+  // Returns the previous value.
+  bool SetHasUnsyncedWrites(Descriptor file, bool has_unsynced_writes);
 
  private:
   // Exists while a call on the file runs.
@@ -72,7 +82,8 @@ class CallLimiter {
   std::mutex mutex_;  // Guards the members below.
   std::map<FileId, File> files_;
   std::size_t deferred_close_count_ = 0;
-  std::map<Descriptor, OpenMode> deferred_opens_;
+  std::map<Descriptor, DeferredOpen> deferred_opens_;
+  std::set<Descriptor> unsynced_descriptors_;
 };
 
 }  // namespace godwit::platform

@@ -30,57 +30,76 @@ class LimitedFileSystem final : public FileSystem {
   LimitedFileSystem(std::unique_ptr<FileSystem> base, CallLimiter& limiter)
       : base_(std::move(base)), limiter_(limiter) {}
 
-  void SetCredentials(std::optional<Credentials> credentials) override {
+  void SetCredentials(const std::optional<Credentials>& credentials) override {
     credentials_ = credentials;
     base_->SetCredentials(credentials);
   }
   std::uint32_t GetUserId() const override { return base_->GetUserId(); }
 
-  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
-                                    OpenMode mode) override {
+  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path, OpenMode mode,
+                                    IoMode io_mode) override {
     const auto found =
         limiter_.RunCall([&] { return base_->OpenFile(directory, path, OpenMode::kPath); });
     if (!found || mode == OpenMode::kPath) return found;
     ScopedDescriptor file(*this, *found);
-    return RunOrDeferOpen(*file, mode).map([&] { return file.Release(); });
+    return RunOrDeferOpen(*file, mode, io_mode).map([&] { return file.Release(); });
   }
 
-  void CloseFile(Descriptor file) override {
+  SystemResult<> CloseFile(Descriptor file) override {
     limiter_.ExtractDeferredOpen(file);
+    if (limiter_.SetHasUnsyncedWrites(file, false)) {
+      return limiter_.RunFileCall(GetFileId(file), [&] { return base_->CloseFile(file); });
+    }
     // Not through `base_`, whose thread can exit before a deferred close.
     limiter_.RunClose(GetFileId(file), [file] { close(ToInteger(file)); });
+    return {};
   }
 
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
     return RunFileCall(file, [&] { return base_->SetMode(file, mode); });
   }
+  SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
+                          std::optional<std::uint32_t> gid) override {
+    return RunFileCall(file, [&] { return base_->SetOwner(file, uid, gid); });
+  }
   SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
                           std::optional<WallTime> modification_time) override {
     return RunFileCall(file, [&] { return base_->SetTimes(file, access_time, modification_time); });
   }
-  SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
-                                        std::string_view value) override {
-    return RunFileCall(file, [&] { return base_->WriteExtendedAttribute(file, key, value); });
+  SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
+                                        const char* key, std::string_view value) override {
+    return RunFileCall(directory,
+                       [&] { return base_->WriteExtendedAttribute(directory, name, key, value); });
+  }
+  SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
+                                         const char* key) override {
+    return RunFileCall(directory,
+                       [&] { return base_->RemoveExtendedAttribute(directory, name, key); });
   }
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
                                      std::span<char> buffer) override {
     return RunFileCall(file, [&] { return base_->ReadFile(file, offset, buffer); });
   }
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override {
-    return RunFileCall(file, [&] { return base_->WriteFile(file, offset, data); });
+    return RunFileCall(file, [&] {
+      limiter_.SetHasUnsyncedWrites(file, true);
+      return base_->WriteFile(file, offset, data);
+    });
   }
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
     return RunFileCall(file, [&] { return base_->TruncateFile(file, size); });
   }
   SystemResult<> SyncFile(Descriptor file) override {
-    return RunFileCall(file, [&] { return base_->SyncFile(file); });
+    return RunFileCall(file, [&] {
+      return base_->SyncFile(file).map([&] { limiter_.SetHasUnsyncedWrites(file, false); });
+    });
   }
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {
     return limiter_.RunCall([&] { return base_->OpenRoot(absolute_path); });
   }
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
-                                      std::uint32_t mode) override {
-    return limiter_.RunCall([&] { return base_->CreateFile(directory, name, mode); });
+                                      std::uint32_t mode, IoMode io_mode) override {
+    return limiter_.RunCall([&] { return base_->CreateFile(directory, name, mode, io_mode); });
   }
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
     return limiter_.RunCall([&] { return base_->GetMetadata(file); });
@@ -94,6 +113,9 @@ class LimitedFileSystem final : public FileSystem {
   }
   SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override {
     return limiter_.RunCall([&] { return base_->GetSpaceUsage(file); });
+  }
+  SystemResult<MountInfo> GetMountInfo(Descriptor file) override {
+    return base_->GetMountInfo(file);
   }
   SystemResult<> CheckWriteAccess(Descriptor file) override {
     return limiter_.RunCall([&] { return base_->CheckWriteAccess(file); });
@@ -124,32 +146,32 @@ class LimitedFileSystem final : public FileSystem {
         [&] { return base_->LinkFile(directory, name, new_directory, new_name); });
   }
   SystemResult<> RenameFile(Descriptor directory, const std::string& name, Descriptor new_directory,
-                            const std::string& new_name) override {
+                            const std::string& new_name, RenameMode mode) override {
     return limiter_.RunCall(
-        [&] { return base_->RenameFile(directory, name, new_directory, new_name); });
+        [&] { return base_->RenameFile(directory, name, new_directory, new_name, mode); });
   }
 
  private:
-  SystemResult<> RunOrDeferOpen(Descriptor file, OpenMode mode) {
+  SystemResult<> RunOrDeferOpen(Descriptor file, OpenMode mode, IoMode io_mode) {
     if (!S_ISREG(ReadCachedStatus(file).stx_mode)) {
-      return limiter_.RunCall([&] { return ReopenFile(file, mode); });
+      return limiter_.RunCall([&] { return ReopenFile(file, mode, io_mode); });
     }
     SystemResult<> result;
-    if (limiter_.TryRunOpen(GetFileId(file), [&] { result = ReopenFile(file, mode); }))
+    if (limiter_.TryRunOpen(GetFileId(file), [&] { result = ReopenFile(file, mode, io_mode); }))
       return result;
     result = limiter_.RunCall([&] { return CheckAccess(file, mode); });
-    if (result) limiter_.DeferOpen(file, mode);
+    if (result) limiter_.DeferOpen(file, {mode, io_mode});
     return result;
   }
 
   // Runs as the daemon, because the permissions may have changed since the open checked them.
   SystemResult<> FinishDeferredOpen(Descriptor file) {
-    const std::optional<OpenMode> mode = limiter_.ExtractDeferredOpen(file);
-    if (!mode) return {};
+    const auto open = limiter_.ExtractDeferredOpen(file);
+    if (!open) return {};
     base_->SetCredentials(std::nullopt);
-    const SystemResult<> result = ReopenFile(file, *mode);
+    const SystemResult<> result = ReopenFile(file, open->mode, open->io_mode);
     base_->SetCredentials(credentials_);
-    if (!result) limiter_.DeferOpen(file, *mode);
+    if (!result) limiter_.DeferOpen(file, *open);
     return result;
   }
 

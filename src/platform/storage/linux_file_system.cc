@@ -16,6 +16,7 @@
 #include "base/ids.h"
 #include "platform/runtime/clock.h"
 #include "platform/runtime/unique_descriptor.h"
+#include "platform/storage/mount_table.h"
 #include "platform/storage/thread_credentials.h"
 
 namespace godwit::platform {
@@ -33,15 +34,17 @@ SystemResult<Descriptor> CheckDescriptor(long result) {
   return static_cast<Descriptor>(result);
 }
 
-int ToOpenFlags(OpenMode mode) {
-  constexpr int kDataFlags = O_CLOEXEC | O_NOCTTY | O_NONBLOCK;
+int ToOpenFlags(OpenMode mode, IoMode io_mode) {
+  const int data_flags = O_CLOEXEC | O_NOCTTY | O_NONBLOCK |
+                         (io_mode == IoMode::kBuffered ? 0 : O_DIRECT) |
+                         (io_mode == IoMode::kDirectSync ? O_DSYNC : 0);
   switch (mode) {
     case OpenMode::kRead:
-      return O_RDONLY | kDataFlags;
+      return O_RDONLY | data_flags;
     case OpenMode::kWrite:
-      return O_WRONLY | kDataFlags;
+      return O_WRONLY | data_flags;
     case OpenMode::kReadWrite:
-      return O_RDWR | kDataFlags;
+      return O_RDWR | data_flags;
     case OpenMode::kPath:
       break;
   }
@@ -134,11 +137,28 @@ std::string GetProcPath(Descriptor file) {
   return fmt::format("/proc/self/fd/{}", ToInteger(file));
 }
 
+// The path of `name` in `directory` for a call that follows no final link, or of `directory`
+// itself, for a call that does, if `name` is empty.
+std::string GetProcPath(Descriptor directory, const std::string& name) {
+  return name.empty() ? GetProcPath(directory) : GetProcPath(directory) + '/' + name;
+}
+
+// Returns like getxattr.
+ssize_t ReadAttribute(Descriptor directory, const std::string& name, const char* key,
+                      std::span<char> value) {
+  if (name.empty()) {
+    const ssize_t size = fgetxattr(ToInteger(directory), key, value.data(), value.size());
+    if (size >= 0 || errno != EBADF) return size;
+  }
+  return (name.empty() ? getxattr : lgetxattr)(GetProcPath(directory, name).c_str(), key,
+                                               value.data(), value.size());
+}
+
 class LinuxFileSystem final : public FileSystem {
  public:
   explicit LinuxFileSystem(LeaseGuard* lease_guard) : lease_guard_(lease_guard) {}
 
-  void SetCredentials(std::optional<Credentials> credentials) override {
+  void SetCredentials(const std::optional<Credentials>& credentials) override {
     credentials_.SetCredentials(credentials);
   }
 
@@ -148,9 +168,9 @@ class LinuxFileSystem final : public FileSystem {
     return CheckDescriptor(open(absolute_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   }
 
-  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
-                                    OpenMode mode) override {
-    const open_how how{.flags = static_cast<std::uint64_t>(ToOpenFlags(mode)),
+  SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path, OpenMode mode,
+                                    IoMode io_mode) override {
+    const open_how how{.flags = static_cast<std::uint64_t>(ToOpenFlags(mode, io_mode)),
                        .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
     // EAGAIN: a rename anywhere on the host raced with the resolution of "..".
     constexpr int kMaxAttemptCount = 64;
@@ -162,15 +182,15 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
-                                      std::uint32_t mode) override {
+                                      std::uint32_t mode, IoMode io_mode) override {
     credentials_.ApplyGroupId();
     return CheckDescriptor(RunWrite([&] {
-      return openat(ToInteger(directory), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC,
-                    mode);
+      return openat(ToInteger(directory), name.c_str(),
+                    ToOpenFlags(OpenMode::kReadWrite, io_mode) | O_CREAT | O_EXCL, mode);
     }));
   }
 
-  void CloseFile(Descriptor file) override { close(ToInteger(file)); }
+  SystemResult<> CloseFile(Descriptor file) override { return CheckResult(close(ToInteger(file))); }
 
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
     return ReadMetadata(file, "", AT_EMPTY_PATH);
@@ -196,6 +216,8 @@ class LinuxFileSystem final : public FileSystem {
                       .available_bytes = status.f_bavail * status.f_frsize};
   }
 
+  SystemResult<MountInfo> GetMountInfo(Descriptor file) override { return ReadMountInfo(file); }
+
   SystemResult<> CheckWriteAccess(Descriptor file) override {
     return CheckAccess(file, OpenMode::kWrite);
   }
@@ -205,6 +227,13 @@ class LinuxFileSystem final : public FileSystem {
     if (result || result.error() != std::errc::bad_file_descriptor) return result;
     const std::string path = GetProcPath(file);
     return CheckResult(RunWrite([&] { return chmod(path.c_str(), mode); }));
+  }
+
+  SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
+                          std::optional<std::uint32_t> gid) override {
+    return CheckResult(RunWrite([&] {
+      return fchownat(ToInteger(file), "", uid.value_or(-1), gid.value_or(-1), AT_EMPTY_PATH);
+    }));
   }
 
   SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
@@ -217,24 +246,31 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
                                                   const char* key) override {
-    std::array<char, 256> value;
-    ssize_t size = 0;
-    if (!name.empty()) {
-      size =
-          lgetxattr((GetProcPath(directory) + '/' + name).c_str(), key, value.data(), value.size());
-    } else if (size = fgetxattr(ToInteger(directory), key, value.data(), value.size());
-               size < 0 && errno == EBADF) {
-      size = getxattr(GetProcPath(directory).c_str(), key, value.data(), value.size());
-    }
+    // The kernel allocates and clears a buffer of the given size, and most values are short.
+    std::array<char, 1024> short_value;
+    ssize_t size = ReadAttribute(directory, name, key, short_value);
+    if (size >= 0) return std::string(short_value.data(), size);
+    if (errno != ERANGE) return FailWithErrno();
+    std::string value(kMaxExtendedAttributeSize, '\0');
+    size = ReadAttribute(directory, name, key, value);
     if (size < 0) return FailWithErrno();
-    return std::string(value.data(), size);
+    return value.substr(0, size);
   }
 
-  SystemResult<> WriteExtendedAttribute(Descriptor file, const char* key,
-                                        std::string_view value) override {
-    const std::string path = GetProcPath(file);
+  SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
+                                        const char* key, std::string_view value) override {
+    const std::string path = GetProcPath(directory, name);
+    return CheckResult(RunWrite([&] {
+      return (name.empty() ? setxattr : lsetxattr)(path.c_str(), key, value.data(), value.size(),
+                                                   0);
+    }));
+  }
+
+  SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
+                                         const char* key) override {
+    const std::string path = GetProcPath(directory, name);
     return CheckResult(
-        RunWrite([&] { return setxattr(path.c_str(), key, value.data(), value.size(), 0); }));
+        RunWrite([&] { return (name.empty() ? removexattr : lremovexattr)(path.c_str(), key); }));
   }
 
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
@@ -307,10 +343,10 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> RenameFile(Descriptor directory, const std::string& name, Descriptor new_directory,
-                            const std::string& new_name) override {
+                            const std::string& new_name, RenameMode mode) override {
     return CheckResult(RunWrite([&] {
-      return renameat(ToInteger(directory), name.c_str(), ToInteger(new_directory),
-                      new_name.c_str());
+      return renameat2(ToInteger(directory), name.c_str(), ToInteger(new_directory),
+                       new_name.c_str(), mode == RenameMode::kNoReplace ? RENAME_NOREPLACE : 0);
     }));
   }
 
@@ -332,8 +368,8 @@ SystemResult<> CheckAccess(Descriptor file, OpenMode mode) {
   return CheckResult(faccessat(ToInteger(file), "", permissions, AT_EACCESS | AT_EMPTY_PATH));
 }
 
-SystemResult<> ReopenFile(Descriptor file, OpenMode mode) {
-  const UniqueDescriptor reopened(open(GetProcPath(file).c_str(), ToOpenFlags(mode)));
+SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) {
+  const UniqueDescriptor reopened(open(GetProcPath(file).c_str(), ToOpenFlags(mode, io_mode)));
   return CheckResult(reopened.IsOpen() ? dup3(*reopened, ToInteger(file), O_CLOEXEC) : -1);
 }
 

@@ -15,6 +15,6 @@ std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard);
 // These two split an OpenFile in `mode`, given a descriptor of OpenMode::kPath. The first checks
 // the thread's permissions; the second gives `file` that mode.
 SystemResult<> CheckAccess(Descriptor file, OpenMode mode);
-SystemResult<> ReopenFile(Descriptor file, OpenMode mode);
+SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode);
 
 }  // namespace godwit::platform

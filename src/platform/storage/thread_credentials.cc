@@ -24,24 +24,28 @@ void SetAndVerifyId(int (*set_id)(id_t), id_t id) {
 ThreadCredentials::ThreadCredentials()
     : daemon_credentials_{geteuid(), getegid()},
       thread_gid_(setfsgid(-1)),
-      has_supplementary_groups_(getgroups(0, nullptr) != 0) {}
+      thread_supplementary_gids_(getgroups(0, nullptr)) {
+  getgroups(static_cast<int>(thread_supplementary_gids_.size()), thread_supplementary_gids_.data());
+}
 
-void ThreadCredentials::SetCredentials(std::optional<Credentials> credentials) {
+void ThreadCredentials::SetCredentials(const std::optional<Credentials>& credentials) {
   if (daemon_credentials_.uid != 0) return;
-  const Credentials previous =
-      std::exchange(credentials_, credentials.value_or(daemon_credentials_));
-  // glibc's setgroups would change every thread.
-  if (credentials_ != previous && std::exchange(has_supplementary_groups_, false)) {
-    GODWIT_CHECK(syscall(SYS_setgroups, 0, nullptr) == 0, "setgroups failed: errno={}", errno);
+  const Credentials& selected = credentials ? *credentials : daemon_credentials_;
+  gid_ = selected.gid;
+  if (selected != daemon_credentials_ &&
+      selected.supplementary_gids != thread_supplementary_gids_) {
+    thread_supplementary_gids_ = selected.supplementary_gids;
+    // glibc's setgroups would change every thread.
+    GODWIT_CHECK(syscall(SYS_setgroups, thread_supplementary_gids_.size(),
+                         thread_supplementary_gids_.data()) == 0,
+                 "setgroups failed: errno={}", errno);
   }
   if (credentials) ApplyGroupId();
-  if (credentials_.uid != previous.uid) SetAndVerifyId(setfsuid, credentials_.uid);
+  if (std::exchange(uid_, selected.uid) != selected.uid) SetAndVerifyId(setfsuid, uid_);
 }
 
 void ThreadCredentials::ApplyGroupId() {
-  if (std::exchange(thread_gid_, credentials_.gid) != credentials_.gid) {
-    SetAndVerifyId(setfsgid, thread_gid_);
-  }
+  if (std::exchange(thread_gid_, gid_) != gid_) SetAndVerifyId(setfsgid, gid_);
 }
 
 }  // namespace godwit::platform

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "effects/file_system.h"
 
@@ -10,23 +11,25 @@ namespace godwit::platform {
 // The IDs with which the calling thread accesses files. Only a process of root can change them.
 //
 // Changing an ID takes microseconds, and a share's users have one group. On its return to the
-// daemon's credentials, the thread therefore keeps that group, which gives root no access.
+// daemon's credentials, the thread therefore keeps its groups, which give root no access.
 class ThreadCredentials {
  public:
   ThreadCredentials();
 
   // Explicit `credentials` apply at once. nullopt selects the daemon's, and defers their group.
-  void SetCredentials(std::optional<Credentials> credentials);
+  void SetCredentials(const std::optional<Credentials>& credentials);
   // Applies a deferred group. Must precede the creation of a file.
   void ApplyGroupId();
 
-  std::uint32_t GetUserId() const { return credentials_.uid; }
+  std::uint32_t GetUserId() const { return uid_; }
 
  private:
   const Credentials daemon_credentials_;
-  Credentials credentials_ = daemon_credentials_;
-  std::uint32_t thread_gid_;  // A thread starts with that of its creator.
-  bool has_supplementary_groups_;
+  std::uint32_t uid_ = daemon_credentials_.uid;
+  std::uint32_t gid_ = daemon_credentials_.gid;
+  // A thread starts with those of its creator.
+  std::uint32_t thread_gid_;
+  std::vector<std::uint32_t> thread_supplementary_gids_;
 };
 
 }  // namespace godwit::platform

@@ -257,6 +257,57 @@ TEST_P(FileSystemTest, ChecksPermissionsAsTheSelectedUser) {
   EXPECT_EQ(file_system.GetMetadataAt(root, "new").value().gid, 0);
 }
 
+TEST_P(FileSystemTest, GrantsAccessThroughSupplementaryGroups) {
+  if (GetParam() != Backend::kSimulated && geteuid() != 0) GTEST_SKIP() << "requires root";
+  EXPECT_TRUE(file_system.SetMode(root, 0755));
+  const Descriptor file = Track(file_system.CreateFile(root, "file", 0640));
+  ASSERT_TRUE(file_system.SetOwner(file, 7, 99));
+  EXPECT_EQ(GetMetadata(file).uid, 7);
+
+  file_system.SetCredentials(Credentials{1234, 5678, {98, 99}});
+  EXPECT_EQ(GetOpenError("file"), errc());
+  EXPECT_EQ(GetError(file_system.SetOwner(file, 1234, {})), errc::operation_not_permitted);
+  file_system.SetCredentials(std::nullopt);
+  file_system.SetCredentials(Credentials{1234, 5678});
+  EXPECT_EQ(GetOpenError("file"), errc::permission_denied);
+  file_system.SetCredentials(Credentials{geteuid(), getegid()});
+}
+
+TEST_P(FileSystemTest, StoresExtendedAttributesByDescriptorAndName) {
+  const Descriptor file = CreateFile("file");
+  const std::string value(3000, 'v');
+  const errc error = GetError(file_system.WriteExtendedAttribute(root, "file", "user.key", value));
+  if (error == errc::operation_not_supported) GTEST_SKIP() << "requires user attributes";
+  EXPECT_EQ(file_system.ReadExtendedAttribute(file, "", "user.key").value(), value);
+  EXPECT_TRUE(file_system.RemoveExtendedAttribute(Open("file", OpenMode::kPath), "", "user.key"));
+  EXPECT_EQ(GetError(file_system.ReadExtendedAttribute(root, "file", "user.key")),
+            errc::no_message_available);
+  EXPECT_EQ(GetError(file_system.RemoveExtendedAttribute(root, "file", "user.key")),
+            errc::no_message_available);
+}
+
+TEST_P(FileSystemTest, RenamesWithoutReplacing) {
+  simulation.GetVolume().DisableNoReplaceRename();
+  CreateFile("first", "1");
+  CreateFile("second", "2");
+  CreateDirectory("directory");
+  EXPECT_EQ(GetError(RenameWithoutReplacing(file_system, root, "first", root, "second")),
+            errc::file_exists);
+  EXPECT_TRUE(RenameWithoutReplacing(file_system, root, "first", root, "third"));
+  EXPECT_TRUE(RenameWithoutReplacing(file_system, root, "directory", root, "first"));
+  EXPECT_THAT(ListNames(root), UnorderedElementsAre("first", "second", "third"));
+  EXPECT_EQ(ReadContent(Open("second", OpenMode::kRead)), "2");
+  EXPECT_EQ(ReadContent(Open("third", OpenMode::kRead)), "1");
+}
+
+TEST_P(FileSystemTest, TransfersUnalignedRangesOfAnUncachedFile) {
+  CreateFile("file", "abcde");
+  const Descriptor file =
+      Track(OpenUncachedFile(file_system, root, "file", OpenMode::kReadWrite, IoMode::kDirectSync));
+  EXPECT_TRUE(file_system.WriteFile(file, 1, "X"));
+  EXPECT_EQ(ReadContent(file, 1), "Xcde");
+}
+
 class DeferredOpenTest : public FileSystemTest {
  protected:
   // The file belongs to a user, because root passes every permission check.

@@ -1,0 +1,72 @@
+#include "effects/file_system.h"
+
+namespace godwit {
+namespace {
+
+using std::errc;
+
+// For a file that cannot be linked: protected_hardlinks forbids it, or the storage has no links.
+SystemResult<> RenameOverPlaceholder(FileSystem& file_system, Descriptor directory,
+                                     const std::string& name, Descriptor new_directory,
+                                     const std::string& new_name) {
+  const auto placeholder = file_system.CreateFile(new_directory, new_name, 0600);
+  if (!placeholder) return Fail(placeholder.error());
+  std::ignore = file_system.CloseFile(*placeholder);  // Nothing was written.
+  const auto renamed = file_system.RenameFile(directory, name, new_directory, new_name);
+  // A failed rename may have taken effect, and `new_name` is then the file's only name.
+  if (!renamed && file_system.GetMetadataAt(directory, name)) {
+    std::ignore = file_system.UnlinkFile(new_directory, new_name);
+  }
+  return renamed;
+}
+
+SystemResult<> RenameByLink(FileSystem& file_system, Descriptor directory, const std::string& name,
+                            std::uint64_t inode, Descriptor new_directory,
+                            const std::string& new_name) {
+  if (const auto linked = file_system.LinkFile(directory, name, new_directory, new_name); !linked) {
+    if (linked.error() == errc::operation_not_permitted || linked.error() == errc::too_many_links ||
+        linked.error() == errc::operation_not_supported ||
+        linked.error() == errc::function_not_supported) {
+      return RenameOverPlaceholder(file_system, directory, name, new_directory, new_name);
+    }
+    // The link exists if only its retransmission failed.
+    const auto target = file_system.GetMetadataAt(new_directory, new_name);
+    if (!target || target->inode != inode) return linked;
+  }
+  const auto unlinked = file_system.UnlinkFile(directory, name);
+  if (unlinked) return {};
+  const auto source = file_system.GetMetadataAt(directory, name);
+  if (!source && source.error() == errc::no_such_file_or_directory) return {};
+  if (source) std::ignore = file_system.UnlinkFile(new_directory, new_name);
+  return unlinked;
+}
+
+}  // namespace
+
+SystemResult<Descriptor> OpenUncachedFile(FileSystem& file_system, Descriptor directory,
+                                          const std::string& path, OpenMode mode, IoMode io_mode) {
+  return file_system.GetMountInfo(directory).and_then([&](const MountInfo& mount) {
+    return file_system.OpenFile(directory, path, mode,
+                                mount.is_local ? IoMode::kBuffered : io_mode);
+  });
+}
+
+SystemResult<> RenameWithoutReplacing(FileSystem& file_system, Descriptor directory,
+                                      const std::string& name, Descriptor new_directory,
+                                      const std::string& new_name) {
+  // Linux looks `new_name` up first, so invalid_argument implies that it was absent.
+  const auto renamed =
+      file_system.RenameFile(directory, name, new_directory, new_name, RenameMode::kNoReplace);
+  if (renamed || renamed.error() != errc::invalid_argument) return renamed;
+  const auto source = file_system.GetMetadataAt(directory, name);
+  if (!source) return Fail(source.error());
+  if (source->type != FileType::kDirectory) {
+    return RenameByLink(file_system, directory, name, source->inode, new_directory, new_name);
+  }
+  return file_system.RenameFile(directory, name, new_directory, new_name).map_error([](errc error) {
+    const bool exists = error == errc::directory_not_empty || error == errc::not_a_directory;
+    return exists ? errc::file_exists : error;
+  });
+}
+
+}  // namespace godwit

@@ -227,8 +227,8 @@ class Session:
         return getattr(response, body_name) if body_name else None
 
     def call(self, request: messages.Request) -> messages.Response:
-        """Sends any request of client.proto, and raises unless it succeeds. Handle IDs in
-        `request` are not checked against the loss of their session."""
+        """Sends any request of client.proto, and raises unless it succeeds. The ID of a handle
+        of a lost session gives FILE_CLOSED."""
         call = self._channel.execute(request)
         response = call.get_response()
         if call.response_data:

@@ -50,7 +50,9 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                 {.generate_random_bytes = std::bind_front(
                      &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
                  .is_frozen = [this] { return records_.IsFrozen(); },
-                 .redirect_resolver = &handover_}),
+                 .redirect_resolver = &handover_,
+                 .send = dispatcher_.ConnectModule<proto::SessionsMessage>(PeerEnvelope::SESSIONS,
+                                                                           &sessions_)}),
       inspector_(
           {environment_, record_loop.storage, records_, recovery_, addresses_, identities_, files_,
            sessions_},

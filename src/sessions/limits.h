@@ -32,6 +32,9 @@ struct Limits {
   Duration resume_timeout = 10s;
   // After a planned move. It equals the time in which TCP keepalive detects a vanished client.
   Duration migration_resume_timeout = 60s;
+  // Replaces it for a client that has kept its previous connection, and counts from when that
+  // connection's node last reported so.
+  Duration paused_client_timeout = 600s;
 };
 
 }  // namespace godwit::sessions

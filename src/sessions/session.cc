@@ -33,18 +33,24 @@ Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles)
 
 }  // namespace
 
-Session::Session(Context& context, SessionId id, User user, std::string resume_token)
+Session::Session(Context& context, SessionId id, User user, std::string resume_token,
+                 std::uint64_t last_handle_id)
     : context_(context),
       id_(id),
       user_(std::move(user)),
       resume_token_(std::move(resume_token)),
       replay_log_(context.limits.max_replay_bytes),
       request_budget_(context.limits),
+      last_handle_id_(last_handle_id),
       state_change_(context.environment.scheduler),
       operations_(context.environment.scheduler) {}
 
 Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
+  co_await WaitForTreeConnect(tree_id);
+  connecting_tree_ids_.insert(tree_id);
   auto authorized = co_await AuthorizeTree({.share = std::move(share)});
+  connecting_tree_ids_.erase(tree_id);
+  tree_connect_completion_.NotifyAll();
   if (!authorized) co_return authorized.error();
   if (has_ended_) co_return Status::kSessionLost;
   if (const auto entry = trees_.find(tree_id); entry != trees_.end()) {
@@ -56,9 +62,17 @@ Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
   co_return Status::kSuccess;
 }
 
+Task<> Session::WaitForTreeConnect(TreeId tree_id) {
+  while (connecting_tree_ids_.contains(tree_id)) co_await tree_connect_completion_.Wait();
+}
+
 Task<Status> Session::DisconnectTree(TreeId tree_id) {
+  co_await WaitForTreeConnect(tree_id);
   if (trees_.erase(tree_id) == 0) co_return Status::kNetworkNameDeleted;
-  co_return co_await CloseOrphanedHandles(CloseMode::kDurable);
+  const auto& handle_ids = handle_ids_by_tree_[tree_id];
+  std::vector<HandleId> orphaned_ids(handle_ids.begin(), handle_ids.end());
+  handle_ids_by_tree_.erase(tree_id);
+  co_return co_await CloseOrphanedHandles(std::move(orphaned_ids), CloseMode::kDurable);
 }
 
 bool Session::IsTreeWritable(TreeId tree_id) const {
@@ -80,6 +94,7 @@ Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
 }
 
 Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
+  if (!connecting_tree_ids_.empty()) co_await WaitForTreeConnect(tree_id);
   auto entry = trees_.find(tree_id);
   if (entry == trees_.end()) co_return Fail(Status::kNetworkNameDeleted);
   if (entry->second.policy_version == context_.policy.GetVersion()) co_return entry->second.tree;
@@ -116,22 +131,35 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     std::ignore = co_await context_.files.Close(*opened->handle);
     co_return Fail(Status::kNetworkNameDeleted);
   }
-  const HandleId handle_id{++last_handle_id_};
-  handles_.emplace(handle_id, HandleEntry{.handle = opened->handle, .tree_id = tree_id});
+  const HandleId handle_id = AllocateHandleId();
+  AddHandle(handle_id, *opened->handle, tree_id);
   co_return OpenedFile{handle_id, opened->action, opened->version, opened->info};
 }
 
 Task<Status> Session::Close(HandleId handle_id) {
   while (is_quiesced_) co_await state_change_.Wait();  // An administrator can call at any time.
-  const auto entry = handles_.find(handle_id);
-  if (entry == handles_.end()) co_return Status::kFileClosed;
-  files::Handle& handle = *entry->second.handle;
-  AdjustTotalLockCounts(-std::ptrdiff_t{entry->second.lock_count});
-  handles_.erase(entry);
+  if (!handles_.contains(handle_id)) co_return Status::kFileClosed;
+  files::Handle& handle = RemoveHandle(handle_id);
   const OperationTracker::Scope operation(operations_);
   const Status status = co_await context_.files.Close(handle);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   co_return status;
+}
+
+void Session::AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id) {
+  handles_.emplace(handle_id, HandleEntry{.handle = &handle, .tree_id = tree_id});
+  handle_ids_by_tree_[tree_id].insert(handle_id);
+}
+
+files::Handle& Session::RemoveHandle(HandleId handle_id) {
+  const auto position = handles_.find(handle_id);
+  const HandleEntry entry = std::move(position->second);
+  handles_.erase(position);
+  if (const auto ids = handle_ids_by_tree_.find(entry.tree_id); ids != handle_ids_by_tree_.end()) {
+    ids->second.erase(handle_id);
+  }
+  AdjustTotalLockCounts(-std::ptrdiff_t{entry.lock_count});
+  return *entry.handle;
 }
 
 Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
@@ -152,6 +180,11 @@ const files::Handle* Session::FindHandle(HandleId handle_id) const {
   return entry == handles_.end() ? nullptr : entry->second.handle;
 }
 
+std::optional<TreeId> Session::FindTreeId(HandleId handle_id) const {
+  const auto entry = handles_.find(handle_id);
+  return entry == handles_.end() ? std::nullopt : std::optional(entry->second.tree_id);
+}
+
 const std::string& Session::GetShareName(HandleId handle_id) const {
   return trees_.at(handles_.at(handle_id).tree_id).share;
 }
@@ -167,15 +200,13 @@ Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
   co_return result;
 }
 
-Task<Status> Session::CloseOrphanedHandles(CloseMode mode) {
+Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode) {
   std::vector<files::Handle*> handles;
-  boost::unordered::erase_if(handles_, [&](const auto& entry) {
-    if (trees_.contains(entry.second.tree_id)) return false;
-    handles.push_back(entry.second.handle);
+  handles.reserve(handle_ids.size());
+  for (const HandleId handle_id : handle_ids) {
+    handles.push_back(&RemoveHandle(handle_id));
     if (mode == CloseMode::kUnconfirmed) context_.files.AbandonHandle(*handles.back());
-    AdjustTotalLockCounts(-std::ptrdiff_t{entry.second.lock_count});
-    return true;
-  });
+  }
   std::optional<OperationTracker::Scope> operation(std::in_place, operations_);
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await CancelOrphanedWaiters();
@@ -189,7 +220,8 @@ Task<Status> Session::CloseOrphanedHandles(CloseMode mode) {
 Task<Status> Session::ReleaseAll(CloseMode mode) {
   has_ended_ = true;
   trees_.clear();
-  co_return co_await CloseOrphanedHandles(mode);
+  handle_ids_by_tree_.clear();
+  co_return co_await CloseOrphanedHandles(ListHandleIds(), mode);
 }
 
 }  // namespace godwit::sessions

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,6 +12,7 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/check.h"
 #include "effects/environment.h"
@@ -20,16 +22,12 @@
 #include "membership/node_lease.h"
 #include "sessions/access_policy.h"
 #include "sessions/attachment.h"
+#include "sessions/ids.h"
 #include "sessions/limits.h"
 #include "sessions/replay_log.h"
 #include "sessions/request_budget.h"
 
 namespace godwit::sessions {
-
-enum class SessionId : std::uint64_t {};  // Random, so it stays unique on another node.
-enum class TreeId : std::uint32_t {};     // Chosen by the front end.
-enum class HandleId : std::uint64_t {};   // Nonzero, and never reused in its session.
-enum class RequestId : std::uint64_t {};  // Chosen by the front end.
 
 // kUnconfirmed is for closes whose status no client receives; see FileService::AbandonHandle.
 enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
@@ -49,6 +47,11 @@ struct OpenedFile {
   files::CreateAction action{};
   Version version;
   files::FileInfo info;
+};
+
+// What a front end adds to a handle. It is destroyed when the handle is closed.
+struct HandleExtension {
+  virtual ~HandleExtension() = default;
 };
 
 // Lets a lock request wait; see records::LockWait.
@@ -82,7 +85,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     Session& session_;
   };
 
-  Session(Context& context, SessionId id, User user, std::string resume_token);
+  // The IDs of its handles follow `last_handle_id`.
+  Session(Context& context, SessionId id, User user, std::string resume_token,
+          std::uint64_t last_handle_id);
 
   SessionId GetId() const { return id_; }
   const User& GetUser() const { return user_; }
@@ -99,7 +104,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Returns true from the session's import until its client's next request.
   bool IsMoveUnconfirmed() const { return !previous_resume_tokens_.empty(); }
 
-  // Fails with kInvalidParameter if `tree_id` refers to another share.
+  // Fails with kInvalidParameter if `tree_id` refers to another share. Later calls that name
+  // `tree_id` wait for it.
   Task<Status> ConnectTree(TreeId tree_id, std::string share);
   // Closes the tree's handles, and returns the first error of that.
   Task<Status> DisconnectTree(TreeId tree_id);
@@ -149,6 +155,17 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Result<files::HandleInfo> GetHandleInfo(HandleId handle_id) const;
   std::vector<HandleId> ListHandleIds() const;  // In any order.
   const files::Handle* FindHandle(HandleId handle_id) const;
+  std::optional<TreeId> FindTreeId(HandleId handle_id) const;
+  // Creates the extension at its first use. Returns null if the handle is not open.
+  template <typename Extension>
+  Extension* FindExtension(HandleId handle_id) {
+    const auto entry = handles_.find(handle_id);
+    if (entry == handles_.end()) return nullptr;
+    if (!entry->second.extension) entry->second.extension = std::make_unique<Extension>();
+    return static_cast<Extension*>(entry->second.extension.get());
+  }
+  // Returns an ID for a handle that the front end keeps itself.
+  HandleId AllocateHandleId() { return HandleId{++last_handle_id_}; }
   // Requires: the handle is open.
   const std::string& GetShareName(HandleId handle_id) const;
 
@@ -171,6 +188,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     files::Handle* handle = nullptr;
     TreeId tree_id{};
     std::uint32_t lock_count = 0;  // Held and requested.
+    std::unique_ptr<HandleExtension> extension;
   };
 
   struct Waiter {
@@ -193,6 +211,10 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Reuses `entry.tree` if the user's access has not changed.
   Task<Result<TreeEntry>> AuthorizeTree(TreeEntry entry);
   Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
+  Task<> WaitForTreeConnect(TreeId tree_id);
+  // Only these two change `handles_`.
+  void AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id);
+  files::Handle& RemoveHandle(HandleId handle_id);
   void AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference);
   void AdjustTotalLockCounts(std::ptrdiff_t difference);  // Of this session and its node.
   Task<Result<Version>> Lock(HandleId handle_id, std::span<const files::LockElement> elements,
@@ -203,9 +225,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Result<Version>> Unlock(HandleId handle_id, std::span<const files::LockElement> elements);
   // Ends the lock requests of the handles that are no longer in `handles_`.
   Task<> CancelOrphanedWaiters();
-  // Closes the handles of the trees that are no longer in `trees_`, and waits until concurrent
+  // Closes the handles of trees that are no longer in `trees_`, and waits until concurrent
   // operations have released theirs.
-  Task<Status> CloseOrphanedHandles(CloseMode mode);
+  Task<Status> CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode);
   Task<Status> ReleaseAll(CloseMode mode);
 
   Context& context_;
@@ -224,11 +246,15 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   ReplayLog replay_log_;
   RequestBudget request_budget_;
   boost::unordered_flat_map<TreeId, TreeEntry> trees_;
+  boost::unordered_flat_set<TreeId> connecting_tree_ids_;
   boost::unordered_flat_map<HandleId, HandleEntry> handles_;
+  // Indexes `handles_`, so that a disconnect costs no more than its own handles.
+  boost::unordered_flat_map<TreeId, boost::unordered_flat_set<HandleId>> handle_ids_by_tree_;
   boost::unordered_flat_map<RequestId, Waiter> waiters_;
-  std::uint64_t last_handle_id_ = 0;
+  std::uint64_t last_handle_id_;
   std::size_t lock_count_ = 0;
-  WaitQueue state_change_;       // Of a waiter, or of `is_quiesced_`.
+  WaitQueue state_change_;  // Of a waiter, or of `is_quiesced_`.
+  WaitQueue tree_connect_completion_{context_.environment.scheduler};
   OperationTracker operations_;  // Those that can hold a handle outside `handles_`.
 };
 

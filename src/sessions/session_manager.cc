@@ -18,6 +18,11 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
       dependencies_(std::move(dependencies)),
       serving_clock_timer_(context.environment.scheduler) {}
 
+void SessionManager::HandleView(const cluster_log::View& view) {
+  view_ = view;
+  messenger_.HandleView(view);
+}
+
 Task<Result<User>> SessionManager::Authenticate(std::string name, std::string password) {
   if (!IsServing()) co_return Fail(Status::kRetry);
   auto user = co_await context_.policy.Authenticate(std::move(name), std::move(password));
@@ -27,12 +32,13 @@ Task<Result<User>> SessionManager::Authenticate(std::string name, std::string pa
   co_return user;
 }
 
-Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment) {
+Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment,
+                                                     std::optional<SessionId> id) {
   const RedirectResolver& redirect_resolver = *dependencies_.redirect_resolver;
   if (!IsServing() || redirect_resolver.FindRedirectTarget(attachment.server_address)) {
     return Fail(Status::kRetry);
   }
-  SessionPointer session = AddSession(GenerateSessionId(), std::move(user));
+  SessionPointer session = AddSession(id ? *id : GenerateSessionId(), std::move(user));
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
   session->attachment_ = std::move(attachment);
   context_.environment.counters.Increment("sessions.started");
@@ -47,7 +53,9 @@ SessionPointer SessionManager::AddSession(SessionId id, User user) {
   token.set_incarnation(ToInteger(context_.environment.self.incarnation));
   token.set_generation(ToInteger(view_.generation));
 
-  SessionPointer session(new Session(context_, id, std::move(user), token.SerializeAsString()));
+  // The shift leaves room for 2^62 handles below the largest signed integer.
+  SessionPointer session(new Session(context_, id, std::move(user), token.SerializeAsString(),
+                                     GenerateRandomInteger() >> 2));
   sessions_.emplace(id, session);
   return session;
 }
@@ -142,6 +150,20 @@ Duration SessionManager::GetResumeTimeoutAfterMove(const Session& session) const
                                              : session.remaining_timeout_;
 }
 
+void SessionManager::SetResumeTimeoutAfterMove(SessionId id, std::string_view client_address,
+                                               Duration timeout) {
+  const SessionPointer session = FindSession(id);
+  if (!session || session->attachment_.link != nullptr ||
+      session->attachment_.client_address != client_address) {
+    return;
+  }
+  if (session->is_quiesced_) {
+    session->remaining_timeout_ = timeout;
+  } else {
+    StartResumeTimeout(*session, timeout);
+  }
+}
+
 void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {
   session.remaining_timeout_ = timeout;
   // The clock's current interval began before now, and one in which a pause begins counts in full.
@@ -152,7 +174,7 @@ void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {
 
 void SessionManager::AbandonSession(Session& session) {
   session.attachment_.link = nullptr;
-  tasks_.Spawn(EndSessionInBackground(&session));
+  tasks_.Spawn(EndUnattendedSession(&session, CloseMode::kUnconfirmed));
 }
 
 Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode) {
@@ -196,16 +218,23 @@ bool SessionManager::MayBeAlive(Member host, Generation generation) const {
          std::ranges::find(view_.evicted, host) != view_.evicted.end();
 }
 
+std::uint64_t SessionManager::GenerateRandomInteger() {
+  std::uint64_t value = 0;
+  dependencies_.generate_random_bytes(sizeof(value))
+      .copy(reinterpret_cast<char*>(&value), sizeof(value));
+  return value;
+}
+
 SessionId SessionManager::GenerateSessionId() {
   SessionId id{};
-  while (id == SessionId{} || sessions_.contains(id)) {
-    dependencies_.generate_random_bytes(sizeof(id)).copy(reinterpret_cast<char*>(&id), sizeof(id));
+  while (id == SessionId{} || id == SessionId{UINT64_MAX} || sessions_.contains(id)) {
+    id = SessionId{GenerateRandomInteger()};
   }
   return id;
 }
 
-Task<> SessionManager::EndSessionInBackground(SessionPointer session) {
-  const Status status = co_await EndSession(session, CloseMode::kUnconfirmed);
+Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mode) {
+  const Status status = co_await EndSession(session, mode);
   if (status != Status::kSuccess && status != Status::kSessionLost) {
     context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
                                      session->GetUser().name, session->attachment_.client_address,

@@ -11,6 +11,7 @@
 #include "cluster_log/view.h"
 #include "sessions/redirect_resolver.h"
 #include "sessions/session.h"
+#include "sessions/session_messenger.h"
 
 namespace godwit::sessions {
 
@@ -22,16 +23,21 @@ class SessionManager {
     Function<bool()> is_frozen;                                     // True during a recovery.
     const RedirectResolver* redirect_resolver =
         nullptr;  // Required; it may still be under construction.
+    PeerSender<SessionMessenger::Message> send;
   };
 
   SessionManager(const Context& context, Dependencies dependencies);
 
   const Environment& GetEnvironment() const { return context_.environment; }
   const Limits& GetLimits() const { return context_.limits; }
+  SessionMessenger& GetMessenger() { return messenger_; }
 
   // Is called after the recovery has seen `view`, so that a client which is told that its session
   // is lost cannot conflict with that session's handles.
-  void HandleView(const cluster_log::View& view) { view_ = view; }
+  void HandleView(const cluster_log::View& view);
+  void HandleMessage(NodeId sender, const SessionMessenger::Message& message) {
+    messenger_.HandleMessage(sender, message);
+  }
   void HandleThaw() { thaw_.NotifyAll(); }
 
   // Checks a password. Fails with kLogonFailure, or with kRetry while the node is not serving.
@@ -39,7 +45,10 @@ class SessionManager {
 
   // Starts a session for a user whom Authenticate or the front end has authenticated. Fails with
   // kRetry while the node is not serving, or while it or the attachment's address is drained.
-  Result<SessionPointer> CreateSession(User user, Attachment attachment);
+  // `id` is from GenerateSessionId, for a protocol that needs it before the logon is complete.
+  Result<SessionPointer> CreateSession(User user, Attachment attachment,
+                                       std::optional<SessionId> id = std::nullopt);
+  SessionId GenerateSessionId();
 
   // Returns the session of `resume_token`, under a valid lease. Fails with kRetry if it may exist
   // on another node, and otherwise with kSessionLost. A session that cannot repeat the responses
@@ -83,19 +92,23 @@ class SessionManager {
   bool IsMember() const;
 
  private:
+  friend class SessionMessenger;
   friend class SessionTransfer;
 
   bool IsServing() const;
   // Returns false if `host`, a member in `generation`, is known to have been declared dead.
   bool MayBeAlive(Member host, Generation generation) const;
-  SessionId GenerateSessionId();
+  std::uint64_t GenerateRandomInteger();
   SessionPointer AddSession(SessionId id, User user);
   // Waits while the session is being moved or may be arriving. Returns null if it is not here.
   Task<SessionPointer> FindSettledSession(SessionId id);
   void SetQuiesced(Session& session, bool is_quiesced);
   void StartResumeTimeout(Session& session, Duration timeout);
   Duration GetResumeTimeoutAfterMove(const Session& session) const;
-  Task<> EndSessionInBackground(SessionPointer session);
+  // Does nothing if the session's client has arrived, or has had a later connection.
+  void SetResumeTimeoutAfterMove(SessionId id, std::string_view client_address, Duration timeout);
+  // Logs an error of closing a handle, because no client receives it.
+  Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
   void AdvanceServingClock();
 
   Context context_;
@@ -107,6 +120,7 @@ class SessionManager {
   std::multimap<Duration, SessionId> expiry_queue_;
   Timer serving_clock_timer_;
   WaitQueue thaw_{context_.environment.scheduler};
+  SessionMessenger messenger_{*this, std::move(dependencies_.send)};
   TaskScope tasks_;
 };
 

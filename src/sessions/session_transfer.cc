@@ -147,9 +147,8 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
 }
 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
-  for (const auto& [id, entry] : session.handles_) handles_.DiscardHandle(*entry.handle);
-  session.handles_.clear();
-  session.AdjustTotalLockCounts(-static_cast<std::ptrdiff_t>(session.lock_count_));
+  for (const HandleId id : session.ListHandleIds())
+    handles_.DiscardHandle(session.RemoveHandle(id));
   session.trees_.clear();
   session.has_ended_ = true;
   // Without a link, the waiters that the discard ends send no response.
@@ -200,8 +199,8 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   session->handles_.reserve(state.handles_size());
   for (const wire::Handle& handle : state.handles()) {
     const HandleId id{handle.id()};
-    session->handles_[id] = {&handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
-                             TreeId{handle.tree_id()}};
+    session->AddHandle(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
+                       TreeId{handle.tree_id()});
     session->AdjustLockCount(id, handle.claim().ranges_size());
   }
   for (const wire::Waiter& waiter : update.waiters()) {

@@ -14,7 +14,7 @@ namespace {
 class RequestRunner : private sessions::SessionFixture {
  public:
   void RunRequests(FuzzedDataProvider& input) {
-    OpenHandle();
+    handle_id_base_ = ToInteger(OpenHandle()) - 1;
     std::ignore = TryOpen("rwdt");
     TaskScope requests;
     while (input.remaining_bytes() > 0) {
@@ -30,9 +30,20 @@ class RequestRunner : private sessions::SessionFixture {
  private:
   void TestBody() override {}
 
+  // Makes handle_id=N name the session's Nth handle, because the input cannot guess its random ID.
+  void TranslateHandleId(proto::Request& request) const {
+    const auto* body_field = proto::Request::descriptor()->FindFieldByNumber(request.body_case());
+    if (body_field == nullptr) return;
+    auto& body = *proto::Request::GetReflection()->MutableMessage(&request, body_field);
+    const auto* field = body.GetDescriptor()->FindFieldByName("handle_id");
+    const std::uint64_t index = field == nullptr ? 0 : body.GetReflection()->GetUInt64(body, field);
+    if (index != 0) body.GetReflection()->SetUInt64(&body, field, handle_id_base_ + index);
+  }
+
   Task<> ServeRequest(std::string payload) {
     Exchange exchange;
     if (!exchange.GetRequest().ParseFromString(payload)) co_return;
+    TranslateHandleId(exchange.GetRequest());
     const Status status = co_await ExecuteRequest(*session, exchange);
     std::string frame;
     EncodeResponse(exchange, status, frame);
@@ -40,6 +51,8 @@ class RequestRunner : private sessions::SessionFixture {
     GODWIT_CHECK(response.ParseFromString(frame.append(exchange.GetResponseData())),
                  "the response to {} is malformed", exchange.GetRequest().ShortDebugString());
   }
+
+  std::uint64_t handle_id_base_ = 0;
 };
 
 }  // namespace

@@ -63,7 +63,8 @@ class Harness final : public sessions::SessionFixture {
     SendNtlmMessage('\3');
     SendRequest(Command::kTreeConnect,
                 TreeConnectRequest{.path = {kPayloadOffset<TreeConnectRequest>, 2}}, "s\0"s);
-    // Handles 1 and 2 are one file, and handle 3 is the root.
+    tree_id_ = ReadStructure<Header>(response_)->tree_id;
+    // The first two handles are one file, and the third is the root.
     for (const std::string& path : {"f\0"s, "f\0"s, ""s}) {
       SendRequest(Command::kCreate,
                   CreateRequest{.access = 0x1F01FF,
@@ -72,6 +73,8 @@ class Harness final : public sessions::SessionFixture {
                                 .path = {kPayloadOffset<CreateRequest>, ToLe16(path.size())}},
                   path);
       GODWIT_CHECK(ReadStructure<Header>(response_)->status == 0, "the initial CREATE failed");
+      last_handle_id_ =
+          ReadStructure<CreateResponse>(response_, sizeof(Header))->file_id.persistent_id;
     }
   }
 
@@ -92,7 +95,7 @@ class Harness final : public sessions::SessionFixture {
     return {.command = ToInteger(command),
             .credit_count = 64,
             .message_id = message_id_++,
-            .tree_id = 1,
+            .tree_id = tree_id_,
             .session_id = session_id_};
   }
 
@@ -117,8 +120,8 @@ class Harness final : public sessions::SessionFixture {
   template <typename Request>
   std::string MutateRequest(Request request) {
     if constexpr (requires { request.file_id; }) {
-      const auto id = input_.ConsumeIntegralInRange<std::uint64_t>(1, 5);
-      request.file_id = {id, id};
+      const std::uint64_t id = last_handle_id_ - 2 + input_.ConsumeIntegralInRange(0, 4);
+      request.file_id = {id, id ^ session_id_};
     }
     std::string body = input_.ConsumeRandomLengthString(sizeof(request));
     body.resize(sizeof(request));
@@ -193,6 +196,8 @@ class Harness final : public sessions::SessionFixture {
   std::string response_;
   std::uint64_t message_id_ = 0;
   std::uint64_t session_id_ = 0;
+  std::uint32_t tree_id_ = 0;
+  std::uint64_t last_handle_id_ = 0;  // Of the initial handles.
   platform::Connection::Handler* handler_ = nullptr;
   ServerContext server_{manager, FindCredential};
   ClientConnectionPointer connection_{

@@ -35,14 +35,15 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
 SmbSessionPointer ClientConnection::AddSession() {
   // An unauthenticated client can make each unfinished logon retain one frame.
   constexpr std::size_t kMaxUnauthenticatedSessionCount = 4;
+  boost::unordered::erase_if(sessions_, [](const auto& entry) {
+    return entry.second->core && !entry.second->IsEstablished();
+  });
   if (sessions_.size() >= (authentication_timer_.IsPending() ? kMaxUnauthenticatedSessionCount
                                                              : server_.options.max_session_count)) {
     return nullptr;
   }
   SmbSessionPointer session(new SmbSession(server_.environment.scheduler));
-  do {
-    session->id = platform::GenerateRandomInteger() >> 1 | 1;  // Zero and all ones are reserved.
-  } while (!server_.connections_by_session_id.emplace(session->id, this).second);
+  session->id = ToInteger(server_.sessions.GenerateSessionId());
   session->preauth_hash = negotiation_.GetPreauthHash();
   sessions_.emplace(session->id, session);
   return session;
@@ -55,7 +56,6 @@ SmbSessionPointer ClientConnection::FindSession(std::uint64_t session_id) const 
 
 Task<Status> ClientConnection::EndSession(SmbSessionPointer session) {
   sessions_.erase(session->id);
-  server_.connections_by_session_id.erase(session->id);
   if (!session->core) co_return Status::kSuccess;
   co_return co_await server_.sessions.EndSession(session->core);
 }
@@ -98,7 +98,6 @@ void ClientConnection::Reset() {
   server_.unauthenticated_ids.erase(id_);
   server_.connections.erase(id_);
   for (const auto& [id, session] : std::exchange(sessions_, {})) {
-    server_.connections_by_session_id.erase(id);
     // The session manager is already ending a session that has no link.
     if (session->core && session->core->GetAttachment().link != nullptr) {
       server_.sessions.AbandonSession(*session->core);

@@ -43,6 +43,9 @@ class ClientConnection final
   Task<Status> EndSession(SmbSessionPointer session);
   // Removes the limits of an unauthenticated connection.
   void MarkAuthenticated();
+  // An AsyncId is the MessageId XOR a random value of this connection, so that a CANCEL for a
+  // request of a lost connection matches no request. This function converts in both directions.
+  std::uint64_t ConvertAsyncId(std::uint64_t id) const { return id ^ async_id_mask_; }
   void CancelRequest(std::uint64_t message_id);
 
   // Counts the frames in progress and their buffers; reading stops at a limit.
@@ -72,6 +75,7 @@ class ClientConnection final
   Timer authentication_timer_;  // Pending while the connection is unauthenticated.
   Negotiation negotiation_;
   CreditWindow credit_window_;
+  const std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();
   sessions::RequestBudget budget_;
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
 };
@@ -85,7 +89,6 @@ struct ServerContext {
   Options options;
   Environment environment = sessions.GetEnvironment();
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
-  boost::unordered_flat_map<std::uint64_t, ClientConnection*> connections_by_session_id;
   absl::btree_set<ConnectionId> unauthenticated_ids;
   boost::unordered_flat_map<std::size_t, LatencyHistogram*> latency_histograms;  // By command.
   TaskScope requests;

@@ -9,7 +9,7 @@ enum class Scope : std::uint8_t { kConnection, kSession, kTree };
 Task<Status> ReturnStatus(Status status) { co_return status; }
 
 Status CheckScope(const ChainState& chain, Scope scope) {
-  if (scope >= Scope::kSession && (!chain.session || !chain.session->core))
+  if (scope >= Scope::kSession && (!chain.session || !chain.session->IsEstablished()))
     return Status::kSessionLost;
   if (scope >= Scope::kTree && !chain.session->trees.contains(chain.tree_id)) {
     return Status::kNetworkNameDeleted;

@@ -60,8 +60,9 @@ class Compound {
     const auto& [header, message] = requests_.front();
     if (header.HasFlag(Header::kSigned) && AuthorizeRequest(requests_.front()) != Status::kSuccess)
       return;
-    connection_.CancelRequest(header.HasFlag(Header::kAsync) ? header.GetAsyncId()
-                                                             : header.message_id.value());
+    connection_.CancelRequest(header.HasFlag(Header::kAsync)
+                                  ? connection_.ConvertAsyncId(header.GetAsyncId())
+                                  : header.message_id.value());
   }
 
   Task<> ExecuteRequests() {
@@ -178,7 +179,7 @@ class Compound {
         .process_id = request.header.process_id,
         .tree_id = ToInteger(chain_.tree_id),
         .session_id = chain_.session ? chain_.session->id : request.header.session_id.value()};
-    if (is_async) header.SetAsyncId(header.message_id);
+    if (is_async) header.SetAsyncId(connection_.ConvertAsyncId(header.message_id));
     if (!is_async || is_interim) {
       header.credit_count = connection_.GetCreditWindow().GrantCredits(request.header.credit_count);
     }

@@ -25,17 +25,21 @@ struct Exchange {
     const bool is_inherited =
         header.HasFlag(Header::kRelated) && chain.handle_id != Fail(Status::kFileClosed);
     if (!is_inherited) {
-      if (file_id.persistent_id != file_id.volatile_id) return Status::kFileClosed;
-      chain.handle_id = sessions::HandleId{file_id.volatile_id.value()};
+      const sessions::HandleId handle_id{file_id.persistent_id.value()};
+      if (file_id.volatile_id != chain.session->GetFileId(handle_id).volatile_id) {
+        return Status::kFileClosed;
+      }
+      chain.handle_id = handle_id;
     }
     if (!chain.handle_id) return chain.handle_id.error();
-    const OpenState* const open = FindOpen();
-    return open != nullptr && open->tree_id == chain.tree_id ? Status::kSuccess
-                                                             : Status::kFileClosed;
+    return GetCoreSession().FindTreeId(*chain.handle_id) == chain.tree_id ? Status::kSuccess
+                                                                          : Status::kFileClosed;
   }
 
   // For a request with a `file_id`. Returns null if the handle was closed during a suspension.
-  OpenState* FindOpen() const { return chain.session->FindOpen(*chain.handle_id); }
+  OpenState* FindOpen() const {
+    return GetCoreSession().FindExtension<OpenState>(*chain.handle_id);
+  }
 
   // For a request with a `file_id`; see Session::CallOnHandle.
   template <typename Method, typename... Arguments>

@@ -114,16 +114,14 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();
-  chain.session->opens.emplace(opened->handle_id, OpenState{.tree_id = chain.tree_id});
-  const std::uint64_t id = ToInteger(opened->handle_id);
-  AppendStructure(exchange.output, CreateResponse{.action = ToInteger(opened->action),
-                                                  .summary = SummarizeFile(opened->info),
-                                                  .file_id = {id, id}});
+  AppendStructure(exchange.output,
+                  CreateResponse{.action = ToInteger(opened->action),
+                                 .summary = SummarizeFile(opened->info),
+                                 .file_id = chain.session->GetFileId(opened->handle_id)});
   co_return Status::kSuccess;
 }
 
 Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
-  exchange.chain.session->opens.erase(*exchange.chain.handle_id);
   CloseResponse response{};
   if ((request.flags & CloseRequest::kQueryAttributes) != 0) {
     if (const auto info = co_await exchange.CallOnHandle(&files::FileService::QueryInfo)) {

@@ -29,19 +29,6 @@ void DeriveSessionKeys(SmbSession& session, const Negotiation& negotiation,
                          derive_key("SMBC2SCipherKey", size));
 }
 
-// A client that has lost a connection names its old session, whose locks would otherwise remain
-// until the server notices the loss too.
-Task<> EndPreviousSession(ServerContext& server, std::uint64_t session_id,
-                          const identity::User& user) {
-  const auto entry = server.connections_by_session_id.find(session_id);
-  if (entry == server.connections_by_session_id.end() || user.sid.empty()) co_return;
-  const ClientConnectionPointer connection(entry->second);
-  const SmbSessionPointer session = connection->FindSession(session_id);
-  if (session->core && session->core->GetUser().sid == user.sid) {
-    std::ignore = co_await connection->EndSession(session);
-  }
-}
-
 // An SMB client need not repeat a logon, so it waits for a node that is about to serve. If the
 // address moves away meanwhile, the connection is reset, and the client reconnects.
 Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& connection,
@@ -53,7 +40,10 @@ Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& conne
   Scheduler& scheduler = server.environment.scheduler;
   const Time deadline = scheduler.GetTime() + kTimeout;
   while (connection.FindSession(session_id)) {
-    if (auto core = server.sessions.CreateSession(user, connection.GetAttachment())) co_return core;
+    if (auto core = server.sessions.CreateSession(user, connection.GetAttachment(),
+                                                  sessions::SessionId{session_id})) {
+      co_return core;
+    }
     if (scheduler.GetTime() >= deadline) co_return Fail(kRequestNotAccepted);
     co_await SleepFor(scheduler, kPollInterval);
   }
@@ -75,7 +65,10 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
       (is_guest || connection.GetNegotiation().GetCipherAlgorithm() == CipherAlgorithm::kNone)) {
     co_return Status::kAccessDenied;
   }
-  co_await EndPreviousSession(server, request.previous_session_id, *step.user);
+  // A client that has lost a connection names its old session, whose locks would otherwise remain
+  // until that session's node notices the loss too.
+  co_await server.sessions.GetMessenger().EndSessionOfUser(
+      sessions::SessionId{request.previous_session_id.value()}, *step.user);
   auto core = co_await CreateCoreSession(connection, session.id, *step.user);
   if (!core) co_return core.error();
   session.core = std::move(*core);
@@ -133,6 +126,7 @@ Task<Status> ExecuteSessionSetup(Exchange& exchange, SessionSetupRequest request
   const bool is_new = exchange.header.session_id == 0;
   if (is_new) session = connection.AddSession();
   if (!session) co_return is_new ? Status::kInsufficientResources : Status::kSessionLost;
+  if (session->core && !session->IsEstablished()) co_return Status::kSessionLost;
   std::unique_ptr<Authenticator> authenticator = std::move(session->authenticator);
   if (!authenticator) {
     if (!is_new && !session->core) co_return kRequestNotAccepted;  // Another step is in progress.

@@ -9,6 +9,7 @@
 
 #include "frontend/smb/authenticator.h"
 #include "frontend/smb/negotiation.h"
+#include "platform/tls/random.h"
 #include "sessions/session.h"
 
 namespace godwit::frontend::smb {
@@ -23,8 +24,7 @@ struct Enumeration {
 };
 
 // What the protocol adds to a handle.
-struct OpenState {
-  sessions::TreeId tree_id{};
+struct OpenState final : sessions::HandleExtension {
   bool is_enumerating = false;
   std::uint64_t position = 0;  // FilePositionInformation; no read or write depends on it.
   std::unique_ptr<Enumeration> enumeration;
@@ -37,21 +37,32 @@ enum class TreeKind : std::uint8_t { kShare, kIpc };
 struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsafe_counter> {
   explicit SmbSession(Scheduler& scheduler) : enumeration_completion(scheduler) {}
 
-  OpenState* FindOpen(sessions::HandleId handle_id) {
-    const auto entry = opens.find(handle_id);
-    return entry == opens.end() ? nullptr : &entry->second;
+  // True from the end of the logon to the logoff, or to a logon that replaces this session.
+  bool IsEstablished() const { return core && !core->HasEnded(); }
+
+  // Both halves must match, so an old FileId is refused unless 126 random bits are equal.
+  FileId GetFileId(sessions::HandleId handle_id) const {
+    return {ToInteger(handle_id), ToInteger(handle_id) ^ id};
   }
 
-  std::uint64_t id = 0;
+  sessions::TreeId AllocateTreeId() {
+    do {
+      ++last_tree_id;
+    } while (last_tree_id == 0 || last_tree_id == UINT32_MAX ||
+             trees.contains(sessions::TreeId{last_tree_id}));
+    return sessions::TreeId{last_tree_id};
+  }
+
+  std::uint64_t id = 0;                          // That of `core` too.
   sessions::SessionPointer core;                 // Null until the logon is complete.
   std::unique_ptr<Authenticator> authenticator;  // Between two steps of a logon.
   PreauthHash preauth_hash;
   std::optional<MessageSigner> signer;  // A guest has no keys.
   std::optional<MessageCipher> cipher;
   bool requires_signing = false;
-  std::uint32_t last_tree_id = 0;
+  // Random, because a client can send a lost session's TreeId with the new SessionId.
+  std::uint32_t last_tree_id = static_cast<std::uint32_t>(platform::GenerateRandomInteger());
   boost::unordered_flat_map<sessions::TreeId, TreeKind> trees;
-  boost::unordered_flat_map<sessions::HandleId, OpenState> opens;
   WaitQueue enumeration_completion;
 };
 

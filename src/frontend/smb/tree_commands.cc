@@ -16,7 +16,7 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   if (session.trees.size() >= exchange.connection.GetServer().sessions.GetLimits().max_tree_count) {
     co_return Status::kInsufficientResources;
   }
-  const sessions::TreeId tree_id{++session.last_tree_id};
+  const sessions::TreeId tree_id = session.AllocateTreeId();
   const bool is_ipc = files::FoldName(share) == "IPC$";
   if (!is_ipc) {
     const Status status = co_await session.core->ConnectTree(tree_id, share);
@@ -38,8 +38,6 @@ Task<Status> ExecuteTreeDisconnect(Exchange& exchange, EmptyBody /*request*/) {
   const sessions::TreeId tree_id = exchange.chain.tree_id;
   const TreeKind kind = session.trees.at(tree_id);
   session.trees.erase(tree_id);
-  boost::unordered::erase_if(session.opens,
-                             [&](const auto& entry) { return entry.second.tree_id == tree_id; });
   AppendStructure(exchange.output, EmptyBody{});
   if (kind == TreeKind::kIpc) co_return Status::kSuccess;
   co_return co_await session.core->DisconnectTree(tree_id);

@@ -84,7 +84,7 @@ def test_closing_a_handle_grants_the_waiter_and_is_audited(start_cluster, connec
     other.write(0, b"x")
     assert re.search(
         f'audit: action=force_close administrator="admin" session={handle_id.split(":")[0]} '
-        r'user="admin" client=127\S+ handle=1 path="data/a"', read_log(cluster, 1))
+        rf'user="admin" client=127\S+ handle={holder.id} path="data/a"', read_log(cluster, 1))
     assert cluster.run_cli("handle", "close", handle_id, check=False).returncode == 3
 
 

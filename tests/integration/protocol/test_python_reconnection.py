@@ -8,6 +8,7 @@ import time
 import pytest
 
 import godwit
+from godwit.proto.client_pb2 import Request
 from local_cluster import wait_until
 from protocol.raw_client import get_node_address, load_settings
 from protocol.tcp_proxy import TcpProxy
@@ -105,7 +106,8 @@ def test_node_failure_loses_handles_but_not_session_object(fresh_cluster, connec
 
     with client.open("data", "file", "rw", "", fencing_tokens=True) as new_handle:
         assert client.node_id != 1
-        assert new_handle.id == lost_handle.id
+        with pytest.raises(godwit.Error, match="FILE_CLOSED"):
+            client.call(Request(close={"handle_id": lost_handle.id}))
         assert new_handle.fencing_token > lost_handle.fencing_token
         with pytest.raises(godwit.SessionLost):
             lost_handle.write(0, b"stale")

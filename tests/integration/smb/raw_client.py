@@ -22,7 +22,9 @@ Command = enum.IntEnum(
     "LOCK IOCTL CANCEL ECHO QUERY_DIRECTORY CHANGE_NOTIFY QUERY_INFO SET_INFO",
     start=0,
 )
-Response = namedtuple("Response", "status flags message_id tree_id session_id body")
+Response = namedtuple(
+    "Response", "status flags message_id tree_id session_id body async_id credit_count"
+)
 
 
 class Status(enum.IntEnum):
@@ -39,7 +41,9 @@ class Status(enum.IntEnum):
     LOCK_NOT_GRANTED = 0xC0000055
     DELETE_PENDING = 0xC0000056
     LOGON_FAILURE = 0xC000006D
+    INSUFFICIENT_RESOURCES = 0xC000009A
     NOT_SUPPORTED = 0xC00000BB
+    NETWORK_NAME_DELETED = 0xC00000C9
     CANCELLED = 0xC0000120
     FILE_CLOSED = 0xC0000128
     USER_SESSION_DELETED = 0xC0000203
@@ -106,10 +110,11 @@ class RawClient:
         if not (prefix := self._input.read(4)):
             raise ConnectionResetError
         message = self._input.read(int.from_bytes(prefix, "big"))
-        status, _, _, flags, _, message_id, _, *ids, _ = HEADER.unpack_from(message)[3:]
+        status, _, credit_count, flags, _, message_id, _, *ids, _ = HEADER.unpack_from(message)[3:]
         if self.session_key and status == Status.SUCCESS:
             assert message == self._sign_message(message)
-        return Response(Status(status), flags, message_id, *ids, message[HEADER.size:])
+        return Response(Status(status), flags, message_id, *ids, message[HEADER.size:],
+                        message[32:40], credit_count)
 
     def execute_request(self, command, body):
         self.send_frame(self.encode_request(command, body))
@@ -173,6 +178,11 @@ class RawClient:
     def set_info(self, file_id, info_class, value, info_type=1, parts=0):
         body = struct.pack("<HBBIH2xI", 33, info_type, info_class, len(value), 96, parts)
         return self.execute_request(Command.SET_INFO, body + file_id + value).status
+
+    def cancel_request(self, async_id):
+        header = HEADER.pack(b"\xfeSMB", 64, 0, 0, Command.CANCEL, 0, ASYNC, 0, 0,
+                             *struct.unpack("<II", async_id), self.session_id, b"")
+        self.send_frame(header + EMPTY_BODY)
 
     def _sign_message(self, message):
         head, body = message[:48], message[64:]

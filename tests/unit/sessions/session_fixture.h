@@ -76,11 +76,19 @@ class SessionFixture : public files::FileClusterTest {
                   return bytes;
                 },
             .is_frozen = [this] { return is_frozen; },
-            .redirect_resolver = &redirect_resolver};
+            .redirect_resolver = &redirect_resolver,
+            .send =
+                [this](NodeId recipient, SessionMessenger::Message message) {
+                  if (recipient != environment.self.id) return;
+                  environment.scheduler.Post([this, recipient, content = std::move(message)] {
+                    manager.HandleMessage(recipient, content);
+                  });
+                }};
   }
 
   SessionPointer StartSession() {
-    SessionPointer started = manager.CreateSession({.name = "user"}, {.link = &link}).value();
+    SessionPointer started =
+        manager.CreateSession({.name = "user", .sid = "S-1-5-21-1"}, {.link = &link}).value();
     EXPECT_EQ(simulation.RunTask(started->ConnectTree(kTree, "share")), Status::kSuccess);
     return started;
   }

@@ -131,6 +131,58 @@ TEST_F(SessionManagerTest, EndsSessionThatCannotRepeatResponses) {
   EXPECT_FALSE(IsFileOpen());
 }
 
+TEST_F(SessionManagerTest, EndsPreviousSessionOnlyForItsUser) {
+  for (const char* other_sid : {"S-1-5-21-2", ""}) {
+    simulation.RunTask(
+        manager.GetMessenger().EndSessionOfUser(session->GetId(), {.sid = other_sid}));
+    EXPECT_TRUE(IsFileOpen()) << "sid=" << other_sid;
+  }
+  simulation.RunTask(manager.GetMessenger().EndSessionOfUser(session->GetId(), session->GetUser()));
+  EXPECT_FALSE(IsFileOpen());
+  EXPECT_FALSE(link.is_detached);
+}
+
+TEST_F(SessionManagerTest, SilentMemberDoesNotPreventEndOfPreviousSession) {
+  manager.HandleView({.generation = Generation{6},
+                      .members = {environment.self, second.process.GetEnvironment().self}});
+  simulation.RunTask(manager.GetMessenger().EndSessionOfUser(session->GetId(), session->GetUser()));
+  EXPECT_FALSE(IsFileOpen());
+}
+
+// A detached session stands for one that has moved to this node.
+class MovedClientTest : public SessionManagerTest {
+ protected:
+  MovedClientTest() {
+    lease.ExtendTo(Time::max());
+    manager.DetachSession(*session);
+    manager.GetMessenger().AddMovedClient(client);
+  }
+
+  SessionMessenger::MovedClient client{session->GetId(), session->GetAttachment().client_address};
+};
+
+TEST_F(MovedClientTest, KeepsSessionUntilClientDisconnects) {
+  simulation.RunFor(2 * context.limits.paused_client_timeout);
+  manager.GetMessenger().RemoveMovedClient(client, /*has_disconnected=*/true);
+  ExpectReleaseAfter(context.limits.resume_timeout);
+}
+
+TEST_F(MovedClientTest, GivesClientThatFollowsTheMigrationTimeout) {
+  manager.GetMessenger().RemoveMovedClient(client, /*has_disconnected=*/true);
+  ExpectReleaseAfter(context.limits.migration_resume_timeout);
+}
+
+TEST_F(MovedClientTest, ExpiresSessionWhoseClientNoNodeCanObserve) {
+  manager.GetMessenger().RemoveMovedClient(client, /*has_disconnected=*/false);
+  ExpectReleaseAfter(context.limits.paused_client_timeout);
+}
+
+TEST_F(MovedClientTest, IgnoresReportsOfEarlierConnection) {
+  manager.AttachSession(*session, {.link = &link, .client_address = "192.0.2.1:2"});
+  manager.DetachSession(*session);
+  ExpectReleaseAfter(context.limits.resume_timeout);
+}
+
 TEST_F(SessionManagerTest, ForceCloseReleasesHandlesAndClosesConnection) {
   EXPECT_THAT(manager.ListSessions(), testing::ElementsAre(session));
   EXPECT_EQ(simulation.RunTask(manager.ForceCloseSession(session->GetId())), Status::kSuccess);

@@ -24,6 +24,21 @@ TEST_F(SessionTest, RejectsUnknownTreesAndHandles) {
             Status::kFileClosed);
 }
 
+TEST_F(SessionTest, HandleIdOfEndedSessionNamesNoHandleOfLaterSession) {
+  const HandleId old_handle_id = OpenHandle();
+  ASSERT_EQ(simulation.RunTask(manager.EndSession(session)), Status::kSuccess);
+  session = StartSession();
+  OpenHandle();
+  EXPECT_EQ(simulation.RunTask(session->Close(old_handle_id)), Status::kFileClosed);
+  EXPECT_TRUE(IsFileOpen());
+}
+
+TEST_F(SessionTest, RequestWaitsForEarlierConnectOfItsTree) {
+  Future connect(session->ConnectTree(TreeId{2}, "share"));
+  ASSERT_FALSE(connect.IsReady());
+  EXPECT_EQ(GetStatus(TryOpen("rw", TreeId{2})), Status::kSuccess);
+}
+
 TEST_F(SessionTest, AnswersNothingWithoutLease) {
   const HandleId handle_id = OpenHandle();
   ExpireLease();
@@ -153,7 +168,7 @@ TEST_F(SessionTest, DisconnectReleasesAWrittenFileWithoutWaitingForASync) {
 TEST_F(SessionTest, HandlesOfAllSessionsCountTowardTheNodesLimit) {
   Context limited_context = context;
   limited_context.limits.max_node_handle_count = 1;
-  const SessionPointer other(new Session(limited_context, SessionId{1}, {}, ""));
+  const SessionPointer other(new Session(limited_context, SessionId{1}, {}, "", 0));
   ASSERT_EQ(simulation.RunTask(other->ConnectTree(kTree, "share")), Status::kSuccess);
   OpenHandle();
   EXPECT_EQ(GetStatus(simulation.RunTask(other->Open(kTree, "file", {}))),

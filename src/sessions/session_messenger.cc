@@ -1,0 +1,88 @@
+#include "sessions/session_messenger.h"
+
+#include <algorithm>
+
+#include "sessions/session_manager.h"
+
+namespace godwit::sessions {
+namespace {
+
+constexpr Duration kEndSessionTimeout = 2s;
+constexpr Duration kRenewalInterval = 30s;
+
+}  // namespace
+
+SessionMessenger::SessionMessenger(SessionManager& manager, PeerSender<Message> send)
+    : manager_(manager),
+      scheduler_(manager.GetEnvironment().scheduler),
+      poll_(scheduler_, std::move(send)) {}
+
+void SessionMessenger::HandleView(cluster_log::View view) {
+  view.evicted.clear();  // They get no request, and their sessions end with their death.
+  poll_.HandleView(view);
+}
+
+void SessionMessenger::HandleMessage(NodeId sender, const Message& message) {
+  if (message.has_response()) return poll_.HandleResponse(sender, message);
+  if (message.has_end_session()) return tasks_.Spawn(ServeEndSession(sender, message));
+  for (const auto& entry : message.resume_timeouts().entries()) {
+    manager_.SetResumeTimeoutAfterMove(SessionId{entry.session_id()}, entry.client_address(),
+                                       Duration(entry.timeout()));
+  }
+}
+
+Task<> SessionMessenger::EndSessionOfUser(SessionId id, identity::User user) {
+  if (id == SessionId{} || user.sid.empty()) co_return;  // All guests have the empty SID.
+  Message request;
+  request.mutable_end_session()->set_session_id(ToInteger(id));
+  request.mutable_end_session()->set_user_sid(user.sid);
+  co_await poll_.AskMembers([&request](NodeId) { return request; }, kEndSessionTimeout);
+}
+
+Task<> SessionMessenger::ServeEndSession(NodeId sender, Message request) {
+  const SessionPointer session =
+      manager_.FindSession(SessionId{request.end_session().session_id()});
+  if (session && session->GetUser().sid == request.end_session().user_sid()) {
+    manager_.GetEnvironment().counters.Increment("sessions.replaced");
+    co_await manager_.EndUnattendedSession(session, CloseMode::kDurable);
+  }
+  poll_.SendResponse(sender, request.request_id(), {});
+}
+
+void SessionMessenger::AddMovedClient(const MovedClient& client) {
+  move_times_[client] = scheduler_.GetTime();
+  QueueResumeTimeout(client, manager_.GetLimits().paused_client_timeout);
+  if (renewal_timer_.IsPending()) return;
+  renewal_timer_.Start(kRenewalInterval, [this] { RenewResumeTimeouts(); });
+}
+
+void SessionMessenger::RemoveMovedClient(const MovedClient& client, bool has_disconnected) {
+  const auto entry = move_times_.extract(client);
+  if (entry.empty() || !has_disconnected) return;
+  // A client that follows its session disconnects first, and may then need long to connect.
+  const Limits& limits = manager_.GetLimits();
+  const Time deadline = entry.mapped() + limits.migration_resume_timeout;
+  QueueResumeTimeout(client, std::max(deadline - scheduler_.GetTime(), limits.resume_timeout));
+}
+
+void SessionMessenger::RenewResumeTimeouts() {
+  if (move_times_.empty()) return;
+  for (const auto& [client, move_time] : move_times_) {
+    QueueResumeTimeout(client, manager_.GetLimits().paused_client_timeout);
+  }
+  renewal_timer_.Start(kRenewalInterval, [this] { RenewResumeTimeouts(); });
+}
+
+void SessionMessenger::QueueResumeTimeout(const MovedClient& client, Duration timeout) {
+  auto& entry = *queued_timeouts_.mutable_resume_timeouts()->add_entries();
+  entry.set_session_id(ToInteger(client.first));
+  entry.set_client_address(client.second);
+  entry.set_timeout(timeout.count());
+  if (send_timer_.IsPending()) return;
+  send_timer_.Start(0s, [this] {
+    const Message message = std::exchange(queued_timeouts_, {});
+    for (const Member member : poll_.GetView().members) poll_.SendMessage(member.id, message);
+  });
+}
+
+}  // namespace godwit::sessions

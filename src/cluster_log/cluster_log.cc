@@ -1,6 +1,7 @@
 #include "cluster_log/cluster_log.h"
 
 #include <algorithm>
+#include <functional>
 
 #include <fmt/format.h>
 
@@ -10,31 +11,72 @@
 namespace godwit::cluster_log {
 namespace {
 
-constexpr std::uint32_t kDirectoryMode = 0700;
-
-LogError DescribeSupersededState(StateReference latest) {
-  return {LogErrorCode::kConflict, fmt::format("the log has a later state: index={} generation={}",
-                                               latest.index, latest.generation)};
+LogError DescribeSupersededState(LogIndex latest_index) {
+  return {LogErrorCode::kConflict,
+          fmt::format("the log has a later state: index={}", latest_index)};
 }
 
-SystemResult<> CreateSubdirectories(FileSystem& file_system, const std::string& cluster_directory) {
-  const auto descriptor = file_system.OpenRoot(cluster_directory);
-  if (!descriptor) return Fail(descriptor.error());
-  const ScopedDescriptor root(file_system, *descriptor);
-  for (const std::string_view name :
-       {kEntryDirectory, kSnapshotDirectory, kTemporaryDirectory, kIncarnationDirectory}) {
-    const auto created = file_system.CreateDirectory(*root, std::string(name), kDirectoryMode);
-    if (!created && created.error() != std::errc::file_exists) return created;
+LogError DescribeCompactedEntry(LogErrorCode code, LogIndex index, LogIndex snapshot_index) {
+  return {code, fmt::format("the snapshot with index={} covers the log entry with index={}",
+                            snapshot_index, index)};
+}
+
+// Reads no entry if the tail has not moved, because a batch without a header is read whole.
+LogResult<Cursor> AdvanceCursor(const EntryReader& reader, Cursor cursor, LogIndex start_index) {
+  const auto tail_index = reader.FindTail(start_index);
+  if (!tail_index) return Fail(tail_index.error());
+  if (*tail_index == cursor.tail_index) return cursor;
+  const auto latest = reader.ReadLatestState(*tail_index);
+  if (!latest) return Fail(latest.error());
+  return Cursor{*tail_index, latest->index};
+}
+
+LogResult<StateChanges> CollectStateChanges(const EntryReader& reader, Cursor cursor,
+                                            LogIndex start_index) {
+  const auto new_cursor = AdvanceCursor(reader, cursor, start_index);
+  if (!new_cursor) return Fail(new_cursor.error());
+  StateChanges changes{.cursor = *new_cursor};
+  for (LogIndex index = new_cursor->state_index; index > cursor.state_index && !changes.has_gap;) {
+    auto linked = reader.ReadStateEntry(index);
+    if (!linked) return Fail(linked.error());
+    index = linked->previous_state.index;
+    changes.has_gap = index > cursor.state_index && linked->entry.index <= start_index;
+    changes.states.push_back(std::get<ClusterState>(std::move(linked->entry.content)));
   }
-  return file_system.SyncFile(*root);
+  std::ranges::reverse(changes.states);
+  return changes;
 }
 
 }  // namespace
 
-LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id) {
-  if (const auto created = CreateSubdirectories(file_system_, cluster_directory_); !created) {
-    return Fail(Directory::DescribeError(created.error(), "initialize", cluster_directory_));
+// Returns `read(reader, start_index)` for the lowest `start_index`, from `known_index` on, below
+// which compaction may have deleted entries. `read` accesses no lower entry, except that of the
+// latest state at `start_index`, which is retained.
+template <typename Read>
+auto ClusterLog::ReadFromStart(LogIndex known_index, Read read) {
+  for (LogIndex start_index = known_index;;) {
+    auto result =
+        EntryReader::Open(file_system_, cluster_directory_)
+            .and_then([&](const EntryReader& reader) { return read(reader, start_index); });
+    const auto snapshot_index = FindSnapshotIndex();
+    if (!snapshot_index) {
+      if (result) result = Fail(snapshot_index.error());
+      return result;
+    }
+    if (*snapshot_index <= start_index) return result;
+    start_index = *snapshot_index;
   }
+}
+
+LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id) {
+  for (const std::string_view name :
+       {kEntryDirectory, kSnapshotDirectory, kTemporaryDirectory, kIncarnationDirectory}) {
+    const auto created = Directory::OpenOrCreate(file_system_, cluster_directory_, name);
+    if (!created) return Fail(created.error());
+  }
+  const auto snapshot_index = FindSnapshotIndex();
+  if (!snapshot_index) return Fail(snapshot_index.error());
+  if (*snapshot_index > 0) return {};
   const auto entries = Directory::Open(file_system_, cluster_directory_, kEntryDirectory);
   if (!entries) return Fail(entries.error());
   const auto file = StagedFile::Create(file_system_, cluster_directory_,
@@ -46,38 +88,38 @@ LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id) {
 }
 
 LogResult<ClusterState> ClusterLog::ReadState() {
-  const auto reader = EntryReader::Open(file_system_, cluster_directory_);
-  if (!reader) return Fail(reader.error());
-  const auto tail = reader->ReadTail(0);
-  if (!tail) return Fail(tail.error());
-  auto linked = reader->ReadStateEntry(tail->GetLatestState().index);
-  if (!linked) return Fail(linked.error());
-  return std::get<ClusterState>(std::move(linked->entry.content));
+  return ReadFromStart(0, [](const EntryReader& reader, LogIndex start_index) {
+    return reader.FindTail(start_index)
+        .and_then([&](LogIndex tail_index) { return reader.ReadLatestState(tail_index); })
+        .and_then([&](StateReference state) { return reader.ReadStateEntry(state.index); })
+        .map([](LinkedEntry linked) {
+          return std::get<ClusterState>(std::move(linked.entry.content));
+        });
+  });
 }
 
 LogResult<StateChanges> ClusterLog::ReadStateChanges(Cursor cursor) {
-  const auto reader = EntryReader::Open(file_system_, cluster_directory_);
-  if (!reader) return Fail(reader.error());
-  const auto tail = reader->ReadTail(cursor.tail_index);
-  if (!tail) return Fail(tail.error());
-  StateChanges changes{.cursor = {tail->entry.index, tail->GetLatestState().index}};
-  for (LogIndex index = changes.cursor.state_index; index > cursor.state_index;) {
-    auto linked = reader->ReadStateEntry(index);
-    if (!linked) return Fail(linked.error());
-    index = linked->previous_state.index;
-    changes.states.push_back(std::get<ClusterState>(std::move(linked->entry.content)));
-  }
-  std::ranges::reverse(changes.states);
-  return changes;
+  return ReadFromStart(cursor.tail_index, [&](const EntryReader& reader, LogIndex start_index) {
+    return CollectStateChanges(reader, cursor, start_index);
+  });
+}
+
+LogResult<LogIndex> ClusterLog::FindTailIndex(LogIndex known_index) {
+  return ReadFromStart(known_index, std::mem_fn(&EntryReader::FindTail));
 }
 
 LogResult<std::optional<Entry>> ClusterLog::ReadEntry(LogIndex index) {
-  const auto reader = EntryReader::Open(file_system_, cluster_directory_);
-  if (!reader) return Fail(reader.error());
-  auto linked = reader->ReadEntry(index);
-  if (linked) return std::move(linked->entry);
-  if (linked.error().code == LogErrorCode::kMissing) return std::nullopt;
-  return Fail(linked.error());
+  return ReadFromStart(
+      index,
+      [&](const EntryReader& reader, LogIndex start_index) -> LogResult<std::optional<Entry>> {
+        if (start_index > index) {
+          return Fail(DescribeCompactedEntry(LogErrorCode::kCompacted, index, start_index));
+        }
+        auto linked = reader.ReadEntry(index);
+        if (linked) return std::move(linked->entry);
+        if (linked.error().code == LogErrorCode::kMissing) return std::nullopt;
+        return Fail(linked.error());
+      });
 }
 
 LogResult<ClusterState> ClusterLog::AppendView(const ClusterState& base, View view) {
@@ -96,40 +138,59 @@ LogResult<ClusterState> ClusterLog::AppendAddresses(const ClusterState& base,
 
 // A stream of batches cannot starve this: each batch needs two syncs, and a retry here needs none.
 LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, ClusterState state) {
-  const auto reader = EntryReader::Open(file_system_, cluster_directory_);
-  if (!reader) return Fail(reader.error());
-  const auto file = StagedFile::Create(file_system_, cluster_directory_,
-                                       EncodeState({base.index, base.view.generation}, state));
+  const std::string content = EncodeState({base.index, base.view.generation}, state);
+  auto staged = StagedFile::Create(file_system_, cluster_directory_, content);
+  const auto file = !staged && staged.error().code == LogErrorCode::kDiskFull
+                        ? StagedFile::CreateFromReserve(file_system_, cluster_directory_, content)
+                        : std::move(staged);
   if (!file) return Fail(file.error());
-  state.index = base.index;
-  while (true) {
-    const auto tail = reader->ReadTail(state.index);
-    if (!tail) return Fail(tail.error());
-    const StateReference latest = tail->GetLatestState();
-    if (latest.index != base.index) return Fail(DescribeSupersededState(latest));
-    state.index = tail->entry.index + 1;
-    const auto published = file->PublishAs(reader->GetDirectory(), std::to_string(state.index));
+  for (state.index = base.index;;) {
+    const auto cursor =
+        ReadFromStart(state.index, [&](const EntryReader& reader, LogIndex start_index) {
+          return AdvanceCursor(reader, {base.index, base.index}, start_index);
+        });
+    if (!cursor) return Fail(cursor.error());
+    if (cursor->state_index != base.index)
+      return Fail(DescribeSupersededState(cursor->state_index));
+    state.index = cursor->tail_index + 1;
+    const auto published = PublishEntry(*file, state.index);
     if (published) return state;
     if (published.error().code != LogErrorCode::kConflict) return Fail(published.error());
   }
 }
 
 LogResult<> ClusterLog::AppendBatch(LogIndex index, Generation generation, std::string payload) {
-  const auto reader = EntryReader::Open(file_system_, cluster_directory_);
-  if (!reader) return Fail(reader.error());
-  auto previous = reader->ReadEntry(index - 1);
-  if (!previous) {
-    // A compacted entry has a successor.
-    LogError& error = previous.error();
-    if (error.code == LogErrorCode::kCompacted) error.code = LogErrorCode::kConflict;
-    return Fail(std::move(error));
-  }
-  const StateReference latest = previous->GetLatestState();
-  if (latest.generation != generation) return Fail(DescribeSupersededState(latest));
-  const auto file =
-      StagedFile::Create(file_system_, cluster_directory_, EncodeBatch(latest, std::move(payload)));
+  const auto latest = ReadFromStart(
+      index - 1, [&](const EntryReader& reader, LogIndex start_index) -> LogResult<StateReference> {
+        if (start_index < index) return reader.ReadLatestState(start_index);
+        return Fail(DescribeCompactedEntry(LogErrorCode::kConflict, index, start_index));
+      });
+  if (!latest) return Fail(latest.error());
+  if (latest->generation != generation) return Fail(DescribeSupersededState(latest->index));
+  const auto file = StagedFile::Create(file_system_, cluster_directory_,
+                                       EncodeBatch(*latest, std::move(payload)));
   if (!file) return Fail(file.error());
-  return file->PublishAs(reader->GetDirectory(), std::to_string(index));
+  return PublishEntry(*file, index);
+}
+
+// A writer that pauses before its link can find the name free again: meanwhile others have appended
+// at `index`, written a snapshot and deleted the entry. Readers ignore such a link, and the next
+// compaction deletes it. The writer cannot tell it from a valid link that was compacted since.
+LogResult<> ClusterLog::PublishEntry(const StagedFile& file, LogIndex index) {
+  const auto entries = Directory::Open(file_system_, cluster_directory_, kEntryDirectory);
+  if (!entries) return Fail(entries.error());
+  if (auto published = file.PublishAs(*entries, std::to_string(index)); !published)
+    return published;
+  const auto snapshot_index = FindSnapshotIndex();
+  if (!snapshot_index) {
+    return Fail(LogError{LogErrorCode::kOutcomeUnknown, snapshot_index.error().message});
+  }
+  if (*snapshot_index <= index) return {};
+  return Fail(DescribeCompactedEntry(LogErrorCode::kOutcomeUnknown, index, *snapshot_index));
+}
+
+LogResult<> ClusterLog::ReplenishReserve() {
+  return StagedFile::ReplenishReserve(file_system_, cluster_directory_);
 }
 
 LogResult<> ClusterLog::SyncEntries() {

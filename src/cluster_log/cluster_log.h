@@ -11,6 +11,8 @@
 
 namespace godwit::cluster_log {
 
+class StagedFile;
+
 // What a reader has seen, so that its next read costs O(log n) lookups for n new entries.
 struct Cursor {
   LogIndex tail_index = 0;
@@ -20,10 +22,15 @@ struct Cursor {
 struct StateChanges {
   Cursor cursor;
   std::vector<ClusterState> states;  // Oldest first.
+  // Compaction has deleted states between the old cursor and `states`. A commit waits for every
+  // member, so a node that was a member throughout misses no view this way.
+  bool has_gap = false;
 };
 
 // The append-only log on the shared storage. Of all writers that offer an entry for one index,
-// exactly one wins, and nobody holds a lock.
+// exactly one wins, and nobody holds a lock. Compaction deletes the entries below a snapshot, and a
+// paused writer can then link one of their names again. So every method lists the snapshots after
+// it has read, linked or missed an entry, and discards a result that the newest one covers.
 //
 // Every method blocks. The object has no state: construct one inside each Storage job.
 class ClusterLog {
@@ -42,12 +49,16 @@ class ClusterLog {
   // Returns every state after `cursor`, up to one that was the latest during the call.
   LogResult<StateChanges> ReadStateChanges(Cursor cursor);
 
+  // Returns an index that was the last during the call. Requires: `known_index` was appended.
+  LogResult<LogIndex> FindTailIndex(LogIndex known_index);
+
   // Returns nullopt if `index` is past the tail. Fails with kCompacted if the caller must continue
   // from the snapshot.
   LogResult<std::optional<Entry>> ReadEntry(LogIndex index);
 
   // These append durably at the tail, after any batches, and return the new state. They fail with
-  // kConflict unless `base` is still the latest state. `view.generation` is ignored.
+  // kConflict unless `base` is still the latest state. `view.generation` is ignored. On a full
+  // volume they use a file of the reserve.
   LogResult<ClusterState> AppendView(const ClusterState& base, View view);
   LogResult<ClusterState> AppendAddresses(const ClusterState& base, AddressAssignment addresses);
 
@@ -55,17 +66,29 @@ class ClusterLog {
   // if the latest view before it is not `generation`. Requires: entry `index - 1` exists.
   LogResult<> AppendBatch(LogIndex index, Generation generation, std::string payload);
 
+  // Preallocates the files with which states can be appended on a full volume.
+  LogResult<> ReplenishReserve();
+
   // Makes every visible entry durable.
   LogResult<> SyncEntries();
 
-  // Stores `snapshot` durably, then empties the batches below its index and deletes older
-  // snapshots. Safe on any node at any time, also concurrently. Requires: its entry exists.
+  // Stores `snapshot` durably, then deletes older snapshots and the entries below its index, except
+  // that of its latest state. Safe on any node at any time, also concurrently.
+  // Requires: its entry was appended.
   LogResult<> CompactEntries(Snapshot snapshot);
 
   // Returns the latest snapshot; without one, index 0 and no data.
   LogResult<Snapshot> ReadSnapshot();
 
+  // Repeats the latest view at `view_index`, appends `payload` as a batch and as its snapshot, and
+  // deletes all earlier entries. Requires: `view_index` is far beyond the tail.
+  LogResult<> ContinueAt(LogIndex view_index, std::string payload);
+
  private:
+  template <typename Read>
+  auto ReadFromStart(LogIndex known_index, Read read);
+  LogResult<LogIndex> FindSnapshotIndex();
+  LogResult<> PublishEntry(const StagedFile& file, LogIndex index);
   LogResult<ClusterState> AppendState(const ClusterState& base, ClusterState state);
 
   FileSystem& file_system_;

@@ -4,11 +4,14 @@
 
 #include <fmt/format.h>
 
+#include "base/parse_integer.h"
+
 namespace godwit::cluster_log {
 namespace {
 
 // The log contains password verifiers.
 constexpr std::uint32_t kFileMode = 0600;
+constexpr std::uint32_t kDirectoryMode = 0700;
 
 LogErrorCode ClassifyError(std::errc error) {
   if (error == std::errc::no_such_file_or_directory) return LogErrorCode::kMissing;
@@ -31,6 +34,20 @@ LogResult<Directory> Directory::Open(FileSystem& file_system, std::string_view c
     error.message += "; the shared storage is not mounted, or the cluster was not created";
   }
   return Fail(std::move(error));
+}
+
+LogResult<Directory> Directory::OpenOrCreate(FileSystem& file_system,
+                                             std::string_view cluster_directory,
+                                             std::string_view name) {
+  const auto created =
+      file_system.OpenRoot(std::string(cluster_directory)).and_then([&](Descriptor descriptor) {
+        const ScopedDescriptor root(file_system, descriptor);
+        const auto result = file_system.CreateDirectory(*root, std::string(name), kDirectoryMode);
+        if (!result && result.error() != std::errc::file_exists) return result;
+        return file_system.SyncFile(*root);
+      });
+  if (!created) return Fail(DescribeError(created.error(), "initialize", cluster_directory));
+  return Open(file_system, cluster_directory, name);
 }
 
 LogError Directory::DescribeError(std::errc error, std::string_view operation,
@@ -59,6 +76,30 @@ LogResult<std::vector<std::string>> Directory::ListNames() const {
   return names;
 }
 
+LogResult<std::vector<LogIndex>> Directory::ListIndexes() const {
+  const auto entries = AddContext(file_system_->ListDirectory(*descriptor_), "list", "");
+  if (!entries) return Fail(entries.error());
+  std::vector<LogIndex> indexes;
+  for (const DirectoryEntry& entry : *entries) {
+    const auto index = ParseInteger<LogIndex>(entry.name);
+    if (index && entry.name == std::to_string(*index)) indexes.push_back(*index);
+  }
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+LogResult<> Directory::DeleteIndexes(absl::FunctionRef<bool(LogIndex)> should_delete) const {
+  const auto indexes = ListIndexes();
+  if (!indexes) return Fail(indexes.error());
+  for (const LogIndex index : *indexes) {
+    if (!should_delete(index)) continue;
+    const std::string name = std::to_string(index);
+    auto deleted = AddContext(file_system_->UnlinkFile(*descriptor_, name), "delete", name);
+    if (!deleted && deleted.error().code != LogErrorCode::kMissing) return deleted;
+  }
+  return {};
+}
+
 LogResult<> Directory::SyncNames() const {
   return AddContext(file_system_->SyncFile(*descriptor_), "sync", "");
 }
@@ -75,10 +116,22 @@ LogResult<std::string> Directory::ReadFile(const std::string& name) const {
   return ReadOpenFile(**file, name);
 }
 
+LogResult<std::string> Directory::ReadFilePrefix(const std::string& name,
+                                                 std::size_t max_size) const {
+  const auto file = OpenFile(name, OpenMode::kRead);
+  if (!file) return Fail(file.error());
+  return ReadPrefix(**file, name, max_size);
+}
+
 LogResult<std::string> Directory::ReadOpenFile(Descriptor file, const std::string& name) const {
   const auto metadata = AddContext(file_system_->GetMetadata(file), "stat", name);
   if (!metadata) return Fail(metadata.error());
-  std::string content(metadata->size, '\0');
+  return ReadPrefix(file, name, metadata->size);
+}
+
+LogResult<std::string> Directory::ReadPrefix(Descriptor file, const std::string& name,
+                                             std::size_t max_size) const {
+  std::string content(max_size, '\0');
   const auto size = AddContext(file_system_->ReadFile(file, 0, content), "read", name);
   if (!size) return Fail(size.error());
   content.resize(*size);

@@ -36,6 +36,14 @@ proto::LogEntry StartEntry(StateReference previous_state) {
   return message;
 }
 
+std::string EncodeBatchHeader(StateReference previous_state) {
+  proto::LogFile header;
+  header.set_previous_state_index(previous_state.index);
+  header.set_previous_generation(ToInteger(previous_state.generation));
+  header.set_header_checksum(ComputeChecksum(header.SerializeAsString()));
+  return header.SerializeAsString();
+}
+
 ClusterState DecodeState(LogIndex index, const proto::LogState& message) {
   ClusterState state{.index = index, .cluster_id = message.cluster_id()};
   const proto::LogView& view = message.view();
@@ -118,7 +126,15 @@ std::string EncodeState(StateReference previous_state, const ClusterState& state
 std::string EncodeBatch(StateReference previous_state, std::string payload) {
   proto::LogEntry entry = StartEntry(previous_state);
   entry.set_batch(std::move(payload));
-  return EncodeFile(entry.SerializeAsString());
+  // Concatenated Protocol Buffers parse as one merged message.
+  return EncodeBatchHeader(previous_state) + EncodeFile(entry.SerializeAsString());
+}
+
+std::optional<StateReference> DecodeBatchHeader(const std::string& header) {
+  proto::LogFile file;
+  if (!file.ParseFromString(header)) return std::nullopt;
+  const StateReference state{file.previous_state_index(), Generation{file.previous_generation()}};
+  return header == EncodeBatchHeader(state) ? std::optional(state) : std::nullopt;
 }
 
 Result<LinkedEntry, std::string> DecodeEntry(LogIndex index, const std::string& content) {

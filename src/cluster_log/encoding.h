@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -33,6 +35,11 @@ Result<std::string, std::string> DecodeFile(const std::string& content);
 // These return a file's content. A view whose generation is zero gets that of its entry's index.
 std::string EncodeState(StateReference previous_state, const ClusterState& state);
 std::string EncodeBatch(StateReference previous_state, std::string payload);
+
+// A batch's file begins with a header that repeats its `previous_state`, so that membership does
+// not read the payload. Returns nullopt for a state, a damaged header, and a batch without one.
+inline constexpr std::size_t kBatchHeaderSize = 27;
+std::optional<StateReference> DecodeBatchHeader(const std::string& header);
 
 // Accepts arbitrary `content`; the error says what is wrong with it.
 Result<LinkedEntry, std::string> DecodeEntry(LogIndex index, const std::string& content);

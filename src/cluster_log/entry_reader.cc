@@ -1,7 +1,5 @@
 #include "cluster_log/entry_reader.h"
 
-#include <optional>
-
 #include <fmt/format.h>
 
 namespace godwit::cluster_log {
@@ -14,55 +12,45 @@ LogResult<EntryReader> EntryReader::Open(FileSystem& file_system,
 }
 
 LogResult<LinkedEntry> EntryReader::ReadEntry(LogIndex index) const {
-  const std::string name = std::to_string(index);
-  auto content = directory_.ReadFile(name);
+  const auto content = directory_.ReadFile(std::to_string(index));
   if (!content) return Fail(content.error());
-  auto entry = DecodeEntry(index, *content);
-  if (entry) return std::move(*entry);
-
-  // A read that overlaps compaction's truncation can return part of the entry.
-  if (!content->empty()) content = directory_.ReadFile(name);
-  if (!content) return Fail(content.error());
-  return Fail(content->empty() ? DescribeEntry(LogErrorCode::kCompacted, index, "is empty")
-                               : DescribeEntry(LogErrorCode::kDamaged, index, entry.error()));
+  return DecodeEntry(index, *content).map_error([&](const std::string& problem) {
+    return DescribeEntry(LogErrorCode::kDamaged, index, problem);
+  });
 }
 
 LogResult<LinkedEntry> EntryReader::ReadStateEntry(LogIndex index) const {
   auto linked = ReadEntry(index);
-  if (linked ? std::holds_alternative<Batch>(linked->entry.content)
-             : linked.error().code == LogErrorCode::kCompacted) {
+  if (linked && std::holds_alternative<Batch>(linked->entry.content)) {
     return Fail(DescribeEntry(LogErrorCode::kDamaged, index, "is damaged: it contains no view"));
   }
   return linked;
 }
 
-LogResult<LinkedEntry> EntryReader::ReadTail(LogIndex known_index) const {
-  std::optional<LogIndex> empty_index;
-  while (true) {
-    const auto index = FindTail(empty_index.value_or(known_index));
-    if (!index) return Fail(index.error());
-    // Compaction empties only entries that have a successor.
-    if (*index == empty_index) {
-      return Fail(DescribeEntry(LogErrorCode::kDamaged, *index, "is damaged: it is empty"));
-    }
-    auto entry = ReadEntry(*index);
-    if (entry || entry.error().code != LogErrorCode::kCompacted) return entry;
-    empty_index = *index;
-  }
+LogResult<StateReference> EntryReader::ReadLatestState(LogIndex index) const {
+  const auto header = directory_.ReadFilePrefix(std::to_string(index), kBatchHeaderSize);
+  if (!header) return Fail(header.error());
+  if (const auto state = DecodeBatchHeader(*header)) return *state;
+  return ReadEntry(index).map(&LinkedEntry::GetLatestState);
 }
 
-// Exponential search. It is valid during appends, because names have no gaps and are never removed.
+// Exponential search. It is valid during appends, because the names have no gaps.
 LogResult<LogIndex> EntryReader::FindTail(LogIndex known_index) const {
+  LogIndex tail_index = known_index;
   bool is_bounded = false;
   for (LogIndex step = 1; step > 0; step = is_bounded ? step / 2 : step * 2) {
-    const auto exists = directory_.HasFile(std::to_string(known_index + step));
+    const auto exists = directory_.HasFile(std::to_string(tail_index + step));
     if (!exists) return Fail(exists.error());
     if (*exists) {
-      known_index += step;
+      tail_index += step;
     } else {
       is_bounded = true;
     }
   }
+  if (tail_index > known_index) return tail_index;
+  const auto exists = directory_.HasFile(std::to_string(known_index));
+  if (!exists) return Fail(exists.error());
+  if (!*exists) return Fail(DescribeEntry(LogErrorCode::kMissing, known_index, "is missing"));
   return known_index;
 }
 

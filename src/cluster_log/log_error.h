@@ -10,7 +10,7 @@ namespace godwit::cluster_log {
 // After an append, every code except kOutcomeUnknown means that the entry is not in the log.
 enum class LogErrorCode : std::uint8_t {
   kConflict,        // Another writer's entry came first.
-  kCompacted,       // The entry was emptied; a snapshot covers it.
+  kCompacted,       // The entry was deleted; a snapshot covers it.
   kDiskFull,        // Can be retried.
   kIoError,         // Can be retried.
   kOutcomeUnknown,  // May be visible; durable only after SyncEntries or a later append.

@@ -1,25 +1,78 @@
 #include "cluster_log/staged_file.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/format.h>
 #include <xxhash.h>
 
 namespace godwit::cluster_log {
+namespace {
+
+// A failover appends about three states. One with 300 members and as many addresses fits a file.
+constexpr LogIndex kReserveFileCount = 32;
+constexpr std::size_t kReserveFileSize = std::size_t{16} << 10;
+
+// Exclusive creation makes a temporary name unique; the hash only makes collisions rare.
+std::uint64_t HashContent(std::string_view content) {
+  return XXH3_64bits(content.data(), content.size());
+}
+
+}  // namespace
 
 LogResult<StagedFile> StagedFile::Create(FileSystem& file_system,
                                          std::string_view cluster_directory,
                                          std::string_view content) {
   auto directory = Directory::Open(file_system, cluster_directory, kTemporaryDirectory);
   if (!directory) return Fail(directory.error());
-  // Exclusive creation makes the name unique; the hash only makes collisions rare.
-  const std::uint64_t hash = XXH3_64bits(content.data(), content.size());
+  const std::uint64_t hash = HashContent(content);
   for (int attempt = 0;; ++attempt) {
     std::string name = fmt::format("{:016x}.{}", hash, attempt);
     const auto file = directory->CreateSyncedFile(name, content);
     if (file) return StagedFile(std::move(*directory), std::move(name));
     if (file.error().code != LogErrorCode::kConflict) return Fail(file.error());
   }
+}
+
+LogResult<StagedFile> StagedFile::CreateFromReserve(FileSystem& file_system,
+                                                    std::string_view cluster_directory,
+                                                    std::string_view content) {
+  const auto reserve = Directory::Open(file_system, cluster_directory, kReserveDirectory);
+  const auto indexes = reserve.and_then(&Directory::ListIndexes);
+  for (const LogIndex index : indexes.value_or(std::vector<LogIndex>())) {
+    auto directory = Directory::Open(file_system, cluster_directory, kTemporaryDirectory);
+    if (!directory) return Fail(directory.error());
+    const std::string reserve_name = std::to_string(index);
+    std::string name = fmt::format("{:016x}.reserve.{}", HashContent(content), index);
+    if (!file_system.LinkFile(reserve->GetDescriptor(), reserve_name, directory->GetDescriptor(),
+                              name)) {
+      continue;
+    }
+    StagedFile file(std::move(*directory), std::move(name));
+    reserve->DiscardFile(reserve_name);
+    const auto is_written = file.OverwriteIfUnshared(content);
+    if (!is_written) return Fail(is_written.error());
+    if (*is_written) return file;
+  }
+  return Fail(LogError{LogErrorCode::kDiskFull,
+                       fmt::format("the volume of {} is full, and no file of its reserve is left",
+                                   cluster_directory)});
+}
+
+LogResult<> StagedFile::ReplenishReserve(FileSystem& file_system,
+                                         std::string_view cluster_directory) {
+  const auto reserve = Directory::OpenOrCreate(file_system, cluster_directory, kReserveDirectory);
+  const auto indexes = reserve.and_then(&Directory::ListIndexes);
+  if (!indexes) return Fail(indexes.error());
+  const std::string content(kReserveFileSize, '\xff');  // Storage can keep zeros as a hole.
+  for (LogIndex index = 0; index < kReserveFileCount; ++index) {
+    if (std::ranges::binary_search(*indexes, index)) continue;
+    const auto file = Create(file_system, cluster_directory, content);
+    if (!file) return Fail(file.error());
+    auto published = file->PublishAs(*reserve, std::to_string(index));
+    if (!published && published.error().code != LogErrorCode::kConflict) return published;
+  }
+  return {};
 }
 
 StagedFile::StagedFile(StagedFile&& other) noexcept
@@ -43,6 +96,21 @@ LogResult<> StagedFile::PublishAs(const Directory& directory, const std::string&
   const auto synced = directory.SyncNames();
   if (!synced) return Fail(LogError{LogErrorCode::kOutcomeUnknown, synced.error().message});
   return {};
+}
+
+// Two writers can link one file of the reserve before either removes its name there. The first may
+// even have published it as an entry. Each then sees the other's link, so at most one proceeds.
+LogResult<bool> StagedFile::OverwriteIfUnshared(std::string_view content) const {
+  FileSystem& file_system = directory_.GetFileSystem();
+  const auto file = directory_.OpenFile(name_, OpenMode::kWrite);
+  if (!file) return Fail(file.error());
+  const auto metadata = directory_.AddContext(file_system.GetMetadata(**file), "stat", name_);
+  if (!metadata) return Fail(metadata.error());
+  if (metadata->link_count != 1) return false;
+  auto written = file_system.WriteFile(**file, 0, content);
+  if (written) written = file_system.TruncateFile(**file, content.size());
+  if (written) written = file_system.SyncFile(**file);
+  return directory_.AddContext(written, "write", name_).map([] { return true; });
 }
 
 // Compares inodes, because two writers can offer the same content.

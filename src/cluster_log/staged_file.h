@@ -13,6 +13,15 @@ class StagedFile {
   static LogResult<StagedFile> Create(FileSystem& file_system, std::string_view cluster_directory,
                                       std::string_view content);
 
+  // Like Create, but overwrites a file of the reserve, which needs no free space. Fails with
+  // kDiskFull if none is left.
+  static LogResult<StagedFile> CreateFromReserve(FileSystem& file_system,
+                                                 std::string_view cluster_directory,
+                                                 std::string_view content);
+
+  // Creates the files of the reserve that are missing. Safe on several nodes at once.
+  static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory);
+
   StagedFile(StagedFile&& other) noexcept;
   ~StagedFile();
 
@@ -24,6 +33,8 @@ class StagedFile {
   StagedFile(Directory directory, std::string name)
       : directory_(std::move(directory)), name_(std::move(name)) {}
 
+  // Returns false, and changes nothing, if the file has another name.
+  LogResult<bool> OverwriteIfUnshared(std::string_view content) const;
   SystemResult<bool> IsPublishedAs(const Directory& directory, const std::string& name) const;
 
   Directory directory_;

@@ -26,7 +26,7 @@ struct Dependencies {
   Replica& replica;
   std::string cluster_directory;
   PeerSender<Message> send;
-  // Must end the process: the log is damaged, so this node cannot know the data.
+  // Must end the process: the log is damaged or was rolled back.
   Function<void(std::string reason)> refuse_to_serve;
   // Called by the recovery master, also for itself.
   Function<void(Generation, NodeId)> evict_member;
@@ -37,6 +37,12 @@ struct Context : Dependencies {
   void SendMessage(NodeId recipient, Message message) {
     message.set_generation(ToInteger(view.generation));
     send(recipient, std::move(message));
+  }
+
+  // Never returns.
+  Task<> RefuseToServe(std::string reason) {
+    refuse_to_serve(std::move(reason));
+    co_await std::suspend_always();
   }
 
   // For a value that is too large to free on the event loop.

@@ -33,14 +33,16 @@ std::uint64_t GetCompactionInterval(const Store& store) {
   return std::bit_ceil(std::max<std::uint64_t>(store.EstimateSnapshotSize(), kMinInterval));
 }
 
-// Fails with kConflict only if the entry at `index` exists. The log also refuses a free index that
-// follows a later view, which this node is then about to receive.
+// Fails with kConflict only if an entry was appended at `index`. The log also refuses a free index
+// that follows a later view, which this node is then about to receive.
 LogResult<> AppendBatch(ClusterLog log, cluster_log::LogIndex index, Generation generation,
                         std::string payload) {
   auto result = log.AppendBatch(index, generation, std::move(payload));
   if (!result && result.error().code == LogErrorCode::kConflict) {
     const auto entry = log.ReadEntry(index);
-    if (!entry || !*entry) result.error().code = LogErrorCode::kOutcomeUnknown;
+    const bool was_appended =
+        entry ? entry->has_value() : entry.error().code == LogErrorCode::kCompacted;
+    if (!was_appended) result.error().code = LogErrorCode::kOutcomeUnknown;
   }
   return result;
 }
@@ -64,6 +66,12 @@ void Coordinator::HandleView() {
   queue_.clear();
   awaited_members_.clear();
   step_completion_.NotifyAll();
+  const cluster_log::View& view = context_.view;
+  // A silent host can block the storage until it is fenced.
+  if (view.recovery_master == context_.environment.self.id && view.AreEvictedNodesFenced() &&
+      reserve_task_.IsEmpty()) {
+    reserve_task_.Spawn(ReplenishReserve());
+  }
 }
 
 void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
@@ -273,6 +281,15 @@ Task<> Coordinator::CompactLog() {
   } else {
     context_.environment.logger.warn("cannot compact the log: {}", compacted.error().message);
   }
+}
+
+Task<> Coordinator::ReplenishReserve() {
+  const auto replenished = co_await context_.storage.Run([this](FileSystem& file_system) {
+    return ClusterLog(file_system, context_.cluster_directory).ReplenishReserve();
+  });
+  if (replenished) co_return;
+  context_.environment.logger.warn("cannot reserve space for views: {}",
+                                   replenished.error().message);
 }
 
 }  // namespace godwit::persistent

@@ -53,6 +53,7 @@ class Coordinator {
   void FailGroup(Group& group, const cluster_log::LogError& error);
   void AcknowledgeGroup(Group& group);
   Task<> CompactLog();
+  Task<> ReplenishReserve();
 
   Context& context_;
   Participant& participant_;
@@ -62,6 +63,7 @@ class Coordinator {
   std::string fetched_part_;  // Of the latest `step_done`.
   Timer step_timer_;
   WaitQueue step_completion_;
+  TaskScope reserve_task_;
   TaskScope compaction_task_;
   TaskScope commit_task_;
 };

@@ -1,7 +1,6 @@
 #include "persistent/log_reader.h"
 
 #include <algorithm>
-#include <limits>
 
 #include <fmt/format.h>
 
@@ -31,34 +30,12 @@ LogResult<BatchPointer> DecodeStoredBatch(const std::string& payload, std::strin
                                                            cluster_directory, batch.error())});
 }
 
-LogResult<LogSegment> ReadSnapshot(ClusterLog& log, const std::string& cluster_directory,
-                                   LogIndex first_index) {
-  const auto snapshot = log.ReadSnapshot();
+// Requires: an entry was found compacted.
+LogResult<BatchPointer> ReadSnapshot(FileSystem& file_system,
+                                     const std::string& cluster_directory) {
+  const auto snapshot = ClusterLog(file_system, cluster_directory).ReadSnapshot();
   if (!snapshot) return Fail(snapshot.error());
-  if (snapshot->index < first_index) {
-    return Fail(LogError{
-        LogErrorCode::kDamaged,
-        fmt::format("a log entry at or after index={} in {:?} is empty, and no snapshot covers it",
-                    first_index, cluster_directory)});
-  }
-  return DecodeStoredBatch(snapshot->data, "snapshot", snapshot->index, cluster_directory)
-      .map([&](const BatchPointer& batch) {
-        return LogSegment{.snapshot = batch, .last_index = snapshot->index};
-      });
-}
-
-// Returns null for an entry that is not a batch.
-LogResult<BatchPointer> ReadBatch(FileSystem& file_system, const std::string& cluster_directory,
-                                  LogIndex index) {
-  const auto entry = ClusterLog(file_system, cluster_directory).ReadEntry(index);
-  if (!entry) return Fail(entry.error());
-  if (!*entry) {
-    return Fail(LogError{LogErrorCode::kDamaged,
-                         fmt::format("log entry {} in {:?} is missing", index, cluster_directory)});
-  }
-  const auto* content = std::get_if<cluster_log::Batch>(&(*entry)->content);
-  if (content == nullptr) return nullptr;
-  return DecodeStoredBatch(content->payload, "log entry", index, cluster_directory);
+  return DecodeStoredBatch(snapshot->data, "snapshot", snapshot->index, cluster_directory);
 }
 
 Task<std::vector<LogResult<BatchPointer>>> ReadBatches(const Context& context, LogIndex first_index,
@@ -96,25 +73,60 @@ Task<LogResult<LogSegment>> ReadLogSegment(const Context& context, LogIndex firs
     if (*batch) segment.batches.push_back(*batch);
   }
   co_return co_await context.storage.Run([&](FileSystem& file_system) {
-    ClusterLog log(file_system, context.cluster_directory);
-    if (!first_batch) return ReadSnapshot(log, context.cluster_directory, first_index);
+    if (!first_batch) {
+      return ReadSnapshot(file_system, context.cluster_directory)
+          .map([](const BatchPointer& batch) {
+            return LogSegment{.snapshot = batch, .last_index = batch->position().index()};
+          });
+    }
     // The writer may have died before its sync, and a reader must not see data that can be lost.
-    return log.SyncEntries().map([&] { return std::move(segment); });
+    return ClusterLog(file_system, context.cluster_directory).SyncEntries().map([&] {
+      return std::move(segment);
+    });
   });
 }
 
-Task<LogResult<LogIndex>> ReadTailIndex(const Context& context) {
-  return context.storage.Run([&context](FileSystem& file_system) {
-    return ClusterLog(file_system, context.cluster_directory)
-        .ReadStateChanges({.state_index = std::numeric_limits<LogIndex>::max()})
-        .map([](const cluster_log::StateChanges& changes) { return changes.cursor.tail_index; });
+Task<> WaitToRepeatRead(Context& context, LogError error, bool should_warn) {
+  const std::string reason = "cannot read the persistent databases: " + error.message;
+  if (error.code == LogErrorCode::kDamaged) co_await context.RefuseToServe(reason);
+  if (should_warn) context.environment.logger.warn("{}; retrying", reason);
+  co_await SleepFor(context.environment.scheduler, kLogRetryInterval);
+}
+
+Task<LogResult<LogIndex>> FindTailIndex(const Context& context, LogIndex known_index) {
+  return context.storage.Run([&context, known_index](FileSystem& file_system) {
+    return ClusterLog(file_system, context.cluster_directory).FindTailIndex(known_index);
   });
 }
 
-bool IsPositionInLog(FileSystem& file_system, const std::string& cluster_directory,
-                     const Batch::Position& position) {
-  const auto batch = ReadBatch(file_system, cluster_directory, position.index());
-  return batch && *batch && (*batch)->position().writer() == position.writer();
+LogResult<BatchPointer> ReadBatch(FileSystem& file_system, const std::string& cluster_directory,
+                                  LogIndex index) {
+  const auto entry = ClusterLog(file_system, cluster_directory).ReadEntry(index);
+  if (!entry) return Fail(entry.error());
+  if (!*entry) {
+    return Fail(LogError{LogErrorCode::kDamaged,
+                         fmt::format("log entry {} in {:?} is missing", index, cluster_directory)});
+  }
+  const auto* content = std::get_if<cluster_log::Batch>(&(*entry)->content);
+  if (content == nullptr) return nullptr;
+  return DecodeStoredBatch(content->payload, "log entry", index, cluster_directory);
+}
+
+LogResult<Store> ReadStore(FileSystem& file_system, const std::string& cluster_directory,
+                           LogIndex last_index) {
+  Store store;
+  for (LogIndex index = 1; index <= last_index; ++index) {
+    auto batch = ReadBatch(file_system, cluster_directory, index);
+    if (index == 1 && !batch && batch.error().code == LogErrorCode::kCompacted) {
+      batch = ReadSnapshot(file_system, cluster_directory);
+    }
+    if (!batch) return Fail(batch.error());
+    if (!*batch) continue;
+    if ((*batch)->has_erase_from()) store = store.CopyBelow((*batch)->erase_from());
+    store.ApplyBatch(**batch);
+    index = store.GetPosition().index();
+  }
+  return store;
 }
 
 }  // namespace godwit::persistent

@@ -8,6 +8,7 @@
 #include "cluster_log/cluster_log.h"
 #include "persistent/batch.h"
 #include "persistent/context.h"
+#include "persistent/store.h"
 
 namespace godwit::persistent {
 
@@ -23,11 +24,23 @@ Task<cluster_log::LogResult<LogSegment>> ReadLogSegment(const Context& context,
                                                         cluster_log::LogIndex first_index,
                                                         cluster_log::LogIndex last_index);
 
-// Returns false if the batch at `position` was compacted, cannot be read, or is not in this log.
-// It blocks.
-bool IsPositionInLog(FileSystem& file_system, const std::string& cluster_directory,
-                     const Batch::Position& position);
+// Returns when a read that failed with `error` should be repeated. If the log is damaged, the
+// node refuses to serve, and this never returns.
+Task<> WaitToRepeatRead(Context& context, cluster_log::LogError error, bool should_warn);
 
-Task<cluster_log::LogResult<cluster_log::LogIndex>> ReadTailIndex(const Context& context);
+// Requires: entry `known_index` was appended.
+Task<cluster_log::LogResult<cluster_log::LogIndex>> FindTailIndex(
+    const Context& context, cluster_log::LogIndex known_index);
+
+// Returns null for an entry that is not a batch. It blocks. Requires: the entry was appended.
+cluster_log::LogResult<BatchPointer> ReadBatch(FileSystem& file_system,
+                                               const std::string& cluster_directory,
+                                               cluster_log::LogIndex index);
+
+// Returns the data after entry `last_index`. It blocks, and fails if the log is compacted
+// meanwhile.
+cluster_log::LogResult<Store> ReadStore(FileSystem& file_system,
+                                        const std::string& cluster_directory,
+                                        cluster_log::LogIndex last_index);
 
 }  // namespace godwit::persistent

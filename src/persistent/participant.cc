@@ -42,6 +42,7 @@ Participant::Participant(Context& context)
 
 void Participant::HandleView() {
   next_step_.reset();
+  replica_.HandleView();
   work_.NotifyAll();
   if (admitting_generation_ != Generation{}) return;
   admitting_generation_ = context_.view.generation;
@@ -97,7 +98,7 @@ Task<> Participant::LoadStore() {
   LogIndex backlog = std::numeric_limits<LogIndex>::max();
   while (admitting_generation_ == Generation{}) {
     // Membership reports a log that cannot be read.
-    const LogIndex tail_index = (co_await ReadTailIndex(context_)).value_or(0);
+    const LogIndex tail_index = (co_await FindTailIndex(context_, applied_index_)).value_or(0);
     if (tail_index <= applied_index_ || tail_index - applied_index_ >= backlog) break;
     backlog = tail_index - applied_index_;
     co_await ApplyLogThrough(tail_index);
@@ -160,13 +161,7 @@ Task<> Participant::ApplyLogThrough(LogIndex index) {
       SetAppliedIndex(segment->last_index);
       continue;
     }
-    const std::string reason = "cannot read the persistent databases: " + segment.error().message;
-    if (segment.error().code == cluster_log::LogErrorCode::kDamaged) {
-      context_.refuse_to_serve(reason);
-      co_await std::suspend_always();
-    }
-    if (!std::exchange(has_warned, true)) context_.environment.logger.warn("{}; retrying", reason);
-    co_await SleepFor(context_.environment.scheduler, kLogRetryInterval);
+    co_await WaitToRepeatRead(context_, segment.error(), !std::exchange(has_warned, true));
   }
 }
 

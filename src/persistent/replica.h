@@ -1,22 +1,34 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
+#include "base/ids.h"
 #include "base/status.h"
 #include "persistent/batch.h"
 
 namespace godwit::persistent {
 
-// A node's copy of the databases on its local disk, which shortens its next start. It is only a
-// cache: the caller verifies what it loads. Methods block, and run in Storage jobs, one at a time.
-// An error names the file and the cause.
+// The latest view in which a node was a member.
+struct LastView {
+  std::optional<std::uint64_t> cluster_id;  // Absent in a replica that release 0.1.0 wrote.
+  Generation generation{};                  // Zero if there was none.
+  Incarnation incarnation{};
+
+  friend bool operator==(const LastView&, const LastView&) = default;
+};
+
+// A node's copy of the databases on its local disk, which shortens its next start and proves a
+// rollback of the log. It can be lost or old: the caller verifies what it loads. Methods block, and
+// run in Storage jobs, one at a time. An error names the file and the cause.
 class Replica {
  public:
   struct Image {
     Batch contents;  // Every key, the latest kRetainedOutcomeCount outcomes, the latest position.
     std::uint64_t checksum = 0;
+    LastView last_view;
   };
 
   virtual ~Replica() = default;
@@ -26,6 +38,9 @@ class Replica {
 
   // Leaves an empty replica, whatever state it was in.
   virtual Result<void, std::string> DiscardImage() = 0;
+
+  // Requires: the previous call succeeded, and `last_view` has a cluster ID.
+  virtual Result<void, std::string> StoreLastView(LastView last_view) = 0;
 
   // Applies `batches` and stores `checksum`, atomically.
   // Requires: the previous call succeeded, and `batches` is not empty.

@@ -11,47 +11,65 @@ constexpr std::uint64_t kMaxBacklogSize = std::uint64_t{256} << 20;
 }  // namespace
 
 Task<Store> ReplicaCache::LoadStore() {
+  VerifiedReplica replica = co_await LoadReplica();
+  const auto compare = [&](FileSystem& file_system) {
+    return CompareReplicaWithLog(file_system, context_.cluster_directory,
+                                 replica.store.GetPosition(), replica.last_view);
+  };
+  auto comparison = co_await context_.storage.Run(compare);
+  for (bool has_warned = false; !comparison; comparison = co_await context_.storage.Run(compare)) {
+    co_await WaitToRepeatRead(context_, comparison.error(), !std::exchange(has_warned, true));
+  }
+  if (comparison->IsRollback()) {
+    co_await context_.RefuseToServe(DescribeRollback(context_.cluster_directory, replica));
+  }
+  if (comparison->relation == ReplicaRelation::kOtherCluster) replica.last_view = {};
+  last_view_ = replica.last_view;
+  last_view_.cluster_id = comparison->cluster_id;
+  if (comparison->relation != ReplicaRelation::kInLog) {
+    RejectReplica(fmt::format("its latest batch, index={}, was compacted or belongs to another log",
+                              replica.store.GetPosition().index()));
+    co_await context_.FreeInJob(std::exchange(replica.store, {}));
+  }
+  is_verified_ = true;
+  HandleView();
+  co_return std::move(replica.store);
+}
+
+Task<VerifiedReplica> ReplicaCache::LoadReplica() {
   tasks_.Spawn(RunLoadJob());
   Timer timeout(context_.environment.scheduler);
   timeout.Start(context_.options.replica_load_timeout, [this] { load_completion_.NotifyAll(); });
   co_await load_completion_.Wait();
-  if (!loaded_store_) {
+  if (!loaded_replica_) {
     DisableWrites(
         fmt::format("it has not loaded after {} s", context_.options.replica_load_timeout / 1s));
-    co_return Store();
+    co_return VerifiedReplica();
   }
-  auto store = *std::exchange(loaded_store_, std::nullopt);
-  if (store) co_return std::move(*store);
-  context_.environment.logger.warn("rebuilding the local replica from the cluster log: {}",
-                                   store.error());
-  context_.environment.counters.Increment("persistent.replica_rejected");
-  should_discard_ = true;
-  co_return Store();
+  auto replica = *std::exchange(loaded_replica_, std::nullopt);
+  if (replica) co_return std::move(*replica);
+  RejectReplica(replica.error());
+  co_return VerifiedReplica();
 }
 
 Task<> ReplicaCache::RunLoadJob() {
-  auto store = co_await context_.storage.Run(
-      [this](FileSystem& file_system) { return LoadAndVerify(file_system); });
-  if (!is_disabled_) loaded_store_ = std::move(store);
+  auto replica = co_await context_.storage.Run(
+      [this](FileSystem& /*file_system*/) { return LoadVerifiedReplica(context_.replica); });
+  if (!is_disabled_) loaded_replica_ = std::move(replica);
   load_completion_.NotifyAll();
 }
 
-Result<Store, std::string> ReplicaCache::LoadAndVerify(FileSystem& file_system) const {
-  const auto image = context_.replica.LoadImage();
-  if (!image) return Fail(image.error());
-  Store store;
-  const std::uint64_t empty_checksum = store.GetChecksum();
-  store.ApplyBatch(image->contents);
-  if (store.GetChecksum() == empty_checksum) return store;
-  if (store.GetChecksum() != image->checksum) {
-    return Fail(fmt::format("its contents have checksum={:016x}; expected checksum={:016x}",
-                            store.GetChecksum(), image->checksum));
-  }
-  if (!IsPositionInLog(file_system, context_.cluster_directory, store.GetPosition())) {
-    return Fail(fmt::format("its latest batch, index={}, was compacted or belongs to another log",
-                            store.GetPosition().index()));
-  }
-  return store;
+void ReplicaCache::RejectReplica(std::string_view reason) {
+  context_.environment.logger.warn("rebuilding the local replica from the cluster log: {}", reason);
+  context_.environment.counters.Increment("persistent.replica_rejected");
+  should_discard_ = true;
+}
+
+void ReplicaCache::HandleView() {
+  if (!is_verified_ || is_disabled_ || context_.view.generation == Generation{}) return;
+  last_view_.generation = context_.view.generation;
+  last_view_.incarnation = context_.environment.self.incarnation;
+  if (tasks_.IsEmpty()) tasks_.Spawn(WriteChanges());
 }
 
 void ReplicaCache::AddBatch(BatchPointer batch, std::uint64_t checksum) {
@@ -62,7 +80,7 @@ void ReplicaCache::AddBatch(BatchPointer batch, std::uint64_t checksum) {
   if (log_size - unwritten_batches_.front()->position().log_size() > kMaxBacklogSize) {
     return DisableWrites(fmt::format("its backlog exceeds {} bytes", kMaxBacklogSize));
   }
-  if (tasks_.IsEmpty()) tasks_.Spawn(WriteBatches());
+  if (tasks_.IsEmpty()) tasks_.Spawn(WriteChanges());
 }
 
 void ReplicaCache::AddSnapshot(BatchPointer snapshot, std::uint64_t checksum) {
@@ -71,21 +89,24 @@ void ReplicaCache::AddSnapshot(BatchPointer snapshot, std::uint64_t checksum) {
   AddBatch(std::move(snapshot), checksum);
 }
 
-Task<> ReplicaCache::WriteBatches() {
-  while (!unwritten_batches_.empty()) {
+Task<> ReplicaCache::WriteChanges() {
+  while (!unwritten_batches_.empty() || written_view_ != last_view_) {
     co_await SleepFor(context_.environment.scheduler, context_.options.replica_write_delay);
     if (is_disabled_) co_return;
     std::vector<BatchPointer> batches = std::exchange(unwritten_batches_, {});
     const bool should_discard = std::exchange(should_discard_, false);
+    const bool is_view_new = std::exchange(written_view_, last_view_) != last_view_;
     const std::uint64_t checksum = checksum_;
     const auto written = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+      Replica& replica = context_.replica;
       Result<void, std::string> result;
-      if (should_discard) result = context_.replica.DiscardImage();
-      if (result) result = context_.replica.ApplyBatches(batches, checksum);
+      if (should_discard) result = replica.DiscardImage();
+      if (result && (should_discard || is_view_new)) result = replica.StoreLastView(written_view_);
+      if (result && !batches.empty()) result = replica.ApplyBatches(batches, checksum);
       batches.clear();  // Frees them off the event loop.
       return result;
     });
-    if (!written) DisableWrites(written.error());
+    if (!written) co_return DisableWrites(written.error());
   }
 }
 

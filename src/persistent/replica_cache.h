@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "persistent/context.h"
+#include "persistent/rollback.h"
 #include "persistent/store.h"
 
 namespace godwit::persistent {
@@ -18,24 +19,30 @@ class ReplicaCache {
       : context_(context), load_completion_(context.environment.scheduler) {}
 
   // Returns an empty store unless the replica loads in time, is intact, and its position is in the
-  // cluster log.
+  // cluster log. If it proves a rollback of the log, the node refuses to serve.
   Task<Store> LoadStore();
+
+  void HandleView();
 
   // `checksum` is that of the store after the batch or snapshot.
   void AddBatch(BatchPointer batch, std::uint64_t checksum);
   void AddSnapshot(BatchPointer snapshot, std::uint64_t checksum);
 
  private:
+  Task<VerifiedReplica> LoadReplica();
   Task<> RunLoadJob();
-  Result<Store, std::string> LoadAndVerify(FileSystem& file_system) const;
-  Task<> WriteBatches();
+  void RejectReplica(std::string_view reason);
+  Task<> WriteChanges();
   void DisableWrites(std::string_view reason);
 
   Context& context_;
-  std::optional<Result<Store, std::string>> loaded_store_;
+  std::optional<Result<VerifiedReplica, std::string>> loaded_replica_;
   WaitQueue load_completion_;
   std::vector<BatchPointer> unwritten_batches_;
   std::uint64_t checksum_ = 0;
+  LastView last_view_;
+  LastView written_view_;
+  bool is_verified_ = false;     // Until then, a write could destroy the proof of a rollback.
   bool should_discard_ = false;  // Before the next write.
   bool is_disabled_ = false;
   TaskScope tasks_;

@@ -1,5 +1,6 @@
 """Persistent databases on real clusters: faults, replicas, backups and the `db` commands."""
 
+import contextlib
 import json
 import os
 import resource
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import godwit
-from local_cluster import wait_until
+from local_cluster import run_program, wait_until
 
 
 def get_state_directory(cluster, node_id):
@@ -22,7 +23,12 @@ def get_log_directory(cluster):
 
 
 def find_files_with(directory, data):
-    return [path for path in directory.glob("*") if data in path.read_bytes()]
+    paths = []
+    for path in directory.glob("*"):
+        with contextlib.suppress(FileNotFoundError):  # Compaction deletes log entries.
+            if data in path.read_bytes():
+                paths.append(path)
+    return paths
 
 
 def replace_in_files(directory, old_data, new_data):
@@ -166,6 +172,47 @@ def test_a_node_refuses_to_serve_from_a_damaged_entry(start_cluster):
     shutil.rmtree(get_state_directory(cluster, 0))
     with pytest.raises(AssertionError, match=f"log entry {entry_path} is damaged: checksum"):
         cluster.start()
+
+
+def test_the_log_stays_bounded_while_all_nodes_commit(fresh_cluster, connect):
+    sessions = [connect(fresh_cluster, node_id) for node_id in range(3)]
+    for index in range(1100):
+        sessions[index % 3].commit("test", put={b"key": b"%d" % index})
+    wait_until(lambda: len(os.listdir(get_log_directory(fresh_cluster))) <= 260)
+    fresh_cluster.kill_node(0)
+    sessions[1].commit("test", compare={b"key": b"1099"}, put={b"key": b"last"})
+    fresh_cluster.stop()
+    fresh_cluster.start()
+    assert connect(fresh_cluster, 0).get("test", b"key") == b"last"
+
+
+def test_a_rolled_back_cluster_directory_is_refused_until_it_is_recovered(
+    fresh_cluster, connect, tmp_path
+):
+    def get_fencing_token():
+        with fresh_cluster.connect() as session:
+            options = {"access": "rw", "disposition": "open_if", "fencing_tokens": True}
+            return session.open("data", "document", **options).fencing_token
+
+    cluster_directory = get_log_directory(fresh_cluster).parent
+    fresh_cluster.stop()
+    shutil.copytree(cluster_directory, tmp_path / "snapshot")
+    fresh_cluster.start()
+    old_token = get_fencing_token()
+    commit_to_all_replicas(fresh_cluster, b"later value")
+    fresh_cluster.stop()
+    shutil.rmtree(cluster_directory)
+    shutil.move(tmp_path / "snapshot", cluster_directory)
+    with pytest.raises(AssertionError, match="was rolled back.*--recover-from-rollback"):
+        fresh_cluster.start()
+    fresh_cluster.stop()
+
+    [config_path] = fresh_cluster.directory.glob("nodes/1/*.toml")
+    run_program("godwitd", "--config", config_path, "--recover-from-rollback")
+    fresh_cluster.start()
+    for node_id in range(3):
+        assert connect(fresh_cluster, node_id).get("test", b"key") == b"later value"
+    assert get_fencing_token() > old_token
 
 
 def test_a_backup_replaces_neither_a_special_file_nor_a_symbolic_link(cluster, tmp_path):

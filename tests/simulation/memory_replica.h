@@ -8,11 +8,18 @@ namespace godwit::simulation {
 // A host's local disk. Tests copy it to keep an old replica, and modify it to damage one.
 struct MemoryReplica final : persistent::Replica {
   Result<Image, std::string> LoadImage() override {
-    return Image{store.ExportSnapshot(), stored_checksum};
+    return Image{store.ExportSnapshot(), stored_checksum, stored_view};
   }
 
   Result<void, std::string> DiscardImage() override {
     store = {};
+    stored_view = {};
+    return {};
+  }
+
+  Result<void, std::string> StoreLastView(persistent::LastView last_view) override {
+    if (is_full) return Fail(std::string("the local disk is full"));
+    stored_view = last_view;
     return {};
   }
 
@@ -29,6 +36,7 @@ struct MemoryReplica final : persistent::Replica {
 
   persistent::Store store;
   std::uint64_t stored_checksum = 0;
+  persistent::LastView stored_view;
   bool is_full = false;
 };
 

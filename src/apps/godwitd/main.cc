@@ -6,7 +6,9 @@
 
 #include "apps/godwitd/daemon.h"
 #include "cluster_log/cluster_log.h"
+#include "persistent/rollback.h"
 #include "platform/storage/linux_file_system.h"
+#include "platform/storage/sqlite_replica.h"
 #include "platform/tls/random.h"
 
 namespace godwit::daemon {
@@ -19,6 +21,7 @@ struct Arguments {
   std::string configuration_path;
   bool should_check = false;
   bool should_create_cluster = false;
+  bool should_recover = false;
 };
 
 int ReportError(const std::string& message, int exit_status) {
@@ -32,6 +35,16 @@ int CreateCluster(const std::string& directory) {
                            .CreateCluster(platform::GenerateRandomInteger());
   if (!created) return ReportError(created.error().message, EXIT_FAILURE);
   fmt::print("The cluster directory {:?} is initialized.\n", directory);
+  return EXIT_SUCCESS;
+}
+
+int RecoverFromRollback(const Configuration& configuration) {
+  const auto file_system = platform::CreateLinuxFileSystem(nullptr);
+  platform::SqliteReplica replica(configuration.state_directory);
+  const auto report = persistent::RecoverFromRollback(
+      *file_system, configuration.node.membership.cluster_directory, replica);
+  if (!report) return ReportError(report.error(), EXIT_FAILURE);
+  fmt::print("{}\n", *report);
   return EXIT_SUCCESS;
 }
 
@@ -51,6 +64,7 @@ int RunCommand(const Arguments& arguments) {
   if (arguments.should_create_cluster) {
     return CreateCluster(configuration->node.membership.cluster_directory);
   }
+  if (arguments.should_recover) return RecoverFromRollback(*configuration);
   if (getpid() == 1) {
     return ReportError(
         "pid=1 is invalid, because the kernel ignores the kill timer of an init process; expected "
@@ -80,6 +94,9 @@ int main(int argc, char** argv) {
   app.add_flag("--create-cluster", arguments.should_create_cluster,
                "Initialize cluster.directory and exit; needed once per cluster")
       ->excludes("--check");
+  app.add_flag("--recover-from-rollback", arguments.should_recover,
+               "Restore a rolled-back cluster.directory from this node's replica and exit")
+      ->excludes("--check", "--create-cluster");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -74,6 +74,8 @@ Signature* FindNextDefinition(const char* name) {
 
 // The C library's allocator, or a preloaded one.
 struct GeneralHeap {
+  void FreeDeferredBlocks() { blocks_freed_by_control_threads.ConsumeAll(deallocate); }
+
   decltype(&malloc) allocate = FindNextDefinition<decltype(malloc)>("malloc");
   decltype(&calloc) allocate_zeroed = FindNextDefinition<decltype(calloc)>("calloc");
   decltype(&aligned_alloc) allocate_aligned =
@@ -93,7 +95,12 @@ Heap& GetHeap() {
 }
 
 void* TryAllocateControlBlock(std::size_t size, std::size_t alignment = alignof(std::max_align_t)) {
-  return uses_control_heap ? GetHeap<ControlHeap>().AllocateBlock(size, alignment) : nullptr;
+  if (!uses_control_heap) return nullptr;
+  void* const block = GetHeap<ControlHeap>().AllocateBlock(size, alignment);
+  // The caller is about to take the general heap's lock anyway. While the other threads are idle,
+  // nothing else would free the blocks that it got there earlier.
+  if (block == nullptr) GetHeap<GeneralHeap>().FreeDeferredBlocks();
+  return block;
 }
 
 }  // namespace
@@ -134,7 +141,7 @@ extern "C" void free(void* block) noexcept {
   if (ControlHeap::ContainsBlock(block)) return GetHeap<ControlHeap>().DeallocateBlock(block);
   auto& heap = GetHeap<GeneralHeap>();
   if (uses_control_heap) return heap.blocks_freed_by_control_threads.Push(new (block) FreeBlock);
-  heap.blocks_freed_by_control_threads.ConsumeAll(heap.deallocate);
+  heap.FreeDeferredBlocks();
   heap.deallocate(block);
 }
 

@@ -23,12 +23,14 @@ constexpr const char* kSettings = R"(
 )";
 
 // The file's user_version, which is 0 in a new file. It covers kSchema and the store's checksum.
-constexpr std::uint64_t kFormatVersion = 1;
+// Version 1 lacks the table last_view.
+constexpr std::uint64_t kFormatVersion = 2;
 
 constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS outcomes (sequence_number INTEGER PRIMARY KEY, id_high, id_low, status);
   CREATE TABLE IF NOT EXISTS position (id INTEGER PRIMARY KEY, log_index, writer, log_size, checksum);
+  CREATE TABLE IF NOT EXISTS last_view (id INTEGER PRIMARY KEY, cluster_id, generation, incarnation);
 )";
 
 // Methods return false after an error, which sqlite3_errmsg describes.
@@ -91,8 +93,8 @@ Result<void, std::string> PrepareSchema(sqlite3* database) {
     return Fail(std::string(sqlite3_errmsg(database)));
   }
   if (version == kFormatVersion) return {};
-  if (version != 0) {
-    return Fail(fmt::format("format_version={} is unknown; expected format_version={}", version,
+  if (version > kFormatVersion) {
+    return Fail(fmt::format("format_version={} is unknown; expected format_version<={}", version,
                             kFormatVersion));
   }
   if (execute_script(fmt::format("{} PRAGMA user_version = {}", kSchema, kFormatVersion)))
@@ -153,8 +155,13 @@ Result<persistent::Replica::Image, std::string> SqliteReplica::LoadImage() {
     position.set_log_size(row.GetInteger(3));
     image.checksum = row.GetInteger(4);
   };
+  const auto set_last_view = [&](const Statement& row) {
+    image.last_view = {row.GetInteger(1), Generation{row.GetInteger(2)},
+                       Incarnation{row.GetInteger(3)}};
+  };
   sqlite3* const database = database_.get();
-  if (Statement(database, "SELECT * FROM entries").VisitRows(add_entry) &&
+  if (Statement(database, "SELECT * FROM last_view").VisitRows(set_last_view) &&
+      Statement(database, "SELECT * FROM entries").VisitRows(add_entry) &&
       Statement(database, "SELECT * FROM outcomes ORDER BY sequence_number")
           .VisitRows(add_outcome) &&
       Statement(database, "SELECT * FROM position").VisitRows(set_position)) {
@@ -171,6 +178,15 @@ Result<void, std::string> SqliteReplica::DiscardImage() {
     if (error) return Fail(DescribeError(error.message()));
   }
   return OpenDatabase();
+}
+
+Result<void, std::string> SqliteReplica::StoreLastView(persistent::LastView last_view) {
+  if (Statement(database_.get(), "REPLACE INTO last_view VALUES (0, ?, ?, ?)")
+          .ExecuteWith(last_view.cluster_id.value(), ToInteger(last_view.generation),
+                       ToInteger(last_view.incarnation))) {
+    return {};
+  }
+  return Fail(DescribeError(sqlite3_errmsg(database_.get())));
 }
 
 Result<void, std::string> SqliteReplica::ApplyBatches(

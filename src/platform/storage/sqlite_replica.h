@@ -16,6 +16,7 @@ class SqliteReplica final : public persistent::Replica {
 
   Result<Image, std::string> LoadImage() override;
   Result<void, std::string> DiscardImage() override;
+  Result<void, std::string> StoreLastView(persistent::LastView last_view) override;
   Result<void, std::string> ApplyBatches(std::span<const persistent::BatchPointer> batches,
                                          std::uint64_t checksum) override;
 

@@ -1,10 +1,12 @@
 #include "cluster_log/cluster_log.h"
 
 #include <deque>
+#include <ranges>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster_log/encoding.h"
 #include "godwit/proto/log.pb.h"
 #include "simulation/process.h"
 
@@ -16,6 +18,7 @@ using simulation::FileFault;
 using simulation::FileOperation;
 using simulation::Future;
 using testing::AllOf;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using enum LogErrorCode;
 
@@ -50,6 +53,12 @@ class ClusterLogTest : public testing::Test {
       if (call.operation != operation || call.path.find(path_part) == std::string::npos) return {};
       return fault;
     });
+  }
+
+  std::vector<std::string> ListNames(std::string_view directory) {
+    const auto names =
+        volume_.FindInode(fmt::format("{}/{}", kDirectory, directory))->entries | std::views::keys;
+    return {names.begin(), names.end()};
   }
 
   template <typename Job>
@@ -216,28 +225,135 @@ TEST_F(ClusterLogTest, ReadEntryReturnsNothingPastTheTail) {
   EXPECT_FALSE(log_.ReadEntry(6).value());
 }
 
-TEST_F(ClusterLogTest, CompactionEmptiesBatchesAndKeepsNamesAndViews) {
+TEST_F(ClusterLogTest, CompactionDeletesEveryEntryBelowTheSnapshotExceptItsState) {
   EXPECT_EQ(log_.ReadSnapshot().value().index, 0);
-  AppendBatches(2, 9);
+  AppendBatches(2, 4);
+  const ClusterState latest = log_.AppendAddresses(state_, {{"10.0.0.1", kMember}}).value();
+  AppendBatches(6, 9);
   ASSERT_TRUE(log_.CompactEntries({4, "old"}));
   ASSERT_TRUE(log_.CompactEntries({9, "new"}));
   ASSERT_TRUE(log_.CompactEntries({9, "new"}));
+  ASSERT_TRUE(log_.CompactEntries({4, "late"}));
   EXPECT_EQ(log_.ReadSnapshot().value().data, "new");
-  EXPECT_EQ(volume_.FindInode("/shared/cluster/snapshots")->entries.size(), 1);
-  for (LogIndex index = 2; index < 9; ++index) {
+  EXPECT_THAT(ListNames("snapshots"), ElementsAre("9"));
+  for (LogIndex index = 1; index < 9; ++index) {
     EXPECT_EQ(GetErrorCode(log_.ReadEntry(index)), kCompacted);
     EXPECT_EQ(GetErrorCode(log_.AppendBatch(index, kGeneration, "stale")), kConflict);
   }
-  EXPECT_EQ(log_.ReadState().value(), state_);
-  AppendBatches(10, 10);
+  EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view_)), kConflict);
+  EXPECT_TRUE(log_.CreateCluster(/*cluster_id=*/8));
+  EXPECT_THAT(ListNames("log"), ElementsAre("5", "9"));
+  EXPECT_EQ(log_.ReadState().value(), latest);
+  EXPECT_EQ(log_.AppendView(latest, view_).value().index, 10);
 }
 
-TEST_F(ClusterLogTest, CompactionEmptiesNothingUnlessSnapshotIsDurable) {
+TEST_F(ClusterLogTest, ReaderBelowTheSnapshotLearnsWhetherItMissedAState) {
+  const ClusterState second = log_.AppendAddresses(state_, {}).value();
+  const ClusterState third = log_.AppendAddresses(second, {}).value();
+  AppendBatches(4, 5);
+  ASSERT_TRUE(log_.CompactEntries({5, "data"}));
+  const ClusterState fourth = log_.AppendAddresses(third, {}).value();
+  for (const LogIndex known_index : {1, 2}) {
+    const StateChanges changes = log_.ReadStateChanges({known_index, known_index}).value();
+    EXPECT_THAT(changes.states, ElementsAre(third, fourth));
+    EXPECT_EQ(changes.has_gap, known_index == 1);
+  }
+}
+
+TEST_F(ClusterLogTest, LinkOfADeletedNameNeitherSucceedsNorIsRead) {
+  const auto stall = simulation_.StallStorage(
+      [](const FileCall& call) { return call.operation == FileOperation::kLink; });
+  Future batch(RunJob([](ClusterLog log) { return log.AppendBatch(2, kGeneration, "stale"); }));
+  simulation_.RunFor(1s);
+  AppendBatches(2, 2);
+  Future view(RunJob([&](ClusterLog log) { return log.AppendView(state_, {}); }));
+  simulation_.RunFor(1s);
+  AppendBatches(3, 6);
+  ASSERT_TRUE(log_.CompactEntries({5, "data"}));
+  simulation_.EndStall(stall);
+  simulation_.RunFor(1s);
+
+  ASSERT_THAT(ListNames("log"), ElementsAre("1", "2", "3", "5", "6"));
+  EXPECT_EQ(GetErrorCode(batch.GetResult()), kOutcomeUnknown);
+  EXPECT_EQ(GetErrorCode(view.GetResult()), kOutcomeUnknown);
+  EXPECT_EQ(GetErrorCode(log_.ReadEntry(2)), kCompacted);
+  const StateChanges changes = log_.ReadStateChanges({1, 1}).value();
+  EXPECT_EQ(changes.cursor.tail_index, 6);
+  EXPECT_THAT(changes.states, ElementsAre());
+  ASSERT_TRUE(log_.CompactEntries({6, "data"}));
+  EXPECT_THAT(ListNames("log"), ElementsAre("1", "6"));
+}
+
+TEST_F(ClusterLogTest, ReadThatOverlapsACompactionDoesNotTakeADeletedNameForTheTail) {
+  const auto stall =
+      simulation_.StallStorage([](const FileCall& call) { return call.path == GetEntryPath(2); });
+  Future changes(RunJob([](ClusterLog log) { return log.ReadStateChanges({1, 1}); }));
+  Future entry(RunJob([](ClusterLog log) { return log.ReadEntry(2); }));
+  simulation_.RunFor(1s);
+  AppendBatches(2, 4);
+  ASSERT_TRUE(log_.CompactEntries({4, "data"}));
+  simulation_.EndStall(stall);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(changes.GetResult().value().cursor.tail_index, 4);
+  EXPECT_EQ(GetErrorCode(entry.GetResult()), kCompacted);
+}
+
+TEST_F(ClusterLogTest, StatesAreReadAndAppendedWithoutReadingABatch) {
+  AppendBatches(2, 2);
+  volume_.FindInode(GetEntryPath(2))->data.resize(kBatchHeaderSize);
+  EXPECT_EQ(log_.ReadState().value(), state_);
+  EXPECT_EQ(log_.ReadStateChanges({1, 1}).value().cursor.tail_index, 2);
+  EXPECT_EQ(log_.AppendView(state_, view_).value().index, 3);
+}
+
+TEST_F(ClusterLogTest, ReadsABatchWhoseHeaderIsAbsentOrDamaged) {
+  AppendBatches(2, 2);
+  std::string content = volume_.ReadFile(GetEntryPath(2)).value();
+  content[1] ^= 1;
+  for (const std::size_t offset : {std::size_t{0}, kBatchHeaderSize}) {
+    volume_.WriteFile(GetEntryPath(2), content.substr(offset));
+    EXPECT_EQ(log_.ReadState().value(), state_);
+  }
+}
+
+TEST_F(ClusterLogTest, AppendsStatesFromTheReserveWhileTheVolumeIsFull) {
+  ASSERT_TRUE(log_.ReplenishReserve());
+  const std::size_t reserve_size = ListNames("reserve").size();
+  InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
+  EXPECT_EQ(GetErrorCode(log_.AppendBatch(2, kGeneration, "a")), kDiskFull);
+  for (std::size_t count = 0; count < reserve_size; ++count) {
+    state_ = log_.AppendView(state_, view_).value();
+    ASSERT_EQ(log_.ReadState().value(), state_);
+  }
+  EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view_)), kDiskFull);
+  volume_.SetFaultInjector(nullptr);
+  ASSERT_TRUE(log_.ReplenishReserve());
+  EXPECT_EQ(ListNames("reserve").size(), reserve_size);
+}
+
+TEST_F(ClusterLogTest, ConcurrentWritersDoNotShareAFileOfTheReserve) {
+  ASSERT_TRUE(log_.ReplenishReserve());
+  InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
+  std::deque<Future<LogResult<ClusterState>>> appends;
+  for (int count = 0; count < 4; ++count) {
+    appends.emplace_back(RunJob([this, count](ClusterLog log) {
+      return log.AppendAddresses(state_, {{std::to_string(count), kMember}});
+    }));
+  }
+  simulation_.RunFor(1s);
+  std::vector<ClusterState> winners;
+  for (auto& append : appends) {
+    if (const auto state = append.GetResult()) winners.push_back(*state);
+  }
+  EXPECT_THAT(winners, ElementsAre(log_.ReadState().value()));
+}
+
+TEST_F(ClusterLogTest, CompactionDeletesNothingUnlessSnapshotIsDurable) {
   AppendBatches(2, 4);
   InjectFault(FileOperation::kSync, "/snapshots", {});
   EXPECT_FALSE(log_.CompactEntries({4, "data"}));
   EXPECT_FALSE(log_.CompactEntries({4, "data"}));  // Now the name exists, but is not synced.
-  for (const LogIndex index : {2, 3, 4}) EXPECT_TRUE(log_.ReadEntry(index).value());
+  EXPECT_THAT(ListNames("log"), ElementsAre("0", "1", "2", "3", "4"));
 }
 
 TEST_F(ClusterLogTest, RefusesDamagedSnapshot) {

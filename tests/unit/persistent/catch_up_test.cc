@@ -20,7 +20,7 @@ class CatchUpTest : public DatabaseCluster {
   void CompactLog() {
     PutValue("large", std::string(100'000, 'x'));
     simulation.RunFor(1s);
-    ASSERT_EQ(simulation.GetVolume().ReadFile(old_entry_path), "");
+    ASSERT_EQ(simulation.GetVolume().ReadFile(old_entry_path), std::nullopt);
   }
 
   // Returns why node 2, with an empty replica, does not serve.
@@ -150,6 +150,7 @@ TEST_F(CatchUpTest, AnIntactReplicaOfAnotherLogIsRebuilt) {
     foreign.mutable_position()->set_index(foreign.position().index() + index_offset);
     replicas[2].store.ApplyBatch(foreign);
     replicas[2].stored_checksum = replicas[2].store.GetChecksum();
+    replicas[2].stored_view.cluster_id = 2;
     RejoinNode(2);
     EXPECT_EQ(ReadValue(2, "key"), "new");
   }
@@ -185,7 +186,7 @@ TEST_F(CatchUpTest, RefusesADamagedEntry) {
 
 TEST_F(CatchUpTest, RefusesAnEmptyEntryThatNoSnapshotCovers) {
   simulation.GetVolume().WriteFile(old_entry_path, "");
-  EXPECT_THAT(GetRefusalOfJoiner(), HasSubstr("no snapshot covers it"));
+  EXPECT_THAT(GetRefusalOfJoiner(), HasSubstr(old_entry_path + " is damaged"));
 }
 
 TEST_F(CatchUpTest, RefusesADamagedSnapshot) {

@@ -5,11 +5,12 @@
 namespace godwit::persistent {
 
 DatabaseNode::DatabaseNode(simulation::Simulation& simulation, NodeId id, Replica& replica,
-                           const Options& options)
+                           const Options& options, bool blocks_load)
     : process(simulation, id),
+      storage(process.GetStorage(), blocks_load),
       lease(process.GetEventLoop()),
       dispatcher(process.GetEnvironment(), process.GetReliableTransport()),
-      service({process.GetEnvironment(), process.GetStorage(), lease, replica, kClusterDirectory,
+      service({process.GetEnvironment(), storage, lease, replica, kClusterDirectory,
                dispatcher.ConnectModule<Message>(proto::PeerEnvelope::PERSISTENT, &service),
                [this](std::string reason) { refusal_reason = std::move(reason); },
                [this](Generation, NodeId member) { eviction_requests.push_back(member); }},
@@ -36,8 +37,8 @@ void DatabaseCluster::TearDown() {
 
 DatabaseNode& DatabaseCluster::StartNode(int id, Duration lease_duration) {
   if (current_nodes_.contains(id)) GetNode(id).process.Crash();
-  DatabaseNode& node =
-      nodes_.emplace_back(simulation, static_cast<NodeId>(id), replicas[id], options_);
+  DatabaseNode& node = nodes_.emplace_back(simulation, static_cast<NodeId>(id), replicas[id],
+                                           options_, blocks_replica_loads);
   node.lease.ExtendTo(node.process.GetEventLoop().GetTime() + lease_duration);
   current_nodes_[id] = &node;
   return node;

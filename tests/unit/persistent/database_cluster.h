@@ -23,15 +23,30 @@ using ReadFuture = simulation::Future<std::optional<std::string>>;
 
 Status GetStatus(const auto& result) { return result ? Status::kSuccess : result.error().status; }
 
+// A node's first job loads its replica, which makes no call that the simulation could stall.
+struct LoadBlockingStorage final : Storage {
+  LoadBlockingStorage(Storage& node_storage, bool blocks_load)
+      : storage(node_storage), should_drop_job(blocks_load) {}
+
+  void Submit(Job job, Callback completion) override {
+    if (!std::exchange(should_drop_job, false))
+      storage.Submit(std::move(job), std::move(completion));
+  }
+
+  Storage& storage;
+  bool should_drop_job;
+};
+
 // One incarnation of a node.
 struct DatabaseNode {
   DatabaseNode(simulation::Simulation& simulation, NodeId id, Replica& replica,
-               const Options& options);
+               const Options& options, bool blocks_load);
 
   void HandleView(const cluster_log::View& view);
   std::uint64_t GetCount(std::string_view name) { return process.GetCounters().GetCount(name); }
 
   simulation::Process process;
+  LoadBlockingStorage storage;
   membership::NodeLease lease;
   node::PeerDispatcher dispatcher;
   std::string refusal_reason;
@@ -80,6 +95,7 @@ class DatabaseCluster : public testing::Test {
 
   simulation::Simulation simulation;
   std::map<int, simulation::MemoryReplica> replicas;
+  bool blocks_replica_loads = false;  // Of the nodes that start from now on.
 
  private:
   const Options options_;

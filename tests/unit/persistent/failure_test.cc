@@ -216,14 +216,10 @@ TEST_F(CommitFailureTest, AMasterThatCannotCatchUpEvictsItselfOnlyUnderALease) {
 TEST_F(CommitFailureTest, ANodeWhoseReplicaNeverLoadsStartsFromTheLog) {
   PutValue("key", "old");
   simulation.RunFor(1s);
-  // The job that loads the replica then reads this entry, to verify the replica's position.
-  const auto stall = simulation.StallStorage([path = GetLatestBatchPath()](const FileCall& call) {
-    return call.caller.id == NodeId{2} && call.path == path;
-  });
+  blocks_replica_loads = true;
   DatabaseNode& node = RejoinNode(2);
   ASSERT_TRUE(
       simulation.RunUntil([&] { return node.GetCount("persistent.replica_disabled") == 1; }, 11s));
-  simulation.EndStall(stall);
   PutValue("other", "new");
   EXPECT_EQ(ReadValue(2, "key"), "old");
 }

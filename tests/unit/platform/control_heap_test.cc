@@ -125,5 +125,17 @@ TEST(ControlHeapTest, GeneralHeapServesWhatDoesNotFitAndGetsItBack) {
   }
 }
 
+TEST(ControlHeapTest, OverflowDoesNotAccumulateWhileTheOtherThreadsAreIdle) {
+  constexpr std::size_t kBlockSize = std::size_t{70} << 20;
+  std::thread([&] {
+    uses_control_heap = true;
+    for (int round = 0; round < 5; ++round) {
+      void* volatile block = malloc(kBlockSize);
+      EXPECT_EQ(mallinfo2().hblkhd / kBlockSize, 1U);
+      free(block);
+    }
+  }).join();
+}
+
 }  // namespace
 }  // namespace godwit::platform

@@ -32,6 +32,7 @@ TEST(SqliteReplicaTest, LoadsWhatAStoreHasAfterTheSameBatches) {
   const TemporaryDirectory directory;
   simulation::Random random(1);
   persistent::Store expected;
+  persistent::LastView expected_view;
   for (int round = 0; round < 100; ++round) {
     SqliteReplica replica(directory.GetPath() / "nodes/state");
     auto image = replica.LoadImage().value();
@@ -40,6 +41,10 @@ TEST(SqliteReplicaTest, LoadsWhatAStoreHasAfterTheSameBatches) {
       ASSERT_EQ(image.contents.DebugString(), expected.ExportSnapshot().DebugString());
       ASSERT_EQ(image.checksum, expected.GetChecksum());
     }
+    ASSERT_EQ(image.last_view, expected_view);
+    expected_view = {random.DrawBits(), Generation{random.DrawBits()},
+                     Incarnation{random.DrawBits()}};
+    ASSERT_TRUE(replica.StoreLastView(expected_view));
     const auto batch = std::make_shared<const Batch>(DrawBatch(random));
     if (batch->has_erase_from()) expected = expected.CopyBelow(batch->erase_from());
     expected.ApplyBatch(*batch);

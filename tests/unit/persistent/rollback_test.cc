@@ -1,0 +1,99 @@
+#include "persistent/rollback.h"
+
+#include "cluster_log/directory.h"
+#include "unit/persistent/database_cluster.h"
+
+namespace godwit::persistent {
+namespace {
+
+using testing::HasSubstr;
+
+class RollbackTest : public DatabaseCluster {
+ protected:
+  RollbackTest() {
+    PutValue("key", "old");
+    simulation.RunFor(1s);
+    restored_tail_index = GetLog().FindTailIndex(0).value();
+  }
+
+  // Stops the nodes, and removes the entries since the constructor.
+  void RollBackLog() {
+    simulation.RunFor(1s);
+    for (const int id : {0, 1, 2}) GetNode(id).process.Crash();
+    const auto entries =
+        cluster_log::Directory::Open(administrator.GetFileSystem(), kClusterDirectory, "log");
+    ASSERT_TRUE(entries->DeleteIndexes([&](auto index) { return index > restored_tail_index; }));
+    ASSERT_TRUE(entries->SyncNames());
+  }
+
+  void ExpectRefusal(int id) {
+    ReadFuture read = StartRead(id, "key");
+    simulation.RunFor(5s);
+    EXPECT_FALSE(read.IsReady());
+    EXPECT_THAT(GetNode(id).refusal_reason, HasSubstr("was rolled back"));
+    GetNode(id).process.Crash();
+  }
+
+  Result<std::string, std::string> RecoverOn(int id) {
+    return RecoverFromRollback(administrator.GetFileSystem(), kClusterDirectory, replicas[id]);
+  }
+
+  simulation::Process administrator{simulation, NodeId{100}};
+  cluster_log::LogIndex restored_tail_index = 0;
+};
+
+TEST_F(RollbackTest, ALostCommitIsRefusedAtEveryStartAndRecoveredFromAReplica) {
+  PutValue("key", "new");
+  RollBackLog();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    RestartCluster();
+    for (const int id : {0, 1, 2}) ExpectRefusal(id);
+  }
+  EXPECT_THAT(RecoverOn(1).value(), HasSubstr("this node's replica"));
+  RestartCluster();
+  for (const int id : {0, 1, 2}) EXPECT_EQ(ReadValue(id, "key"), "new");
+  EXPECT_EQ(CommitOn(2, BuildSwap("key", "new", "newest")), Status::kSuccess);
+}
+
+TEST_F(RollbackTest, ALostViewIsRefusedAndItsGenerationIsNotIssuedAgain) {
+  for (int count = 0; count < 3; ++count) PublishView({0, 1, 2});
+  const Generation lost_generation = GetLog().ReadState().value().view.generation;
+  RollBackLog();
+  replicas[0].store = {};  // So only the log has the data.
+  RejoinNode(0);
+  ExpectRefusal(0);
+  EXPECT_THAT(RecoverOn(0).value(), HasSubstr("of the log"));
+  EXPECT_GT(GetLog().ReadState().value().view.generation, lost_generation);
+  RestartCluster();
+  for (const int id : {0, 1, 2}) EXPECT_EQ(ReadValue(id, "key"), "old");
+}
+
+TEST_F(RollbackTest, IsDetectedAfterANodeWithAnEmptyDiskHasExtendedTheLog) {
+  PutValue("key", "new");
+  RollBackLog();
+  replicas[0] = {};
+  StartNode(0);
+  PublishView({0});
+  PutValue("key", "diverged");
+  StartNode(1);
+  ExpectRefusal(1);
+}
+
+TEST_F(RollbackTest, AReadErrorDoesNotDiscardTheProof) {
+  PutValue("key", "new");
+  RollBackLog();
+  simulation.GetVolume().SetFaultInjector(
+      [](const simulation::FileCall&) { return simulation::FileFault{}; });
+  StartNode(1);
+  simulation.RunFor(60s);
+  simulation.GetVolume().SetFaultInjector(nullptr);
+  ExpectRefusal(1);
+}
+
+TEST_F(RollbackTest, RecoveryChangesNothingWithoutProof) {
+  EXPECT_THAT(RecoverOn(0).error(), HasSubstr("proves no rollback"));
+  EXPECT_EQ(GetLog().FindTailIndex(0).value(), restored_tail_index);
+}
+
+}  // namespace
+}  // namespace godwit::persistent

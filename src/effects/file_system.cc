@@ -43,11 +43,26 @@ SystemResult<> RenameByLink(FileSystem& file_system, Descriptor directory, const
 
 }  // namespace
 
+SystemResult<IoMode> SelectUncachedIoMode(FileSystem& file_system, Descriptor directory,
+                                          const std::string& path, IoMode io_mode) {
+  const auto mount = file_system.GetMountInfo(directory);
+  if (!mount) return Fail(mount.error());
+  if (mount->is_local) return IoMode::kBuffered;
+  const auto read =
+      file_system.OpenFile(directory, path, OpenMode::kRead, io_mode)
+          .and_then([&](Descriptor file) {
+            char byte = 0;
+            return file_system.ReadFile(*ScopedDescriptor(file_system, file), 1, {&byte, 1});
+          });
+  if (read) return io_mode;
+  if (read.error() == errc::invalid_argument) return IoMode::kBuffered;
+  return Fail(read.error());
+}
+
 SystemResult<Descriptor> OpenUncachedFile(FileSystem& file_system, Descriptor directory,
                                           const std::string& path, OpenMode mode, IoMode io_mode) {
-  return file_system.GetMountInfo(directory).and_then([&](const MountInfo& mount) {
-    return file_system.OpenFile(directory, path, mode,
-                                mount.is_local ? IoMode::kBuffered : io_mode);
+  return SelectUncachedIoMode(file_system, directory, path, io_mode).and_then([&](IoMode selected) {
+    return file_system.OpenFile(directory, path, mode, selected);
   });
 }
 

@@ -82,6 +82,12 @@ enum class IoMode : std::uint8_t {
   kDirectSync,  // O_DIRECT | O_DSYNC: a write is also durable when it returns.
 };
 
+// Whether a transfer makes the additional call with which it sees, or is seen by, other hosts.
+enum class Coherence : std::uint8_t {
+  kEnforced,  // A read revalidates the file's size first; a write is followed by PublishWrites.
+  kSkipped,
+};
+
 enum class RenameMode : std::uint8_t {
   kReplace,
   // Fails with file_exists if the new name exists. NFS and ceph-fuse lack this mode and fail with
@@ -118,9 +124,15 @@ class FileSystem {
                                               std::uint32_t mode,
                                               IoMode io_mode = IoMode::kBuffered) = 0;
   // Releases `file` even if it fails. An error means that earlier writes may be lost. The storage
-  // reports that loss once, here or to a WriteFile or SyncFile, so a later sync can succeed.
+  // reports that loss once, to this call, a write, PublishWrites or SyncFile; a later sync can
+  // succeed.
   virtual SystemResult<> CloseFile(Descriptor file) = 0;
 
+  // Replaces `file` by a new open of the same file, under the same number, as the current user.
+  // Requires: nothing was written through `file`.
+  virtual SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) = 0;
+
+  // These two bypass this host's attribute cache.
   virtual SystemResult<FileMetadata> GetMetadata(Descriptor file) = 0;
   virtual SystemResult<FileMetadata> GetMetadataAt(Descriptor directory,
                                                    const std::string& name) = 0;
@@ -144,20 +156,30 @@ class FileSystem {
   virtual SystemResult<std::string> ReadExtendedAttribute(Descriptor directory,
                                                           const std::string& name,
                                                           const char* key) = 0;
+  // Returns the keys, or none if the storage has no such attributes.
+  virtual SystemResult<std::vector<std::string>> ListExtendedAttributes(
+      Descriptor directory, const std::string& name) = 0;
   virtual SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
                                                 const char* key, std::string_view value) = 0;
   virtual SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
                                                  const char* key) = 0;
 
-  // Returns the byte count, which is below `buffer.size()` only at the end of the file. The read
-  // sees every WriteFile and TruncateFile that has returned on any host.
+  // Returns the byte count, which is below `buffer.size()` only at the end of the file. Through a
+  // direct descriptor, the read sees every published write and truncation of any host. Through a
+  // buffered one, it sees only those that preceded the open, unless the caches are coherent.
   virtual SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
-                                             std::span<char> buffer) = 0;
+                                             std::span<char> buffer,
+                                             Coherence coherence = Coherence::kEnforced) = 0;
   // Writes all of `data`. After an error, any prefix may have been written.
-  virtual SystemResult<> WriteFile(Descriptor file, std::uint64_t offset,
-                                   std::string_view data) = 0;
+  virtual SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
+                                   Coherence coherence = Coherence::kEnforced) = 0;
+  // Does what a close of `file` would: sends the writes that this host has buffered, without
+  // waiting for a disk, and returns the error of any that were lost.
+  virtual SystemResult<> PublishWrites(Descriptor file) = 0;
+  // Drops the file's unmodified data from this host's cache, and revalidates its size.
+  virtual SystemResult<> DiscardCachedData(Descriptor file) = 0;
   virtual SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) = 0;
-  // Makes a file's data, or a directory's names, durable.
+  // Makes a file's data, or a directory's names, durable. Includes PublishWrites.
   virtual SystemResult<> SyncFile(Descriptor file) = 0;
 
   // Takes an exclusive OFD lock on the whole file, until `file` is closed or the process exits.
@@ -177,8 +199,13 @@ class FileSystem {
                                     RenameMode mode = RenameMode::kReplace) = 0;
 };
 
-// Opens a file whose reads and writes other hosts must see at once: in `io_mode`, or buffered if
-// `directory` is on a local file system. That costs a GetMountInfo, and a write is then not synced.
+// Returns `io_mode`, or kBuffered if `directory` is on a local file system or on one that rejects
+// an unaligned direct read of `path`. Only a test between hosts shows whether the result is
+// coherent. Requires: the file at `path` has at least two bytes.
+SystemResult<IoMode> SelectUncachedIoMode(FileSystem& file_system, Descriptor directory,
+                                          const std::string& path, IoMode io_mode);
+
+// Opens a file whose reads and writes other hosts must see at once, as SelectUncachedIoMode says.
 SystemResult<Descriptor> OpenUncachedFile(FileSystem& file_system, Descriptor directory,
                                           const std::string& path, OpenMode mode, IoMode io_mode);
 

@@ -21,13 +21,27 @@ ProofNames GetProofNames(Member joiner, Member master) {
   return {prefix + ".written", prefix + ".created"};
 }
 
+// Opens it as a node opens its lease file.
+LogResult<ScopedDescriptor> OpenProofFile(const Directory& directory, const std::string& name,
+                                          OpenMode mode) {
+  FileSystem& file_system = directory.GetFileSystem();
+  return directory
+      .AddContext(
+          OpenUncachedFile(file_system, directory.GetDescriptor(), name, mode, IoMode::kDirect),
+          "open", name)
+      .map([&](Descriptor file) { return ScopedDescriptor(file_system, file); });
+}
+
 }  // namespace
 
 LogResult<Descriptor> PrepareCoherenceProof(const Directory& directory, Member joiner,
                                             Member master) {
   const ProofNames names = GetProofNames(joiner, master);
   directory.DiscardFile(names.written);  // Left by a failed attempt.
-  auto file = directory.CreateSyncedFile(names.written, kJoinerContent);
+  if (const auto created = directory.CreateSyncedFile(names.written, kJoinerContent); !created) {
+    return Fail(created.error());
+  }
+  auto file = OpenProofFile(directory, names.written, OpenMode::kRead);
   if (!file) return Fail(file.error());
   const auto content = directory.ReadOpenFile(**file, names.written);
   if (!content) return Fail(content.error());
@@ -39,7 +53,7 @@ LogResult<Descriptor> PrepareCoherenceProof(const Directory& directory, Member j
 LogResult<std::optional<Descriptor>> WriteCoherenceChallenge(const Directory& directory,
                                                              Member joiner, Member master) {
   const ProofNames names = GetProofNames(joiner, master);
-  auto file = directory.OpenFile(names.written, OpenMode::kWrite);
+  auto file = OpenProofFile(directory, names.written, OpenMode::kWrite);
   if (!file && file.error().code == LogErrorCode::kMissing) return std::nullopt;
   if (!file) return Fail(file.error());
   const auto written = directory.AddContext(
@@ -71,7 +85,7 @@ LogResult<std::optional<std::string>> FindIncoherence(const Directory& directory
   if (content != kMasterContent) {
     return fmt::format(
         "this node does not see the data that node {} wrote to {}: a mount caches file data "
-        "without coherence between hosts",
+        "and ignores O_DIRECT",
         master.id, directory.GetPath(names.written));
   }
   return std::nullopt;

@@ -36,6 +36,16 @@ class FiberStorage::Worker {
     simulation_.GetEventQueue().Schedule(simulation_.DrawStorageLatency(), resume, &storage_);
   }
 
+  // Hands a write that has passed its lease check to the storage, which applies it later.
+  void OrphanWrite() {
+    if (!is_call_admitted_ || !file_system_.write_in_progress_) return;
+    Volume& volume = simulation_.GetVolume();
+    const std::uint64_t id = volume.next_late_write_id_++;
+    volume.late_writes_.emplace(id, std::move(*file_system_.write_in_progress_));
+    simulation_.Schedule(simulation_.GetRandom().DrawDuration(0s, *volume.max_late_write_delay_),
+                         [&volume, id] { volume.ApplyLateWrite(id); });
+  }
+
  private:
   void RunJobs() {
     while (!storage_.is_aborted_) {
@@ -56,14 +66,17 @@ class FiberStorage::Worker {
       WaitForWakeup();
     }
     storage_.write_count_ += is_write;
+    is_call_admitted_ = true;
     if (storage_.observer_) storage_.observer_(call);
     ScheduleResume();
     fiber_.Suspend();
     WaitUntilRunnable();
 
-    storage_.stalled_write_count_ += is_write;
+    const bool delays_exit = is_write && !file_system_.write_in_progress_;
+    storage_.stalled_write_count_ += delays_exit;
     while (simulation_.IsStalled(call)) WaitForWakeup();
-    storage_.stalled_write_count_ -= is_write;
+    storage_.stalled_write_count_ -= delays_exit;
+    is_call_admitted_ = false;
     storage_.write_count_ -= is_write;
     if (!is_write) WaitUntilRunnable();
     storage_.ReportIfDrained();
@@ -85,6 +98,7 @@ class FiberStorage::Worker {
   SimulatedFileSystem file_system_;
   Job job_;
   Callback completion_;
+  bool is_call_admitted_ = false;
   bool is_running_ = false;
   bool is_in_job_ = false;
   Fiber fiber_;
@@ -136,6 +150,7 @@ void FiberStorage::AbortJobs() {
   simulation_.GetEventQueue().CancelAll(this);
   idle_workers_.clear();
   blocked_workers_.clear();
+  for (const auto& worker : workers_) worker->OrphanWrite();
   workers_.clear();
 }
 

@@ -16,14 +16,11 @@ constexpr std::uint32_t kSearchBit = 1;
 constexpr std::size_t kMaxNameLength = 255;
 constexpr std::uint64_t kBlockSize = 4096;
 
-std::string JoinPath(std::string directory, std::string_view name) {
-  if (!name.empty() && name != ".") directory.append("/").append(name);
-  return directory;
-}
-
 bool IsDirectory(const Inode& inode) { return inode.metadata.type == FileType::kDirectory; }
-bool IsReadable(OpenMode mode) { return mode == OpenMode::kRead || mode == OpenMode::kReadWrite; }
-bool IsWritable(OpenMode mode) { return mode == OpenMode::kWrite || mode == OpenMode::kReadWrite; }
+
+std::uint32_t GetPermissionBits(OpenMode mode) {
+  return (IsReadable(mode) ? kReadBit : 0) | (IsWritable(mode) ? kWriteBit : 0);
+}
 
 bool ContainsInode(const Inode& tree, const Inode& inode) {
   return &tree == &inode || std::ranges::any_of(tree.entries, [&](const auto& entry) {
@@ -40,19 +37,6 @@ SystemResult<> CheckRemovalType(const Inode& inode, bool expects_directory) {
   return {};
 }
 
-void MarkAccessed(Inode& inode, NodeId host) {
-  if (inode.caching_host != host) inode.caching_host.reset();
-}
-
-FileMetadata ReadMetadata(Inode& inode, NodeId host) {
-  MarkAccessed(inode, host);
-  FileMetadata metadata = inode.metadata;
-  metadata.device = 100 + ToInteger(host);  // Differs between hosts, like st_dev.
-  metadata.size = inode.data.size();
-  metadata.allocated_size = (metadata.size + kBlockSize - 1) / kBlockSize * kBlockSize;
-  return metadata;
-}
-
 }  // namespace
 
 Descriptor DescriptorTable::AddFile(OpenFile file) {
@@ -62,6 +46,7 @@ Descriptor DescriptorTable::AddFile(OpenFile file) {
     ++number;
   }
   ++file.inode->open_count;
+  file.inode->writable_open_counts[file.host] += IsWritable(file.mode);
   return files_.emplace(Descriptor{number}, std::move(file)).first->first;
 }
 
@@ -75,6 +60,7 @@ void DescriptorTable::CloseFile(Descriptor descriptor) {
   const OpenFile& file = GetFile(descriptor);
   if (file.holds_lock) file.inode->is_locked = false;
   --file.inode->open_count;
+  file.inode->writable_open_counts[file.host] -= IsWritable(file.mode);
   volume_.FreeIfUnreferenced(*file.inode);
   files_.erase(descriptor);
 }
@@ -83,29 +69,9 @@ void DescriptorTable::CloseAll() {
   while (!files_.empty()) CloseFile(files_.begin()->first);
 }
 
-template <typename Apply>
-std::invoke_result_t<Apply> SimulatedFileSystem::RunCall(FileOperation operation,
-                                                         const std::string& path, Apply apply) {
-  const FileCall call{caller_, operation, path};
-  if (gate_) gate_(call);
-  const auto fault = volume_.injector_ ? volume_.injector_(call) : std::nullopt;
-  if (!fault) return apply();
-  if constexpr (std::is_same_v<std::invoke_result_t<Apply>, SystemResult<>>) {
-    if (fault->is_applied) std::ignore = apply();
-  }
-  return Fail(fault->error);
-}
-
-template <typename Apply>
-std::invoke_result_t<Apply, SimulatedFileSystem::File&> SimulatedFileSystem::RunCall(
-    FileOperation operation, Descriptor descriptor, std::string_view name, Apply apply) {
-  const Inode* inode = descriptors_.GetFile(descriptor).inode.get();
-  return RunCall(operation, JoinPath(descriptors_.GetFile(descriptor).path, name), [&] {
-    File& file = descriptors_.GetFile(descriptor);
-    GODWIT_CHECK(file.inode.get() == inode, "descriptor {} was reused during a call",
-                 ToInteger(descriptor));
-    return apply(file);
-  });
+std::string SimulatedFileSystem::JoinPath(std::string directory, std::string_view name) {
+  if (!name.empty() && name != ".") directory.append("/").append(name);
+  return directory;
 }
 
 void SimulatedFileSystem::SetCredentials(const std::optional<Credentials>& credentials) {
@@ -113,12 +79,16 @@ void SimulatedFileSystem::SetCredentials(const std::optional<Credentials>& crede
 }
 
 SystemResult<Descriptor> SimulatedFileSystem::OpenRoot(const std::string& absolute_path) {
-  return RunCall(FileOperation::kOpen, absolute_path, [&]() -> SystemResult<Descriptor> {
-    const auto inode = volume_.FindInode(absolute_path);
-    if (!inode) return Fail(errc::no_such_file_or_directory);
-    if (!IsDirectory(*inode)) return Fail(errc::not_a_directory);
-    return descriptors_.AddFile({inode, absolute_path, OpenMode::kRead});
-  });
+  if (gate_) gate_({caller_, FileOperation::kOpen, absolute_path});
+  return RunCall(
+      FileOperation::kOpen, absolute_path,
+      [&]() -> SystemResult<Descriptor> {
+        const auto inode = volume_.FindInode(absolute_path);
+        if (!inode) return Fail(errc::no_such_file_or_directory);
+        if (!IsDirectory(*inode)) return Fail(errc::not_a_directory);
+        return AddFile(inode, absolute_path, OpenMode::kRead, IoMode::kBuffered);
+      },
+      nullptr);
 }
 
 SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
@@ -132,46 +102,49 @@ SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
                    }
                    const InodePointer& inode = ancestors.back();
                    if (IsDirectory(*inode) && IsWritable(mode)) return Fail(errc::is_a_directory);
-                   const std::uint32_t bits =
-                       (IsReadable(mode) ? kReadBit : 0) | (IsWritable(mode) ? kWriteBit : 0);
-                   if (auto result = CheckPermission(*inode, bits); !result) {
+                   if (auto result = CheckPermission(*inode, GetPermissionBits(mode)); !result) {
                      return Fail(result.error());
                    }
-                   return descriptors_.AddFile({inode, JoinPath(base.path, path), mode, io_mode});
+                   return AddFile(inode, JoinPath(base.path, path), mode, io_mode);
                  });
 }
 
 SystemResult<Descriptor> SimulatedFileSystem::CreateFile(Descriptor directory,
                                                          const std::string& name,
                                                          std::uint32_t mode, IoMode io_mode) {
-  return RunCall(FileOperation::kCreate, directory, name,
-                 [&](File& parent) -> SystemResult<Descriptor> {
-                   if (auto result = CheckNewName(parent.inode, name); !result)
-                     return Fail(result.error());
-                   const auto inode = volume_.CreateInode(FileType::kRegular, mode, credentials_);
-                   volume_.AddEntry(*parent.inode, name, inode);
-                   return descriptors_.AddFile(
-                       {inode, JoinPath(parent.path, name), OpenMode::kReadWrite, io_mode});
-                 });
+  return RunCall(
+      FileOperation::kCreate, directory, name, [&](File& parent) -> SystemResult<Descriptor> {
+        if (auto result = CheckNewName(parent.inode, name); !result) return Fail(result.error());
+        const auto inode = volume_.CreateInode(FileType::kRegular, mode, credentials_);
+        volume_.AddEntry(*parent.inode, name, inode);
+        return AddFile(inode, JoinPath(parent.path, name), OpenMode::kReadWrite, io_mode);
+      });
 }
 
-SystemResult<> SimulatedFileSystem::CloseFile(Descriptor file) {
-  descriptors_.CloseFile(file);
-  return {};
+SystemResult<> SimulatedFileSystem::ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) {
+  return RunCall(FileOperation::kOpen, file, "", [&](File& target) -> SystemResult<> {
+    GODWIT_CHECK(!target.known_loss_count, "descriptor {} has unsynced writes", ToInteger(file));
+    if (auto result = CheckPermission(*target.inode, GetPermissionBits(mode)); !result)
+      return result;
+    RevalidateAtOpen(*target.inode);
+    target.inode->writable_open_counts[target.host] += IsWritable(mode) - IsWritable(target.mode);
+    target.mode = mode;
+    target.io_mode = io_mode;
+    return {};
+  });
 }
 
 SystemResult<FileMetadata> SimulatedFileSystem::GetMetadata(Descriptor file) {
-  return RunCall(FileOperation::kGetMetadata, file, "",
-                 [&](File& target) -> SystemResult<FileMetadata> {
-                   return ReadMetadata(*target.inode, caller_.id);
-                 });
+  return RunCall(
+      FileOperation::kGetMetadata, file, "",
+      [&](File& target) -> SystemResult<FileMetadata> { return ReadMetadata(*target.inode); });
 }
 
 SystemResult<FileMetadata> SimulatedFileSystem::GetMetadataAt(Descriptor directory,
                                                               const std::string& name) {
   return RunCall(FileOperation::kGetMetadata, directory, name, [&](File& parent) {
     return LookUpName(parent.inode, name).map([&](const InodePointer& inode) {
-      return ReadMetadata(*inode, caller_.id);
+      return ReadMetadata(*inode);
     });
   });
 }
@@ -196,7 +169,7 @@ SystemResult<SpaceUsage> SimulatedFileSystem::GetSpaceUsage(Descriptor file) {
 }
 
 SystemResult<MountInfo> SimulatedFileSystem::GetMountInfo(Descriptor) {
-  return MountInfo{.type = "simulated", .is_local = true};
+  return MountInfo{.type = "simulated", .is_local = !volume_.is_close_to_open_};
 }
 
 SystemResult<> SimulatedFileSystem::CheckWriteAccess(Descriptor file) {
@@ -254,11 +227,24 @@ SystemResult<std::string> SimulatedFileSystem::ReadExtendedAttribute(Descriptor 
                  });
 }
 
+SystemResult<std::vector<std::string>> SimulatedFileSystem::ListExtendedAttributes(
+    Descriptor directory, const std::string& name) {
+  return RunCall(FileOperation::kGetMetadata, directory, name, [&](File& base) {
+    return (name.empty() ? base.inode : LookUpName(base.inode, name))
+        .map([](const InodePointer& inode) {
+          std::vector<std::string> keys;
+          for (const auto& [key, value] : inode->extended_attributes) keys.push_back(key);
+          return keys;
+        });
+  });
+}
+
 SystemResult<> SimulatedFileSystem::WriteExtendedAttribute(Descriptor directory,
                                                            const std::string& name, const char* key,
                                                            std::string_view value) {
   return RunCall(FileOperation::kSetAttributes, directory, name, [&](File& base) -> SystemResult<> {
     if (value.size() > kMaxExtendedAttributeSize) return Fail(errc::argument_list_too_long);
+    if (std::string_view(key).starts_with("system.")) return Fail(errc::operation_not_supported);
     const auto inode = name.empty() ? base.inode : LookUpName(base.inode, name);
     if (!inode) return Fail(inode.error());
     (*inode)->extended_attributes[key] = value;
@@ -275,61 +261,6 @@ SystemResult<> SimulatedFileSystem::RemoveExtendedAttribute(Descriptor directory
     if (!inode) return Fail(inode.error());
     if ((*inode)->extended_attributes.erase(key) == 0) return Fail(errc::no_message_available);
     (*inode)->metadata.change_time = volume_.GetTimestamp();
-    return {};
-  });
-}
-
-SystemResult<std::size_t> SimulatedFileSystem::ReadFile(Descriptor file, std::uint64_t offset,
-                                                        std::span<char> buffer) {
-  return RunCall(FileOperation::kRead, file, "", [&](File& target) -> SystemResult<std::size_t> {
-    Inode& inode = *target.inode;
-    if (!IsReadable(target.mode)) return Fail(errc::bad_file_descriptor);
-    if (IsDirectory(inode)) return Fail(errc::is_a_directory);
-    MarkAccessed(inode, caller_.id);
-    if (offset >= inode.data.size()) return 0;
-    return inode.data.copy(buffer.data(), buffer.size(), offset);
-  });
-}
-
-SystemResult<> SimulatedFileSystem::WriteFile(Descriptor file, std::uint64_t offset,
-                                              std::string_view data) {
-  return RunCall(FileOperation::kWrite, file, "", [&](File& target) -> SystemResult<> {
-    if (!IsWritable(target.mode)) return Fail(errc::bad_file_descriptor);
-    if (data.empty()) return {};
-    std::string& content = target.inode->data;
-    std::uint64_t max_size = content.size();
-    if (offset >= max_size || data.size() > max_size - offset) {
-      max_size += volume_.GetAvailableSpace();
-    }
-    if (offset >= max_size) return Fail(errc::no_space_on_device);
-    const std::string_view prefix = data.substr(0, max_size - offset);
-    content.resize(std::max(content.size(), offset + prefix.size()));
-    content.replace(offset, prefix.size(), prefix);
-    MarkWritten(*target.inode);
-    if (prefix.size() < data.size()) return Fail(errc::no_space_on_device);
-    return {};
-  });
-}
-
-SystemResult<> SimulatedFileSystem::TruncateFile(Descriptor file, std::uint64_t size) {
-  return RunCall(FileOperation::kTruncate, file, "", [&](File& target) -> SystemResult<> {
-    if (!IsWritable(target.mode)) return Fail(errc::invalid_argument);
-    std::string& content = target.inode->data;
-    if (size > content.size() + volume_.GetAvailableSpace()) return Fail(errc::no_space_on_device);
-    content.resize(size);
-    MarkWritten(*target.inode);
-    return {};
-  });
-}
-
-SystemResult<> SimulatedFileSystem::SyncFile(Descriptor file) {
-  return RunCall(FileOperation::kSync, file, "", [&](File& target) -> SystemResult<> {
-    if (target.mode == OpenMode::kPath) return Fail(errc::bad_file_descriptor);
-    Inode& inode = *target.inode;
-    inode.synced_data = inode.data;
-    inode.synced_entries = inode.entries;
-    inode.has_unsynced_data = false;
-    inode.caching_host.reset();
     return {};
   });
 }
@@ -481,6 +412,7 @@ SystemResult<> SimulatedFileSystem::RemoveName(const InodePointer& directory, st
   const auto inode = LookUpRemovableName(directory, name);
   if (!inode) return Fail(inode.error());
   if (auto result = CheckRemovalType(**inode, expects_directory); !result) return result;
+  (*inode)->unlinking_host = caller_.id;
   volume_.RemoveEntry(*directory, name);
   return {};
 }
@@ -510,10 +442,28 @@ SystemResult<> SimulatedFileSystem::ResolvePath(std::vector<InodePointer>& ances
   return {};
 }
 
-void SimulatedFileSystem::MarkWritten(Inode& inode) {
-  MarkAccessed(inode, caller_.id);
-  if (!std::exchange(inode.has_unsynced_data, true)) inode.caching_host = caller_.id;
-  volume_.MarkModified(inode);
+Descriptor SimulatedFileSystem::AddFile(const InodePointer& inode, std::string path, OpenMode mode,
+                                        IoMode io_mode) {
+  if (mode != OpenMode::kPath) RevalidateAtOpen(*inode);
+  return descriptors_.AddFile(
+      {inode, std::move(path), mode, io_mode, caller_.id, volume_.mount_numbers_[caller_.id]});
+}
+
+FileMetadata SimulatedFileSystem::ReadMetadata(Inode& inode) const {
+  inode.MarkAccessed(caller_.id);
+  FileMetadata metadata = inode.metadata;
+  // Differs between hosts and between mounts, like st_dev.
+  metadata.device = 100 + ToInteger(caller_.id) + 10'000 * volume_.mount_numbers_[caller_.id];
+  metadata.size = inode.data.size();
+  metadata.allocated_size = (metadata.size + kBlockSize - 1) / kBlockSize * kBlockSize;
+  return metadata;
+}
+
+SystemResult<> SimulatedFileSystem::CheckUsable(const File& file) const {
+  if (file.mount_number != volume_.mount_numbers_[file.host]) return Fail(errc::not_connected);
+  const bool is_stale = volume_.has_stale_handles_ && file.inode->metadata.link_count == 0 &&
+                        file.inode->unlinking_host != file.host;
+  return is_stale ? Fail(static_cast<errc>(ESTALE)) : SystemResult<>();
 }
 
 }  // namespace godwit::simulation

@@ -5,10 +5,18 @@
 #include <string>
 #include <vector>
 
+#include "base/check.h"
 #include "effects/file_system.h"
 #include "simulation/volume.h"
 
 namespace godwit::simulation {
+
+inline bool IsReadable(OpenMode mode) {
+  return mode == OpenMode::kRead || mode == OpenMode::kReadWrite;
+}
+inline bool IsWritable(OpenMode mode) {
+  return mode == OpenMode::kWrite || mode == OpenMode::kReadWrite;
+}
 
 // The open files of one process. Like the kernel, it reuses the lowest free number.
 class DescriptorTable {
@@ -18,7 +26,11 @@ class DescriptorTable {
     std::string path;
     OpenMode mode{};
     IoMode io_mode{};
+    NodeId host{};
+    int mount_number = 0;
     bool holds_lock = false;
+    // While it has unsynced writes: how many of `inode->losses` do not concern it or are reported.
+    std::optional<std::size_t> known_loss_count;
   };
 
   explicit DescriptorTable(Volume& volume) : volume_(volume) {}
@@ -57,6 +69,7 @@ class SimulatedFileSystem final : public FileSystem {
                                       std::uint32_t mode,
                                       IoMode io_mode = IoMode::kBuffered) override;
   SystemResult<> CloseFile(Descriptor file) override;
+  SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override;
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override;
   SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override;
   SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
@@ -71,13 +84,18 @@ class SimulatedFileSystem final : public FileSystem {
                           std::optional<WallTime> modification_time) override;
   SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
                                                   const char* key) override;
+  SystemResult<std::vector<std::string>> ListExtendedAttributes(Descriptor directory,
+                                                                const std::string& name) override;
   SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
                                         const char* key, std::string_view value) override;
   SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
                                          const char* key) override;
-  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
-                                     std::span<char> buffer) override;
-  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override;
+  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset, std::span<char> buffer,
+                                     Coherence coherence = Coherence::kEnforced) override;
+  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
+                           Coherence coherence = Coherence::kEnforced) override;
+  SystemResult<> PublishWrites(Descriptor file) override;
+  SystemResult<> DiscardCachedData(Descriptor file) override;
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override;
   SystemResult<> SyncFile(Descriptor file) override;
   SystemResult<bool> TryLockFile(Descriptor file) override;
@@ -93,14 +111,18 @@ class SimulatedFileSystem final : public FileSystem {
                             RenameMode mode = RenameMode::kReplace) override;
 
  private:
+  friend class FiberStorage;
+
   using File = DescriptorTable::OpenFile;
   using InodePointer = std::shared_ptr<Inode>;
 
-  // Passes the gate and the fault injector, then runs `apply` atomically.
+  static std::string JoinPath(std::string directory, std::string_view name);
+
+  // Passes the fault injector, then runs `apply` atomically. `file` is the call's target, or null.
   template <typename Apply>
-  std::invoke_result_t<Apply> RunCall(FileOperation operation, const std::string& path,
-                                      Apply apply);
-  // The same for a call on `descriptor`, or on `name` below it.
+  std::invoke_result_t<Apply> RunCall(FileOperation operation, const std::string& path, Apply apply,
+                                      File* file);
+  // Passes the gate first. For a call on `descriptor`, or on `name` below it.
   template <typename Apply>
   std::invoke_result_t<Apply, File&> RunCall(FileOperation operation, Descriptor descriptor,
                                              std::string_view name, Apply apply);
@@ -115,13 +137,57 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> RemoveName(const InodePointer& directory, std::string_view name,
                             bool expects_directory);
   SystemResult<> ResolvePath(std::vector<InodePointer>& ancestors, std::string_view path) const;
-  void MarkWritten(Inode& inode);
+  Descriptor AddFile(const InodePointer& inode, std::string path, OpenMode mode, IoMode io_mode);
+  FileMetadata ReadMetadata(Inode& inode) const;
+  SystemResult<> CheckUsable(const File& file) const;
+
+  // File data; see simulated_file_data.cc.
+  bool UsesPageCache(const File& file) const;
+  void RevalidateAtOpen(Inode& inode) const;
+  SystemResult<> WriteBack(Inode& inode);
+  // Writes back, and reports a loss as a close does.
+  SystemResult<> FlushFile(File& file);
 
   Volume& volume_;
   DescriptorTable& descriptors_;
   Member caller_;
   CallGate gate_;
   Credentials credentials_;
+  std::optional<Volume::LateWrite> write_in_progress_;  // Only with Volume::EnableLateWrites.
 };
+
+template <typename Apply>
+std::invoke_result_t<Apply> SimulatedFileSystem::RunCall(FileOperation operation,
+                                                         const std::string& path, Apply apply,
+                                                         File* file) {
+  const FileCall call{caller_, operation, path};
+  const auto fault = volume_.injector_ ? volume_.injector_(call) : std::nullopt;
+  if (!fault) return apply();
+  if (fault->is_applied || fault->is_retransmitted) {
+    const auto result = apply();
+    if constexpr (std::is_same_v<std::invoke_result_t<Apply>, SystemResult<Descriptor>>) {
+      if (result) descriptors_.CloseFile(*result);
+    }
+  }
+  if (fault->is_retransmitted) return apply();
+  if (fault->is_data_lost && file != nullptr) {
+    Volume::LoseUnsyncedWrites(*file->inode, fault->error, LossReport::kSync);
+    if (file->known_loss_count) file->known_loss_count = file->inode->losses.size();
+  }
+  return Fail(fault->error);
+}
+
+template <typename Apply>
+std::invoke_result_t<Apply, SimulatedFileSystem::File&> SimulatedFileSystem::RunCall(
+    FileOperation operation, Descriptor descriptor, std::string_view name, Apply apply) {
+  const Inode* inode = descriptors_.GetFile(descriptor).inode.get();
+  const std::string path = JoinPath(descriptors_.GetFile(descriptor).path, name);
+  if (gate_ && operation != FileOperation::kClose) gate_({caller_, operation, path});
+  File& file = descriptors_.GetFile(descriptor);
+  GODWIT_CHECK(file.inode.get() == inode, "descriptor {} was reused during a call",
+               ToInteger(descriptor));
+  if (const auto usable = CheckUsable(file); !usable) return Fail(usable.error());
+  return RunCall(operation, path, [&] { return apply(file); }, name.empty() ? &file : nullptr);
+}
 
 }  // namespace godwit::simulation

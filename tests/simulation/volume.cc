@@ -67,6 +67,7 @@ void Volume::LoseUnsyncedState() {
     GODWIT_CHECK(inode->open_count == 0, "inode {} is open in a running process", number);
     inode->metadata.link_count = 0;
   }
+  late_writes_.clear();
   RestoreSyncedState(root_);
   std::erase_if(inodes_, [](const auto& entry) { return entry.second->metadata.link_count == 0; });
 }
@@ -74,7 +75,52 @@ void Volume::LoseUnsyncedState() {
 void Volume::LoseCachedData(NodeId host) {
   for (const auto& [number, inode] : inodes_) {
     if (inode->caching_host == host) RevertData(*inode);
+    inode->page_caches.erase(host);
   }
+  DiscardLateWrites(host);
+}
+
+void Volume::DiscardLateWrites(NodeId host) {
+  std::erase_if(late_writes_, [host](const auto& entry) { return entry.second.host == host; });
+}
+
+void Volume::ApplyLateWrite(std::uint64_t id) {
+  const auto entry = late_writes_.extract(id);
+  if (!entry) return;
+  const LateWrite& write = entry.mapped();
+  std::ignore = StoreData(*write.inode, write.host, write.offset, write.data);
+}
+
+void Volume::LoseUnsyncedWrites(std::string_view path, std::errc error, LossReport report) {
+  const auto inode = FindInode(path);
+  GODWIT_CHECK(inode, "path={:?} does not exist", path);
+  LoseUnsyncedWrites(*inode, error, report);
+}
+
+void Volume::LoseUnsyncedWrites(Inode& inode, std::errc error, LossReport report) {
+  RevertData(inode);
+  inode.page_caches.clear();
+  inode.losses.emplace_back(error, report);
+}
+
+SystemResult<> Volume::StoreData(Inode& inode, NodeId host, std::uint64_t offset,
+                                 std::string_view data) {
+  std::string& content = inode.data;
+  std::uint64_t max_size = content.size();
+  if (offset >= max_size || data.size() > max_size - offset) max_size += GetAvailableSpace();
+  if (offset >= max_size) return Fail(std::errc::no_space_on_device);
+  const std::string_view prefix = data.substr(0, max_size - offset);
+  content.resize(std::max(content.size(), offset + prefix.size()));
+  content.replace(offset, prefix.size(), prefix);
+  MarkWritten(inode, host);
+  if (prefix.size() < data.size()) return Fail(std::errc::no_space_on_device);
+  return {};
+}
+
+void Volume::MarkWritten(Inode& inode, NodeId host) const {
+  inode.MarkAccessed(host);
+  if (!std::exchange(inode.has_unsynced_data, true)) inode.caching_host = host;
+  MarkModified(inode);
 }
 
 WallTime Volume::GetTimestamp() const {
@@ -149,6 +195,7 @@ void Volume::RestoreSyncedState(const std::shared_ptr<Inode>& inode) {
   // An unsynced unlink can bring back a file whose number was reused meanwhile.
   if (inodes_.emplace(inode->metadata.inode, inode).first->second != inode) AssignNumber(inode);
   RevertData(*inode);
+  inode->page_caches.clear();
   inode->entries = inode->synced_entries;
   for (const auto& [name, child] : inode->entries) RestoreSyncedState(child);
 }

@@ -4,7 +4,9 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "base/function.h"
 #include "base/ids.h"
@@ -23,6 +25,7 @@ enum class FileOperation : std::uint8_t {
   kList,
   kLock,
   kSync,
+  kClose,  // Also PublishWrites. Only of a descriptor with unsynced writes, and never delayed.
   // The remaining operations modify the volume.
   kCreate,
   kSetAttributes,
@@ -46,13 +49,34 @@ struct FileCall {
 
 struct FileFault {
   std::errc error = std::errc::io_error;
-  // The call takes effect although it fails, like a link() whose reply was lost. Applies to calls
-  // that return no value.
+  // The call takes effect although it fails, like a link() whose reply was lost.
   bool is_applied = false;
+  // The call runs twice and returns the second result instead of `error`: file_exists for a name
+  // that it has created itself, or no_such_file_or_directory for one that it has removed.
+  bool is_retransmitted = false;
+  // For a call on a file: all its unsynced data is lost. Each other descriptor with unsynced writes
+  // reports `error` once too, to its next sync.
+  bool is_data_lost = false;
+};
+
+// The calls that report a lost write. Only the first of them does.
+enum class LossReport : std::uint8_t {
+  kSync,   // As on a local file system. A close before the sync reports nothing.
+  kClose,  // As on ceph-fuse: CloseFile and PublishWrites, which SyncFile includes.
+};
+
+// A host's copy of a file on close-to-open storage.
+struct PageCache {
+  std::string data;
+  std::set<std::uint64_t> dirty_pages;
 };
 
 struct Inode {
   using Entries = std::map<std::string, std::shared_ptr<Inode>, std::less<>>;
+
+  void MarkAccessed(NodeId host) {
+    if (caching_host != host) caching_host.reset();
+  }
 
   FileMetadata metadata;
   std::string data;  // A regular file's content, or a symbolic link's target.
@@ -64,14 +88,19 @@ struct Inode {
   // The host whose cache has the only copy of the unsynced data. An access by another host
   // writes it back to the storage.
   std::optional<NodeId> caching_host;
+  std::map<NodeId, PageCache> page_caches;
+  std::map<NodeId, int> writable_open_counts;
+  // Each loss of unsynced data. Descriptors remember how many they have reported.
+  std::vector<std::pair<std::errc, LossReport>> losses;
+  std::optional<NodeId> unlinking_host;  // Of the latest name.
   int open_count = 0;
   bool is_locked = false;
 };
 
-// The state of the coherent shared storage. Processes reach it through SimulatedFileSystem.
+// The state of the shared storage. Processes reach it through SimulatedFileSystem.
 //
 // A new file gets the lowest free inode number, so numbers are reused at once. Nothing is durable
-// until it is synced.
+// until it is synced. Names and attributes are always coherent, and by default so is data.
 class Volume {
  public:
   explicit Volume(const EventQueue& events);
@@ -92,6 +121,23 @@ class Volume {
   void DisableBirthTimes() { has_birth_times_ = false; }
   void DisableNoReplaceRename() { has_no_replace_rename_ = false; }
 
+  // Makes this a network file system on which a buffered descriptor reads its host's copy of a
+  // file, and writes back whole pages of that copy. An open discards the copy, unless the host has
+  // the file open for writing. Direct descriptors stay coherent.
+  void EnableCloseToOpen() { is_close_to_open_ = true; }
+  // As on NFS, a descriptor fails with ESTALE once another host has removed its file's last name.
+  void EnableStaleHandles() { has_stale_handles_ = true; }
+  // A write that is in progress when its process ends takes effect up to `max_delay` later, unless
+  // DiscardLateWrites or LoseCachedData comes first. Process::Kill then does not wait for it.
+  void EnableLateWrites(Duration max_delay) { max_late_write_delay_ = max_delay; }
+  // The effect of a fence.
+  void DiscardLateWrites(NodeId host);
+  // The host's descriptors fail with not_connected from now on, and its device number changes.
+  void Remount(NodeId host) { ++mount_numbers_[host]; }
+  // A failed writeback: discards the file's unsynced data. Each descriptor that has unsynced writes
+  // reports `error` once.
+  void LoseUnsyncedWrites(std::string_view path, std::errc error, LossReport report);
+
   // `injector` runs at the instant at which each call takes effect, so it can observe calls too.
   using FaultInjector = Function<std::optional<FileFault>(const FileCall&)>;
   void SetFaultInjector(FaultInjector injector) { injector_ = std::move(injector); }
@@ -104,7 +150,21 @@ class Volume {
 
  private:
   friend class DescriptorTable;
+  friend class FiberStorage;
   friend class SimulatedFileSystem;
+
+  struct LateWrite {
+    NodeId host{};
+    std::shared_ptr<Inode> inode;
+    std::uint64_t offset = 0;
+    std::string data;
+  };
+
+  static void LoseUnsyncedWrites(Inode& inode, std::errc error, LossReport report);
+  // Stores as much of `data` as fits.
+  SystemResult<> StoreData(Inode& inode, NodeId host, std::uint64_t offset, std::string_view data);
+  void MarkWritten(Inode& inode, NodeId host) const;
+  void ApplyLateWrite(std::uint64_t id);
 
   WallTime GetTimestamp() const;
   std::uint64_t GetAvailableSpace() const;
@@ -122,6 +182,12 @@ class Volume {
   Duration timestamp_resolution_ = 4ms;
   bool has_birth_times_ = true;
   bool has_no_replace_rename_ = true;
+  bool is_close_to_open_ = false;
+  bool has_stale_handles_ = false;
+  std::optional<Duration> max_late_write_delay_;
+  std::map<std::uint64_t, LateWrite> late_writes_;
+  std::uint64_t next_late_write_id_ = 0;
+  std::map<NodeId, int> mount_numbers_;
   FaultInjector injector_;
   std::map<std::uint64_t, std::shared_ptr<Inode>> inodes_;  // Those with a name or a descriptor.
   std::shared_ptr<Inode> root_;

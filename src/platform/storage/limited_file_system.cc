@@ -76,15 +76,25 @@ class LimitedFileSystem final : public FileSystem {
     return RunFileCall(directory,
                        [&] { return base_->RemoveExtendedAttribute(directory, name, key); });
   }
-  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
-                                     std::span<char> buffer) override {
-    return RunFileCall(file, [&] { return base_->ReadFile(file, offset, buffer); });
+  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset, std::span<char> buffer,
+                                     Coherence coherence) override {
+    return RunFileCall(file, [&] { return base_->ReadFile(file, offset, buffer, coherence); });
   }
-  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override {
+  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
+                           Coherence coherence) override {
     return RunFileCall(file, [&] {
       limiter_.SetHasUnsyncedWrites(file, true);
-      return base_->WriteFile(file, offset, data);
+      return base_->WriteFile(file, offset, data, coherence);
     });
+  }
+  SystemResult<> PublishWrites(Descriptor file) override {
+    return RunFileCall(file, [&] { return base_->PublishWrites(file); });
+  }
+  SystemResult<> DiscardCachedData(Descriptor file) override {
+    return RunFileCall(file, [&] { return base_->DiscardCachedData(file); });
+  }
+  SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override {
+    return RunFileCall(file, [&] { return base_->ReopenFile(file, mode, io_mode); });
   }
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
     return RunFileCall(file, [&] { return base_->TruncateFile(file, size); });
@@ -124,6 +134,10 @@ class LimitedFileSystem final : public FileSystem {
                                                   const char* key) override {
     return limiter_.RunCall([&] { return base_->ReadExtendedAttribute(directory, name, key); });
   }
+  SystemResult<std::vector<std::string>> ListExtendedAttributes(Descriptor directory,
+                                                                const std::string& name) override {
+    return limiter_.RunCall([&] { return base_->ListExtendedAttributes(directory, name); });
+  }
   SystemResult<bool> TryLockFile(Descriptor file) override {
     return RunFileCall(file, [&] { return base_->TryLockFile(file); });
   }
@@ -154,10 +168,11 @@ class LimitedFileSystem final : public FileSystem {
  private:
   SystemResult<> RunOrDeferOpen(Descriptor file, OpenMode mode, IoMode io_mode) {
     if (!S_ISREG(ReadCachedStatus(file).stx_mode)) {
-      return limiter_.RunCall([&] { return ReopenFile(file, mode, io_mode); });
+      return limiter_.RunCall([&] { return base_->ReopenFile(file, mode, IoMode::kBuffered); });
     }
     SystemResult<> result;
-    if (limiter_.TryRunOpen(GetFileId(file), [&] { result = ReopenFile(file, mode, io_mode); }))
+    if (limiter_.TryRunOpen(GetFileId(file),
+                            [&] { result = base_->ReopenFile(file, mode, io_mode); }))
       return result;
     result = limiter_.RunCall([&] { return CheckAccess(file, mode); });
     if (result) limiter_.DeferOpen(file, {mode, io_mode});
@@ -169,7 +184,7 @@ class LimitedFileSystem final : public FileSystem {
     const auto open = limiter_.ExtractDeferredOpen(file);
     if (!open) return {};
     base_->SetCredentials(std::nullopt);
-    const SystemResult<> result = ReopenFile(file, open->mode, open->io_mode);
+    const SystemResult<> result = base_->ReopenFile(file, open->mode, open->io_mode);
     base_->SetCredentials(credentials_);
     if (!result) limiter_.DeferOpen(file, *open);
     return result;

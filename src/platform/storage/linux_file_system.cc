@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include <boost/container/flat_map.hpp>
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -68,11 +69,7 @@ timespec ToTimeUpdate(std::optional<WallTime> time) {
   return time ? ToTimespec(time->time_since_epoch()) : timespec{.tv_nsec = UTIME_OMIT};
 }
 
-SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, int flags) {
-  struct statx status{};
-  if (statx(ToInteger(directory), name, flags, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) {
-    return FailWithErrno();
-  }
+FileMetadata ToFileMetadata(const struct statx& status) {
   return FileMetadata{.type = ToFileType(status.stx_mode),
                       .device = makedev(status.stx_dev_major, status.stx_dev_minor),
                       .inode = status.stx_ino,
@@ -123,15 +120,6 @@ SystemResult<> RevalidateFile(Descriptor file) {
       statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status));
 }
 
-// Returns like pwrite. A network file system can keep written data on this host until a descriptor
-// of the file is closed. Unlike a sync, closing a duplicate waits for no disk on coherent storage.
-ssize_t WriteAndPublish(Descriptor file, std::uint64_t offset, std::string_view data) {
-  const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
-  if (duplicate < 0) return -1;
-  const ssize_t size = pwrite(duplicate, data.data(), data.size(), offset);
-  return close(duplicate) == 0 ? size : -1;
-}
-
 // fchmod and futimens reject an O_PATH descriptor; its name under /proc works with every kind.
 std::string GetProcPath(Descriptor file) {
   return fmt::format("/proc/self/fd/{}", ToInteger(file));
@@ -143,15 +131,17 @@ std::string GetProcPath(Descriptor directory, const std::string& name) {
   return name.empty() ? GetProcPath(directory) : GetProcPath(directory) + '/' + name;
 }
 
-// Returns like getxattr.
-ssize_t ReadAttribute(Descriptor directory, const std::string& name, const char* key,
-                      std::span<char> value) {
-  if (name.empty()) {
-    const ssize_t size = fgetxattr(ToInteger(directory), key, value.data(), value.size());
-    if (size >= 0 || errno != EBADF) return size;
-  }
-  return (name.empty() ? getxattr : lgetxattr)(GetProcPath(directory, name).c_str(), key,
-                                               value.data(), value.size());
+// `read` fills a buffer like getxattr. The kernel allocates and clears as much as it is offered,
+// and most values are short.
+SystemResult<std::string> ReadAttributeData(auto read) {
+  std::array<char, 1024> short_buffer;
+  ssize_t size = read(short_buffer);
+  if (size >= 0) return std::string(short_buffer.data(), size);
+  if (errno != ERANGE) return FailWithErrno();
+  std::string buffer(kMaxExtendedAttributeSize, '\0');
+  size = read(buffer);
+  if (size < 0) return FailWithErrno();
+  return buffer.substr(0, size);
 }
 
 class LinuxFileSystem final : public FileSystem {
@@ -176,6 +166,12 @@ class LinuxFileSystem final : public FileSystem {
     constexpr int kMaxAttemptCount = 64;
     for (int attempt = 1;; ++attempt) {
       const long result = syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how));
+      if (result < 0 && errno == EINVAL && (how.flags & O_DIRECT) != 0) {
+        // A directory rejects O_DIRECT. For any other file the error stands.
+        const auto opened = OpenFile(directory, path + "/.", mode, IoMode::kBuffered);
+        if (opened || opened.error() != std::errc::not_a_directory) return opened;
+        return Fail(std::errc::invalid_argument);
+      }
       if (result >= 0 || errno != EAGAIN || attempt == kMaxAttemptCount)
         return CheckDescriptor(result);
     }
@@ -191,6 +187,11 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> CloseFile(Descriptor file) override { return CheckResult(close(ToInteger(file))); }
+
+  SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override {
+    const UniqueDescriptor reopened(open(GetProcPath(file).c_str(), ToOpenFlags(mode, io_mode)));
+    return CheckResult(reopened.IsOpen() ? dup3(*reopened, ToInteger(file), O_CLOEXEC) : -1);
+  }
 
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
     return ReadMetadata(file, "", AT_EMPTY_PATH);
@@ -216,7 +217,12 @@ class LinuxFileSystem final : public FileSystem {
                       .available_bytes = status.f_bavail * status.f_frsize};
   }
 
-  SystemResult<MountInfo> GetMountInfo(Descriptor file) override { return ReadMountInfo(file); }
+  SystemResult<MountInfo> GetMountInfo(Descriptor file) override {
+    struct statx status{};
+    if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0)
+      return FailWithErrno();
+    return ReadMountInfo(status.stx_mnt_id);
+  }
 
   SystemResult<> CheckWriteAccess(Descriptor file) override {
     return CheckAccess(file, OpenMode::kWrite);
@@ -246,15 +252,31 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
                                                   const char* key) override {
-    // The kernel allocates and clears a buffer of the given size, and most values are short.
-    std::array<char, 1024> short_value;
-    ssize_t size = ReadAttribute(directory, name, key, short_value);
-    if (size >= 0) return std::string(short_value.data(), size);
-    if (errno != ERANGE) return FailWithErrno();
-    std::string value(kMaxExtendedAttributeSize, '\0');
-    size = ReadAttribute(directory, name, key, value);
-    if (size < 0) return FailWithErrno();
-    return value.substr(0, size);
+    return ReadAttributeData([&](std::span<char> buffer) {
+      const ssize_t size =
+          name.empty() ? fgetxattr(ToInteger(directory), key, buffer.data(), buffer.size()) : -1;
+      if (name.empty() && (size >= 0 || errno != EBADF)) return size;
+      return (name.empty() ? getxattr : lgetxattr)(GetProcPath(directory, name).c_str(), key,
+                                                   buffer.data(), buffer.size());
+    });
+  }
+
+  SystemResult<std::vector<std::string>> ListExtendedAttributes(Descriptor directory,
+                                                                const std::string& name) override {
+    const auto list = ReadAttributeData([&](std::span<char> buffer) {
+      const ssize_t size =
+          name.empty() ? flistxattr(ToInteger(directory), buffer.data(), buffer.size()) : -1;
+      if (name.empty() && (size >= 0 || errno != EBADF)) return size;
+      return (name.empty() ? listxattr : llistxattr)(GetProcPath(directory, name).c_str(),
+                                                     buffer.data(), buffer.size());
+    });
+    std::vector<std::string> keys;
+    if (!list && list.error() == std::errc::operation_not_supported) return keys;
+    if (!list) return Fail(list.error());
+    for (std::size_t offset = 0; offset < list->size(); offset += keys.back().size() + 1) {
+      keys.emplace_back(list->c_str() + offset);
+    }
+    return keys;
   }
 
   SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
@@ -273,10 +295,12 @@ class LinuxFileSystem final : public FileSystem {
         RunWrite([&] { return (name.empty() ? removexattr : lremovexattr)(path.c_str(), key); }));
   }
 
-  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset,
-                                     std::span<char> buffer) override {
-    if (const auto revalidated = RevalidateFile(file); !revalidated)
-      return Fail(revalidated.error());
+  SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset, std::span<char> buffer,
+                                     Coherence coherence) override {
+    if (coherence == Coherence::kEnforced) {
+      if (const auto revalidated = RevalidateFile(file); !revalidated)
+        return Fail(revalidated.error());
+    }
     std::size_t total_size = 0;
     while (total_size < buffer.size()) {
       const ssize_t size = pread(ToInteger(file), buffer.data() + total_size,
@@ -288,21 +312,37 @@ class LinuxFileSystem final : public FileSystem {
     return total_size;
   }
 
-  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data) override {
+  SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
+                           Coherence coherence) override {
     while (!data.empty()) {
-      const ssize_t size = RunWrite([&] { return WriteAndPublish(file, offset, data); });
+      const ssize_t size =
+          RunWrite([&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
       if (size < 0) return FailWithErrno();
       data.remove_prefix(size);
       offset += size;
     }
-    return {};
+    return coherence == Coherence::kEnforced ? PublishWrites(file) : SystemResult<>();
+  }
+
+  // The kernel calls a file system's flush operation at the close of every duplicate.
+  SystemResult<> PublishWrites(Descriptor file) override {
+    const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
+    return CheckResult(duplicate < 0 ? duplicate : close(duplicate));
+  }
+
+  SystemResult<> DiscardCachedData(Descriptor file) override {
+    const int error = posix_fadvise(ToInteger(file), 0, 0, POSIX_FADV_DONTNEED);
+    return error == 0 ? RevalidateFile(file) : Fail(static_cast<std::errc>(error));
   }
 
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
     return CheckResult(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
   }
 
-  SystemResult<> SyncFile(Descriptor file) override { return CheckResult(fsync(ToInteger(file))); }
+  SystemResult<> SyncFile(Descriptor file) override {
+    // If its pool is full, ceph-fuse reports the lost writes to a close, and fsync succeeds.
+    return CheckResult(fsync(ToInteger(file))).and_then([&] { return PublishWrites(file); });
+  }
 
   SystemResult<bool> TryLockFile(Descriptor file) override {
     const struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
@@ -356,7 +396,32 @@ class LinuxFileSystem final : public FileSystem {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
   }
 
+  SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, int flags) {
+    constexpr unsigned kMask = STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID;
+    // The mount is known only afterwards, so the call assumes that of the previous one.
+    while (true) {
+      const bool is_forced = needs_forced_sync_;
+      struct statx status{};
+      if (statx(ToInteger(directory), name, flags | (is_forced ? AT_STATX_FORCE_SYNC : 0), kMask,
+                &status) != 0) {
+        return FailWithErrno();
+      }
+      const FileMetadata metadata = ToFileMetadata(status);
+      const auto [entry, is_new] =
+          forced_sync_by_mount_.try_emplace({status.stx_mnt_id, metadata.device});
+      if (is_new) {
+        // The kernel's CephFS client keeps attributes coherent, and forcing would ask its server.
+        const auto mount = ReadMountInfo(status.stx_mnt_id);
+        entry->second = !mount || mount->type != "ceph";
+      }
+      needs_forced_sync_ = entry->second;
+      if (is_forced || !needs_forced_sync_) return metadata;
+    }
+  }
+
   LeaseGuard* const lease_guard_;
+  boost::container::flat_map<std::pair<std::uint64_t, std::uint64_t>, bool> forced_sync_by_mount_;
+  bool needs_forced_sync_ = true;
   ThreadCredentials credentials_;
 };
 
@@ -366,11 +431,6 @@ SystemResult<> CheckAccess(Descriptor file, OpenMode mode) {
   const int permissions =
       (mode == OpenMode::kWrite ? 0 : R_OK) | (mode == OpenMode::kRead ? 0 : W_OK);
   return CheckResult(faccessat(ToInteger(file), "", permissions, AT_EACCESS | AT_EMPTY_PATH));
-}
-
-SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) {
-  const UniqueDescriptor reopened(open(GetProcPath(file).c_str(), ToOpenFlags(mode, io_mode)));
-  return CheckResult(reopened.IsOpen() ? dup3(*reopened, ToInteger(file), O_CLOEXEC) : -1);
 }
 
 std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard) {

@@ -12,9 +12,7 @@ namespace godwit::platform {
 // Requires: the process's umask is 0.
 std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard);
 
-// These two split an OpenFile in `mode`, given a descriptor of OpenMode::kPath. The first checks
-// the thread's permissions; the second gives `file` that mode.
+// Checks the thread's permission to open `file`, a descriptor of OpenMode::kPath, in `mode`.
 SystemResult<> CheckAccess(Descriptor file, OpenMode mode);
-SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode);
 
 }  // namespace godwit::platform

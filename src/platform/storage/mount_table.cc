@@ -4,11 +4,7 @@
 #include <fstream>
 #include <sstream>
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
-
-#include "base/ids.h"
 
 namespace godwit::platform {
 namespace {
@@ -18,15 +14,11 @@ constexpr std::string_view kLocalTypes[] = {"bcachefs", "btrfs", "ext2",  "ext3"
 
 }  // namespace
 
-SystemResult<MountInfo> ReadMountInfo(Descriptor file) {
-  struct statx status{};
-  if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0) {
-    return Fail(static_cast<std::errc>(errno));
-  }
+SystemResult<MountInfo> ReadMountInfo(std::uint64_t mount_id) {
   std::ifstream table("/proc/self/mountinfo");
   if (!table) return Fail(static_cast<std::errc>(errno));
   // A line is "ID ... - TYPE SOURCE OPTIONS", with spaces inside a field escaped.
-  const std::string prefix = fmt::format("{} ", status.stx_mnt_id);
+  const std::string prefix = fmt::format("{} ", mount_id);
   for (std::string line; std::getline(table, line);) {
     if (!line.starts_with(prefix)) continue;
     MountInfo mount{.options = line.substr(line.rfind(' ') + 1)};

@@ -4,7 +4,7 @@
 
 namespace godwit::platform {
 
-// Sends no request to the storage. Fails with no_such_device if `file`'s mount has been detached.
-SystemResult<MountInfo> ReadMountInfo(Descriptor file);
+// `mount_id` is from statx. Fails with no_such_device if that mount has been detached.
+SystemResult<MountInfo> ReadMountInfo(std::uint64_t mount_id);
 
 }  // namespace godwit::platform

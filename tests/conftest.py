@@ -10,7 +10,10 @@ from pathlib import Path
 
 import pytest
 
+from ceph_storage import CephCluster, CephStorage
 from local_cluster import BUILD_DIRECTORY, LocalCluster
+from mounted_cluster import MountedCluster
+from slow_storage import SlowStorage
 
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
@@ -21,8 +24,8 @@ def pytest_configure():
 
 
 @contextlib.contextmanager
-def run_cluster(directory, **options):
-    local_cluster = LocalCluster(directory, **options)
+def run_cluster(directory, cluster_class=LocalCluster, **options):
+    local_cluster = cluster_class(directory, **options)
     try:
         local_cluster.start()
         yield local_cluster
@@ -47,7 +50,10 @@ def exit_stack():
 
 @pytest.fixture
 def start_cluster(tmp_path_factory, exit_stack):
-    """A function that starts a cluster for this test alone; it takes LocalCluster's options."""
+    """A function that starts a cluster for this test alone.
+
+    It takes LocalCluster's options, or `cluster_class` and that class's options.
+    """
     return lambda node_count=3, **options: exit_stack.enter_context(
         run_cluster(tmp_path_factory.mktemp("cluster"), node_count=node_count, **options)
     )
@@ -95,6 +101,65 @@ def mount_point(tmp_path):
 def faulty_environment(tmp_path_factory):
     """Environment variables that preload faulty_host.c."""
     library = tmp_path_factory.mktemp("preload") / "faulty_host.so"
-    source = Path(__file__).with_name("faulty_host.c")
+    source = Path(__file__).parent / "integration/faulty_host.c"
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
     return os.environ | {"LD_PRELOAD": str(library)}
+
+
+@pytest.fixture(scope="session")
+def fuse_support():
+    if os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("mounting a FUSE file system needs root and /dev/fuse")
+
+
+@pytest.fixture
+def mount_slow_storage(fuse_support, tmp_path_factory, exit_stack):
+    """A function that returns a new SlowStorage; it takes that class's optional arguments.
+
+    All mounts of one test show the same backing directory.
+    """
+    backing_directory = tmp_path_factory.mktemp("backing")
+    return lambda **options: exit_stack.enter_context(
+        SlowStorage(backing_directory, tmp_path_factory.mktemp("mount"), **options)
+    )
+
+
+@pytest.fixture
+def start_mounted_cluster(tmp_path_factory, exit_stack):
+    """A function (storage_directories, settings) that starts a MountedCluster."""
+    return lambda storage_directories, settings: exit_stack.enter_context(run_cluster(
+        tmp_path_factory.mktemp("cluster"), MountedCluster,
+        storage_directories=storage_directories, settings=settings
+    ))
+
+
+@pytest.fixture
+def start_slow_cluster(fuse_support, tmp_path_factory, exit_stack):
+    """A function like `start_cluster` that returns (cluster, SlowStorage).
+
+    All nodes share one mount, which has the directories `cluster` and `data`, and no delay yet.
+    """
+    def start(node_count=3, **options):
+        directory = tmp_path_factory.mktemp("cluster")
+        storage = SlowStorage(directory / "backing", directory / "storage")
+        exit_stack.enter_context(storage)
+        cluster = exit_stack.enter_context(run_cluster(directory, node_count=node_count, **options))
+        exit_stack.callback(storage.disable_rules)  # A node in a blocked call cannot exit.
+        return cluster, storage
+
+    return start
+
+
+@pytest.fixture(scope="session")
+def ceph(fuse_support, tmp_path_factory):
+    """A CephStorage that tests share. They must not stop or reconfigure its servers."""
+    with CephStorage(tmp_path_factory.mktemp("ceph")) as storage:
+        yield storage
+
+
+@pytest.fixture
+def start_ceph_cluster(ceph, start_cluster):
+    """A function (node_count=3, **options) that starts a CephCluster in a new directory."""
+    return lambda node_count=3, **options: start_cluster(
+        node_count, cluster_class=CephCluster, ceph=ceph, **options
+    )

@@ -57,3 +57,8 @@ godwit_add_executable(godwit-time-operations
   SOURCES interfaces/time_operations.cc DEPENDS godwit::client)
 set_target_properties(godwit-time-operations PROPERTIES EXCLUDE_FROM_ALL ON)
 add_dependencies(unit_tests godwit-time-operations)
+
+godwit_add_executable(godwit-time-access-check
+  SOURCES interfaces/time_access_check.cc DEPENDS godwit::access)
+set_target_properties(godwit-time-access-check PROPERTIES EXCLUDE_FROM_ALL ON)
+add_dependencies(unit_tests godwit-time-access-check)

@@ -22,6 +22,7 @@ class Status(enum.IntEnum):
     FILE_LOCK_CONFLICT = 0xC0000054
     LOCK_NOT_GRANTED = 0xC0000055
     DELETE_PENDING = 0xC0000056
+    INVALID_OWNER = 0xC000005A
     LOGON_FAILURE = 0xC000006D
     RANGE_NOT_LOCKED = 0xC000007E
     DISK_FULL = 0xC000007F
@@ -115,6 +116,7 @@ _ERROR_TYPES: dict[int, type[Error]] = {
     Status.DELETE_PENDING: DeletePending,
     Status.FILE_LOCK_CONFLICT: LockConflict,
     Status.FILE_NOT_AVAILABLE: Retry,
+    Status.INVALID_OWNER: AccessDenied,
     Status.LOCK_NOT_GRANTED: LockNotGranted,
     Status.LOGON_FAILURE: AccessDenied,
     Status.OBJECT_NAME_COLLISION: AlreadyExists,

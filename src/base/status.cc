@@ -36,6 +36,8 @@ std::string_view GetStatusName(Status status) {
       return "LOCK_NOT_GRANTED";
     case Status::kDeletePending:
       return "DELETE_PENDING";
+    case Status::kInvalidOwner:
+      return "INVALID_OWNER";
     case Status::kLogonFailure:
       return "LOGON_FAILURE";
     case Status::kRangeNotLocked:

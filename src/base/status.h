@@ -26,6 +26,7 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kFileLockConflict = 0xC0000054,
   kLockNotGranted = 0xC0000055,
   kDeletePending = 0xC0000056,
+  kInvalidOwner = 0xC000005A,
   kLogonFailure = 0xC000006D,
   kRangeNotLocked = 0xC000007E,
   kDiskFull = 0xC000007F,

@@ -2,6 +2,7 @@
 godwit_add_fuzzer(frame SOURCES frame_fuzzer.cc DEPENDS godwit::network)
 godwit_add_fuzzer(log SOURCES log_fuzzer.cc DEPENDS godwit::persistent)
 godwit_add_fuzzer(path SOURCES path_fuzzer.cc DEPENDS godwit::files)
+godwit_add_fuzzer(permissions SOURCES permissions_fuzzer.cc DEPENDS godwit::access)
 godwit_add_fuzzer(request
   SOURCES request_fuzzer.cc ../unit/files/file_cluster.cc
   DEPENDS godwit::native_frontend godwit::recovery godwit::simulation GTest::gmock)

@@ -1,0 +1,191 @@
+#include "access/posix_mapping.h"
+
+namespace godwit::access {
+namespace {
+
+using enum AccessMask;
+
+// Windows needs these rights to open a file at all, so they are never denied.
+constexpr AccessMask kBasicRights = kReadAttributes | kReadPermissions | kSynchronize;
+
+// Appends the entries that are equivalent to one POSIX ACL.
+class DaclBuilder {
+ public:
+  DaclBuilder(Acl& dacl, bool is_directory, bool is_sticky, std::uint8_t flags)
+      : dacl_(dacl), is_directory_(is_directory), is_sticky_(is_sticky), flags_(flags) {}
+
+  // POSIX applies only the first class that matches: the owner, a named user, all matching groups,
+  // the others. So each class is denied what only a later one has.
+  void AppendAcl(const PosixAcl& acl, const Sid& owner, const Sid& group) {
+    std::vector<std::pair<Sid, AccessMask>> users{{owner, GetOwnerAccess(acl.owner)}};
+    std::vector<std::pair<Sid, AccessMask>> groups{{group, GetAccess(acl.ApplyMask(acl.group))}};
+    AccessMask later_access = GetAccess(acl.other) | groups.front().second;
+    for (const auto& [id, rights] : acl.named_entries) {
+      const AccessMask access = GetAccess(acl.ApplyMask(rights));
+      if (MakeUnixSid(id) == owner) continue;
+      (id.type == UnixIdType::kUser ? users : groups).emplace_back(MakeUnixSid(id), access);
+      if (id.type == UnixIdType::kGroup) later_access |= access;
+    }
+    for (const auto& [sid, access] : users) AppendDenial(sid, later_access & ~access);
+    for (const auto& [sid, access] : users) AppendEntry(AceType::kAllow, sid, access);
+    for (const auto& [sid, access] : groups) AppendEntry(AceType::kAllow, sid, access);
+    for (const auto& [sid, access] : groups) AppendDenial(sid, GetAccess(acl.other) & ~access);
+    AppendEntry(AceType::kAllow, kEveryoneSid, GetAccess(acl.other));
+  }
+
+ private:
+  // A client can execute each file that it can read, so only a directory's execute bit matters.
+  // Changing a directory needs that bit too.
+  AccessMask GetAccess(PosixRights rights) const {
+    const bool can_execute = (rights & (is_directory_ ? kPosixExecute : kPosixRead)) != 0;
+    const bool can_write = (rights & kPosixWrite) != 0 && (!is_directory_ || can_execute);
+    return ((rights & kPosixRead) != 0 ? kFileRead : kNone) | (can_execute ? kFileExecute : kNone) |
+           (can_write ? kFileWrite | (is_sticky_ ? kNone : kDeleteChild) : kNone);
+  }
+
+  // A regular file's missing write bit is its read-only attribute, which has its own check.
+  AccessMask GetOwnerAccess(PosixRights rights) const {
+    const AccessMask access = GetAccess(rights | (is_directory_ ? 0 : kPosixWrite));
+    return access | (HasAny(access, kWriteData) ? kDeleteChild : kNone) | kBasicRights |
+           kWriteAttributes | kWritePermissions | kWriteOwner;
+  }
+
+  void AppendDenial(const Sid& sid, AccessMask access) {
+    AppendEntry(AceType::kDeny, sid, access & ~kBasicRights);
+  }
+
+  void AppendEntry(AceType type, const Sid& sid, AccessMask access) {
+    if (access != kNone) dacl_.push_back({type, flags_, access, sid});
+  }
+
+  Acl& dacl_;
+  bool is_directory_;
+  bool is_sticky_;
+  std::uint8_t flags_;
+};
+
+// Computes the rights that a DACL is certain to give to the members of a POSIX class.
+class DaclProjection {
+ public:
+  DaclProjection(const IdentityMap* identities, bool is_directory)
+      : identities_(identities), is_directory_(is_directory) {}
+
+  void AddEntry(const Ace& ace, const Sid& sid) {
+    if (ace.type == AceType::kConditionalAllow) return;
+    entries_.push_back({.is_denying = ace.IsDenying(),
+                        .is_universal = sid == kEveryoneSid || sid == kAuthenticatedUsersSid ||
+                                        sid == kUsersSid || sid == kNetworkSid,
+                        .id = MapToUnixId(identities_, sid),
+                        .access = MapGenericRights(ace.access)});
+  }
+
+  // A nullopt stands for an unknown owner or group.
+  PosixAcl BuildAcl(std::optional<UnixId> owner, std::optional<UnixId> group,
+                    PosixRights limit) const {
+    PosixAcl acl{.owner = GetRights(UnixIdType::kUser, owner) & limit,
+                 .group = GetRights(UnixIdType::kGroup, group) & limit,
+                 .other = GetRights(std::nullopt, std::nullopt) & limit};
+    for (const Entry& entry : entries_) {
+      if (!entry.id || entry.id == owner || entry.id == group) continue;
+      const auto [named_entry, is_new] = acl.named_entries.emplace(*entry.id, 0);
+      if (is_new) named_entry->second = GetRights(entry.id->type, entry.id) & limit;
+      acl.mask = acl.mask.value_or(acl.group) | named_entry->second;
+    }
+    // Linux ignores an ACL whose mask is empty, which would give the named IDs the others' rights.
+    if (acl.mask == 0U) acl.mask = acl.other;
+    return acl;
+  }
+
+ private:
+  struct Entry {
+    bool is_denying = false;
+    bool is_universal = false;
+    std::optional<UnixId> id;
+    AccessMask access = kNone;
+  };
+
+  // `type` is nullopt for the others. Memberships are unknown, so a denial applies unless POSIX
+  // keeps its subject out of the class: by an entry of that user, or of that group for the others.
+  PosixRights GetRights(std::optional<UnixIdType> type, std::optional<UnixId> id) const {
+    AccessMask granted = kNone;
+    AccessMask denied = kNone;
+    for (const Entry& entry : entries_) {
+      if (!entry.is_denying) {
+        if (entry.is_universal || (id && entry.id == id)) granted |= entry.access & ~denied;
+      } else if (!entry.id || entry.id == id || (type && entry.id->type == UnixIdType::kGroup)) {
+        denied |= entry.access;
+      }
+    }
+    const AccessMask write_access = is_directory_ ? kWriteData | kAppendData : kWriteData;
+    return (HasAny(granted, kReadData) ? kPosixRead : 0) |
+           (HasAny(granted, write_access) ? kPosixWrite : 0) |
+           (HasAny(granted, kExecute) ? kPosixExecute : 0);
+  }
+
+  const IdentityMap* identities_;
+  bool is_directory_;
+  std::vector<Entry> entries_;
+};
+
+// A default ACL has no separate entries for files and directories, and reaches every level. So it
+// gets each denial that any file inherits, and only the grants that all of them do.
+PosixAcl ProjectInheritableEntries(const Acl& dacl, const IdentityMap* identities) {
+  DaclProjection projection(identities, /*is_directory=*/false);
+  for (const Ace& ace : dacl) {
+    const bool reaches_all =
+        (ace.flags & (Ace::kInheritable | Ace::kNoPropagate)) == Ace::kInheritable;
+    if (ace.IsDenying() ? ace.HasAnyFlag(Ace::kInheritable) : reaches_all) {
+      projection.AddEntry(ace, ace.sid);
+    }
+  }
+  PosixAcl acl = projection.BuildAcl(std::nullopt, std::nullopt, kPosixAll);
+  acl.owner = kPosixAll;
+  return acl;
+}
+
+}  // namespace
+
+SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions) {
+  const Sid owner = MakeUnixSid({UnixIdType::kUser, permissions.uid});
+  const Sid group = MakeUnixSid({UnixIdType::kGroup, permissions.gid});
+  Acl dacl;
+  dacl.reserve(permissions.is_directory ? 6 : 3);
+  const bool is_sticky = permissions.IsStickyDirectory();
+  DaclBuilder(dacl, permissions.is_directory, is_sticky, 0)
+      .AppendAcl(permissions.acl, owner, group);
+  if (permissions.is_directory) {
+    const PosixAcl inherited_acl = permissions.default_acl.value_or(
+        PosixAcl::FromMode(permissions.acl.GetConservativeMode() | 0700));
+    DaclBuilder(dacl, true, false, Ace::kInheritable | Ace::kInheritOnly)
+        .AppendAcl(inherited_acl, kCreatorOwnerSid, group);
+  }
+  return {.owner = owner, .group = group, .dacl = std::move(dacl)};
+}
+
+std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid) {
+  const std::optional<UnixId> id = GetUnixId(sid);
+  return id || identities == nullptr ? id : identities->FindUnixId(sid);
+}
+
+PosixPermissions ProjectDescriptor(const SecurityDescriptor& descriptor,
+                                   const IdentityMap* identities, PosixPermissions current) {
+  const Acl dacl = descriptor.dacl.value_or(Acl{{.access = kFileAll, .sid = kEveryoneSid}});
+  DaclProjection projection(identities, current.is_directory);
+  for (const Ace& ace : dacl) {
+    if (ace.HasAnyFlag(Ace::kInheritOnly)) continue;
+    projection.AddEntry(ace,
+                        ace.sid == kOwnerRightsSid ? descriptor.owner.value_or(ace.sid) : ace.sid);
+  }
+  const bool is_executable = current.is_directory || (current.acl.GetMode() & 0111) != 0;
+  const PosixRights limit = is_executable ? kPosixAll : kPosixRead | kPosixWrite;
+  const UnixId user{UnixIdType::kUser, current.uid};
+  current.acl = projection.BuildAcl(user, UnixId{UnixIdType::kGroup, current.gid}, limit);
+  // The owner could grant itself these rights, and may have them through a group.
+  if (descriptor.owner && MapToUnixId(identities, *descriptor.owner) == user) {
+    current.acl.owner = limit;
+  }
+  if (current.is_directory) current.default_acl = ProjectInheritableEntries(dacl, identities);
+  return current;
+}
+
+}  // namespace godwit::access

@@ -1,0 +1,27 @@
+#pragma once
+
+// Conversions between POSIX permissions and security descriptors.
+
+#include "access/identity_map.h"
+#include "access/posix_acl.h"
+#include "access/security_descriptor.h"
+
+namespace godwit::access {
+
+// Returns a descriptor that grants each user what `permissions` do. Its inheritable entries show
+// the default ACL, or else the permission bits that a new file takes from its directory. It has no
+// kDelete, which POSIX leaves to the directory.
+SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions);
+
+// Returns the Unix ID of a SID from MakeUnixSid, or else the one in `identities`, which can be
+// null.
+std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid);
+
+// Returns `current` with ACLs that approximate the DACL of `descriptor`, for the kernel and for
+// programs that access the storage directly. They let nobody but the owner read, write or traverse
+// where the DACL does not, and omit what it allows to SIDs without a Unix ID. A regular file does
+// not become executable. `identities` can be null.
+PosixPermissions ProjectDescriptor(const SecurityDescriptor& descriptor,
+                                   const IdentityMap* identities, PosixPermissions current);
+
+}  // namespace godwit::access

@@ -84,7 +84,7 @@ enum class IoMode : std::uint8_t {
 
 // Whether a transfer makes the additional call with which it sees, or is seen by, other hosts.
 enum class Coherence : std::uint8_t {
-  kEnforced,  // A read revalidates the file's size first; a write is followed by PublishWrites.
+  kEnforced,  // A short read revalidates the file's size; a write is followed by PublishWrites.
   kSkipped,
 };
 
@@ -132,12 +132,16 @@ class FileSystem {
   // Requires: nothing was written through `file`.
   virtual SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) = 0;
 
+  // Makes `file` refer to what `replacement` does, also in other jobs. Both remain open.
+  virtual SystemResult<> ReplaceDescriptor(Descriptor file, Descriptor replacement) = 0;
+
   // These two bypass this host's attribute cache.
   virtual SystemResult<FileMetadata> GetMetadata(Descriptor file) = 0;
   virtual SystemResult<FileMetadata> GetMetadataAt(Descriptor directory,
                                                    const std::string& name) = 0;
   virtual SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
                                                      const std::string& name) = 0;
+  // Limited by the quotas of the current user and group.
   virtual SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) = 0;
   virtual SystemResult<MountInfo> GetMountInfo(Descriptor file) = 0;
   // Succeeds if the current credentials may write `file`, or create names in it if it is a

@@ -45,6 +45,7 @@ godwit_add_library(platform
     storage/limited_file_system.cc
     storage/linux_file_system.cc
     storage/mount_table.cc
+    storage/space_usage.cc
     storage/thread_credentials.cc
     storage/thread_pool_storage.cc
   DEPENDS godwit::membership godwit::network godwit::transport_proto Boost::json)

@@ -128,7 +128,8 @@ SystemResult<> SimulatedFileSystem::SyncFile(Descriptor file) {
 }
 
 bool SimulatedFileSystem::UsesPageCache(const File& file) const {
-  return volume_.is_close_to_open_ && file.io_mode == IoMode::kBuffered;
+  return volume_.is_close_to_open_ &&
+         (file.io_mode == IoMode::kBuffered || volume_.ignores_direct_io_);
 }
 
 void SimulatedFileSystem::RevalidateAtOpen(Inode& inode) const {

@@ -134,6 +134,13 @@ SystemResult<> SimulatedFileSystem::ReopenFile(Descriptor file, OpenMode mode, I
   });
 }
 
+SystemResult<> SimulatedFileSystem::ReplaceDescriptor(Descriptor file, Descriptor replacement) {
+  const Descriptor duplicate = descriptors_.AddFile(descriptors_.GetFile(replacement));
+  std::swap(descriptors_.GetFile(file), descriptors_.GetFile(duplicate));
+  descriptors_.CloseFile(duplicate);
+  return {};
+}
+
 SystemResult<FileMetadata> SimulatedFileSystem::GetMetadata(Descriptor file) {
   return RunCall(
       FileOperation::kGetMetadata, file, "",
@@ -169,7 +176,7 @@ SystemResult<SpaceUsage> SimulatedFileSystem::GetSpaceUsage(Descriptor file) {
 }
 
 SystemResult<MountInfo> SimulatedFileSystem::GetMountInfo(Descriptor) {
-  return MountInfo{.type = "simulated", .is_local = !volume_.is_close_to_open_};
+  return volume_.mount_info_;
 }
 
 SystemResult<> SimulatedFileSystem::CheckWriteAccess(Descriptor file) {

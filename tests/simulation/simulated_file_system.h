@@ -70,6 +70,7 @@ class SimulatedFileSystem final : public FileSystem {
                                       IoMode io_mode = IoMode::kBuffered) override;
   SystemResult<> CloseFile(Descriptor file) override;
   SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override;
+  SystemResult<> ReplaceDescriptor(Descriptor file, Descriptor replacement) override;
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override;
   SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override;
   SystemResult<std::string> ReadSymbolicLink(Descriptor directory,

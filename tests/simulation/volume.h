@@ -124,7 +124,13 @@ class Volume {
   // Makes this a network file system on which a buffered descriptor reads its host's copy of a
   // file, and writes back whole pages of that copy. An open discards the copy, unless the host has
   // the file open for writing. Direct descriptors stay coherent.
-  void EnableCloseToOpen() { is_close_to_open_ = true; }
+  void EnableCloseToOpen() {
+    is_close_to_open_ = true;
+    mount_info_.is_local = false;
+  }
+  void SetMountInfo(MountInfo info) { mount_info_ = std::move(info); }
+  // Makes direct descriptors use that copy too.
+  void IgnoreDirectIo() { ignores_direct_io_ = true; }
   // As on NFS, a descriptor fails with ESTALE once another host has removed its file's last name.
   void EnableStaleHandles() { has_stale_handles_ = true; }
   // A write that is in progress when its process ends takes effect up to `max_delay` later, unless
@@ -182,7 +188,9 @@ class Volume {
   Duration timestamp_resolution_ = 4ms;
   bool has_birth_times_ = true;
   bool has_no_replace_rename_ = true;
+  MountInfo mount_info_{.type = "simulated", .is_local = true};
   bool is_close_to_open_ = false;
+  bool ignores_direct_io_ = false;
   bool has_stale_handles_ = false;
   std::optional<Duration> max_late_write_delay_;
   std::map<std::uint64_t, LateWrite> late_writes_;

@@ -8,6 +8,7 @@
 #include "cluster_log/cluster_log.h"
 #include "persistent/rollback.h"
 #include "platform/storage/linux_file_system.h"
+#include "platform/storage/space_usage.h"
 #include "platform/storage/sqlite_replica.h"
 #include "platform/tls/random.h"
 
@@ -74,6 +75,11 @@ int RunCommand(const Arguments& arguments) {
   const auto budget =
       ComputeDescriptorBudget(RaiseDescriptorLimit(), configuration->peer_endpoints.size());
   if (!budget) return ReportError(budget.error(), kUsageExitStatus);
+  if (const auto dropped = platform::DropQuotaExemption(); !dropped) {
+    return ReportError(
+        "cannot drop CAP_SYS_RESOURCE: " + std::make_error_code(dropped.error()).message(),
+        EXIT_FAILURE);
+  }
   // Resolved now, so that a restart after an upgrade runs the new program.
   configuration->host.restart_arguments = {std::filesystem::read_symlink("/proc/self/exe"),
                                            "--config", arguments.configuration_path};

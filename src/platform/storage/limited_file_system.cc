@@ -96,6 +96,9 @@ class LimitedFileSystem final : public FileSystem {
   SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override {
     return RunFileCall(file, [&] { return base_->ReopenFile(file, mode, io_mode); });
   }
+  SystemResult<> ReplaceDescriptor(Descriptor file, Descriptor replacement) override {
+    return base_->ReplaceDescriptor(file, replacement);
+  }
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
     return RunFileCall(file, [&] { return base_->TruncateFile(file, size); });
   }

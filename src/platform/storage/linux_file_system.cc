@@ -8,7 +8,6 @@
 #include <fmt/format.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
@@ -18,6 +17,7 @@
 #include "platform/runtime/clock.h"
 #include "platform/runtime/unique_descriptor.h"
 #include "platform/storage/mount_table.h"
+#include "platform/storage/space_usage.h"
 #include "platform/storage/thread_credentials.h"
 
 namespace godwit::platform {
@@ -112,12 +112,13 @@ SystemResult<std::vector<DirectoryEntry>> ReadDirectoryEntries(int directory,
   return entries;
 }
 
-// A network file system can answer a read from the size that it saw when the file was opened.
+// A network file system can end a read at the size that it saw when the file was opened.
 // See journal/separate-hosts.md.
-SystemResult<> RevalidateFile(Descriptor file) {
+SystemResult<std::uint64_t> RevalidateSize(Descriptor file) {
   struct statx status{};
-  return CheckResult(
-      statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status));
+  if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0)
+    return FailWithErrno();
+  return status.stx_size;
 }
 
 // fchmod and futimens reject an O_PATH descriptor; its name under /proc works with every kind.
@@ -193,6 +194,10 @@ class LinuxFileSystem final : public FileSystem {
     return CheckResult(reopened.IsOpen() ? dup3(*reopened, ToInteger(file), O_CLOEXEC) : -1);
   }
 
+  SystemResult<> ReplaceDescriptor(Descriptor file, Descriptor replacement) override {
+    return CheckResult(dup3(ToInteger(replacement), ToInteger(file), O_CLOEXEC));
+  }
+
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
     return ReadMetadata(file, "", AT_EMPTY_PATH);
   }
@@ -211,10 +216,7 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override {
-    struct statvfs status{};
-    if (fstatvfs(ToInteger(file), &status) != 0) return FailWithErrno();
-    return SpaceUsage{.total_bytes = status.f_blocks * status.f_frsize,
-                      .available_bytes = status.f_bavail * status.f_frsize};
+    return ReadSpaceUsage(file, credentials_.GetUserId(), credentials_.GetGroupId());
   }
 
   SystemResult<MountInfo> GetMountInfo(Descriptor file) override {
@@ -297,17 +299,20 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset, std::span<char> buffer,
                                      Coherence coherence) override {
-    if (coherence == Coherence::kEnforced) {
-      if (const auto revalidated = RevalidateFile(file); !revalidated)
-        return Fail(revalidated.error());
-    }
+    bool is_size_current = coherence == Coherence::kSkipped;
     std::size_t total_size = 0;
     while (total_size < buffer.size()) {
       const ssize_t size = pread(ToInteger(file), buffer.data() + total_size,
                                  buffer.size() - total_size, offset + total_size);
       if (size < 0) return FailWithErrno();
-      if (size == 0) break;
       total_size += size;
+      if (total_size < buffer.size() && !std::exchange(is_size_current, true)) {
+        const auto file_size = RevalidateSize(file);
+        if (!file_size) return Fail(file_size.error());
+        if (*file_size <= offset + total_size) break;
+      } else if (size == 0) {
+        break;
+      }
     }
     return total_size;
   }
@@ -332,7 +337,8 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<> DiscardCachedData(Descriptor file) override {
     const int error = posix_fadvise(ToInteger(file), 0, 0, POSIX_FADV_DONTNEED);
-    return error == 0 ? RevalidateFile(file) : Fail(static_cast<std::errc>(error));
+    if (error != 0) return Fail(static_cast<std::errc>(error));
+    return RevalidateSize(file).map([](std::uint64_t) {});
   }
 
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {

@@ -22,6 +22,7 @@ class ThreadCredentials {
   void ApplyGroupId();
 
   std::uint32_t GetUserId() const { return uid_; }
+  std::uint32_t GetGroupId() const { return gid_; }
 
  private:
   const Credentials daemon_credentials_;

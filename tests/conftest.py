@@ -24,8 +24,8 @@ def pytest_configure():
 
 
 @contextlib.contextmanager
-def run_cluster(directory, cluster_class=LocalCluster, **options):
-    local_cluster = cluster_class(directory, **options)
+def run_cluster(directory, cluster_class=LocalCluster, *arguments, **options):
+    local_cluster = cluster_class(directory, *arguments, **options)
     try:
         local_cluster.start()
         yield local_cluster
@@ -49,14 +49,17 @@ def exit_stack():
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory, exit_stack):
-    """A function that starts a cluster for this test alone.
-
-    It takes LocalCluster's options, or `cluster_class` and that class's options.
-    """
-    return lambda node_count=3, **options: exit_stack.enter_context(
-        run_cluster(tmp_path_factory.mktemp("cluster"), node_count=node_count, **options)
+def run_new_cluster(tmp_path_factory, exit_stack):
+    """A function (cluster_class, ...) that starts a cluster for this test, in a new directory."""
+    return lambda cluster_class, *arguments, **options: exit_stack.enter_context(
+        run_cluster(tmp_path_factory.mktemp("cluster"), cluster_class, *arguments, **options)
     )
+
+
+@pytest.fixture
+def start_cluster(run_new_cluster):
+    """A function that starts a cluster for this test alone; it takes LocalCluster's options."""
+    return lambda node_count=3, **options: run_new_cluster(LocalCluster, node_count, **options)
 
 
 @pytest.fixture
@@ -125,12 +128,9 @@ def mount_slow_storage(fuse_support, tmp_path_factory, exit_stack):
 
 
 @pytest.fixture
-def start_mounted_cluster(tmp_path_factory, exit_stack):
+def start_mounted_cluster(run_new_cluster):
     """A function (storage_directories, settings) that starts a MountedCluster."""
-    return lambda storage_directories, settings: exit_stack.enter_context(run_cluster(
-        tmp_path_factory.mktemp("cluster"), MountedCluster,
-        storage_directories=storage_directories, settings=settings
-    ))
+    return lambda *arguments, **options: run_new_cluster(MountedCluster, *arguments, **options)
 
 
 @pytest.fixture
@@ -158,8 +158,6 @@ def ceph(fuse_support, tmp_path_factory):
 
 
 @pytest.fixture
-def start_ceph_cluster(ceph, start_cluster):
+def start_ceph_cluster(ceph, run_new_cluster):
     """A function (node_count=3, **options) that starts a CephCluster in a new directory."""
-    return lambda node_count=3, **options: start_cluster(
-        node_count, cluster_class=CephCluster, ceph=ceph, **options
-    )
+    return lambda node_count=3, **options: run_new_cluster(CephCluster, ceph, node_count, **options)

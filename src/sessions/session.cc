@@ -43,7 +43,9 @@ Session::Session(Context& context, SessionId id, User user, std::string resume_t
       request_budget_(context.limits),
       last_handle_id_(last_handle_id),
       state_change_(context.environment.scheduler),
-      operations_(context.environment.scheduler) {}
+      closes_(context.environment.scheduler),
+      path_changes_(context.environment.scheduler),
+      handle_changes_(context.environment.scheduler) {}
 
 Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
   co_await WaitForTreeConnect(tree_id);
@@ -120,7 +122,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
       context_.files.GetHandleCount() >= context_.limits.max_node_handle_count) {
     co_return Fail(Status::kInsufficientResources);
   }
-  const OperationTracker::Scope operation(operations_);
+  const OperationTracker::Scope change(path_changes_);
   const auto opened = co_await context_.files.Open(**tree, path, options);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   if (!opened) co_return Fail(opened.error());
@@ -140,7 +142,7 @@ Task<Status> Session::Close(HandleId handle_id) {
   while (is_quiesced_) co_await state_change_.Wait();  // An administrator can call at any time.
   if (!handles_.contains(handle_id)) co_return Status::kFileClosed;
   files::Handle& handle = RemoveHandle(handle_id);
-  const OperationTracker::Scope operation(operations_);
+  const OperationTracker::Scope close(closes_);
   const Status status = co_await context_.files.Close(handle);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   co_return status;
@@ -203,16 +205,21 @@ Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
 Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode) {
   std::vector<files::Handle*> handles;
   handles.reserve(handle_ids.size());
-  for (const HandleId handle_id : handle_ids) {
-    handles.push_back(&RemoveHandle(handle_id));
-    if (mode == CloseMode::kUnconfirmed) context_.files.AbandonHandle(*handles.back());
+  for (const HandleId handle_id : handle_ids) handles.push_back(&RemoveHandle(handle_id));
+  std::optional<OperationTracker::Scope> close(std::in_place, closes_);
+  // A lock on one file can protect others, as a database's lock protects its journal. If it were
+  // released first, a change in progress could land after the next holder has read the journal.
+  // An open can wait for an abandoned handle, so AbandonHandle follows the wait for path_changes_.
+  co_await path_changes_.WaitForEarlierOperations();
+  for (files::Handle* handle : handles) {
+    if (mode == CloseMode::kUnconfirmed) context_.files.AbandonHandle(*handle);
   }
-  std::optional<OperationTracker::Scope> operation(std::in_place, operations_);
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await CancelOrphanedWaiters();
+  co_await handle_changes_.WaitForEarlierOperations();
   const Status status = co_await CloseHandles(context_, std::move(handles));
-  operation.reset();
-  co_await operations_.WaitForEarlierOperations();
+  close.reset();
+  co_await closes_.WaitForEarlierOperations();
   co_await context_.lease.WaitUntilValid();
   co_return status;
 }

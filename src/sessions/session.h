@@ -134,6 +134,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                            std::type_identity_t<Parameters>... arguments) {
     const auto entry = handles_.find(handle_id);
     if (entry == handles_.end()) co_return MakeFailure<Value>(Status::kFileClosed);
+    std::optional<OperationTracker::Scope> change;
+    if constexpr (kIsChange<Value>) change.emplace(handle_changes_);
     Value result = co_await (context_.files.*method)(*entry->second.handle, arguments...);
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
@@ -146,7 +148,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                          std::type_identity_t<Parameters>... arguments) {
     const auto tree = co_await FindTree(tree_id);
     if (!tree) co_return MakeFailure<Value>(tree.error());
-    const OperationTracker::Scope operation(operations_);
+    std::optional<OperationTracker::Scope> change;
+    if constexpr (kIsChange<Value>) change.emplace(path_changes_);
     Value result = co_await (context_.files.*method)(**tree, arguments...);
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
@@ -177,6 +180,10 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
  private:
   friend class SessionManager;
   friend class SessionTransfer;
+
+  // The methods of FileService that change a file return only a status.
+  template <typename Value>
+  static constexpr bool kIsChange = std::is_same_v<Value, Status>;
 
   struct TreeEntry {
     std::string share;
@@ -255,7 +262,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::size_t lock_count_ = 0;
   WaitQueue state_change_;  // Of a waiter, or of `is_quiesced_`.
   WaitQueue tree_connect_completion_{context_.environment.scheduler};
-  OperationTracker operations_;  // Those that can hold a handle outside `handles_`.
+  OperationTracker closes_;
+  OperationTracker path_changes_;  // Also every open.
+  OperationTracker handle_changes_;
 };
 
 using SessionPointer = boost::intrusive_ptr<Session>;

@@ -1,7 +1,7 @@
 # The checker depends on no module of the server.
 godwit_add_library(fault_history
-  SOURCES history/history_file.cc history/operation.cc
-  DEPENDS godwit::base)
+  SOURCES history/history_file.cc history/operation.cc history/tree.cc
+  DEPENDS godwit::base absl::strings)
 target_include_directories(godwit_fault_history PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 godwit_add_library(fault_checker
@@ -13,6 +13,9 @@ godwit_add_library(fault_checker
     checker/lifetimes.cc
     checker/lock_rules.cc
     checker/replacement_rules.cc
+    checker/tree_answers.cc
+    checker/tree_model.cc
+    checker/tree_rules.cc
     checker/value_rules.cc
   DEPENDS godwit::fault_history Boost::json)
 
@@ -20,26 +23,36 @@ godwit_add_executable(godwit-check-history
   SOURCES checker/main.cc
   DEPENDS godwit::fault_checker CLI11::CLI11)
 
+# The simulator uses this part of the recorder too.
+godwit_add_library(fault_recording
+  SOURCES
+    recorder/native_codec.cc
+    recorder/recording_session.cc
+    recorder/tree_client.cc
+    recorder/tree_encoding.cc
+  DEPENDS godwit::client godwit::fault_history)
+
 godwit_add_executable(godwit-record-history
   SOURCES
     recorder/main.cc
     recorder/native_session.cc
-    recorder/recording_session.cc
     recorder/replacing_steps.cc
     recorder/smb_session.cc
     recorder/workload.cc
-  DEPENDS godwit::client godwit::fault_history godwit::smb_channel CLI11::CLI11)
+  DEPENDS godwit::fault_recording godwit::smb_channel CLI11::CLI11)
 
-godwit_add_test(fault_checker SOURCES checker/checker_test.cc DEPENDS godwit::fault_checker)
+godwit_add_test(fault_checker
+  SOURCES checker/checker_test.cc checker/tree_rules_test.cc
+  DEPENDS godwit::fault_checker)
 
 # Defines godwitd with the fault injector. The objects of further sources take precedence over the
 # members of the server's libraries that define the same symbols.
 function(godwit_add_test_daemon name)
   godwit_add_executable(${name}
-    SOURCES daemon/fault_injector.cc $<TARGET_OBJECTS:godwitd> ${ARGN}
+    SOURCES daemon/fault_injector.cc daemon/stale_caches.cc $<TARGET_OBJECTS:godwitd> ${ARGN}
     DEPENDS $<TARGET_PROPERTY:godwitd,LINK_LIBRARIES>)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  foreach(symbol fsync ftruncate linkat openat pread pwrite renameat statx unlinkat
+  foreach(symbol fsync ftruncate linkat openat pread pwrite renameat2 statx unlinkat
                  _ZNSt6chrono3_V212system_clock3nowEv)
     target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
   endforeach()

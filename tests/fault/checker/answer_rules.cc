@@ -31,6 +31,11 @@ bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
   }
 }
 
+bool HasReachedFile(const Operation& read) {
+  return read.IsSuccessful() || read.status == Status::kFileLockConflict ||
+         read.status == Status::kAccessDenied;
+}
+
 // Whether, kReleaseTimeout before its answer, `lock` overlapped a pending write without a lock,
 // directly or through pending locks that can precede it in the queue.
 bool IsBehindUnlockedWrite(const History& history, const Operation& lock) {
@@ -96,7 +101,9 @@ void CheckAnswers(const CheckContext& context) {
   for (OperationIndex index = 0; index < context.history.operations.size(); ++index) {
     const Operation& operation = context.history.operations[index];
     ++report.answer_counts[{operation.protocol, operation.kind, operation.status}];
-    if (!IsStatusExpected(operation, context.faults)) {
+    if (operation.kind == OperationKind::kUseOldHandle && HasReachedFile(operation)) {
+      report.AddViolation("old_handle_accepted", operation);
+    } else if (!IsStatusExpected(operation, context.faults)) {
       report.AddViolation("unexpected_status", operation);
     }
     if (operation.queue_time != kNever) {

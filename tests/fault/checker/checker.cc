@@ -3,6 +3,7 @@
 #include <map>
 
 #include "fault/checker/rules.h"
+#include "fault/checker/tree_rules.h"
 
 namespace godwit::fault {
 
@@ -17,7 +18,14 @@ Report CheckHistory(const History& history, const FaultSchedule& faults) {
   for (OperationIndex index = 0; index < history.operations.size(); ++index) {
     indices_by_object[history.operations[index].object].push_back(index);
   }
+  const auto get_release_time = [&](const Operation& operation) {
+    return end_bounds[operation.connect_index].latest;
+  };
   for (const auto& [object, indices] : indices_by_object) {
+    if (object.type == ObjectType::kTree) {
+      CheckTree(history.operations, indices, get_release_time, report);
+      continue;
+    }
     if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);
     if (object.type == ObjectType::kReplacedFile) {
       CheckReplacements(context, indices);

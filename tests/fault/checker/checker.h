@@ -9,7 +9,7 @@ namespace godwit::fault {
 // Checks a history against docs/guarantees.md, in O(n log n) time for n operations. It shares no
 // logic with the server.
 //
-// Requires: each session has one request outstanding, and each handle at most one lock.
+// Requires: each handle has at most one lock, and a session pipelines only independent requests.
 Report CheckHistory(const History& history, const FaultSchedule& faults);
 
 }  // namespace godwit::fault

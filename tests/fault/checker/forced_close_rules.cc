@@ -31,6 +31,7 @@ void CheckForcedCloses(const CheckContext& context) {
   }
 
   for (const Operation& operation : operations) {
+    if (operation.kind == OperationKind::kUseOldHandle) continue;
     bool may_be_closed = false;
     for (const OperationIndex target : {operation.connect_index, operation.open_index}) {
       const auto possible = possible_closes.find(target);

@@ -110,14 +110,15 @@ void CheckValues(const CheckContext& context, std::span<const OperationIndex> in
     return registers.try_emplace(operation.slot, context).first->second;
   };
 
-  // By handle: the answer time of its next flush or close, or kNever if that failed.
+  // By handle: the answer time of its next successful flush or close. That confirms all earlier
+  // writes, also if a previous attempt has reported an error.
   boost::unordered_flat_map<OperationIndex, Time> sync_times;
   for (const OperationIndex index : std::views::reverse(indices)) {
     const Operation& operation = operations[index];
     Time save_time = operation.IsSuccessful() ? operation.receive_time : kNever;
     if (!operation.MayHaveEffect()) continue;
     if (operation.kind == OperationKind::kFlush || operation.kind == OperationKind::kClose) {
-      sync_times[operation.open_index] = save_time;
+      if (operation.IsSuccessful()) sync_times[operation.open_index] = save_time;
     } else if (operation.kind == OperationKind::kGet && operation.IsSuccessful()) {
       get_register(operation).AddDatabaseRead(index);
     } else if (IsWrite(operation)) {

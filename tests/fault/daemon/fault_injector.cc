@@ -4,7 +4,6 @@
 #include <array>
 #include <atomic>
 #include <csignal>
-#include <filesystem>
 #include <thread>
 
 #include <fcntl.h>
@@ -14,6 +13,8 @@
 
 #include "apps/godwitd/instrumentation.h"
 #include "base/check.h"
+#include "fault/daemon/descriptor_path.h"
+#include "fault/daemon/stale_caches.h"
 #include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::fault {
@@ -58,8 +59,7 @@ void BlockOnStorageStall() { BlockWhile(GetControl().is_storage_stalled); }
 void BlockOnDataWriteStall(int descriptor) {
   Control& control = GetControl();
   if (control.are_data_writes_stalled == 0) return;
-  const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
-  if (!path.filename().string().starts_with("document-")) return;
+  if (GetDescriptorPath(descriptor).find("/document-") == std::string::npos) return;
   ++control.stalled_data_write_count;
   BlockWhile(control.are_data_writes_stalled);
 }
@@ -115,18 +115,30 @@ WRAP_STORAGE_CALL(int, linkat,
                   (from, name, to, new_name, flags))
 WRAP_STORAGE_CALL(int, openat, (int directory, const char* name, int flags, mode_t mode),
                   (directory, name, flags, mode))
-WRAP_STORAGE_CALL(ssize_t, pread, (int file, void* data, size_t size, off_t offset),
-                  (file, data, size, offset))
-WRAP_STORAGE_CALL(int, renameat, (int from, const char* name, int to, const char* new_name),
-                  (from, name, to, new_name))
-WRAP_STORAGE_CALL(int, statx,
-                  (int directory, const char* name, int flags, unsigned mask, struct statx* status),
-                  (directory, name, flags, mask, status))
+WRAP_STORAGE_CALL(int, renameat2,
+                  (int from, const char* name, int to, const char* new_name, unsigned flags),
+                  (from, name, to, new_name, flags))
 WRAP_STORAGE_CALL(int, unlinkat, (int directory, const char* name, int flags),
                   (directory, name, flags))
 WRAP_CALL(ssize_t, pwrite, (int file, const void* data, size_t size, off_t offset),
           (file, data, size, offset),
           (godwit::fault::BlockOnDataWriteStall(file), godwit::fault::BlockOnStorageStall()))
+
+extern "C" ssize_t __real_pread(int file, void* data, size_t size, off_t offset);
+extern "C" ssize_t __wrap_pread(int file, void* data, size_t size, off_t offset) {
+  godwit::fault::BlockOnStorageStall();
+  return godwit::fault::ApplyDataCache(file, offset, {static_cast<char*>(data), size},
+                                       __real_pread(file, data, size, offset));
+}
+
+extern "C" int __real_statx(int directory, const char* name, int flags, unsigned mask,
+                            struct statx* metadata);
+extern "C" int __wrap_statx(int directory, const char* name, int flags, unsigned mask,
+                            struct statx* metadata) {
+  godwit::fault::BlockOnStorageStall();
+  return godwit::fault::ApplyMetadataCache(directory, name, *metadata,
+                                           __real_statx(directory, name, flags, mask, metadata));
+}
 
 // std::chrono::system_clock::now().
 extern "C" std::int64_t __real__ZNSt6chrono3_V212system_clock3nowEv();

@@ -30,7 +30,7 @@ bool RebaseReferences(Operation& operation, OperationIndex first_index, Operatio
 
 }  // namespace
 
-HistoryWriter::HistoryWriter(const std::filesystem::path& path)
+HistoryFileWriter::HistoryFileWriter(const std::filesystem::path& path)
     : file_(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0644)) {
   GODWIT_CHECK(file_.IsOpen(), "cannot create {:?}: {}", path.string(), platform::DescribeErrno());
   void* mapping = mmap(nullptr, kMappingSize, PROT_READ | PROT_WRITE, MAP_SHARED, *file_, 0);
@@ -38,9 +38,9 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& path)
   operations_ = static_cast<Operation*>(mapping);
 }
 
-HistoryWriter::~HistoryWriter() { munmap(operations_, kMappingSize); }
+HistoryFileWriter::~HistoryFileWriter() { munmap(operations_, kMappingSize); }
 
-OperationIndex HistoryWriter::AppendOperation(Operation operation) {
+OperationIndex HistoryFileWriter::AppendOperation(Operation operation) {
   if (count_ % kGrowthCount == 0) {
     GODWIT_CHECK(count_ < kMaxOperationCount &&
                      ftruncate(*file_, (count_ + kGrowthCount) * sizeof(Operation)) == 0,

@@ -11,20 +11,28 @@
 
 namespace godwit::fault {
 
-// Writes one process's operations to a shared mapping of a file, so that they survive its SIGKILL.
-// The file is an array of Operation, for a checker of the same build.
 class HistoryWriter {
  public:
-  // Aborts if `path` exists or cannot be created.
-  explicit HistoryWriter(const std::filesystem::path& path);
-  HistoryWriter(const HistoryWriter&) = delete;
-  HistoryWriter& operator=(const HistoryWriter&) = delete;
-  ~HistoryWriter();
+  virtual ~HistoryWriter() = default;
 
   // Precedes the transmission of the request.
-  OperationIndex AppendOperation(Operation operation);
+  virtual OperationIndex AppendOperation(Operation operation) = 0;
   // The reference stays valid.
-  Operation& GetOperation(OperationIndex index) { return operations_[index]; }
+  virtual Operation& GetOperation(OperationIndex index) = 0;
+};
+
+// Writes one process's operations to a shared mapping of a file, so that they survive its SIGKILL.
+// The file is an array of Operation, for a checker of the same build.
+class HistoryFileWriter final : public HistoryWriter {
+ public:
+  // Aborts if `path` exists or cannot be created.
+  explicit HistoryFileWriter(const std::filesystem::path& path);
+  HistoryFileWriter(const HistoryFileWriter&) = delete;
+  HistoryFileWriter& operator=(const HistoryFileWriter&) = delete;
+  ~HistoryFileWriter() override;
+
+  OperationIndex AppendOperation(Operation operation) override;
+  Operation& GetOperation(OperationIndex index) override { return operations_[index]; }
 
  private:
   platform::UniqueDescriptor file_;

@@ -1,5 +1,6 @@
 #include "fault/history/operation.h"
 
+#include <algorithm>
 #include <array>
 
 #include <fmt/format.h>
@@ -7,7 +8,35 @@
 namespace godwit::fault {
 namespace {
 
+std::string DescribeTreeArguments(const Operation& operation) {
+  const TreeArguments& tree = operation.tree;
+  std::string text = "path=" + FormatEntryPath(tree.entry, false);
+  if (operation.kind == OperationKind::kOpen) {
+    text +=
+        fmt::format(" disposition={} share_access={} is_uppercase={}",
+                    ToInteger(operation.disposition), operation.share_access, tree.is_uppercase);
+  } else if (operation.kind == OperationKind::kRename || operation.kind == OperationKind::kLink) {
+    text += fmt::format(" new_path={} can_replace={}",
+                        FormatEntryPath(tree.new_entry, tree.is_uppercase), tree.can_replace);
+  } else if (operation.kind == OperationKind::kSetTime) {
+    text += fmt::format(" time={}", tree.time);
+  } else if (operation.kind != OperationKind::kClose) {
+    text += fmt::format(" slot={} value={}/{:x}", operation.slot, operation.value.count,
+                        operation.value.nonce);
+  }
+  for (EntryIndex position = 0; position < kChildCount; ++position) {
+    const EntryInfo& info = operation.infos.at(position);
+    if (!info.is_present) continue;
+    const bool has_name = operation.kind == OperationKind::kList;
+    text += fmt::format(" {}(size={} time={})",
+                        has_name ? FormatEntryPath(position, info.is_uppercase) : "", info.size,
+                        info.time);
+  }
+  return text;
+}
+
 std::string DescribeArguments(const Operation& operation) {
+  if (operation.object.type == ObjectType::kTree) return DescribeTreeArguments(operation);
   switch (operation.kind) {
     case OperationKind::kOpen:
       return fmt::format("access={} share_access={} name={} is_delete_on_close={}",
@@ -30,6 +59,13 @@ std::string DescribeArguments(const Operation& operation) {
 }  // namespace
 
 bool Operation::IsRefused() const {
+  if (object.type == ObjectType::kTree) {
+    using enum Status;
+    constexpr std::array kRefusals = {
+        kAccessDenied,       kDeletePending,      kDirectoryNotEmpty, kObjectNameCollision,
+        kObjectNameNotFound, kObjectPathNotFound, kSharingViolation};
+    return std::ranges::count(kRefusals, status) > 0;
+  }
   switch (kind) {
     case OperationKind::kOpen:
       return status == Status::kSharingViolation ||
@@ -63,9 +99,10 @@ std::string_view GetProtocolName(Protocol protocol) {
 
 std::string_view GetKindName(OperationKind kind) {
   constexpr std::array kNames = {
-      "none",   "connect", "logoff",        "open",         "close",      "lock", "unlock",
-      "read",   "write",   "write_padding", "flush",        "rename",     "list", "get",
-      "commit", "replace", "delete",        "find_session", "force_close"};
+      "none",        "connect", "logoff",   "open",          "close",  "lock",
+      "unlock",      "read",    "write",    "write_padding", "flush",  "rename",
+      "list",        "get",     "commit",   "replace",       "delete", "find_session",
+      "force_close", "stat",    "set_size", "set_time",      "link",   "use_old_handle"};
   return kNames.at(ToInteger(kind));
 }
 
@@ -75,8 +112,8 @@ std::string FormatTime(Time time) {
 }
 
 std::string FormatObject(Object object) {
-  constexpr std::array kTypeNames = {"none", "counter", "document", "renamed",
-                                     "held", "key",     "replaced", "temporary"};
+  constexpr std::array kTypeNames = {"none", "counter",  "document",  "renamed", "held",
+                                     "key",  "replaced", "temporary", "tree",    "guard"};
   return fmt::format("{}/{}", kTypeNames.at(ToInteger(object.type)), object.number);
 }
 

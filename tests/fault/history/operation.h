@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "fault/history/tree.h"
 
 // What recorders write and the checker reads. Nothing here depends on a wire format.
 namespace godwit::fault {
@@ -50,7 +51,14 @@ enum class OperationKind : std::uint8_t {
   kDelete,       // Makes the handle's name delete-pending.
   kFindSession,  // An administrator asks which session has the object open.
   kForceClose,   // An administrator closes another client's handle or session.
+  kStat,
+  kSetSize,  // To `slot` whole slots.
+  kSetTime,
+  kLink,
+  kUseOldHandle,  // Reads through a handle of the client's previous session.
 };
+
+enum class Disposition : std::uint8_t { kOpenIf, kOpen, kCreate, kOverwriteIf };
 
 enum class ObjectType : std::uint8_t {
   kNone,
@@ -62,10 +70,11 @@ enum class ObjectType : std::uint8_t {
   // A name that clients replace and delete. The first slot identifies each of its files.
   kReplacedFile,
   kTemporaryFile,  // The next file of a kReplacedFile, before its rename.
+  kTree,           // The directory of tree.h. Clients change it while they lock its kTreeGuard.
+  kTreeGuard,
 };
 
 struct Object {
-  // Otherwise an open creates the file if it is absent.
   bool HasChangingName() const {
     return type == ObjectType::kRenamedFile || type == ObjectType::kReplacedFile;
   }
@@ -95,6 +104,15 @@ struct Operation {
   bool IsRefused() const;
   // The request may have taken effect: it succeeded, or its outcome is unknown.
   bool MayHaveEffect() const;
+  Disposition GetDisposition() const {
+    return object.HasChangingName() ? Disposition::kOpen : disposition;
+  }
+  bool NamesDirectory() const {
+    return object.type == ObjectType::kTree && IsDirectoryEntry(tree.entry);
+  }
+  // kOpen: its handle needs the right for a kSetTime.
+  bool CanSetTime() const { return object.type == ObjectType::kTree && !NamesDirectory(); }
+  bool CanReplace() const { return kind == OperationKind::kReplace || tree.can_replace; }
   bool IsCancelled() const { return status == Status::kCancelled; }
   std::uint64_t GetSlotMask() const { return ((std::uint64_t{1} << slot_count) - 1) << slot; }
 
@@ -102,6 +120,7 @@ struct Operation {
   std::uint8_t access = 0;        // kOpen, and for kReplace that of its handle.
   std::uint8_t share_access = 0;  // Likewise.
   bool is_write_through = false;  // kOpen.
+  Disposition disposition{};      // kOpen.
   std::uint8_t slot = 0;
   std::uint8_t slot_count = 1;  // kLock and kUnlock.
   bool is_exclusive = false;    // kLock.
@@ -110,6 +129,8 @@ struct Operation {
   // The value read or written; for kOpen of a kRenamedFile, the name.
   Value value;
   std::uint32_t timeout_ms = 0;  // kLock.
+  TreeArguments tree;
+  EntryInfos infos;  // The answer to a kOpen, kStat or kList in a kTree.
 
   OperationIndex connect_index = kNoOperation;  // Identifies the session.
   OperationIndex open_index = kNoOperation;     // Identifies the handle.

@@ -20,7 +20,22 @@ struct DataSet {
     if (object.type == ObjectType::kHeldFile) {
       return fmt::format("{}/held-{}", directory, object.number % kHeldDirectoryCount);
     }
+    if (object.type == ObjectType::kTree)
+      return fmt::format("{}/tree-{}", directory, object.number);
     return directory;
+  }
+
+  // Returns the path that the request `operation` contains, if it has one.
+  std::string GetRequestPath(const Operation& operation) const {
+    using enum OperationKind;
+    if (operation.object.type != ObjectType::kTree) {
+      return operation.kind == kList ? GetDirectory(operation.object)
+                                     : GetPath(operation.object, operation.value);
+    }
+    const bool has_new_name = operation.kind == kRename || operation.kind == kLink;
+    const TreeArguments& tree = operation.tree;
+    return GetDirectory(operation.object) +
+           FormatEntryPath(has_new_name ? tree.new_entry : tree.entry, tree.is_uppercase);
   }
 
   // `name` applies to a kRenamedFile only.
@@ -34,6 +49,8 @@ struct DataSet {
         return fmt::format("{}/replaced-{}", directory, object.number);
       case ObjectType::kTemporaryFile:
         return fmt::format("{}/temporary-{}", directory, object.number);
+      case ObjectType::kTreeGuard:
+        return fmt::format("{}/guard-{}", directory, object.number);
       case ObjectType::kDatabaseKey:
         return fmt::format("{}/{}/", directory, object.number);
       case ObjectType::kRenamedFile:

@@ -35,7 +35,8 @@ Task<Result<void, client::Error>> CreateDataSet(client::Share share, DataSet dat
   }
   for (std::uint32_t number = 0; result && number < data_set.object_count; ++number) {
     const Object object{ObjectType::kRenamedFile, number};
-    result = co_await share.MakeDirectory(data_set.GetDirectory(object));
+    result = co_await share.MakeDirectory(data_set.GetDirectory({ObjectType::kTree, number}));
+    if (result) result = co_await share.MakeDirectory(data_set.GetDirectory(object));
     if (!result) break;
     const auto file = co_await share.Open(data_set.GetPath(object, {}),
                                           {.disposition = proto::OpenRequest::CREATE});
@@ -118,7 +119,7 @@ class Recorder {
 
   const Arguments& arguments_;
   platform::EventLoop loop_;
-  HistoryWriter history_;
+  HistoryFileWriter history_;
   RecorderContext context_;
   std::vector<NodeId> nodes_;
   std::deque<WorkloadClient> clients_;

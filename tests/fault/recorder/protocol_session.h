@@ -11,12 +11,18 @@
 
 namespace godwit::fault {
 
+// The server's ID of a handle.
+struct HandleId {
+  std::uint64_t number = 0;
+  std::uint64_t persistent_number = 0;  // The other half of an SMB FileId.
+};
+
 struct Request {
   const Operation& operation;
   // The file to open, the new name, the directory to list, or the prefix of a pair of keys.
   std::string path;
-  std::uint64_t handle_id = 0;
-  std::uint64_t session_id = 0;  // kForceClose, which ends the session if `handle_id` is 0.
+  HandleId handle_id;
+  std::uint64_t session_id = 0;  // kForceClose, which ends the session without a `handle_id`.
   Value expected_value;          // kCommit.
   Callback queued_handler;       // kLock: runs when the interim answer arrives.
 };
@@ -24,10 +30,11 @@ struct Request {
 struct Answer {
   Status status;
   NodeId node{};
-  std::uint64_t handle_id = 0;   // kOpen.
+  HandleId handle_id;            // kOpen.
   std::uint64_t session_id = 0;  // kFindSession; 0 if the answer names none.
   std::optional<Value> value;    // kRead, kGet and kList.
   Version fencing_token;         // kOpen and kLock.
+  EntryInfos infos;
 };
 
 // One session of one wire protocol: all that a recorder for another protocol has to implement.
@@ -36,7 +43,7 @@ class ProtocolSession {
   virtual ~ProtocolSession() = default;
 
   // Returns kRetry instead of retrying. Once the session is lost, returns kSessionLost; only a
-  // kCommit may continue in another session.
+  // kCommit may continue in another session. Calls may overlap.
   virtual Task<Answer> SendRequest(Request request) = 0;
 };
 

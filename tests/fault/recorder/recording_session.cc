@@ -3,11 +3,20 @@
 #include <algorithm>
 #include <atomic>
 
+#include "effects/wait_queue.h"
+
 namespace godwit::fault {
 namespace {
 
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
+
+// An application's user repeats a save that failed. The second answer must not hide lost data.
+bool IsRepeatable(OperationKind kind, Status status) {
+  using enum OperationKind;
+  return (status == Status::kUnexpectedIoError || status == Status::kDiskFull) &&
+         (kind == kWrite || kind == kFlush || kind == kReplace);
+}
 
 }  // namespace
 
@@ -19,6 +28,18 @@ RecordingSession::Outcome RecordingSession::SendRequest(const Success& open, Ope
   return SendAttempts(operation, {.handle_id = open.handle_id});
 }
 
+Task<> RecordingSession::SendPipelined(std::optional<Success> open,
+                                       std::vector<Operation> operations) {
+  WaitQueue completion(context_.scheduler);
+  const auto send_request = [&](Operation operation) -> Task<> {
+    co_await (open ? SendRequest(*open, operation) : SendRequest(operation));
+    completion.NotifyAll();
+  };
+  TaskScope requests;
+  for (const Operation& operation : operations) requests.Spawn(send_request(operation));
+  while (!requests.IsEmpty()) co_await completion.Wait();
+}
+
 RecordingSession::Outcome RecordingSession::SendForcedClose(const RecordingSession& target,
                                                             std::uint64_t session_id,
                                                             const std::optional<Success>& open) {
@@ -26,14 +47,13 @@ RecordingSession::Outcome RecordingSession::SendForcedClose(const RecordingSessi
   return SendAttempts({.kind = OperationKind::kForceClose,
                        .object = context_.history.GetOperation(target_index).object,
                        .target_index = target_index},
-                      {.handle_id = open ? open->handle_id : 0, .session_id = session_id});
+                      {.handle_id = open ? open->handle_id : HandleId{}, .session_id = session_id});
 }
 
 RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation, Arguments arguments) {
   Scheduler& scheduler = context_.scheduler;
-  const std::string path = operation.kind == OperationKind::kList
-                               ? context_.data_set.GetDirectory(operation.object)
-                               : context_.data_set.GetPath(operation.object, operation.value);
+  const std::string path = context_.data_set.GetRequestPath(operation);
+  bool is_repetition = false;
   operation.protocol = protocol_;
   operation.connect_index = connect_index_;
   operation.first_send_time = scheduler.GetTime();
@@ -53,6 +73,8 @@ RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation, Ar
     if (answer.status == Status::kSuccess) {
       co_return Success{index, record.value, answer.handle_id, answer.session_id};
     }
+    if (IsRepeatable(operation.kind, answer.status) && !std::exchange(is_repetition, true))
+      continue;
     if (answer.status != Status::kRetry) break;
     co_await SleepFor(scheduler, delay);
   }
@@ -64,10 +86,11 @@ void RecordingSession::RecordAnswer(const Answer& answer, Operation& record) {
   record.node = answer.node;
   record.value = answer.value.value_or(record.value);
   record.fencing_token = answer.fencing_token;
+  record.infos = answer.infos;
   // The status is stored last, so a kill leaves a complete answer or an unknown outcome.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   record.status = answer.status;
-  is_lost_ = answer.status == Status::kSessionLost;
+  is_lost_ |= answer.status == Status::kSessionLost;
 }
 
 }  // namespace godwit::fault

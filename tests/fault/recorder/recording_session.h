@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "effects/scheduler.h"
 #include "fault/history/history_file.h"
 #include "fault/recorder/data_set.h"
@@ -19,11 +21,11 @@ struct RecorderContext {
 struct Success {
   OperationIndex index;
   Value value;
-  std::uint64_t handle_id;
+  HandleId handle_id;
   std::uint64_t session_id;
 };
 
-// Sends the requests of one session, one at a time, and records each attempt.
+// Sends the requests of one session, and records each attempt.
 class RecordingSession {
  public:
   using Outcome = Task<std::optional<Success>>;
@@ -31,14 +33,23 @@ class RecordingSession {
   RecordingSession(const RecorderContext& context, Protocol protocol, std::optional<NodeId> node)
       : context_(context), protocol_(protocol), session_(context.create_session(protocol, node)) {}
 
-  // The first request is a kConnect. Repeats the request while it gets kRetry, and sends nothing
-  // once the session is lost. `expected_value` is that of a kCommit's comparison.
+  // The first request is a kConnect. Repeats the request while it gets kRetry, and once if it is a
+  // write, flush or rename that gets a storage error. Sends nothing once the session is lost.
+  // `expected_value` is that of a kCommit's comparison.
   Outcome SendRequest(Operation operation, Value expected_value = {}) {
     return SendAttempts(operation, {.expected_value = expected_value});
   }
 
   // The same for a request on the handle that `open` returned. The default object is the handle's.
   Outcome SendRequest(const Success& open, Operation operation);
+
+  // Sends all of `operations`, on the handle `open` if there is one, and then awaits their answers.
+  Task<> SendPipelined(std::optional<Success> open, std::vector<Operation> operations);
+
+  // Sends a kUseOldHandle with the ID that another session got by `open`.
+  Outcome UseOldHandle(const Success& open) {
+    return SendAttempts({.kind = OperationKind::kUseOldHandle}, {.handle_id = open.handle_id});
+  }
 
   // Closes the handle `open` of `target`, which the server knows as `session_id`, or without a
   // handle that whole session.
@@ -50,7 +61,7 @@ class RecordingSession {
  private:
   // The fields of a Request that the history omits.
   struct Arguments {
-    std::uint64_t handle_id = 0;
+    HandleId handle_id;
     std::uint64_t session_id = 0;
     Value expected_value;
   };

@@ -22,16 +22,17 @@ class SmbSession final : public ProtocolSession {
   Task<Status> ExecuteOperation(Request& request, Answer& answer);
   Task<Status> ConnectShare();
   platform::Endpoint SelectServer() const;
-  Task<Status> OpenFile(bench::smb::CreateRequest create, std::string path,
-                        std::uint64_t& handle_id);
-  Task<Status> CloseFile(std::uint64_t handle_id);
+  Task<Status> OpenFile(bench::smb::CreateRequest create, std::string path, Answer& answer);
+  Task<Status> CloseFile(HandleId handle_id);
   Task<Status> ChangeLock(Request& request);
   Task<Status> ReadSlot(const Request& request, Answer& answer);
   Task<Status> WriteSlot(const Request& request);
-  Task<Status> RenameFile(const Request& request);
-  Task<Status> SetInformation(std::uint64_t handle_id, bench::smb::FileClass info_class,
+  Task<Status> AssignName(const Request& request, bench::smb::FileClass info_class);
+  Task<Status> SetTime(const Request& request);
+  Task<Status> SetInformation(HandleId handle_id, bench::smb::FileClass info_class,
                               std::string_view input);
-  Task<Status> ListName(const Request& request, Answer& answer);
+  Task<Status> StatPath(const Request& request, Answer& answer);
+  Task<Status> ListDirectory(const Request& request, Answer& answer);
 
   platform::EventLoop& loop_;
   const client::Configuration& configuration_;
@@ -39,7 +40,8 @@ class SmbSession final : public ProtocolSession {
   const std::uint16_t port_;
   const std::optional<NodeId> node_;
   std::optional<bench::SmbChannel> channel_;
-  std::map<std::uint64_t, bench::smb::FileId> file_ids_;  // By handle ID.
+  bool is_channel_busy_ = false;  // SmbChannel has one request in progress at a time.
+  WaitQueue channel_release_{loop_};
 };
 
 }  // namespace godwit::fault

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "fault/recorder/tree_client.h"
+
 namespace godwit::fault {
 namespace {
 
@@ -70,6 +72,7 @@ Task<> WorkloadClient::ReadAllValues() {
       co_await session_->SendRequest(*open, {.kind = kRead});
     }
     co_await session_->SendRequest({.kind = kGet, .object = {ObjectType::kDatabaseKey, number}});
+    co_await TreeClient(*session_, {ObjectType::kTree, number}, random_()).ListAllDirectories();
   }
   co_await session_->SendRequest({.kind = kLogOff});
 }
@@ -95,10 +98,13 @@ Task<> WorkloadClient::OpenCounterFile() {
 }
 
 Task<> WorkloadClient::AcquireLongLivedHandles() {
+  const std::optional<Success> old_counter_file = counter_file_;
   co_await OpenCounterFile();
   for (std::uint32_t offset = 0; offset < options_.held_file_count; ++offset) {
     co_await AcquireHeldFile(client_index_ * options_.held_file_count + offset);
   }
+  // An application keeps its descriptors when its client reconnects.
+  if (old_counter_file) co_await session_->UseOldHandle(*old_counter_file);
 }
 
 // Holds an even file by a byte-range lock and an odd one by its share mode. It waits for a probe,
@@ -132,7 +138,9 @@ Task<> WorkloadClient::RunRandomStep() {
       &WorkloadClient::LockCounter,       &WorkloadClient::AccessUnlockedCounter,
       &WorkloadClient::EditDocument,      &WorkloadClient::EditDocument,
       &WorkloadClient::RenameFile,        &WorkloadClient::ProbeRandomHeldFile,
-      &WorkloadClient::UpdateDatabaseKey, &WorkloadClient::UpdateDatabaseKey};
+      &WorkloadClient::UpdateDatabaseKey, &WorkloadClient::UpdateDatabaseKey,
+      &WorkloadClient::ChangeTree,        &WorkloadClient::ObserveTree,
+      &WorkloadClient::ObserveTree};
   return (this->*kSteps[GenerateBelow(kSteps.size())])();
 }
 
@@ -257,6 +265,22 @@ Task<> WorkloadClient::UpdateDatabaseKey() {
   if (!read || GenerateBelow(4) != 0) co_return;
   co_await session_->SendRequest(
       {.kind = kCommit, .object = key, .value = GenerateSuccessor(read->value)}, read->value);
+}
+
+Task<> WorkloadClient::ChangeTree() {
+  const std::uint32_t number = GenerateBelow(context_.data_set.object_count);
+  const auto guard = co_await OpenShared({ObjectType::kTreeGuard, number});
+  if (!guard) co_return;
+  if (co_await session_->SendRequest(
+          *guard, {.kind = kLock, .is_exclusive = true, .timeout_ms = kInfiniteTimeoutMs})) {
+    co_await TreeClient(*session_, {ObjectType::kTree, number}, random_()).ChangeEntries();
+  }
+  co_await session_->SendRequest(*guard, {.kind = kClose});
+}
+
+Task<> WorkloadClient::ObserveTree() {
+  const Object tree{ObjectType::kTree, GenerateBelow(context_.data_set.object_count)};
+  co_await TreeClient(*session_, tree, random_()).ObserveEntries();
 }
 
 RecordingSession::Outcome WorkloadClient::OpenShared(Object object) {

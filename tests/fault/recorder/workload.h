@@ -61,6 +61,8 @@ class WorkloadClient {
   Task<> ProbeRandomHeldFile() { return ProbeHeldFile(GenerateBelow(GetHeldFileCount())); }
   Task<> ProbeHeldFile(std::uint32_t number);
   Task<> UpdateDatabaseKey();
+  Task<> ChangeTree();
+  Task<> ObserveTree();
 
   Task<> LockOwnSlot();
   Task<> QueueForFirstSlot();

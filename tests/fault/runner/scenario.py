@@ -47,6 +47,7 @@ class Scenario:
     fencing: str = "process"
     settings: tuple[str, ...] = ()
     prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
+    required_answers: tuple[str, ...] = ()  # Of each protocol, besides FILE_ANSWERS.
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
 
@@ -116,9 +117,12 @@ def check_history(directory):
     return json.loads(result.stdout)
 
 
-def list_required_answers(load_size):
+def list_required_answers(scenario):
+    load_size = scenario.load_size
     protocols = ("native", "smb") if load_size.smb_session_count > 0 else ("native",)
-    answers = FILE_ANSWERS + (REPLACING_ANSWERS if load_size.is_replacing else ())
+    answers = FILE_ANSWERS + scenario.required_answers
+    if load_size.is_replacing:
+        answers += REPLACING_ANSWERS
     file_answers = [f"{protocol} {answer}" for protocol in protocols for answer in answers]
     return ["native commit SUCCESS", *file_answers]
 
@@ -139,7 +143,7 @@ def run_scenario(scenario, directory, seed, settings):
 
     for rule, entry in violations.items():
         problems += [f"{rule} ({entry['count']}): {example}" for example in entry["examples"]]
-    required_answers = list_required_answers(scenario.load_size)
+    required_answers = list_required_answers(scenario)
     problems += [f"no {name}" for name in required_answers if name not in report["answer_counts"]]
     fields = ("operation_count", "queued_lock_count", "lost_session_count", "max_latency_ms")
     return " ".join(f"{field}={report[field]}" for field in fields), problems

@@ -17,8 +17,11 @@ godwit_add_library(cluster_simulation
     run.cc
     scenario.cc
     transaction_workload.cc
+    tree_workload.cc
     workload.cc
-  DEPENDS godwit::native_frontend godwit::node godwit::simulation absl::strings)
+  DEPENDS
+    godwit::fault_checker godwit::fault_recording godwit::native_frontend godwit::node
+    godwit::simulation absl::strings)
 
 godwit_add_executable(godwit-sim
   SOURCES main.cc report.cc

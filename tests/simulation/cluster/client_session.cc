@@ -9,7 +9,6 @@ using proto::Request;
 using Type = Acquisition::Type;
 using enum Status;
 
-constexpr std::uint32_t kTreeId = 1;
 constexpr std::uint32_t kWaitForever = 0xFFFFFFFF;
 
 bool IsPossibleStatus(Request::BodyCase type, Status status) {
@@ -23,8 +22,13 @@ bool IsPossibleStatus(Request::BodyCase type, Status status) {
     case Request::kOpen:
       return is_open_failure || status == kObjectNameCollision;
     case Request::kRemove:
+    case Request::kStat:
+    case Request::kList:
       return is_open_failure;
+    case Request::kSetInfo:
+      return status == kDirectoryNotEmpty;
     case Request::kRename:
+    case Request::kHardLink:
       return is_open_failure || is_one_of({kObjectNameCollision, kAccessDenied});
     case Request::kLock:
       return is_one_of({kRetry, kLockNotGranted, kCancelled, kRangeNotLocked});

@@ -40,9 +40,12 @@ struct ClientHandle {
 // kSessionLost.
 class ClientSession {
  public:
+  static constexpr std::uint32_t kTreeId = 1;
+
   ClientSession(Cluster& cluster, Daemon& daemon, Scheduler& scheduler,
                 std::deque<Acquisition>& history, int index);
 
+  Scheduler& GetScheduler() { return scheduler_; }
   ClientConnection& GetConnection() { return connection_; }
   bool IsLost() const { return connection_.IsLost(); }
 
@@ -63,13 +66,14 @@ class ClientSession {
   Task<Status> RenamePath(std::string path, std::string new_path, bool can_replace);
   Task<Status> RemovePath(std::string path);
   Task<Result<proto::AdminResponse>> Administer(proto::AdminRequest admin_request);
+  // Only a request with an `acquisition` is in the lock history.
+  Task<proto::Response> Call(proto::Request request, Acquisition* acquisition = nullptr);
 
  private:
   Acquisition& AddAcquisition(Acquisition::Type type, const ClientHandle& handle,
                               std::uint64_t offset, std::uint64_t length);
   Task<> InterruptLock(ClientHandle& handle, Acquisition& lock, std::uint64_t request_id,
                        LockArguments::Interruption interruption);
-  Task<proto::Response> Call(proto::Request request, Acquisition* acquisition = nullptr);
 
   Cluster& cluster_;
   Simulation& simulation_;

@@ -52,6 +52,7 @@ void Cluster::PowerOffHost(NodeId node) {
 void Cluster::PowerOffAll() {
   for (const NodeId node : GetNodeIds()) PowerOffHost(node);
   simulation_.GetVolume().LoseUnsyncedState();
+  ++storage_power_loss_count_;
   // The log may have lost an entry that was never synced.
   log_cursor_ = log_.ReadStateChanges({}).value().cursor;
 }

@@ -49,6 +49,7 @@ class Cluster {
   // nodes share one host, so only PowerOffAll applies.
   void PowerOffHost(NodeId node);
   void PowerOffAll();  // The storage too.
+  std::uint32_t GetStoragePowerLossCount() const { return storage_power_loss_count_; }
   void DelayRestart(NodeId node, Duration delay);
   void FailFenceAgentFor(Duration duration);
   bool IsFenceAgentFailing() const { return simulation_.GetTime() < fence_agent_repair_time_; }
@@ -88,6 +89,7 @@ class Cluster {
   cluster_log::ClusterLog log_;
   cluster_log::Cursor log_cursor_;
   Generation generation_{};
+  std::uint32_t storage_power_loss_count_ = 0;
   Duration fence_agent_repair_time_{};
   std::map<NodeId, Host> hosts_;
   std::map<sessions::SessionId, std::vector<Daemon*>> importers_;

@@ -40,6 +40,9 @@ std::unique_ptr<Workload> CreateDocumentWorkload(Cluster& cluster);
 // Creates, renames and deletes open files. A handle keeps its file, and names stay unique.
 std::unique_ptr<Workload> CreateNameWorkload(Cluster& cluster);
 
+// Changes a few names and files, and stats and lists them. No name, size or time is ever stale.
+std::unique_ptr<Workload> CreateTreeWorkload(Cluster& cluster);
+
 // A counter in two persistent keys. A commit is atomic, applied once, and visible on every node.
 std::unique_ptr<Workload> CreateTransactionWorkload(Cluster& cluster);
 

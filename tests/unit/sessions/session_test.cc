@@ -188,6 +188,36 @@ TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {
   EXPECT_EQ(GetStatus(creation.GetResult()), Status::kSuccess);
 }
 
+TEST_F(SessionTest, DisconnectReleasesNoHandleWhileAnotherFileIsBeingWritten) {
+  OpenHandle();
+  const auto journal = simulation.RunTask(
+      session->Open(kTree, "journal", MakeOptions("w", "", files::Disposition::kCreate)));
+  const auto stall = StallCalls(0, files::FileOperation::kWrite);
+  const Future write(
+      session->CallOnHandle(journal.value().handle_id, &files::FileService::Write, 0, "new"));
+  RunUntilIdle();
+  manager.AbandonSession(*session);
+  RunUntilIdle();
+  EXPECT_TRUE(IsFileOpen());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_FALSE(IsFileOpen());
+}
+
+TEST_F(SessionTest, DisconnectReleasesNoHandleWhileAnotherFileIsBeingCreated) {
+  OpenHandle();
+  const auto stall = StallCalls(0, files::FileOperation::kCreate);
+  const Future creation(
+      session->Open(kTree, "journal", MakeOptions("w", "", files::Disposition::kCreate)));
+  RunUntilIdle();
+  manager.AbandonSession(*session);
+  RunUntilIdle();
+  EXPECT_TRUE(IsFileOpen());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_FALSE(IsFileOpen());
+}
+
 TEST_F(SessionTest, LogoffWaitsForAConcurrentClose) {
   const HandleId handle_id = OpenHandle();
   ASSERT_EQ(

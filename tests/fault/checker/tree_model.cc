@@ -1,0 +1,130 @@
+#include "fault/checker/tree_model.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace godwit::fault {
+namespace {
+
+using enum Status;
+
+std::span<EntryState> GetChildren(TreeState& tree, EntryIndex entry) {
+  if (!IsDirectoryEntry(entry)) return {};
+  return std::span(tree).subspan(GetChildEntry(entry, 0), kChildCount);
+}
+
+Status CheckPath(const TreeState& tree, EntryIndex entry) {
+  const EntryState& parent = tree[GetParentEntry(entry)];
+  if (!parent.IsPresent()) return kObjectPathNotFound;
+  return parent.removal_deadline || tree[entry].removal_deadline ? kDeletePending : kSuccess;
+}
+
+FileState TruncateFile(FileState file, std::uint8_t slot_count) {
+  const auto size = static_cast<std::uint8_t>(slot_count * kSlotSize);
+  // POSIX leaves open whether a truncation to the current size updates the time.
+  file.time = file.size && file.size != size ? std::optional(kStorageTime) : std::nullopt;
+  file.size = size;
+  std::fill(file.slots.begin() + slot_count, file.slots.end(), Value{});
+  return file;
+}
+
+FileState WriteSlot(FileState file, const Operation& write) {
+  const auto end = static_cast<std::uint8_t>(write.slot * kSlotSize + sizeof(Value));
+  if (file.size) file.size = std::max(*file.size, end);
+  file.time = kStorageTime;
+  file.slots.at(write.slot) = write.value;
+  return file;
+}
+
+void UpdateFile(const TreeChange& change, const FileState& file, TreeState& tree) {
+  const OperationIndex identity = tree[change.operation.tree.entry].identity;
+  for (EntryState& link : tree) {
+    if (link.identity == identity) link.file = change.is_saved ? file : FileState{};
+  }
+}
+
+Status OpenEntry(const TreeChange& change, TreeState& tree) {
+  const Operation& open = change.operation;
+  if (const Status status = CheckPath(tree, open.tree.entry); status != kSuccess) return status;
+  EntryState& entry = tree[open.tree.entry];
+  if (entry.IsPresent()) {
+    if (open.disposition == Disposition::kCreate) return kObjectNameCollision;
+    if (open.disposition == Disposition::kOverwriteIf) {
+      UpdateFile(change, TruncateFile(entry.file, 0), tree);
+    }
+    return kSuccess;
+  }
+  if (open.disposition == Disposition::kOpen) return kObjectNameNotFound;
+  entry = {.identity = change.index, .is_uppercase = open.tree.is_uppercase};
+  if (!IsDirectoryEntry(open.tree.entry)) {
+    entry.file = TruncateFile({}, 0);
+    entry.file.time = kStorageTime;
+  }
+  return kSuccess;
+}
+
+Status AssignName(const Operation& operation, TreeState& tree) {
+  const TreeArguments& names = operation.tree;
+  if (const Status status = CheckPath(tree, names.new_entry); status != kSuccess) return status;
+  EntryState& target = tree[names.new_entry];
+  if (names.new_entry != names.entry) {
+    if (target.IsPresent() && !names.can_replace) return kObjectNameCollision;
+    if (target.IsPresent() && IsDirectoryEntry(names.new_entry)) return kAccessDenied;
+    target = tree[names.entry];
+    if (operation.kind == OperationKind::kRename) {
+      tree[names.entry] = {};
+      std::ranges::swap_ranges(GetChildren(tree, names.entry), GetChildren(tree, names.new_entry));
+    }
+  }
+  target.is_uppercase = names.is_uppercase;
+  // The server can need two calls to replace a name and change its letter case.
+  if (!operation.IsSuccessful()) target.is_uppercase.reset();
+  return kSuccess;
+}
+
+Status DeleteEntry(const TreeChange& change, TreeState& tree) {
+  const EntryIndex entry = change.operation.tree.entry;
+  if (std::ranges::any_of(GetChildren(tree, entry), &EntryState::IsPresent)) {
+    return kDirectoryNotEmpty;
+  }
+  tree[entry].removal_deadline = change.removal_deadline;
+  return kSuccess;
+}
+
+}  // namespace
+
+TreeState CreateEmptyTree() {
+  TreeState tree;
+  tree[kRootEntry].identity = kNoOperation - 1;
+  return tree;
+}
+
+Status ApplyChange(const TreeChange& change, TreeState& tree) {
+  const Operation& operation = change.operation;
+  if (operation.kind == OperationKind::kOpen) return OpenEntry(change, tree);
+  if (operation.kind == OperationKind::kClose) return kSuccess;
+  if (!tree[operation.tree.entry].IsPresent()) return kObjectNameNotFound;
+  FileState file = tree[operation.tree.entry].file;
+  switch (operation.kind) {
+    case OperationKind::kRename:
+    case OperationKind::kLink:
+      return AssignName(operation, tree);
+    case OperationKind::kDelete:
+      return DeleteEntry(change, tree);
+    case OperationKind::kWrite:
+      UpdateFile(change, WriteSlot(file, operation), tree);
+      return kSuccess;
+    case OperationKind::kSetSize:
+      UpdateFile(change, TruncateFile(file, operation.slot), tree);
+      return kSuccess;
+    case OperationKind::kSetTime:
+      file.time = operation.tree.time;
+      UpdateFile(change, file, tree);
+      return kSuccess;
+    default:
+      return kSuccess;
+  }
+}
+
+}  // namespace godwit::fault

@@ -1,0 +1,213 @@
+#include "fault/checker/tree_rules.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "fault/checker/prefix_maximum.h"
+#include "fault/checker/tree_answers.h"
+
+namespace godwit::fault {
+namespace {
+
+using enum OperationKind;
+
+bool IsObservation(const Operation& operation) {
+  return operation.kind == kStat || operation.kind == kList;
+}
+
+// A request that is not answered with its result may have taken effect or not.
+bool HasKnownOutcome(const Operation& operation) {
+  return operation.IsSuccessful() || operation.IsRefused();
+}
+
+// Whether another client's handle, and so no state of the tree, can cause `status`.
+bool IsHandleConflict(Status status) {
+  return status == Status::kSharingViolation || status == Status::kAccessDenied;
+}
+
+// A rename's or link's own handle keeps its target open if that is another link of the same file.
+bool IsTargetOwnFile(const Operation& operation, const TreeState& state) {
+  const TreeArguments& names = operation.tree;
+  return (operation.kind == kRename || operation.kind == kLink) && names.new_entry != names.entry &&
+         state[names.new_entry].identity == state[names.entry].identity;
+}
+
+// Adds the states that follow from the last close of each deleted name by `time`.
+void AddRemovals(Time time, std::vector<TreeState>& states) {
+  for (EntryIndex entry = 0; entry < kRootEntry; ++entry) {
+    for (std::size_t index = 0, count = states.size(); index < count; ++index) {
+      const std::optional<Time> deadline = states[index][entry].removal_deadline;
+      if (!deadline) continue;
+      const TreeState state = states[index];
+      if (time < deadline) states.push_back(state);
+      // A handle that ended without a successful close may have left the name in place.
+      if (deadline == kNever) states.emplace_back(state)[entry].removal_deadline.reset();
+      states[index][entry] = {};
+    }
+  }
+}
+
+class TreeChecker {
+ public:
+  TreeChecker(std::span<const Operation> operations, Report& report)
+      : operations_(operations), report_(report) {}
+
+  void IndexHandles(std::span<const OperationIndex> indices,
+                    absl::FunctionRef<Time(const Operation&)> get_release_time) {
+    for (const OperationIndex index : indices) {
+      const Operation& operation = operations_[index];
+      // An SMB client opens what it observes.
+      const bool is_smb_observation =
+          IsObservation(operation) && operation.protocol == Protocol::kSmb;
+      const bool is_answered =
+          operation.status != Status::kSessionLost && operation.status != Status::kPending;
+      const Handle ended{is_answered ? operation.receive_time : get_release_time(operation),
+                         HasKnownOutcome(operation) || operation.status == Status::kRetry};
+      if (operation.kind == kClose) {
+        handles_[operation.open_index] = ended;
+      } else if (operation.kind == kOpen && operation.IsSuccessful()) {
+        handles_[index] = {get_release_time(operation), false};
+      } else if (operation.kind == kOpen || is_smb_observation) {
+        handles_[index] = ended;
+      }
+    }
+    for (const auto& [index, handle] : handles_) {
+      all_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
+      if (!handle.is_closed) {
+        lost_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
+      }
+    }
+    all_handles_.BuildIndex();
+    lost_handles_.BuildIndex();
+  }
+
+  // Returns false at the first answer that no state explains, because later states are undefined.
+  bool CheckChanges(std::vector<OperationIndex> indices) {
+    std::ranges::sort(indices, {}, [this](OperationIndex index) {
+      return std::pair(operations_[index].send_time, index);
+    });
+    std::map<OperationIndex, Time> answer_times;  // The latest so far, by session.
+    for (const OperationIndex index : indices) {
+      const Operation& operation = operations_[index];
+      std::vector<TreeState> states = FindNextStates(index);
+      if (states.empty()) return false;
+      if (states != steps_.back().states) steps_.push_back({index, std::move(states)});
+      // Pipelined requests can take effect in any order, so a step needs the earlier answers too.
+      Time& answer_time = answer_times[operation.connect_index];
+      answer_time = std::max(answer_time, operation.receive_time);
+      if (HasKnownOutcome(operation)) completed_steps_.AddEntry(answer_time, steps_.size(), index);
+      step_counts_[index] = steps_.size();
+    }
+    completed_steps_.BuildIndex();
+    return true;
+  }
+
+  void CheckObservation(OperationIndex index) {
+    const Operation& operation = operations_[index];
+    if (!HasKnownOutcome(operation)) return;
+    const auto witness = completed_steps_.FindGreater(operation.send_time, 0, index);
+    const std::size_t first_step = witness ? step_counts_.at(*witness) - 1 : 0;
+    std::vector<TreeState> states;
+    for (const Step& step : std::span(steps_).subspan(first_step)) {
+      if (!states.empty() && operations_[step.index].send_time > operation.receive_time) break;
+      states.insert(states.end(), step.states.begin(), step.states.end());
+    }
+    AddRemovals(operation.send_time, states);
+    if (const char* rule = CheckStatOrListing(operation, states)) {
+      report_.AddViolation(rule, operation, GetLastChange(first_step));
+    }
+  }
+
+ private:
+  struct Handle {
+    Time end_time;   // The latest possible.
+    bool is_closed;  // Its close succeeded.
+  };
+
+  // The states in which the tree can be from the transmission of a change until the next step.
+  struct Step {
+    OperationIndex index = kNoOperation;
+    std::vector<TreeState> states;
+  };
+
+  const Operation* GetLastChange(std::size_t step) const {
+    return step == 0 ? nullptr : &operations_[steps_[step].index];
+  }
+
+  TreeChange DescribeChange(OperationIndex index) const {
+    const Operation& operation = operations_[index];
+    const Handle& handle = handles_.at(operation.kind == kOpen ? index : operation.open_index);
+    TreeChange change{operation, index, handle.is_closed && operation.IsSuccessful(), kNever};
+    if (operation.kind == kDelete && operation.IsSuccessful() &&
+        !lost_handles_.FindGreater(handle.end_time, operation.send_time, kNoOperation)) {
+      const auto last = all_handles_.FindGreater(handle.end_time, Time::min(), kNoOperation);
+      change.removal_deadline = handles_.at(*last).end_time;
+    }
+    return change;
+  }
+
+  bool MayHaveOtherHandle(OperationIndex index) const {
+    const Operation& operation = operations_[index];
+    const OperationIndex own = operation.kind == kOpen ? index : operation.open_index;
+    return all_handles_.FindGreater(operation.receive_time, operation.send_time, own).has_value();
+  }
+
+  // Reports a violation and returns no state if none explains the answer.
+  std::vector<TreeState> FindNextStates(OperationIndex index) {
+    const Operation& operation = operations_[index];
+    std::vector<TreeState> states = steps_.back().states;
+    if (operation.status == Status::kRetry) return states;
+    AddRemovals(operation.send_time, states);
+    const TreeChange change = DescribeChange(index);
+    const bool is_conflict = IsHandleConflict(operation.status);
+    const char* rule = is_conflict ? "refusal_without_cause" : "stale_name";
+    std::set<TreeState> next_states;
+    for (TreeState& state : states) {
+      if (!HasKnownOutcome(operation) ||
+          (is_conflict && (MayHaveOtherHandle(index) || IsTargetOwnFile(operation, state)))) {
+        next_states.insert(state);
+      }
+      const Status expected = ApplyChange(change, state);
+      if (HasKnownOutcome(operation) && operation.status != expected &&
+          (expected != Status::kDeletePending || !operation.IsRefused())) {
+        continue;
+      }
+      if (const char* broken_rule =
+              CheckHandleResult(operation, state[operation.tree.entry].file)) {
+        rule = broken_rule;
+      } else {
+        next_states.insert(state);
+      }
+    }
+    if (next_states.empty())
+      report_.AddViolation(rule, operation, GetLastChange(steps_.size() - 1));
+    return {next_states.begin(), next_states.end()};
+  }
+
+  std::span<const Operation> operations_;
+  Report& report_;
+  std::map<OperationIndex, Handle> handles_;  // By the operation that opened it.
+  PrefixMaximum<Time> all_handles_;
+  PrefixMaximum<Time> lost_handles_;
+  std::vector<Step> steps_{{.states = {CreateEmptyTree()}}};
+  std::map<OperationIndex, std::size_t> step_counts_;  // After each change.
+  PrefixMaximum<std::size_t> completed_steps_;
+};
+
+}  // namespace
+
+void CheckTree(std::span<const Operation> operations, std::span<const OperationIndex> indices,
+               absl::FunctionRef<Time(const Operation&)> get_release_time, Report& report) {
+  std::vector<OperationIndex> changes;
+  std::vector<OperationIndex> observations;
+  for (const OperationIndex index : indices) {
+    (IsObservation(operations[index]) ? observations : changes).push_back(index);
+  }
+  TreeChecker checker(operations, report);
+  checker.IndexHandles(indices, get_release_time);
+  if (!checker.CheckChanges(std::move(changes))) return;
+  for (const OperationIndex index : observations) checker.CheckObservation(index);
+}
+
+}  // namespace godwit::fault

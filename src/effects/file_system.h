@@ -101,7 +101,8 @@ inline constexpr std::size_t kMaxExtendedAttributeSize = std::size_t{64} << 10;
 //
 // A `path` is relative to `directory`, uses '/', and never resolves outside `directory`: an escape
 // through ".." fails with cross_device_link. A `name` is one component. Neither follows symbolic
-// links: opening through one fails with too_many_symbolic_link_levels.
+// links: opening through one fails with too_many_symbolic_link_levels. Only OpenMode::kPath can
+// open the link itself.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;

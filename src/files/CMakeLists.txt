@@ -7,16 +7,22 @@ godwit_add_library(files
     descriptor_budget.cc
     descriptor_cache.cc
     directory_cache.cc
+    directory_lister.cc
     durability.cc
+    entry_jobs.cc
+    exact_lookup.cc
     file_service.cc
     handle_table.cc
     handle_transfer.cc
+    hidden_link_sweeper.cc
+    hidden_links.cc
     io.cc
     link_locator.cc
     list.cc
     metadata.cc
     name_change_log.cc
     names.cc
+    naming_job.cc
     open.cc
     open_jobs.cc
     open_rules.cc

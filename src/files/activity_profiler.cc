@@ -32,7 +32,7 @@ void ActivityProfiler::AddToProfiles(Counter counter, const records::RecordKey& 
                                      const std::string& path) {
   for (ActivityProfile& profile : profiles_) {
     FileActivity& activity = profile[key];
-    activity.path = path;
+    activity.path = EscapeName(path);
     ++(activity.*counter);
     if (profile.size() > kMaxFileCount) DropLessActiveHalf(profile);
   }

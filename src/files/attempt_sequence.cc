@@ -10,8 +10,8 @@ AttemptSequence::AttemptSequence(Context& context, Duration timeout)
     : context_(context), deadline_(context.environment.scheduler.GetTime() + timeout) {}
 
 bool AttemptSequence::ShouldRepeat(Status failure) const {
-  if (failure == Status::kRetry) return deadline_ || attempt_count_ < kMaxAttemptCount;
-  return deadline_ && context_.environment.scheduler.GetTime() <= *deadline_;
+  if (deadline_) return context_.environment.scheduler.GetTime() <= *deadline_;
+  return failure == Status::kRetry && lost_race_count_ < kMaxLostRaceCount;
 }
 
 Task<> AttemptSequence::WaitForNextAttempt() {
@@ -25,6 +25,7 @@ Task<> AttemptSequence::WaitForNextAttempt() {
                       50us * ((1 << std::min(attempt_count_ - 1, 10)) - 1));
   }
   ++attempt_count_;
+  if (!std::exchange(is_blocked_, false)) ++lost_race_count_;
 }
 
 Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,
@@ -42,6 +43,11 @@ Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,
 Status AttemptSequence::RetryAfterPendingCloses(records::RecordKey key) {
   abandoned_file_ = key;
   return Status::kRetry;
+}
+
+Status AttemptSequence::HandleRecordStatus(Status status) {
+  is_blocked_ = status == Status::kRetry;
+  return status;
 }
 
 }  // namespace godwit::files

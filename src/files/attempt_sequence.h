@@ -10,17 +10,17 @@ namespace godwit::files {
 struct Context;
 
 // The attempts of one open or rename. An attempt that loses a race fails with kRetry, and the
-// operation starts again. The client gets kRetry from the last permitted attempt.
+// operation starts again. The client gets kRetry after kMaxLostRaceCount such attempts.
 class AttemptSequence {
  public:
   explicit AttemptSequence(Context& context) : context_(context) {}
-  // For a step that cannot give the client kRetry, which is repeated without limit. Any other
-  // failure is repeated until `timeout` has passed.
+  // For a step that cannot give the client kRetry. Any failure is repeated until `timeout`.
   AttemptSequence(Context& context, Duration timeout);
 
+  bool IsFirstAttempt() const { return attempt_count_ == 1; }
   bool ShouldRepeat(Status failure) const;
 
-  // Requires: if one of the two methods below has returned kRetry, the caller holds no
+  // Requires: if one of the methods below has returned kRetry, the caller holds no
   // RenameBarriers::Operation and no name lock.
   Task<> WaitForNextAttempt();
 
@@ -32,12 +32,18 @@ class AttemptSequence {
   // Returns kRetry. The next attempt follows the close of the file's abandoned handles.
   Status RetryAfterPendingCloses(records::RecordKey key);
 
+  // Returns the `status` of a record operation. Its kRetry means that another request is replacing
+  // or unlinking the file. That request ends however slow the storage is, so no race was lost.
+  Status HandleRecordStatus(Status status);
+
  private:
-  static constexpr int kMaxAttemptCount = 24;
+  static constexpr int kMaxLostRaceCount = 24;
 
   Context& context_;
   std::optional<Time> deadline_;
   int attempt_count_ = 1;
+  int lost_race_count_ = 0;
+  bool is_blocked_ = false;  // The latest attempt found another request in progress.
   bool needs_drain_ = false;
   std::vector<locking::EntryId> earlier_blockers_;
   std::optional<records::RecordKey> abandoned_file_;

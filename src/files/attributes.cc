@@ -32,16 +32,18 @@ HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
   const locking::LinkState* link = context_->locks.FindLinkState(*handle.claim);
   const std::string& root_path = handle.tree->root->path;
   std::string path = std::move(GetCandidatePaths(handle, link).front());
-  // A file that has left the share keeps the path that the client knows.
-  path = IsBelow(path, root_path) ? path.substr(root_path.size()) : handle.opened_path.get();
-  return {.path = path.erase(0, 1),
+  const bool is_replaced = link != nullptr && link->IsReplaced();
+  // A file that has left the share, or has been replaced, keeps the path that the client knows.
+  path = IsBelow(path, root_path) && !is_replaced ? path.substr(root_path.size())
+                                                  : handle.opened_path.get();
+  return {.path = EscapeName(path.erase(0, 1)),
           .key = GetFileKey(handle),
           .access = handle.access,
           .share = handle.share,
           .is_directory = handle.is_directory,
           .is_delete_on_close = handle.is_delete_on_close,
           .is_write_through = handle.is_write_through,
-          .is_delete_pending = link != nullptr && link->is_delete_pending};
+          .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
 }
 
 Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {

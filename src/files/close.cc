@@ -2,6 +2,7 @@
 
 #include "files/context.h"
 #include "files/durability.h"
+#include "files/hidden_links.h"
 
 namespace godwit::files {
 namespace {
@@ -15,46 +16,52 @@ Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_director
   return metadata && IsReadOnly(*metadata) ? Status::kCannotDelete : ToStatus(metadata);
 }
 
-// A Location whose descriptors are closed when its permit ends.
-struct PermittedLocation {
-  explicit PermittedLocation(DescriptorBudget& budget)
-      : permit(budget, Location::kDescriptorCount, [this] { location.CloseDescriptors(); }) {}
-
-  DescriptorBudget::Permit permit;
+// Removes the handle's link, if one of `paths` still refers to its file. It opens no descriptor of
+// the file, for which NFS would keep a name.
+Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths) {
   Location location;
-};
-
-// Removes the handle's link, if one of `paths` still refers to its file. Stores the link's entry,
-// with descriptors that `permit` covers, in `location`.
-Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths,
-                        DescriptorBudget::Permit& permit, Location& location) {
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount,
+                                  [&location] { location.CloseDescriptors(); });
   co_await permit.Acquire();
-  auto found = co_await context.locator.SearchPaths(handle, std::move(paths), OpenMode::kPath);
+  auto found = co_await context.locator.SearchPaths(handle, std::move(paths), std::nullopt);
   if (!found) co_return found.error();
   location = std::move(*found);
 
   permit.AllowRevocation();
   const records::ScopedLock name_lock = co_await context.locks.LockName(location.GetNameKey());
   co_await permit.Acquire();
-  if (!location.descriptor.IsOpen()) {
-    found = co_await context.locator.SearchPaths(handle, std::vector(1, location.path),
-                                                 OpenMode::kPath);
+  if (!location.parent.descriptor.IsOpen()) {
+    found =
+        co_await context.locator.SearchPaths(handle, std::vector(1, location.path), std::nullopt);
     if (!found) co_return found.error();
     location = std::move(*found);
   }
   context.environment.counters.Increment("files.deletions");
-  const auto remove_entry = [&](FileSystem& file_system) {
-    const Descriptor parent = *location.parent.descriptor;
-    const std::string name = location.GetName();
-    return file_system.GetMetadataAt(parent, name).and_then([&](const FileMetadata& current) {
-      if (GetIdentity(current) != handle.identity) return SystemResult<>();
-      // Runs as the daemon: the permission is that of the handle that requested the deletion.
-      return handle.is_directory ? file_system.RemoveDirectory(parent, name)
-                                 : file_system.UnlinkFile(parent, name);
-    });
-  };
   std::vector<NameChangeLog::Change> changes{{.directory = &location.parent}};
-  co_return ToStatus(co_await context.changes.ApplyChange(std::move(changes), remove_entry));
+  // Runs as the daemon: the permission is that of the handle that requested the deletion.
+  co_return ToStatus(
+      co_await context.changes.ApplyChange(std::move(changes), [&](FileSystem& file_system) {
+        return RemoveEntry(file_system, GetEntryName(location), handle.identity,
+                           handle.is_directory);
+      }));
+}
+
+// The duty of a link's last handle.
+Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link) {
+  std::vector<std::string> paths = GetCandidatePaths(handle, &link);
+  if (link.FindHiddenName() != nullptr) {
+    const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
+      return RemoveHiddenLink(file_system, paths.back(), handle.identity);
+    });
+    // No client knows this name, and the HiddenLinkSweeper tries again.
+    if (!removed) {
+      context.environment.logger.warn("cannot remove the hidden link path={:?}: {}", paths.back(),
+                                      std::make_error_code(removed.error()).message());
+    }
+    paths.pop_back();
+  }
+  if (!link.is_delete_pending) co_return Status::kSuccess;
+  co_return co_await RemoveLink(context, handle, std::move(paths));
 }
 
 }  // namespace
@@ -103,13 +110,9 @@ Task<Status> FileService::Close(Handle& handle) {
   context.descriptors.RemoveDescriptor(handle);
   const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
   const RenameBarriers::Operation operation(context.barriers);
-  // Keeps a new file from getting this inode number while the record is delete-pending.
-  PermittedLocation removed(context.budget);
-  const Status unlink_status =
-      co_await context.locks.Close(*handle.claim, [&](const locking::LinkState& link) {
-        return RemoveLink(context, handle, GetCandidatePaths(handle, &link), removed.permit,
-                          removed.location);
-      });
+  const Status unlink_status = co_await context.locks.Close(
+      *handle.claim,
+      [&](const locking::LinkState& link) { return RemoveNames(context, handle, link); });
   if (handle.is_abandoned) context.abandoned.RemoveHandle(GetFileKey(handle));
 
   if (sync_status != Status::kSuccess) co_return sync_status;

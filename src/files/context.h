@@ -6,6 +6,7 @@
 #include "files/directory_cache.h"
 #include "files/file_service.h"
 #include "files/handle_table.h"
+#include "files/hidden_link_sweeper.h"
 #include "files/link_locator.h"
 #include "files/member_poll.h"
 #include "files/name_change_log.h"
@@ -51,6 +52,7 @@ struct Context {
                             return roots.HasRootAtOrBelow(directory) ||
                                    handles.HasHandleBelow(directory);
                           }};
+  HiddenLinkSweeper sweeper{*this};
 };
 
 }  // namespace godwit::files

@@ -9,7 +9,7 @@ namespace {
 // After this time a scan is cheaper than waiting for a member.
 constexpr Duration kChangeLogTimeout = 50ms;
 
-// Bounds the time for which a logged change can mask one that bypassed the cluster.
+// Bounds the time for which a change that bypassed the cluster can remain unnoticed.
 constexpr Duration kMaxExtendedScanAge = 10s;
 
 // Without this limit, deleted and abandoned directories would accumulate up to max_byte_count.
@@ -19,20 +19,25 @@ constexpr Duration kMaxIdleTime = 60s;
 constexpr std::uint64_t kMaxShortScanByteCount = 8 << 10;
 constexpr std::size_t kMaxShortScanEntryCount = 384;
 
-// Returns a time after which a storage clock that showed `timestamp` shows a later one. Its
-// trailing zeros bound the storage's resolution, and a kernel's coarse clock ticks at least every
-// 10 ms. Both are doubled for margin.
-Duration GetSettlingTime(WallTime timestamp) {
-  Duration resolution = 1s;
-  while (timestamp.time_since_epoch() % resolution != Duration::zero()) resolution /= 10;
-  return 2 * (resolution + 10ms);
+void SortByFoldedName(std::vector<DirectoryEntry>& entries) {
+  std::vector<std::pair<std::string, std::string>> keys;
+  keys.reserve(entries.size());
+  for (DirectoryEntry& entry : entries) {
+    std::string folded_name = FoldName(entry.name);
+    keys.emplace_back(std::move(folded_name), std::move(entry.name));
+  }
+  std::ranges::sort(keys);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    entries[index] = {.name = std::move(keys[index].second)};
+  }
 }
 
 SystemResult<NameList> ScanDirectory(FileSystem& file_system, Descriptor directory,
                                      bool is_sorted) {
   auto entries = file_system.ListDirectory(directory);
   if (!entries) return Fail(entries.error());
-  if (is_sorted) std::ranges::sort(*entries, {}, &DirectoryEntry::name);
+  std::erase_if(*entries, [](const DirectoryEntry& entry) { return IsInternalName(entry.name); });
+  if (is_sorted) SortByFoldedName(*entries);
   std::size_t total_name_size = 0;
   for (const DirectoryEntry& entry : *entries) total_name_size += entry.name.size();
   NameList names;
@@ -49,11 +54,24 @@ Task<Result<DirectoryCache::Equivalents>> DirectoryCache::FindEquivalents(
   const std::uint64_t arrival_index = entry.refresh_count;
   const Status status = co_await Validate(entry, directory, Purpose::kLookup);
   if (status != Status::kSuccess) co_return Fail(status);
-  Equivalents equivalents{.names = entry.additions.names.FindEquivalents(name),
-                          .may_include_removed = !IsScanValid(entry, directory, arrival_index),
-                          .scan_index = entry.scan.refresh_index};
-  std::ranges::move(entry.scan.names->FindEquivalents(name), std::back_inserter(equivalents.names));
-  co_return equivalents;
+  const bool is_scanned = entry.scan.refresh_index > arrival_index;
+  co_return Equivalents{.names = FindInEntry(entry, name),
+                        .may_include_removed = !is_scanned,
+                        .is_directory_empty = entry.scan.names->GetSize() == 0,
+                        .scan_index = entry.scan.refresh_index};
+}
+
+std::optional<std::vector<std::string>> DirectoryCache::FindCachedEquivalents(
+    const Directory& directory, std::string_view name) const {
+  const auto entry = entries_.find(directory.GetKey());
+  if (entry == entries_.end() || !entry->second->scan.names) return std::nullopt;
+  return FindInEntry(*entry->second, name);
+}
+
+std::vector<std::string> DirectoryCache::FindInEntry(const Entry& entry, std::string_view name) {
+  std::vector<std::string> names = entry.additions.names.FindEquivalents(name);
+  std::ranges::move(entry.scan.names->FindEquivalents(name), std::back_inserter(names));
+  return names;
 }
 
 Task<Result<std::shared_ptr<const NameList>>> DirectoryCache::GetSortedNames(
@@ -77,26 +95,15 @@ DirectoryCache::Entry& DirectoryCache::GetEntry(const Directory& directory) {
   }
   usage_order_.push_back(*entry);
   entry->usage_time = environment_.scheduler.GetTime();
-  if (entry->observed_change_time != directory.metadata.change_time) {
-    entry->observed_change_time = directory.metadata.change_time;
-    entry->observation_time = environment_.scheduler.GetTime();
-  }
   return *entry;
-}
-
-bool DirectoryCache::IsScanValid(const Entry& entry, const Directory& directory,
-                                 std::uint64_t arrival_index) {
-  return entry.scan.refresh_index > arrival_index ||
-         (entry.scan.is_settled && entry.scan.change_time == directory.metadata.change_time);
 }
 
 // Concurrent callers share one refresh, which must have begun after they arrived.
 Task<Status> DirectoryCache::Validate(Entry& entry, const Directory& directory, Purpose purpose) {
   const auto is_valid = [&, arrival_index = entry.refresh_count] {
-    const bool is_scan_valid = IsScanValid(entry, directory, arrival_index);
-    if (purpose == Purpose::kListing) return is_scan_valid && entry.scan.is_sorted;
-    return is_scan_valid || (entry.additions.refresh_index > arrival_index &&
-                             entry.additions.change_time >= directory.metadata.change_time);
+    const bool is_scanned = entry.scan.refresh_index > arrival_index;
+    if (purpose == Purpose::kListing) return is_scanned && entry.scan.is_sorted;
+    return is_scanned || entry.additions.refresh_index > arrival_index;
   };
 
   Status status = Status::kSuccess;
@@ -138,11 +145,7 @@ Task<Status> DirectoryCache::Refresh(Entry& entry, const Directory& directory, P
 
   environment_.counters.Increment("files.directory_scans");
   Scan scan{
-      .is_sorted = purpose == Purpose::kListing,
-      .is_settled = now - entry.observation_time >= GetSettlingTime(entry.observed_change_time),
-      .change_time = entry.observed_change_time,
-      .start_time = now,
-      .refresh_index = refresh_index};
+      .is_sorted = purpose == Purpose::kListing, .start_time = now, .refresh_index = refresh_index};
   const bool is_small =
       directory.metadata.size <= kMaxShortScanByteCount &&
       (!entry.scan.names || entry.scan.names->GetSize() <= kMaxShortScanEntryCount);
@@ -150,10 +153,9 @@ Task<Status> DirectoryCache::Refresh(Entry& entry, const Directory& directory, P
   auto names = co_await storage_.Run(length, [&](FileSystem& file_system) {
     return ScanDirectory(file_system, *directory.descriptor, scan.is_sorted);
   });
-  // A directory that was removed is empty, although it cannot be read.
-  if (!names && names.error() != std::errc::no_such_file_or_directory) co_return ToStatus(names);
-  scan.names = std::make_shared<const NameList>(std::move(names).value_or(NameList()));
-  entry.additions = {.change_time = scan.change_time};
+  if (!names) co_return IsRemovalError(names.error()) ? Status::kRetry : ToStatus(names);
+  scan.names = std::make_shared<const NameList>(*std::move(names));
+  entry.additions = {.change_time = directory.metadata.change_time};
   if (logged) entry.additions.cursor = std::move(logged->cursor);
   entry.scan = std::move(scan);
   co_return Status::kSuccess;

@@ -14,18 +14,21 @@
 
 namespace godwit::files {
 
-// The names in recently used directories. An answer reflects every change that completed before
-// the caller read `Directory::metadata`.
+// The stored names in recently used directories, without internal ones. An answer reflects every
+// change through the cluster that completed before the call.
 //
-// A scan stays valid while the directory's change time does, provided that it began after the
-// storage's clock had left that timestamp. Otherwise a small directory is scanned again, and a
-// large one is brought up to date from every member's NameChangeLog. The one exception to the
-// guarantee is in docs/file-semantics.md: a name that bypassed the cluster.
+// A directory's change time cannot prove that it is unchanged: on CephFS that time comes from a
+// client's clock and only moves forward. A small directory is therefore scanned for every call, and
+// a large one is brought up to date from every member's NameChangeLog. The change time only reveals
+// changes that bypassed the cluster sooner than the next periodic scan would.
+//
+// Methods fail with kRetry if the storage reports that the directory has been removed.
 class DirectoryCache {
  public:
   struct Equivalents {
     std::vector<std::string> names;  // Once from the scan, and once for each later addition.
     bool may_include_removed = false;
+    bool is_directory_empty = false;
     std::uint64_t scan_index = 0;
 
     // If two answers that may include removed names are equal, none was added between them.
@@ -43,7 +46,12 @@ class DirectoryCache {
   // Returns the stored names that are equal to `name` or differ from it only in case.
   Task<Result<Equivalents>> FindEquivalents(const Directory& directory, std::string_view name);
 
-  // With `can_be_outdated`, this node's latest scan suffices.
+  // The same from this node's latest scan, which can be outdated, or nullopt if there is none.
+  std::optional<std::vector<std::string>> FindCachedEquivalents(const Directory& directory,
+                                                                std::string_view name) const;
+
+  // Sorts by folded name, then by stored name. With `can_be_outdated`, this node's latest scan
+  // suffices.
   Task<Result<std::shared_ptr<const NameList>>> GetSortedNames(const Directory& directory,
                                                                bool can_be_outdated);
 
@@ -65,8 +73,6 @@ class DirectoryCache {
   struct Scan {
     std::shared_ptr<const NameList> names;
     bool is_sorted = false;
-    bool is_settled = false;  // Any later change alters `change_time`.
-    WallTime change_time;
     Time start_time;
     std::uint64_t refresh_index = 0;
   };
@@ -86,8 +92,6 @@ class DirectoryCache {
     records::RecordKey key;
     Scan scan;
     Additions additions;
-    WallTime observed_change_time = WallTime::min();
-    Time observation_time;            // When `observed_change_time` was first seen.
     std::uint64_t refresh_count = 0;  // Includes one in progress.
     bool is_refreshing = false;
     WaitQueue refresh_completion;
@@ -97,9 +101,7 @@ class DirectoryCache {
   };
 
   Entry& GetEntry(const Directory& directory);
-  // `arrival_index` is the entry's `refresh_count` when the caller arrived.
-  static bool IsScanValid(const Entry& entry, const Directory& directory,
-                          std::uint64_t arrival_index);
+  static std::vector<std::string> FindInEntry(const Entry& entry, std::string_view name);
   Task<Status> Validate(Entry& entry, const Directory& directory, Purpose purpose);
   Task<Status> Refresh(Entry& entry, const Directory& directory, Purpose purpose);
   Task<std::optional<LoggedChanges>> ReadChangeLogs(const Entry& entry);

@@ -4,9 +4,6 @@
 
 namespace godwit::files {
 
-// Makes the entry at `location` durable, with the ancestors whose creation is not yet durable.
-SystemResult<> SyncName(FileSystem& file_system, const Tree& tree, const Location& location);
-
 // Makes the handle's completed writes durable, and the name through which they are reached.
 // Requires: the caller holds a HandleTable::Call, or is closing the handle.
 Task<Status> SyncHandle(Context& context, Handle& handle);

@@ -37,6 +37,7 @@ FileService::~FileService() = default;
 void FileService::HandleView(const cluster_log::View& view) {
   context_->poll.HandleView(view);
   context_->barriers.HandleView();
+  context_->sweeper.HandleView();
 }
 
 void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
@@ -69,7 +70,9 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   auto tree = std::make_unique<Tree>();
   tree->options = std::move(options);
   tree->root = std::move(*root);
-  co_return TreePointer(tree.release());
+  TreePointer connected(tree.release());
+  context_->sweeper.StartSweep(*this, *connected);
+  co_return connected;
 }
 
 Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view path) {

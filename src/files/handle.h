@@ -50,6 +50,8 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool has_set_delete_pending = false;
   bool is_modified = false;  // It created or wrote the file.
   bool is_name_durable = false;
+  bool is_special_file : 1 = false;  // Neither a regular file nor a directory; it has no data.
+  bool is_opening : 1 = false;
   bool is_unlocking : 1 = false;
   bool is_abandoned : 1 = false;
   bool is_closing : 1 = false;

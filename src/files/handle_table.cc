@@ -26,6 +26,7 @@ Handle& HandleTable::AddHandle(const Tree& tree, const Location& location,
   Handle& handle = AddHandle(tree, path, claim);
   handle.identity = GetIdentity(*location.metadata);
   handle.is_directory = IsDirectory(*location.metadata);
+  handle.is_special_file = !handle.is_directory && location.metadata->type != FileType::kRegular;
   return handle;
 }
 
@@ -48,6 +49,7 @@ std::unique_ptr<Handle> HandleTable::ExtractHandle(Handle& handle) {
 bool HandleTable::HasHandleBelow(std::string_view directory) const {
   std::string path;  // Unlike GetCandidatePaths, allocates once for all handles.
   return std::ranges::any_of(handles_, [&](const Handle& handle) {
+    if (handle.is_opening) return false;
     const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
     if (link == nullptr || link->names.empty()) {
       return IsBelow(path.assign(handle.tree->root->path).append(handle.opened_path.get()),

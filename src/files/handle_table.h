@@ -40,7 +40,7 @@ class HandleTable {
   std::size_t GetSize() const { return handles_.size(); }
 
   // Visits every handle, because a rename on another node changes a path without notifying this
-  // table.
+  // table. Ignores those whose open is in progress, and may still fail.
   bool HasHandleBelow(std::string_view directory) const;
 
   // Resumes when a call ends that a close or an unlock waits for, or after NotifyProgress. All

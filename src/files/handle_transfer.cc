@@ -38,6 +38,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) con
   state.set_share(ToInteger(handle.share));
   state.set_sync_status(ToInteger(handle.sync_status));
   state.set_is_directory(handle.is_directory);
+  state.set_is_special_file(handle.is_special_file);
   state.set_is_delete_on_close(handle.is_delete_on_close);
   state.set_is_write_through(handle.is_write_through);
   state.set_has_set_delete_pending(handle.has_set_delete_pending);
@@ -74,6 +75,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state
   handle.share = static_cast<locking::Access>(state.share());
   handle.sync_status = Status{state.sync_status()};
   handle.is_directory = state.is_directory();
+  handle.is_special_file = state.is_special_file();
   handle.is_delete_on_close = state.is_delete_on_close();
   handle.is_write_through = state.is_write_through();
   handle.has_set_delete_pending = state.has_set_delete_pending();

@@ -5,13 +5,15 @@
 namespace godwit::files {
 namespace {
 
+constexpr int kMaxStaleCount = 16;
+
 Version GetVersion(const locking::LinkState* link) {
   return link == nullptr ? Version{} : link->version;
 }
 
 // Opens `location.path` and its parent.
-SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer, OpenMode mode,
-                            Location& location) {
+SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer,
+                            std::optional<OpenMode> mode, Location& location) {
   return file_system.OpenRoot(ToSystemPath(GetParentPath(location.path)))
       .and_then([&](Descriptor parent) {
         location.parent.descriptor = OwnedDescriptor(closer, parent);
@@ -19,11 +21,13 @@ SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer, O
       })
       .and_then([&](const FileMetadata& parent) {
         location.parent.metadata = parent;
-        return file_system.OpenFile(*location.parent.descriptor, location.GetName(), mode);
-      })
-      .and_then([&](Descriptor file) {
-        location.descriptor = OwnedDescriptor(closer, file);
-        return file_system.GetMetadata(file);
+        const Descriptor directory = *location.parent.descriptor;
+        if (!mode) return file_system.GetMetadataAt(directory, location.GetName());
+        return file_system.OpenFile(directory, location.GetName(), *mode)
+            .and_then([&](Descriptor file) {
+              location.descriptor = OwnedDescriptor(closer, file);
+              return file_system.GetMetadata(file);
+            });
       })
       .map([&](const FileMetadata& file) { location.metadata = file; });
 }
@@ -35,7 +39,7 @@ bool IsOutdatedPathError(std::errc error) {
 
 }  // namespace
 
-Task<Result<Location>> LinkLocator::FindLink(const Handle& handle, OpenMode mode) {
+Task<Result<Location>> LinkLocator::FindLink(const Handle& handle, std::optional<OpenMode> mode) {
   // A new name reaches this node before the rename takes effect, so a search that a rename has
   // defeated finds a new version afterwards.
   Version version;
@@ -48,7 +52,7 @@ Task<Result<Location>> LinkLocator::FindLink(const Handle& handle, OpenMode mode
   co_return Fail(Status::kObjectNameNotFound);
 }
 
-Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, OpenMode mode) {
+Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, std::optional<OpenMode> mode) {
   auto location = co_await FindLink(handle, mode);
   if (location || location.error() != Status::kObjectNameNotFound) co_return location;
   environment_.counters.Increment("files.missing_open_files");
@@ -58,18 +62,24 @@ Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, OpenMode mo
 }
 
 Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
-                                                std::vector<std::string> paths, OpenMode mode) {
-  if (handle.is_directory && mode != OpenMode::kPath) mode = OpenMode::kRead;
-  for (std::string& path : paths) {
+                                                std::vector<std::string> paths,
+                                                std::optional<OpenMode> mode) {
+  if (handle.is_directory && AccessesData(mode)) mode = OpenMode::kRead;
+  if (handle.is_special_file && mode) mode = OpenMode::kPath;
+  int stale_count = 0;
+  for (auto path = paths.begin(); path != paths.end();) {
     while (closer_.IsCongested()) co_await closer_.WaitForBatch();
-    Location location{.path = std::move(path),
+    Location location{.path = *path,
                       .parent = {.file_system_id = handle.tree->options.file_system_id}};
     const SystemResult<> opened =
         co_await storage_.Run(JobLength::kShort, [&](FileSystem& file_system) {
           return OpenLocation(file_system, closer_, mode, location);
         });
     if (opened && GetIdentity(*location.metadata) == handle.identity) co_return location;
+    // This error shows only that the path has changed during the job, not what it names now.
+    if (!opened && opened.error() == kStaleFileError && ++stale_count < kMaxStaleCount) continue;
     if (!opened && !IsOutdatedPathError(opened.error())) co_return Fail(ToStatus(opened));
+    ++path;
   }
   co_return Fail(Status::kObjectNameNotFound);
 }

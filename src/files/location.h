@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <optional>
 #include <string>
 
@@ -9,6 +10,17 @@
 #include "records/record_key.h"
 
 namespace godwit::files {
+
+// Network storage reports this for a descriptor or cached name whose file another host has removed.
+inline constexpr std::errc kStaleFileError{ESTALE};
+
+inline bool IsRemovalError(std::errc error) {
+  return error == std::errc::no_such_file_or_directory || error == kStaleFileError;
+}
+
+constexpr bool AccessesData(std::optional<OpenMode> mode) {
+  return mode.value_or(OpenMode::kPath) != OpenMode::kPath;
+}
 
 // An open directory, with metadata that was read during the current request.
 struct Directory {
@@ -51,12 +63,13 @@ struct Location {
     return records::MakeFileKey(parent.file_system_id, metadata->inode);
   }
 
-  std::string path;  // Absolute, in the stored case, and without symbolic links.
+  std::string path;  // Absolute and as stored. Only its last name can be a symbolic link.
   Directory parent;
   std::optional<FileMetadata> metadata;  // Absent if the entry is.
   OwnedDescriptor descriptor;            // While it is open, the inode number is not reused.
   bool is_root = false;
   bool is_symbolic_link_target = false;  // The requested path's last name is a symbolic link.
+  bool is_parent_empty = false;          // Set with a proof of absence.
 
   // The caller's permissions, if they were requested and the entry exists.
   bool can_write_parent = false;

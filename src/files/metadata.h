@@ -13,8 +13,8 @@ inline constexpr std::uint32_t kOwnerWriteBit = 0200;
 inline constexpr std::uint32_t kStickyBit = 01000;
 inline constexpr std::uint32_t kSetIdBits = 06000;
 
-// A new file has this mode bit until its creator's open is granted, and a new directory until its
-// name is durable too. A bit that is set for another reason costs time only.
+// A new regular file has this mode bit until its creator's open is granted. Linux ignores the bit
+// on such a file, so one that a crash has left, or that is set for another reason, costs time only.
 inline constexpr std::uint32_t kCreationMarker = kStickyBit;
 
 // Distinguishes the files that have had one inode number, if the storage records birth times.
@@ -28,7 +28,7 @@ struct FileIdentity {
 inline FileIdentity GetIdentity(const FileMetadata& file) { return {file.inode, file.birth_time}; }
 inline bool IsDirectory(const FileMetadata& file) { return file.type == FileType::kDirectory; }
 inline bool HasCreationMarker(const FileMetadata& file) {
-  return (file.mode & kCreationMarker) != 0;
+  return file.type == FileType::kRegular && (file.mode & kCreationMarker) != 0;
 }
 // A modification by root keeps these bits, so such a file is modified with the user's credentials.
 // Other files are not, because changing credentials takes microseconds.

@@ -46,10 +46,16 @@ class NameList {
     return equivalents;
   }
 
-  // Returns the index of the first name above `name`. Requires: the list is sorted.
-  std::size_t FindUpperBound(std::string_view name) const {
-    const auto get_name = [this](std::size_t offset) { return std::string_view(&text_[offset]); };
-    return std::ranges::upper_bound(offsets_, name, {}, get_name) - offsets_.begin();
+  bool IsEquivalentToNext(std::size_t index) const {
+    return index + 1 < GetSize() && hashes_[index] == hashes_[index + 1] &&
+           FoldName(GetName(index)) == FoldName(GetName(index + 1));
+  }
+
+  // Returns the index of the first name whose folded form is not below `folded_name`.
+  // Requires: the list is sorted by folded name.
+  std::size_t FindLowerBound(const std::string& folded_name) const {
+    const auto fold_name = [this](std::size_t offset) { return FoldName(&text_[offset]); };
+    return std::ranges::lower_bound(offsets_, folded_name, {}, fold_name) - offsets_.begin();
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bitset>
+#include <functional>
 
 #include <fmt/format.h>
 #include <utf8proc.h>
@@ -13,103 +14,137 @@ namespace {
 
 using CodePoint = utf8proc_int32_t;
 
-constexpr CodePoint kInvalidCodePoint = 0;  // No name contains it.
 constexpr CodePoint kSharpS = 0xDF;
 
-// Removes one code point from `text`, or one byte that does not start one.
-CodePoint TakeCodePoint(std::string_view& text) {
-  CodePoint code_point = static_cast<unsigned char>(text.front());
-  utf8proc_ssize_t size = 1;
-  if (code_point >= 0x80) {
-    size = utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(text.data()),
-                            std::ssize(text), &code_point);
+// The escape of a control character or of a byte is this plus its value.
+constexpr CodePoint kEscapeBase = 0xF000;
+// The escapes of these follow those of the control characters.
+constexpr std::string_view kForbiddenCharacters = R"("*:<>?\|)";
+// Linux and macOS clients send these for a name's trailing space or period.
+constexpr CodePoint kSpaceEscape = 0xF028;
+constexpr CodePoint kPeriodEscape = 0xF029;
+
+constexpr std::array<CodePoint, 0x80> kEscapedAscii = [] {
+  std::array<CodePoint, 0x80> table{};
+  for (CodePoint code_point = 0; code_point < 0x80; ++code_point) {
+    table[code_point] = code_point < 0x20 ? kEscapeBase + code_point : code_point;
   }
+  CodePoint escape = kEscapeBase + 0x20;
+  for (const char character : kForbiddenCharacters) table[character] = escape++;
+  return table;
+}();
+
+bool IsEscape(CodePoint code_point) { return (code_point & ~0xFF) == kEscapeBase; }
+
+// Removes one code point from `text`, or one byte that does not start one, and returns it escaped.
+CodePoint TakeCodePoint(std::string_view& text) {
+  const auto byte = static_cast<unsigned char>(text.front());
+  CodePoint code_point = 0;
+  const utf8proc_ssize_t size =
+      byte < 0x80 ? 0
+                  : utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(text.data()),
+                                     std::ssize(text), &code_point);
   text.remove_prefix(size > 0 ? size : 1);
-  return size > 0 ? code_point : kInvalidCodePoint;
+  if (size > 0) return code_point;
+  return byte < 0x80 ? kEscapedAscii[byte] : kEscapeBase + byte;
 }
 
 CodePoint FoldCodePoint(CodePoint code_point) {
   if (code_point < 0x80) {
     return code_point >= 'a' && code_point <= 'z' ? code_point - ('a' - 'A') : code_point;
   }
+  if (code_point == kSpaceEscape) return ' ';
+  if (code_point == kPeriodEscape) return '.';
   if (code_point > 0xFFFF || code_point == kSharpS) return code_point;
   // One-way mappings, such as dotless i to I, would merge names that users consider distinct.
   const CodePoint upper = utf8proc_toupper(code_point);
   return utf8proc_tolower(upper) == code_point ? upper : code_point;
 }
 
-bool IsForbidden(CodePoint code_point) {
-  switch (code_point) {
-    case '"':
-    case '*':
-    case '/':
-    case ':':
-    case '<':
-    case '>':
-    case '?':
-    case '\\':
-    case '|':
-      return true;
-    default:
-      return code_point < 0x20;
-  }
-}
-
-std::u32string DecodeFolded(std::string_view text) {
+// The characters in `wildcards` are not escaped.
+std::u32string DecodeFolded(std::string_view text, std::string_view wildcards = "") {
   std::u32string folded;
-  while (!text.empty()) folded.push_back(FoldCodePoint(TakeCodePoint(text)));
+  while (!text.empty()) {
+    const char byte = text.front();
+    const CodePoint code_point = FoldCodePoint(TakeCodePoint(text));
+    folded.push_back(wildcards.find(byte) != std::string_view::npos ? byte : code_point);
+  }
   return folded;
 }
 
 template <typename Buffer>
-Buffer Fold(std::string_view name) {
-  Buffer folded;
+Buffer MapCodePoints(std::string_view name, auto map_code_point) {
+  Buffer mapped;
   while (!name.empty()) {
-    const CodePoint code_point = FoldCodePoint(TakeCodePoint(name));
+    const CodePoint code_point = map_code_point(TakeCodePoint(name));
     if (code_point < 0x80) {
-      folded.push_back(static_cast<char>(code_point));
+      mapped.push_back(static_cast<char>(code_point));
     } else {
       std::array<utf8proc_uint8_t, 4> bytes{};
-      folded.append(bytes.begin(), bytes.begin() + utf8proc_encode_char(code_point, bytes.data()));
+      mapped.append(bytes.begin(), bytes.begin() + utf8proc_encode_char(code_point, bytes.data()));
     }
   }
-  return folded;
+  return mapped;
+}
+
+template <typename Buffer>
+Buffer Fold(std::string_view name) {
+  return MapCodePoints<Buffer>(name, [](CodePoint value) { return FoldCodePoint(value); });
+}
+
+// Returns the size of `name` with each escape counted as one byte.
+std::size_t GetUnescapedSize(std::string_view name) {
+  std::size_t size = 0;
+  while (!name.empty()) {
+    const std::size_t remaining_size = name.size();
+    const bool is_escape = IsEscape(TakeCodePoint(name));
+    size += is_escape ? 1 : remaining_size - name.size();
+  }
+  return size;
 }
 
 }  // namespace
 
 bool IsValidName(std::string_view name) {
-  if (name.empty() || name.size() > kMaxNameSize) return false;
+  if (name.empty() || !IsValidPattern(name)) return false;
   while (!name.empty()) {
-    if (IsForbidden(TakeCodePoint(name))) return false;
+    const std::size_t remaining_size = name.size();
+    const CodePoint code_point = TakeCodePoint(name);
+    const bool needs_escape = IsEscape(code_point) && remaining_size - name.size() == 1;
+    if (needs_escape || code_point == '/') return false;
   }
   return true;
 }
 
-bool IsReservedName(std::string_view name) {
-  if (name.ends_with('.') || name.ends_with(' ')) return true;
-  const std::string stem = FoldName(name.substr(0, name.find('.')));
-  if (stem == "CON" || stem == "PRN" || stem == "AUX" || stem == "NUL") return true;
-  return stem.size() == 4 && (stem.starts_with("COM") || stem.starts_with("LPT")) &&
-         stem[3] >= '1' && stem[3] <= '9';
+bool IsInternalName(std::string_view name) {
+  constexpr std::string_view kPrefix = ".godwit:";
+  return name.starts_with(kPrefix) && name.rfind(':') == kPrefix.size() - 1;
+}
+
+std::string EscapeName(std::string_view name) {
+  return MapCodePoints<std::string>(name, std::identity());
 }
 
 std::string FoldName(std::string_view name) { return Fold<std::string>(name); }
 
 std::uint64_t HashName(std::string_view name, std::uint64_t seed) {
-  const auto folded = Fold<fmt::memory_buffer>(name);  // Does not allocate.
+  const auto folded = Fold<fmt::memory_buffer>(name);  // Rarely allocates.
   return XXH3_64bits_withSeed(folded.data(), folded.size(), seed);
 }
 
+bool IsValidPattern(std::string_view pattern) {
+  return pattern.size() <= kMaxNameSize || GetUnescapedSize(pattern) <= kMaxNameSize;
+}
+
 bool MatchPattern(std::string_view pattern, std::string_view name) {
-  if (pattern == "*") return true;
-  if (name.size() > kMaxNameSize) return false;
+  if (pattern == "*" || pattern == "*.*") return true;
   const std::u32string text = DecodeFolded(name);
+  if (text.size() > kMaxNameSize) return false;
   const std::size_t last_period = text.rfind('.');
   // Bit i is set if the symbols so far match the first i code points.
   using Prefixes = std::bitset<kMaxNameSize + 1>;
   Prefixes matched = 1;
-  for (const char32_t symbol : DecodeFolded(pattern)) {
+  for (const char32_t symbol : DecodeFolded(pattern, R"(*?<>")")) {
     Prefixes next;
     for (std::size_t index = 0; index <= text.size(); ++index) {
       const bool is_end = index == text.size();
@@ -126,6 +161,7 @@ bool MatchPattern(std::string_view pattern, std::string_view name) {
         next.set(index + 1);
       }
     }
+    if (next.none()) return false;
     matched = next;
   }
   return matched[text.size()];

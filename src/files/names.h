@@ -14,20 +14,30 @@ namespace godwit::files {
 inline constexpr std::size_t kMaxNameSize = 255;
 inline constexpr std::size_t kMaxPathSize = 4095;
 
-// Returns false if `name` is empty, too long, not UTF-8, or has a character that Windows forbids.
+// Returns false if a client's `name` is empty, too long, not UTF-8, or has a character that Windows
+// forbids. An escape counts as the one byte that it stands for.
 bool IsValidName(std::string_view name);
 
-// Returns true for the valid names that Win32 applications cannot open: device names, with any
-// extension, and names that end in a period or a space.
-bool IsReservedName(std::string_view name);
+// Returns true for the stored names that the daemon keeps for itself, which no client can reach:
+// ".godwit:" followed by text without a colon.
+bool IsInternalName(std::string_view name);
 
-// Maps each UTF-16 code unit to upper case. Names are equivalent if the results are equal.
+// Returns the form in which clients see a stored name or path. Each character that Windows forbids,
+// and each byte that is not UTF-8, becomes an *escape*: a private-use character from U+F001 to
+// U+F0FF. The escapes of characters are those that Linux and macOS clients decode.
+std::string EscapeName(std::string_view name);
+
+// Escapes `name` and maps each UTF-16 code unit to upper case. Names are equivalent if the results
+// are equal, so a lookup finds a stored name by its escaped form as it does by another case.
 std::string FoldName(std::string_view name);
 
-// Equal for equivalent names, on every node and in every release.
+// Equal for equivalent names, on every node.
 std::uint64_t HashName(std::string_view name, std::uint64_t seed = 0);
 
-// Implements the wildcards of MS-FSA 2.1.4.4, ignoring case.
+// Returns false if `pattern` is longer than any name.
+bool IsValidPattern(std::string_view pattern);
+
+// Implements the wildcards of MS-FSA 2.1.4.4, ignoring case. "*.*" matches every name.
 bool MatchPattern(std::string_view pattern, std::string_view name);
 
 // Returns a client's `path` with '/' before each name, and without "." and "..". The root is "".

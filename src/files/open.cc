@@ -3,6 +3,7 @@
 #include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
+#include "files/entry_jobs.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
 
@@ -36,13 +37,12 @@ class OpenAttempt {
         co_await ResolvePath({.needs_proof_of_absence = !can_create, .revocable_permit = &permit_});
     if (!location) co_return Fail(location.error());
 
-    // A creator holds the name lock until its open is granted, so that no other open precedes it.
-    if (!location->is_root &&
-        (location->metadata ? HasCreationMarker(*location->metadata) : can_create)) {
+    if (NeedsLookupUnderLock(*location)) {
       const records::RecordKey name_key = location->GetNameKey();
       location->CloseDescriptors();
       location = co_await LockAndResolveName(name_key);
       if (!location) co_return Fail(location.error());
+      is_name_locked_ = true;
     }
 
     location_ = std::move(*location);
@@ -56,12 +56,21 @@ class OpenAttempt {
   }
 
  private:
+  // A creator holds the name lock until its open is granted, so that no other open precedes it. An
+  // attempt that follows a failed one holds it too, so that further saves cannot overtake it.
+  bool NeedsLookupUnderLock(const Location& location) const {
+    if (location.is_root) return false;
+    if (!location.metadata) return CanCreate(options_.disposition);
+    return HasCreationMarker(*location.metadata) || !attempts_.IsFirstAttempt();
+  }
+
   Task<Result<Location>> ResolvePath(ResolveOptions options) {
     const Access access =
         options_.disposition == Disposition::kCreate ? Access::kNone : GetInitialAccess(options_);
     const bool denies_read = access != Access::kNone && !HasAny(options_.share, Access::kRead);
     options.mode = GetOpenMode(access);
     options.needs_permissions = denies_read || HasAny(access, Access::kDelete);
+    options.follows_last_link = !OpensLinkItself(options_);
     return context_.resolver.ResolvePath(tree_, path_, options);
   }
 
@@ -97,7 +106,6 @@ class OpenAttempt {
   }
 
   Task<Result<OpenResult>> OpenExistingFile() {
-    name_lock_ = {};
     has_abandoned_handle_ = context_.abandoned.HasHandle(location_.GetFileKey());
     records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata),
                                  .needs_versions = options_.needs_versions};
@@ -111,14 +119,22 @@ class OpenAttempt {
     }
 
     request.mode = {GetInitialAccess(options_), options_.share};
-    // A caller who cannot write the directory must not keep others from reading its files.
-    if (!location_.can_write_parent || tree_.options.is_read_only) {
+    // A caller who can write neither the directory nor the file must not exclude other readers.
+    if (!HasAny(request.mode.access, Access::kWrite) &&
+        (!location_.can_write_parent || tree_.options.is_read_only)) {
       request.mode.share = request.mode.share | Access::kRead;
+    }
+    // A directory has no creation marker, so any open that can conflict waits for its creator.
+    if (IsDirectory(*location_.metadata) && request.mode.access != Access::kNone &&
+        !location_.is_root && !is_name_locked_) {
+      name_lock_ =
+          co_await context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared);
     }
     context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
                                    location_.path);
     const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
     if (!grant) co_return Fail(co_await VerifyRefusal(request, grant.error()));
+    name_lock_ = {};
     co_return co_await CompleteOpen(*grant, request.mode.access,
                                     GetActionOnExistingFile(options_.disposition));
   }
@@ -127,6 +143,7 @@ class OpenAttempt {
   // lost the name.
   Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
     const records::RecordKey key = location_.GetFileKey();
+    if (refusal == Status::kRetry) co_return attempts_.HandleRecordStatus(refusal);
     if (has_abandoned_handle_) co_return attempts_.RetryAfterPendingCloses(key);
     if (refusal == Status::kOtherLinkConflict) {
       refusal = co_await attempts_.HandleOtherLinkConflict(key, request);
@@ -166,7 +183,7 @@ class OpenAttempt {
   }
 
   // A refusal comes from a removed file with this inode number. If its node has failed during the
-  // removal, that lasts until the recovery. A replacing rename, which gives kRetry, always ends.
+  // removal, that lasts until the recovery.
   Task<Result<records::OpenGrant>> OpenNewRecord(records::OpenRequest request) {
     for (AttemptSequence attempts(context_, kReusedInodeTimeout);;) {
       const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
@@ -178,23 +195,23 @@ class OpenAttempt {
   Task<Status> CreateFile() {
     const Status parent_status =
         co_await context_.locks.ProbeOpen(location_.parent.GetKey(), {.name = kDirectoryLinkHash});
-    if (parent_status != Status::kSuccess) co_return parent_status;
+    if (parent_status != Status::kSuccess) co_return attempts_.HandleRecordStatus(parent_status);
+    const Status sync_status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
+    if (sync_status != Status::kSuccess) co_return sync_status;
     const Status restore_status = co_await RestoreDescriptors(std::nullopt);
     if (restore_status != Status::kSuccess) co_return restore_status;
     std::vector<NameChangeLog::Change> changes{{&location_.parent, location_.GetName()}};
-    const Status status = ToStatus(
+    const SystemResult<> created =
         co_await context_.changes.ApplyChange(std::move(changes), [this](FileSystem& file_system) {
           return CreateEntry(file_system, context_.closer, tree_, options_, location_);
-        }));
-    // The parent was removed, or a program that bypasses the cluster took the name.
-    const bool is_race =
-        status == Status::kObjectNameNotFound || status == Status::kObjectNameCollision;
-    co_return is_race ? Status::kRetry : status;
+        });
+    co_return ToRetryOrStatus(created);
   }
 
   Task<Result<OpenResult>> CompleteOpen(records::OpenGrant grant, Access granted_access,
                                         CreateAction action) {
     Handle& handle = context_.handles.AddHandle(tree_, location_, *grant.claim);
+    handle.is_opening = true;
     const OpenMode mode =
         action == CreateAction::kCreated ? OpenMode::kReadWrite : GetOpenMode(granted_access);
     const Status status = co_await RestoreDescriptors(mode);
@@ -207,7 +224,7 @@ class OpenAttempt {
     const JobLength length = is_short ? JobLength::kShort : JobLength::kLong;
     const auto prepare_file = [&](FileSystem& file_system) {
       if (action == CreateAction::kCreated) {
-        return PrepareNewFile(file_system, tree_, options_, location_);
+        return PrepareNewFile(file_system, options_, location_);
       }
       return PrepareExistingFile(file_system, tree_, options_, location_, follows_rename_);
     };
@@ -217,12 +234,17 @@ class OpenAttempt {
       info = co_await context_.storage.Run(prepare_file);
     }
     if (!info) {
-      name_lock_ = {};
       permit_.AllowRevocation();
+      // The name lock has kept other opens away from the new file.
+      if (action == CreateAction::kCreated && !handle.is_directory) {
+        std::ignore = co_await context_.locks.UpdateLink(*grant.claim, {.is_delete_pending = true});
+      }
+      name_lock_ = {};
       std::ignore = co_await service_.Close(handle);
       co_return Fail(info.error());
     }
 
+    handle.is_opening = false;
     handle.access = options_.access;
     handle.share = options_.share;
     handle.is_delete_on_close = options_.is_delete_on_close;
@@ -237,7 +259,8 @@ class OpenAttempt {
   }
 
   // An open that was granted before a rename follows the file, because its share mode may already
-  // have caused a refusal. Returns false if its link was not renamed, or no longer exists.
+  // have caused a refusal. So does one that was granted before a replacement. Returns false if its
+  // link has no other name, or no longer exists.
   Task<bool> FollowRename(const Handle& handle, OpenMode mode) {
     const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
     if (link == nullptr || link->names.empty()) co_return false;
@@ -259,6 +282,7 @@ class OpenAttempt {
   DescriptorBudget::Permit permit_;
   Location location_;
   records::ScopedLock name_lock_;
+  bool is_name_locked_ = false;
   bool has_abandoned_handle_ = false;  // The file had one before this attempt's record operation.
   bool follows_rename_ = false;
 };

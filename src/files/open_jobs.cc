@@ -1,26 +1,36 @@
 #include "files/open_jobs.h"
 
-#include "files/durability.h"
 #include "files/open_rules.h"
 #include "files/stored_attributes.h"
 
 namespace godwit::files {
 namespace {
 
+Result<FileMetadata> ReadMetadata(FileSystem& file_system, Descriptor file) {
+  return file_system.GetMetadata(file).map_error([](std::errc error) { return ToStatus(error); });
+}
+
+// Returns the information that the next query will. `metadata` was read after the grant, or for a
+// new file at its creation.
 Result<FileInfo> ApplyDosAttributes(FileSystem& file_system, const OpenOptions& options,
-                                    Descriptor file, CreateAction action, const FileInfo& info) {
-  if (!options.dos_attributes) return info;
-  const DosAttributes attributes = *options.dos_attributes | info.dos_attributes;
-  if (action == CreateAction::kCreated && attributes == info.dos_attributes) return info;
-  if (action != CreateAction::kOpened) {
+                                    Descriptor file, CreateAction action,
+                                    const FileMetadata& metadata) {
+  Result<FileInfo> info = ToFileInfo(metadata);
+  const DosAttributes attributes =
+      options.dos_attributes.value_or(DosAttributes::kNone) | info->dos_attributes;
+  const bool has_defaults = !options.dos_attributes || (action == CreateAction::kCreated &&
+                                                        attributes == info->dos_attributes);
+  const bool needs_update = !has_defaults && action != CreateAction::kOpened;
+  if (needs_update) {
     const auto updated = UpdateStoredAttributes(file_system, file, {.dos_attributes = attributes});
     if (!updated) return Fail(ToStatus(updated));
   }
-  return AddStoredAttributes(file_system, file, "", info);
-}
-
-Result<FileMetadata> ReadMetadata(FileSystem& file_system, Descriptor file) {
-  return file_system.GetMetadata(file).map_error([](std::errc error) { return ToStatus(error); });
+  // That update, and the removal of the creation marker, have advanced the change time.
+  if (needs_update || action == CreateAction::kCreated) {
+    info = ReadMetadata(file_system, file).map(ToFileInfo);
+  }
+  if (!info || has_defaults) return info;
+  return AddStoredAttributes(file_system, file, "", *info);
 }
 
 Result<FileMetadata> OverwriteFile(FileSystem& file_system, const Tree& tree,
@@ -42,12 +52,34 @@ Result<FileMetadata> OverwriteFile(FileSystem& file_system, const Tree& tree,
   return ReadMetadata(file_system, file);
 }
 
-SystemResult<> ClearCreationMarker(FileSystem& file_system, const Tree& tree,
-                                   const Location& location) {
-  if (IsDirectory(*location.metadata)) {
-    if (auto synced = SyncName(file_system, tree, location); !synced) return synced;
+// The creation of `name` failed with `error`, but may have taken effect (see entry_jobs.h). The
+// name was absent under its lock, so an empty entry that looks like the requested one is its
+// result.
+SystemResult<Descriptor> OpenIfCreated(FileSystem& file_system, Descriptor parent,
+                                       const std::string& name, bool is_directory,
+                                       std::errc error) {
+  const std::uint32_t user = file_system.GetUserId();
+  file_system.SetCredentials(std::nullopt);
+  const auto entry = file_system.GetMetadataAt(parent, name);
+  if (!entry) {
+    const bool is_absent = IsRemovalError(entry.error()) || entry.error() == error;
+    return Fail(is_absent ? error : std::errc::io_error);
   }
-  return file_system.SetMode(*location.descriptor, location.metadata->mode & ~kCreationMarker);
+  if (is_directory ? !IsDirectory(*entry) || entry->uid != user
+                   : !HasCreationMarker(*entry) || entry->size != 0) {
+    return Fail(std::errc::file_exists);
+  }
+  const auto opened =
+      file_system.OpenFile(parent, name, is_directory ? OpenMode::kRead : OpenMode::kReadWrite);
+  if (!opened) return Fail(std::errc::io_error);
+  ScopedDescriptor descriptor(file_system, *opened);
+  if (is_directory) {
+    const auto entries = file_system.ListDirectory(*descriptor);
+    if (!entries || !entries->empty()) {
+      return Fail(entries ? std::errc::file_exists : std::errc::io_error);
+    }
+  }
+  return descriptor.Release();
 }
 
 }  // namespace
@@ -56,9 +88,7 @@ Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& locatio
   const auto current = file_system.GetMetadataAt(*location.parent.descriptor,
                                                  location.is_root ? "." : location.GetName());
   if (current && GetIdentity(*current) == GetIdentity(*location.metadata)) return *current;
-  if (current || current.error() == std::errc::no_such_file_or_directory) {
-    return Fail(Status::kRetry);
-  }
+  if (current || IsRemovalError(current.error())) return Fail(Status::kRetry);
   return Fail(ToStatus(current));
 }
 
@@ -67,25 +97,32 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   file_system.SetCredentials(tree.options.credentials);
   const Descriptor parent = *location.parent.descriptor;
   const std::string name = location.GetName();
-  const std::uint32_t mode = (location.parent.metadata.mode & 0777) | 0700 | kCreationMarker;
+  const bool is_directory = options.kind == FileKind::kDirectory;
+  const std::uint32_t mode = (location.parent.metadata.mode & 0777) | 0700;
   const std::uint32_t file_mask = 0111 | (options.is_created_read_only ? kOwnerWriteBit : 0);
-  const auto opened = options.kind == FileKind::kDirectory
-                          ? file_system.CreateDirectory(parent, name, mode).and_then([&] {
-                              return file_system.OpenFile(parent, name, OpenMode::kRead);
-                            })
-                          : file_system.CreateFile(parent, name, mode & ~file_mask);
+  auto opened = is_directory
+                    ? file_system.CreateDirectory(parent, name, mode).and_then([&] {
+                        return file_system.OpenFile(parent, name, OpenMode::kRead);
+                      })
+                    : file_system.CreateFile(parent, name, (mode & ~file_mask) | kCreationMarker);
+  if (!opened) opened = OpenIfCreated(file_system, parent, name, is_directory, opened.error());
   if (!opened) return Fail(opened.error());
   location.descriptor = OwnedDescriptor(closer, *opened);
-  return file_system.GetMetadata(*opened).map(
-      [&](const FileMetadata& metadata) { location.metadata = metadata; });
+  const auto metadata = file_system.GetMetadata(*opened);
+  if (!metadata) return Fail(std::errc::io_error);  // Any other error denies that the entry exists.
+  location.metadata = *metadata;
+  return {};
 }
 
-Result<FileInfo> PrepareNewFile(FileSystem& file_system, const Tree& tree,
-                                const OpenOptions& options, const Location& location) {
-  const SystemResult<> cleared = ClearCreationMarker(file_system, tree, location);
-  if (!cleared) return Fail(ToStatus(cleared));
-  return ApplyDosAttributes(file_system, options, *location.descriptor, CreateAction::kCreated,
-                            ToFileInfo(*location.metadata));
+Result<FileInfo> PrepareNewFile(FileSystem& file_system, const OpenOptions& options,
+                                const Location& location) {
+  const Descriptor file = *location.descriptor;
+  const SystemResult<> completed =
+      IsDirectory(*location.metadata)
+          ? SyncDirectory(file_system, *location.parent.descriptor)
+          : file_system.SetMode(file, location.metadata->mode & ~kCreationMarker);
+  if (!completed) return Fail(ToStatus(completed));
+  return ApplyDosAttributes(file_system, options, file, CreateAction::kCreated, *location.metadata);
 }
 
 Result<FileInfo> PrepareExistingFile(FileSystem& file_system, const Tree& tree,
@@ -99,7 +136,7 @@ Result<FileInfo> PrepareExistingFile(FileSystem& file_system, const Tree& tree,
   }
   if (!metadata) return Fail(metadata.error());
   return ApplyDosAttributes(file_system, options, file,
-                            GetActionOnExistingFile(options.disposition), ToFileInfo(*metadata));
+                            GetActionOnExistingFile(options.disposition), *metadata);
 }
 
 }  // namespace godwit::files

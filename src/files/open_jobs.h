@@ -11,14 +11,16 @@ namespace godwit::files {
 // Returns the file's current metadata, or kRetry if the name no longer refers to it.
 Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& location);
 
-// Creates the entry with the creation marker, and stores its descriptor and metadata in `location`.
-// It inherits its parent's permissions, so that those who share a directory share its files.
+// Creates the entry, a file with the creation marker, and stores its descriptor and metadata in
+// `location`. It inherits its parent's permissions, so that those who share a directory share its
+// files.
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
                            const OpenOptions& options, Location& location);
 
-// Follows the grant: clears the creation marker, and stores the DOS attributes.
-Result<FileInfo> PrepareNewFile(FileSystem& file_system, const Tree& tree,
-                                const OpenOptions& options, const Location& location);
+// Follows the grant: clears a file's creation marker or syncs a directory's name, and stores the
+// DOS attributes.
+Result<FileInfo> PrepareNewFile(FileSystem& file_system, const OpenOptions& options,
+                                const Location& location);
 
 // Follows the grant: calls VerifyName unless the open `follows_rename`, and overwrites the file if
 // the disposition asks for that.

@@ -27,6 +27,10 @@ Access GetInitialAccess(const OpenOptions& options) {
          (options.disposition == Disposition::kSupersede ? Access::kDelete : Access::kNone);
 }
 
+bool OpensLinkItself(const OpenOptions& options) {
+  return GetInitialAccess(options) == Access::kDelete;
+}
+
 Status CheckOptions(const Tree& tree, const OpenOptions& options) {
   if (options.disposition > Disposition::kOverwriteIf || options.share > Access::kAll ||
       (options.is_delete_on_close && !HasAny(options.access, AccessMask::kDelete)) ||
@@ -41,7 +45,11 @@ Status CheckOptions(const Tree& tree, const OpenOptions& options) {
 
 Status CheckExistingFile(const Location& location, const OpenOptions& options) {
   const FileMetadata& file = *location.metadata;
-  if (!IsDirectory(file) && options.kind == FileKind::kDirectory) return Status::kNotADirectory;
+  // A client that deletes a symbolic link has seen the type of its target.
+  if (!IsDirectory(file) && options.kind == FileKind::kDirectory &&
+      !(file.type == FileType::kSymbolicLink && OpensLinkItself(options))) {
+    return Status::kNotADirectory;
+  }
   if (IsDirectory(file) &&
       (options.kind == FileKind::kRegular || IsTruncating(options.disposition))) {
     return Status::kFileIsADirectory;
@@ -61,7 +69,6 @@ Status CheckExistingFile(const Location& location, const OpenOptions& options) {
 
 Status CheckNewFile(const Tree& tree, const Location& location, const OpenOptions& options) {
   if (!CanCreate(options.disposition) || location.is_root) return Status::kObjectNameNotFound;
-  if (IsReservedName(GetLastName(location.path))) return Status::kObjectNameInvalid;
   if (tree.options.is_read_only) return Status::kAccessDenied;
   if (options.is_delete_on_close && options.is_created_read_only) return Status::kCannotDelete;
   return Status::kSuccess;

@@ -15,6 +15,10 @@ CreateAction GetActionOnExistingFile(Disposition disposition);
 // Returns the access that the open of an existing file holds until it has truncated the file.
 locking::Access GetInitialAccess(const OpenOptions& options);
 
+// An open that deletes or renames, and accesses no data, does not follow a symbolic link in the
+// path's last name.
+bool OpensLinkItself(const OpenOptions& options);
+
 Status CheckOptions(const Tree& tree, const OpenOptions& options);
 Status CheckExistingFile(const Location& location, const OpenOptions& options);
 Status CheckNewFile(const Tree& tree, const Location& location, const OpenOptions& options);

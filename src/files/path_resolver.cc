@@ -1,165 +1,167 @@
 #include "files/path_resolver.h"
 
-#include <algorithm>
-#include <set>
-
+#include "files/case_variant_search.h"
+#include "files/exact_lookup.h"
 #include "files/share_roots.h"
 
 namespace godwit::files {
 namespace {
 
-using std::errc;
+using Outcome = ExactLookup::Outcome;
 
 constexpr int kMaxSymbolicLinkCount = 16;
-constexpr int kMaxLookupCount = 64;
-
-// One attempt to find a path exactly as it is spelled.
-class ExactLookup {
- public:
-  enum class Outcome : std::uint8_t { kFound, kAbsent, kSymbolicLink, kParentUnresolved };
-
-  ExactLookup(DescriptorCloser& closer, const Tree& tree, std::string_view path,
-              ResolveOptions options)
-      : closer_(closer), tree_(tree), path_(path), options_(options) {
-    location_.path.reserve(tree.root->path.size() + path.size());
-    location_.path.append(tree.root->path).append(path);
-    location_.parent.file_system_id = tree.options.file_system_id;
-    location_.is_root = path.empty();
-  }
-
-  SystemResult<Outcome> RunJob(FileSystem& file_system) {
-    if (location_.path.size() > kMaxPathSize) return Fail(errc::filename_too_long);
-    file_system.SetCredentials(tree_.options.credentials);
-    if (const auto opened = OpenParent(file_system); !opened) {
-      if (opened.error() == errc::no_such_file_or_directory ||
-          opened.error() == errc::too_many_symbolic_link_levels) {
-        return Outcome::kParentUnresolved;
-      }
-      return Fail(opened.error());
-    }
-    const std::string name = location_.is_root ? "." : location_.GetName();
-    const auto metadata = OpenEntry(file_system, name);
-    if (metadata ? metadata->type == FileType::kSymbolicLink
-                 : metadata.error() == errc::too_many_symbolic_link_levels) {
-      return file_system.ReadSymbolicLink(*location_.parent.descriptor, name)
-          .map([this](std::string target) {
-            link_target_ = std::move(target);
-            return Outcome::kSymbolicLink;
-          });
-    }
-    if (!metadata && metadata.error() == errc::no_such_file_or_directory) return Outcome::kAbsent;
-    if (!metadata) return Fail(metadata.error());
-    if (!IsServed(*metadata)) return Fail(errc::permission_denied);
-    location_.metadata = *metadata;
-    if (options_.needs_permissions) return ReadPermissions(file_system);
-    return Outcome::kFound;
-  }
-
-  Location& GetLocation() { return location_; }
-
-  // Returns the path in the share to which the symbolic link refers.
-  Result<std::string> GetLinkTarget() const {
-    std::string target = link_target_;
-    if (!target.starts_with('/')) {
-      target = JoinPath(GetParentPath(path_), target);
-    } else if (IsAtOrBelow(target, tree_.root->path)) {
-      target.erase(0, tree_.root->path.size());
-    } else {
-      return Fail(Status::kAccessDenied);
-    }
-    return NormalizePath("." + target);
-  }
-
- private:
-  // Another mounted file system has its own inode numbers, which would collide in record keys.
-  bool IsServed(const FileMetadata& file) const {
-    return IsDirectory(file) ? file.device == tree_.root->device : file.type == FileType::kRegular;
-  }
-
-  SystemResult<> OpenParent(FileSystem& file_system) {
-    Directory& parent = location_.parent;
-    if (const std::string_view parent_path = GetParentPath(path_); parent_path.empty()) {
-      parent.descriptor = tree_.root->descriptor.Borrow();
-    } else {
-      const auto opened = file_system.OpenFile(*tree_.root->descriptor,
-                                               std::string(parent_path.substr(1)), OpenMode::kPath);
-      if (!opened) return Fail(opened.error());
-      parent.descriptor = OwnedDescriptor(closer_, *opened);
-    }
-    const auto metadata = file_system.GetMetadata(*parent.descriptor);
-    if (!metadata) return Fail(metadata.error());
-    if (!IsDirectory(*metadata)) return Fail(errc::not_a_directory);
-    if (!IsServed(*metadata)) return Fail(errc::permission_denied);
-    parent.metadata = *metadata;
-    return {};
-  }
-
-  SystemResult<FileMetadata> OpenEntry(FileSystem& file_system, const std::string& name) {
-    const Descriptor parent = *location_.parent.descriptor;
-    if (!options_.mode) return file_system.GetMetadataAt(parent, name);
-    auto opened = file_system.OpenFile(parent, name, *options_.mode);
-    if (!opened && opened.error() == errc::is_a_directory) {
-      opened = file_system.OpenFile(parent, name, OpenMode::kRead);
-    }
-    if (!opened) return Fail(opened.error());
-    location_.descriptor = OwnedDescriptor(closer_, *opened);
-    return file_system.GetMetadata(*opened);
-  }
-
-  SystemResult<Outcome> ReadPermissions(FileSystem& file_system) {
-    const auto writable = file_system.CheckWriteAccess(*location_.parent.descriptor);
-    if (!writable && ToStatus(writable) != Status::kAccessDenied) return Fail(writable.error());
-    const FileMetadata& parent = location_.parent.metadata;
-    const std::uint32_t user = file_system.GetUserId();
-    location_.can_write_parent = writable.has_value();
-    location_.can_remove = writable && ((parent.mode & kStickyBit) == 0 || user == 0 ||
-                                        user == parent.uid || user == location_.metadata->uid);
-    return Outcome::kFound;
-  }
-
-  DescriptorCloser& closer_;
-  const Tree& tree_;
-  std::string_view path_;
-  ResolveOptions options_;
-  Location location_;
-  std::string link_target_;
-};
-
-// Chooses the spellings to look up after a last name was absent in the requested one.
-class CaseVariantSearch {
- public:
-  explicit CaseVariantSearch(std::string_view requested_name) : requested_name_(requested_name) {}
-
-  // Returns nullopt if the name is absent. `equivalents` was read after the last failed lookup.
-  std::optional<std::string> SelectNextName(DirectoryCache::Equivalents equivalents) {
-    if (!equivalents.may_include_removed || equivalents != equivalents_) {
-      has_lost_race_ = !attempted_names_.empty();
-      attempted_names_.clear();
-      equivalents_ = equivalents;
-    }
-    std::erase_if(equivalents.names,
-                  [this](const std::string& name) { return attempted_names_.contains(name); });
-    if (equivalents.names.empty()) return std::nullopt;
-    // If the storage has several, every node chooses the same.
-    return *attempted_names_.insert(std::ranges::min(equivalents.names)).first;
-  }
-
-  const std::string& GetRequestedName() const { return requested_name_; }
-  bool HasLostRace() const { return has_lost_race_; }
-
- private:
-  std::string requested_name_;
-  DirectoryCache::Equivalents equivalents_;
-  std::set<std::string> attempted_names_;  // Since `equivalents_` last changed.
-  bool has_lost_race_ = false;
-};
 
 }  // namespace
 
+bool IsUnreachable(const Result<Location>& location) {
+  if (location) return !location->metadata;
+  const Status status = location.error();
+  return status == Status::kAccessDenied || status == Status::kObjectPathNotFound ||
+         status == Status::kObjectNameInvalid;
+}
+
+// One resolution. Each lookup continues in the directory where the previous one stopped, after the
+// name that stopped it has been corrected in `path_`.
+class PathResolver::Walk {
+ public:
+  Walk(PathResolver& resolver, const Tree& tree, std::string path, ResolveOptions options)
+      : resolver_(resolver), tree_(tree), path_(std::move(path)), options_(options) {}
+
+  Task<Result<Location>> Run() {
+    Status failure = Status::kRetry;
+    while (race_count_ < kMaxLookupRaceCount) {
+      while (resolver_.closer_.IsCongested()) co_await resolver_.closer_.WaitForBatch();
+      ExactLookup lookup(resolver_.closer_, tree_, path_,
+                         {options_.mode, options_.needs_permissions, options_.follows_last_link},
+                         std::exchange(directory_, {}), directory_size_);
+      const auto outcome = co_await resolver_.storage_.Run(
+          JobLength::kShort, [&](FileSystem& file_system) { return lookup.RunJob(file_system); });
+      if (!outcome && outcome.error() != kStaleFileError) co_return Fail(ToStatus(outcome));
+
+      Status status = Status::kRetry;
+      if (outcome == Outcome::kSymbolicLink) {
+        status = FollowLink(lookup);
+      } else if (outcome == Outcome::kAbsent &&
+                 (options_.needs_proof_of_absence || !lookup.IsAtLastName())) {
+        status = co_await SelectSpelling(lookup);
+      } else if (outcome) {
+        co_return TakeLocation(lookup);
+      }
+
+      if (status == Status::kObjectNameNotFound) co_return TakeLocation(lookup);
+      if (status == Status::kRetry) {
+        // A file or directory was removed during the lookup, which starts at the root again. If
+        // the storage keeps reporting that, it has failed.
+        ++race_count_;
+        failure = Status::kUnexpectedIoError;
+      } else if (status != Status::kSuccess) {
+        co_return Fail(status);
+      }
+    }
+    co_return Fail(failure);
+  }
+
+  // Returns the path of the symbolic link in the requested path's last name, if it has one.
+  const std::optional<std::string>& GetLastLinkPath() const { return last_link_path_; }
+
+ private:
+  Location TakeLocation(ExactLookup& lookup) const {
+    lookup.GetLocation().is_symbolic_link_target = last_link_path_.has_value();
+    return std::move(lookup.GetLocation());
+  }
+
+  // Replaces the symbolic link in `path_` with its target.
+  Status FollowLink(const ExactLookup& lookup) {
+    if (lookup.IsAtLastName() && !last_link_path_) {
+      last_link_path_ = path_;
+      options_.needs_proof_of_absence = true;
+    }
+    std::string target = lookup.GetLinkTarget();
+    if (!target.starts_with('/')) {
+      target = JoinPath(path_.substr(0, lookup.GetParentSize()), target);
+    } else if (IsAtOrBelow(target, tree_.root->path)) {
+      target.erase(0, tree_.root->path.size());
+    } else {
+      return Status::kAccessDenied;
+    }
+    const auto normalized = NormalizePath("." + EscapeName(target));
+    if (!normalized || ++link_count_ > kMaxSymbolicLinkCount) return Status::kAccessDenied;
+    path_.replace(0, lookup.GetParentSize() + 1 + lookup.GetName().size(), *normalized);
+    search_.reset();
+    name_lock_.reset();
+    return Status::kSuccess;
+  }
+
+  // Puts another spelling of the absent name into `path_`. If there is none, fails with
+  // kObjectPathNotFound, or for the last name with kObjectNameNotFound.
+  Task<Status> SelectSpelling(ExactLookup& lookup) {
+    Location& location = lookup.GetLocation();
+    std::optional<std::string> name;
+    if (!search_ || directory_size_ != lookup.GetParentSize()) {
+      directory_size_ = lookup.GetParentSize();
+      search_.emplace(lookup.GetName());
+      name_lock_.reset();
+      // Only absence needs a current scan: the next lookup verifies a spelling from an old one.
+      const auto names =
+          resolver_.directories_.FindCachedEquivalents(location.parent, lookup.GetName());
+      if (names && names->size() == 1 && names->front() != lookup.GetName()) name = names->front();
+    }
+    if (!name) {
+      auto equivalents =
+          co_await resolver_.directories_.FindEquivalents(location.parent, lookup.GetName());
+      if (!equivalents) co_return equivalents.error();
+      location.is_parent_empty = equivalents->is_directory_empty;
+      name = search_->SelectNextName(*std::move(equivalents));
+    }
+    if (!name) {
+      location.path = JoinPath(GetParentPath(location.path), search_->GetRequestedName());
+      co_return lookup.IsAtLastName() ? Status::kObjectNameNotFound : Status::kObjectPathNotFound;
+    }
+
+    path_.replace(directory_size_ + 1, lookup.GetName().size(), *name);
+    if (search_->HasLostRace()) ++race_count_;
+    if (search_->HasLostRace() && !name_lock_ && options_.revocable_permit != nullptr) {
+      location.CloseDescriptors();
+      options_.revocable_permit->AllowRevocation();
+      name_lock_ =
+          co_await resolver_.locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
+      co_await options_.revocable_permit->Acquire();
+    }
+    directory_ = std::move(location.parent);
+    co_return Status::kSuccess;
+  }
+
+  PathResolver& resolver_;
+  const Tree& tree_;
+  std::string path_;
+  ResolveOptions options_;
+  Directory directory_;  // If open, the one at the first `directory_size_` bytes of `path_`.
+  std::size_t directory_size_ = 0;
+  std::optional<CaseVariantSearch> search_;  // For the name after those bytes.
+  std::optional<records::ScopedLock> name_lock_;
+  std::optional<std::string> last_link_path_;
+  int link_count_ = 0;
+  int race_count_ = 0;
+};
+
+Task<Result<Location>> PathResolver::ResolvePath(const Tree& tree, std::string path,
+                                                 ResolveOptions options) {
+  {
+    Walk walk(*this, tree, std::move(path), options);
+    auto location = co_await walk.Run();
+    const std::optional<std::string>& link_path = walk.GetLastLinkPath();
+    if (!link_path || AccessesData(options.mode) || !IsUnreachable(location)) co_return location;
+    path = *link_path;
+  }
+  options.follows_last_link = false;
+  co_return co_await Walk(*this, tree, std::move(path), options).Run();
+}
+
 Task<Status> PathResolver::ReopenLocation(const Tree& tree, Location& location,
                                           std::optional<OpenMode> mode) {
-  auto current = co_await ResolvePath(tree, location.path.substr(tree.root->path.size()),
-                                      {.mode = mode, .needs_proof_of_absence = false});
+  auto current = co_await ResolvePath(
+      tree, location.path.substr(tree.root->path.size()),
+      {.mode = mode, .follows_last_link = AccessesData(mode), .needs_proof_of_absence = false});
   if (!current) co_return current.error();
   if (current->path != location.path ||
       GetIdentity(current->parent.metadata) != GetIdentity(location.parent.metadata) ||
@@ -169,64 +171,6 @@ Task<Status> PathResolver::ReopenLocation(const Tree& tree, Location& location,
   location.parent.descriptor = std::move(current->parent.descriptor);
   location.descriptor = std::move(current->descriptor);
   co_return Status::kSuccess;
-}
-
-Task<Result<Location>> PathResolver::Resolve(const Tree& tree, std::string path,
-                                             ResolveOptions options, int* outer_link_count) {
-  using Outcome = ExactLookup::Outcome;
-  int own_link_count = 0;
-  int& link_count = outer_link_count != nullptr ? *outer_link_count : own_link_count;
-  std::optional<CaseVariantSearch> search;
-  std::optional<records::ScopedLock> name_lock;  // Not held during a nested resolution.
-
-  // Each iteration corrects one part of `path`.
-  for (int lookup_count = 0; lookup_count < kMaxLookupCount; ++lookup_count) {
-    while (closer_.IsCongested()) co_await closer_.WaitForBatch();
-    ExactLookup lookup(closer_, tree, path, options);
-    const auto outcome = co_await storage_.Run(
-        JobLength::kShort, [&](FileSystem& file_system) { return lookup.RunJob(file_system); });
-    if (!outcome) co_return Fail(ToStatus(outcome));
-    Location& location = lookup.GetLocation();
-
-    if (*outcome == Outcome::kParentUnresolved) {
-      if (path.empty()) co_return Fail(Status::kObjectPathNotFound);
-      name_lock.reset();
-      const auto parent =
-          co_await Resolve(tree, std::string(GetParentPath(path)),
-                           {.revocable_permit = options.revocable_permit}, &link_count);
-      if (!parent) co_return Fail(parent.error());
-      if (!parent->metadata) co_return Fail(Status::kObjectPathNotFound);
-      path = JoinPath(parent->path, GetLastName(path)).substr(tree.root->path.size());
-    } else if (*outcome == Outcome::kSymbolicLink) {
-      auto target = lookup.GetLinkTarget();
-      if (!target || ++link_count > kMaxSymbolicLinkCount) co_return Fail(Status::kAccessDenied);
-      location.CloseDescriptors();
-      name_lock.reset();
-      auto resolved = co_await Resolve(tree, std::move(*target), options, &link_count);
-      if (resolved) resolved->is_symbolic_link_target = true;
-      co_return resolved;
-    } else if (*outcome == Outcome::kFound || !options.needs_proof_of_absence) {
-      co_return std::move(location);
-    } else {
-      auto equivalents = co_await directories_.FindEquivalents(location.parent, GetLastName(path));
-      if (!equivalents) co_return Fail(equivalents.error());
-      if (!search) search.emplace(GetLastName(path));
-      const std::optional<std::string> name = search->SelectNextName(std::move(*equivalents));
-      if (!name) {
-        location.path.resize(GetParentPath(location.path).size() + 1);
-        location.path += search->GetRequestedName();
-        co_return std::move(location);
-      }
-      path = JoinPath(GetParentPath(path), *name);
-      if (search->HasLostRace() && !name_lock && options.revocable_permit != nullptr) {
-        location.CloseDescriptors();
-        options.revocable_permit->AllowRevocation();
-        name_lock = co_await locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
-        co_await options.revocable_permit->Acquire();
-      }
-    }
-  }
-  co_return Fail(Status::kRetry);
 }
 
 }  // namespace godwit::files

@@ -14,6 +14,9 @@ struct ResolveOptions {
   // The mode of Location::descriptor; a directory is never writable. nullopt opens nothing.
   std::optional<OpenMode> mode;
   bool needs_permissions = false;
+  // If false, a symbolic link in the last name is the result. It also is if its target cannot be
+  // reached, unless `mode` accesses data. Such a mode refuses links and special files.
+  bool follows_last_link = true;
   // If false, an absent entry may still exist under a last name that differs in case.
   bool needs_proof_of_absence = true;
   // The caller's permit, if it holds no name lock and no descriptor. A lookup that loses a race
@@ -21,9 +24,12 @@ struct ResolveOptions {
   DescriptorBudget::Permit* revocable_permit = nullptr;
 };
 
+// Returns true if a path names nothing that the client can reach, and false after a storage error.
+bool IsUnreachable(const Result<Location>& location);
+
 // Finds the directory entry that a client's path names, with the client's credentials. It ignores
 // case, and follows symbolic links that stay inside the share. A path in the stored case and
-// without symbolic links takes one storage job.
+// without symbolic links takes one storage job, and any other calls in proportion to its depth.
 class PathResolver {
  public:
   PathResolver(Storage& storage, DescriptorCloser& closer, DirectoryCache& directories,
@@ -32,18 +38,14 @@ class PathResolver {
 
   // `path` is from NormalizePath. Succeeds if the entry's parent exists.
   // Requires: a permit for Location::kDescriptorCount descriptors.
-  Task<Result<Location>> ResolvePath(const Tree& tree, std::string path, ResolveOptions options) {
-    return Resolve(tree, std::move(path), options, nullptr);
-  }
+  Task<Result<Location>> ResolvePath(const Tree& tree, std::string path, ResolveOptions options);
 
   // After Location::CloseDescriptors, opens the parent again, and with `mode` the entry too. Fails
   // with kRetry if one of them has been removed or replaced.
   Task<Status> ReopenLocation(const Tree& tree, Location& location, std::optional<OpenMode> mode);
 
  private:
-  // `outer_link_count` counts the symbolic links of the resolution that this one is part of.
-  Task<Result<Location>> Resolve(const Tree& tree, std::string path, ResolveOptions options,
-                                 int* outer_link_count);
+  class Walk;
 
   Storage& storage_;
   DescriptorCloser& closer_;

@@ -7,6 +7,8 @@
 #include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
+#include "files/hidden_links.h"
+#include "files/naming_job.h"
 
 namespace godwit::files {
 namespace {
@@ -27,9 +29,10 @@ locking::LinkName GetLinkName(const Location& location) {
 // name.
 class NamingAttempt {
  public:
-  NamingAttempt(Context& context, AttemptSequence& attempts, Handle& handle,
+  NamingAttempt(FileService& service, Context& context, AttemptSequence& attempts, Handle& handle,
                 const NamingRequest& request)
-      : context_(context),
+      : service_(service),
+        context_(context),
         attempts_(attempts),
         handle_(handle),
         tree_(*handle.tree),
@@ -42,17 +45,30 @@ class NamingAttempt {
   Task<Status> Run() {
     Status status = co_await SyncSource();
     if (status == Status::kSuccess) status = co_await ChangeNames();
-    if (status != Status::kSuccess) co_return status;
-    co_return ToStatus(co_await context_.storage.Run([this](FileSystem& file_system) {
-      // The new name comes first, so that a power loss leaves at least one.
-      return SyncName(file_system, tree_, target_).and_then([&] {
-        if (request_.is_hard_link || HasOneParent()) return SystemResult<>();
-        return SyncDirectory(file_system, *source_.parent.descriptor);
-      });
-    }));
+    // Without a hidden link, the target's inode number is free, and a new file may be waiting for
+    // its record. With one, the close may have to remove names, and so needs this permit.
+    if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
+    if (status == Status::kSuccess) status = co_await SyncNames();
+    permit_.AllowRevocation();
+    if (target_handle_ != nullptr) co_await CloseTarget();
+    co_return status;
   }
 
  private:
+  Task<Status> SyncNames() {
+    const SystemResult<> synced = co_await context_.storage.Run([this](FileSystem& file_system) {
+      // The new name comes first, so that a power loss leaves at least one.
+      return SyncDirectory(file_system, *target_.parent.descriptor).and_then([&] {
+        if (request_.is_hard_link || HasOneParent()) return SystemResult<>();
+        // The old directory may have been deleted since, and its entry is then no longer needed.
+        const auto result = SyncDirectory(file_system, *source_.parent.descriptor);
+        return !result && IsRemovalError(result.error()) ? SystemResult<>() : result;
+      });
+    });
+    // After any other status, a client assumes that the names are unchanged.
+    co_return synced ? Status::kSuccess : Status::kUnexpectedIoError;
+  }
+
   // The data must be durable before the name is, whichever handle wrote it.
   Task<Status> SyncSource() {
     const Status status = co_await context_.descriptors.SyncWrites(handle_);
@@ -61,7 +77,8 @@ class NamingAttempt {
     auto source = co_await context_.locator.LocateLink(handle_, OpenMode::kRead);
     if (!source) co_return source.error();
     source_ = std::move(*source);
-    if (!IsBelow(source_.path, tree_.root->path)) co_return Status::kAccessDenied;
+    if (!IsSourceReachable()) co_return Status::kAccessDenied;
+    if (handle_.is_special_file) co_return Status::kSuccess;
     co_return ToStatus(co_await context_.storage.Run(
         [this](FileSystem& file_system) { return file_system.SyncFile(*source_.descriptor); }));
   }
@@ -69,8 +86,7 @@ class NamingAttempt {
   // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
   Task<Status> ChangeNames() {
     Result<records::ScopedLock> barrier;
-    permit_.AllowRevocation();
-    if (handle_.is_directory) barrier = co_await context_.barriers.RaiseBarrier(source_.path);
+    if (handle_.is_directory) barrier = co_await RaiseBarrier();
     if (!barrier) co_return barrier.error();
 
     RenameBarriers::Operation operation(context_.barriers);
@@ -94,17 +110,32 @@ class NamingAttempt {
     status = co_await RefreshLocations();
     permit_.AllowRevocation();
     if (status == Status::kSuccess) status = co_await CheckTarget();
+    if (status == Status::kSuccess) {
+      status = co_await SyncNameOfEmptyParent(context_.storage, tree_, target_);
+    }
     if (status != Status::kSuccess) co_return status;
     if (IsOwnName() && GetNewPath() == source_.path) co_return co_await RestoreDescriptors();
     co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
   }
 
+  // A barrier delays opens, so the refusals that need none come first.
+  Task<Result<records::ScopedLock>> RaiseBarrier() {
+    Status status = co_await ResolveTarget({});
+    permit_.AllowRevocation();
+    // Without the name locks, another handle may just have given the directory the new name.
+    if (status == Status::kSuccess && !IsTargetSameFile()) {
+      const bool is_cycle = IsBelow(target_.path, source_.path);
+      status = is_cycle ? Status::kAccessDenied : co_await CheckTarget();
+    }
+    if (status != Status::kSuccess) co_return Fail(status);
+    co_return co_await context_.barriers.RaiseBarrier(source_.path);
+  }
+
+  // Opens no descriptor of the target. NFS would rename it first, and so leave its name absent.
   Task<Status> ResolveTarget(ResolveOptions options) {
+    options.follows_last_link = false;
     auto target = co_await context_.resolver.ResolvePath(tree_, request_.path, options);
     if (!target) co_return target.error();
-    if (target->is_symbolic_link_target) {
-      co_return request_.can_replace ? Status::kAccessDenied : Status::kObjectNameCollision;
-    }
     target_ = std::move(*target);
     co_return Status::kSuccess;
   }
@@ -112,14 +143,15 @@ class NamingAttempt {
   // Reads both entries again, now that their names are locked.
   Task<Status> RefreshLocations() {
     const auto get_locked_names = [this] {
-      return std::tuple(source_.path, source_.GetNameKey(), GetNewPath(), target_.GetNameKey());
+      return std::tuple(source_.path, source_.GetNameKey(),
+                        std::string(GetParentPath(target_.path)), target_.GetNameKey());
     };
     const auto locked_names = get_locked_names();
     co_await permit_.Acquire();
-    auto source = co_await context_.locator.LocateLink(handle_, OpenMode::kPath);
+    auto source = co_await context_.locator.LocateLink(handle_, std::nullopt);
     if (!source) co_return source.error();
     source_ = std::move(*source);
-    const Status status = co_await ResolveTarget({.mode = OpenMode::kPath});
+    const Status status = co_await ResolveTarget({.needs_permissions = request_.is_hard_link});
     if (status != Status::kSuccess) co_return status;
     co_return get_locked_names() == locked_names ? Status::kSuccess : Status::kRetry;
   }
@@ -129,27 +161,48 @@ class NamingAttempt {
     if (IsReplacing()) {
       if (!request_.can_replace) co_return Status::kObjectNameCollision;
       const FileMetadata& target = *target_.metadata;
-      if (IsDirectory(target) || IsReadOnly(target)) co_return Status::kAccessDenied;
+      if (IsDirectory(target) || IsReadOnly(target) || IsTargetSameFile()) {
+        co_return Status::kAccessDenied;
+      }
     }
     // Windows opens the destination directory in this mode.
-    co_return co_await context_.locks.ProbeOpen(
+    co_return attempts_.HandleRecordStatus(co_await context_.locks.ProbeOpen(
         target_.parent.GetKey(),
-        {.mode = {Access::kWrite, Access::kRead | Access::kWrite}, .name = kDirectoryLinkHash});
+        {.mode = {Access::kWrite, Access::kRead | Access::kWrite}, .name = kDirectoryLinkHash}));
   }
 
+  // The target's handles, which all share delete access, keep its content through a hidden link.
+  // They learn that name before it exists, and so find the content whenever this node dies.
   Task<Status> ReplaceTarget() {
-    const records::OpenRequest request{.name = target_.GetNameHash(), .is_replacing = true};
+    const records::OpenRequest request{.mode = {Access::kDelete, Access::kAll},
+                                       .name = target_.GetNameHash(),
+                                       .is_replacing = true};
     const auto grant = co_await context_.locks.Open(target_.GetFileKey(), request);
     if (!grant && grant.error() == Status::kOtherLinkConflict) {
       co_return co_await attempts_.HandleOtherLinkConflict(target_.GetFileKey(), request);
     }
-    if (!grant) co_return grant.error();
+    if (!grant) co_return attempts_.HandleRecordStatus(grant.error());
+    records::HandleClaim& claim = *grant->claim;
+    target_handle_ = &context_.handles.AddHandle(tree_, target_, claim);
+    const locking::LinkState* link = context_.locks.FindLinkState(claim);
+    if (link == nullptr) co_return co_await AssignName();
+
+    const std::string tag = fmt::format("{:x}", ToInteger(link->id));
+    hidden_name_ = link->FindHiddenName() != nullptr
+                       ? *link->FindHiddenName()
+                       : locking::LinkName{locking::kHiddenNameHash,
+                                           GetHiddenLinkPath(tree_, target_handle_->identity, tag)};
+    co_await SetNames(claim, GetLinkName(target_), hidden_name_);
+    context_.environment.counters.Increment("files.open_targets");
+    context_.sweeper.StartSweep(service_, tree_);
     const Status status = co_await AssignName();
-    // The link had no other handle, so it cannot have become delete-pending.
-    std::ignore = co_await context_.locks.Close(
-        *grant->claim,
-        [](const locking::LinkState&) -> Task<Status> { co_return Status::kSuccess; });
+    if (status == Status::kSuccess) co_await SetNames(claim, *hidden_name_);
     co_return status;
+  }
+
+  // Its status concerns only the file that has been replaced, or a deletion by another client.
+  Task<> CloseTarget() {
+    std::ignore = co_await service_.Close(*std::exchange(target_handle_, nullptr));
   }
 
   Task<Status> AssignName() { return request_.is_hard_link ? AddLink() : MoveLink(); }
@@ -157,7 +210,9 @@ class NamingAttempt {
   Task<Status> AddLink() {
     // After a rename whose node died, the source's link may still claim the name of the new one.
     const locking::LinkState* link = context_.locks.FindLinkState(*handle_.claim);
-    if (link != nullptr && link->names.size() > 1) co_await ConfirmName(GetLinkName(source_));
+    if (link != nullptr && link->names.size() > 1) {
+      co_await SetNames(*handle_.claim, GetLinkName(source_));
+    }
     co_return co_await ChangeEntries();
   }
 
@@ -169,26 +224,28 @@ class NamingAttempt {
     if (update.names.back() != new_name) update.names.push_back(new_name);
     Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
     if (status == Status::kDeletePending) co_return Status::kAccessDenied;
-    if (status != Status::kSuccess) co_return status;
+    if (status != Status::kSuccess) co_return attempts_.HandleRecordStatus(status);
 
     context_.environment.counters.Increment("files.renames_announced");
     status = IsDeletePending() ? Status::kAccessDenied : co_await ChangeEntries();
     if (status == Status::kSuccess) {
       context_.environment.counters.Increment("files.renames");
-      co_await ConfirmName(new_name);
+      co_await SetNames(*handle_.claim, new_name);
     } else {
       // A call that failed may have taken effect.
       co_await permit_.Acquire();
-      const auto actual = co_await context_.locator.LocateLink(handle_, OpenMode::kPath);
-      if (actual) co_await ConfirmName(GetLinkName(*actual));
+      const auto actual = co_await context_.locator.LocateLink(handle_, std::nullopt);
+      if (actual) co_await SetNames(*handle_.claim, GetLinkName(*actual));
     }
     co_return status;
   }
 
-  // Discards the link's other candidate names. The update adds none, so it cannot fail.
-  Task<> ConfirmName(locking::LinkName name) {
+  // Discards the link's other candidate names. It adds at most a hidden one, so it cannot fail.
+  Task<> SetNames(records::HandleClaim& claim, locking::LinkName name,
+                  std::optional<locking::LinkName> hidden_name = std::nullopt) {
     locking::LinkUpdate update{.names = {std::move(name)}};
-    std::ignore = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
+    if (hidden_name) update.names.push_back(*std::move(hidden_name));
+    std::ignore = co_await context_.locks.UpdateLink(claim, std::move(update));
   }
 
   // The descriptors then stay open until the sync. The nodes that the remaining steps need have
@@ -198,53 +255,37 @@ class NamingAttempt {
     if (source_.parent.descriptor.IsOpen()) co_return Status::kSuccess;
     const Status status = co_await context_.resolver.ReopenLocation(tree_, source_, std::nullopt);
     if (status != Status::kSuccess) co_return status;
-    co_return co_await context_.resolver.ReopenLocation(
-        tree_, target_, IsReplacing() ? std::optional(OpenMode::kPath) : std::nullopt);
+    co_return co_await context_.resolver.ReopenLocation(tree_, target_, std::nullopt);
   }
 
   Task<Status> ChangeEntries() {
     if (const Status status = co_await RestoreDescriptors(); status != Status::kSuccess) {
       co_return status;
     }
-    const std::string new_name(GetLastName(request_.path));
-    const std::string initial_name(GetLastName(GetInitialPath()));
-    std::vector<NameChangeLog::Change> changes{{&target_.parent, new_name}};
+    NamingJob job{.tree = tree_,
+                  .source = source_,
+                  .target = target_,
+                  .new_name = std::string(GetLastName(GetNewPath())),
+                  .is_hard_link = request_.is_hard_link,
+                  .is_replacing = IsReplacing()};
+    if (hidden_name_) job.hidden_path = hidden_name_->path;
+    std::vector<NameChangeLog::Change> changes{{&target_.parent, job.new_name}};
     if (!HasOneParent()) changes.push_back({.directory = &source_.parent});
-    co_return ToStatus(
-        co_await context_.changes.ApplyChange(std::move(changes), [&](FileSystem& file_system) {
-          file_system.SetCredentials(tree_.options.credentials);
-          const Descriptor directory = *target_.parent.descriptor;
-          return AddEntry(file_system, initial_name).and_then([&] {
-            if (initial_name == new_name) return SystemResult<>();
-            return file_system.RenameFile(directory, initial_name, directory, new_name);
-          });
-        }));
+    const SystemResult<> changed = co_await context_.changes.ApplyChange(
+        std::move(changes), [&job](FileSystem& file_system) { return job.Run(file_system); });
+    // After kAccessDenied, the Linux client would delete the target.
+    co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
   }
 
-  SystemResult<> AddEntry(FileSystem& file_system, const std::string& name) const {
-    const Descriptor source_directory = *source_.parent.descriptor;
-    const Descriptor directory = *target_.parent.descriptor;
-    if (!request_.is_hard_link) {
-      return file_system.RenameFile(source_directory, source_.GetName(), directory, name);
-    }
-    if (!IsReplacing()) {
-      return file_system.LinkFile(source_directory, source_.GetName(), directory, name);
-    }
-    // link() cannot replace a name. Clients can neither see nor take this one, which has a colon.
-    const std::string temporary_name =
-        fmt::format(".godwit:{:x}:{:x}", ToInteger(context_.environment.self.incarnation),
-                    ToInteger(target_.GetNameHash()));
-    return file_system.LinkFile(source_directory, source_.GetName(), directory, temporary_name)
-        .and_then([&] {
-          const auto renamed = file_system.RenameFile(directory, temporary_name, directory, name);
-          if (!renamed) std::ignore = file_system.UnlinkFile(directory, temporary_name);
-          return renamed;
-        });
-  }
-
-  // Returns the target's path with its last name in the requested case.
+  // Returns the target's path with its last name in the requested case. A name that the client
+  // knows in escaped form stays as it is stored. So does one that a hard link replaces: an open
+  // between the replacement and the change of case would keep a path that no longer exists.
   std::string GetNewPath() const {
-    return JoinPath(GetParentPath(target_.path), GetLastName(request_.path));
+    const std::string_view name = GetLastName(request_.path);
+    const bool keeps_stored_name =
+        target_.metadata && (request_.is_hard_link || EscapeName(target_.GetName()) == name);
+    if (keeps_stored_name) return target_.path;
+    return JoinPath(GetParentPath(target_.path), name);
   }
 
   // A target is replaced under its stored name, so that the directory never has both spellings.
@@ -254,11 +295,22 @@ class NamingAttempt {
   bool IsOwnName() const { return !request_.is_hard_link && target_.path == source_.path; }
   bool IsReplacing() const { return target_.metadata && !IsOwnName(); }
 
+  bool IsTargetSameFile() const {
+    return target_.metadata && GetIdentity(*target_.metadata) == handle_.identity;
+  }
+
+  // False after a rename out of this share, through an enclosing one, and after a replacement.
+  bool IsSourceReachable() const {
+    return IsBelow(source_.path, tree_.root->path) &&
+           !IsInternalName(GetLastName(GetParentPath(source_.path)));
+  }
+
   bool IsDeletePending() const {
     const locking::LinkState* link = context_.locks.FindLinkState(*handle_.claim);
     return link != nullptr && link->is_delete_pending;
   }
 
+  FileService& service_;
   Context& context_;
   AttemptSequence& attempts_;
   Handle& handle_;
@@ -267,12 +319,15 @@ class NamingAttempt {
   DescriptorBudget::Permit permit_;  // For both locations, and for one that is being refreshed.
   Location source_;
   Location target_;
+  Handle* target_handle_ = nullptr;  // Delays the opens of a target that is being replaced.
+  std::optional<locking::LinkName> hidden_name_;
 };
 
-Task<Status> AddName(Context& context, Handle& handle, NamingRequest request) {
+Task<Status> AddName(FileService& service, Context& context, Handle& handle,
+                     NamingRequest request) {
   auto path = NormalizePath(request.path);
   if (!path) co_return path.error();
-  if (path->empty() || IsReservedName(GetLastName(*path))) co_return Status::kObjectNameInvalid;
+  if (path->empty()) co_return Status::kObjectNameInvalid;
   request.path = std::move(*path);
   if (request.is_hard_link && handle.is_directory) co_return Status::kFileIsADirectory;
   if (request.is_hard_link ? handle.tree->options.is_read_only : !CanRemoveName(handle)) {
@@ -282,7 +337,7 @@ Task<Status> AddName(Context& context, Handle& handle, NamingRequest request) {
   const HandleTable::Call call(context.handles, handle);
   AttemptSequence attempts(context);
   while (true) {
-    const Status status = co_await NamingAttempt(context, attempts, handle, request).Run();
+    const Status status = co_await NamingAttempt(service, context, attempts, handle, request).Run();
     if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;
     co_await attempts.WaitForNextAttempt();
   }
@@ -291,12 +346,13 @@ Task<Status> AddName(Context& context, Handle& handle, NamingRequest request) {
 }  // namespace
 
 Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace) {
-  return AddName(*context_, handle, {.path = std::string(new_path), .can_replace = can_replace});
+  return AddName(*this, *context_, handle,
+                 {.path = std::string(new_path), .can_replace = can_replace});
 }
 
 Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
                                          bool can_replace) {
-  return AddName(*context_, handle,
+  return AddName(*this, *context_, handle,
                  {.path = std::string(new_path), .can_replace = can_replace, .is_hard_link = true});
 }
 

@@ -78,6 +78,10 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
 }
 
 Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string directory) {
+  // A barrier delays opens until the slowest operation of any node has completed. This check spares
+  // them that if the rename would be refused anyway.
+  if (co_await IsInUse(directory)) co_return Fail(Status::kAccessDenied);
+
   const std::uint64_t barrier_id = ++last_barrier_id_;
   proto::FilesMessage& raise = own_requests_[barrier_id];
   raise.mutable_raise_barrier()->set_barrier_id(barrier_id);
@@ -88,13 +92,16 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
 
   // The check needs its own round: until all nodes have the barrier, one of them can move a file
   // that another has open into the directory.
+  if (co_await IsInUse(std::move(directory))) co_return Fail(Status::kAccessDenied);
+  co_return barrier;
+}
+
+Task<bool> RenameBarriers::IsInUse(std::string directory) {
   proto::FilesMessage check;
   check.set_check_use(std::move(directory));
   const MemberPoll::Responses responses = co_await poll_.AskMembers(std::move(check));
-  for (const auto& [node, response] : responses) {
-    if (response.is_in_use()) co_return Fail(Status::kAccessDenied);
-  }
-  co_return barrier;
+  co_return std::ranges::any_of(responses,
+                                [](const auto& response) { return response.second.is_in_use(); });
 }
 
 Task<> RenameBarriers::DrainOperations() {

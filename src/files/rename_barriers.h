@@ -52,6 +52,7 @@ class RenameBarriers {
  private:
   using BarrierKey = std::pair<Member, std::uint64_t>;
 
+  Task<bool> IsInUse(std::string directory);
   Task<> JoinCluster();
   Task<> RespondWhenDrained(Member sender, std::uint64_t request_id, MemberPoll::Response response);
   void LowerBarrier(std::uint64_t barrier_id);

@@ -124,14 +124,14 @@ struct OpenResult {
 
 // What this node knows of a handle without accessing the storage.
 struct HandleInfo {
-  std::string path;  // In the handle's share, with '/'. Follows renames.
+  std::string path;  // In the handle's share, escaped and with '/'. Follows renames.
   records::RecordKey key;
   AccessMask access = AccessMask::kNone;
   locking::Access share = locking::Access::kAll;
   bool is_directory = false;
   bool is_delete_on_close = false;
   bool is_write_through = false;
-  bool is_delete_pending = false;
+  bool is_delete_pending = false;  // Also true after another file has replaced this one.
 };
 
 // Absent fields remain unchanged.
@@ -161,16 +161,20 @@ struct ListOptions {
 };
 
 struct ListEntry {
-  std::string name;
+  std::string name;  // See EscapeName.
   FileInfo info;
+  // The stored name, if an equivalent one follows. Only direct access to the storage causes that.
+  std::string ambiguous_name;
 };
 
-// The pages of a listing contain each name that exists throughout it exactly once.
+// The pages of a listing contain each name that exists throughout it, in any case, exactly once.
 struct ListPage {
   // Returns the cursor that continues after `entry`, which need not be the page's last.
-  std::string GetCursorAfter(const ListEntry& entry) const { return cursor_prefix + entry.name; }
+  std::string GetCursorAfter(const ListEntry& entry) const {
+    return cursor_prefix + (entry.ambiguous_name.empty() ? entry.name : "/" + entry.ambiguous_name);
+  }
 
-  std::vector<ListEntry> entries;  // Sorted by name, without "." and "..".
+  std::vector<ListEntry> entries;  // Sorted by folded name, without "." and "..".
   bool is_last = false;            // If false, `entries` is not empty.
   std::string cursor_prefix;
 };

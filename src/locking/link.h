@@ -16,7 +16,13 @@ enum class NameHash : std::uint64_t {};
 // Identifies one hard link of a file, across renames, for as long as a handle is open through it.
 enum class LinkId : std::uint64_t {};
 
+// Marks the name under which the handles of a replaced link keep their file. No client can open
+// it. It stays in the link's state, and the last handle removes it.
+inline constexpr NameHash kHiddenNameHash{~std::uint64_t{0}};
+
 struct LinkName {
+  bool IsHidden() const { return hash == kHiddenNameHash; }
+
   NameHash hash{};
   std::string path;  // Opaque to the lock table.
 
@@ -26,12 +32,20 @@ struct LinkName {
 // State that all handles of one link share. It exists from the link's first update until its last
 // handle closes.
 struct LinkState {
+  const LinkName* FindHiddenName() const {
+    return !names.empty() && names.back().IsHidden() ? &names.back() : nullptr;
+  }
+  // Another file has taken the link's name, so only the hidden one remains.
+  bool IsReplaced() const { return !names.empty() && names.front().IsHidden(); }
+  // The last handle has a name to remove.
+  bool NeedsUnlink() const { return is_delete_pending || FindHiddenName() != nullptr; }
+
   LinkId id{};
   NameHash original_name{};
   Version version;
   bool is_delete_pending = false;
   // Empty if the link still has the name through which it was opened. During a rename, and after
-  // one whose node died, it lists every name that the link might have.
+  // one whose node died, it lists every name that the link might have. A hidden name is the last.
   std::vector<LinkName> names;
 
   friend bool operator==(const LinkState&, const LinkState&) = default;

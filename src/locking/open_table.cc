@@ -19,16 +19,14 @@ bool HasName(const LinkState& link, NameHash name) {
 Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) const {
   if (replacing_count_ > 0) return Status::kRetry;
   const LinkId link_id = ResolveLink(name);
-  if (state == OpenState::kReplacing && HasActiveOpen(std::nullopt)) {
-    return HasActiveOpen(link_id) ? Status::kAccessDenied : Status::kOtherLinkConflict;
-  }
-  const LinkState* link = FindLink(link_id);
-  if (link != nullptr && link->is_delete_pending) {
-    return state == OpenState::kReplacing ? Status::kAccessDenied : Status::kDeletePending;
+  if (const LinkState* link = FindLink(link_id)) {
+    // A closed link's active entry is kUnlinking. An open beside it would not be the last to close.
+    if (IsClosed(link_id) && (link->NeedsUnlink() || HasActiveOpen(link_id))) return Status::kRetry;
+    if (link->is_delete_pending && state == OpenState::kOpen) return Status::kDeletePending;
   }
   if (!HasShareConflict(mode)) return Status::kSuccess;
-  return FindConflictingOpen(name, mode, state) ? Status::kSharingViolation
-                                                : Status::kOtherLinkConflict;
+  if (!FindConflictingOpen(name, mode)) return Status::kOtherLinkConflict;
+  return state == OpenState::kReplacing ? Status::kAccessDenied : Status::kSharingViolation;
 }
 
 Result<LinkId> OpenTable::Open(EntryId id, NameHash name, ShareMode mode, OpenState state,
@@ -37,7 +35,9 @@ Result<LinkId> OpenTable::Open(EntryId id, NameHash name, ShareMode mode, OpenSt
     return Fail(status);
   }
   const LinkId link = ResolveLink(name);
-  if (ToInteger(link) != ToInteger(name) && FindLink(link) == nullptr) {
+  const bool needs_state =
+      ToInteger(link) != ToInteger(name) || (state == OpenState::kReplacing && HasActiveOpen(link));
+  if (needs_state && FindLink(link) == nullptr) {
     links_.push_front({.id = link, .original_name = name, .version = version});
   }
   Restore(OpenEntry{id, link, mode, state});
@@ -60,7 +60,7 @@ std::optional<OpenState> OpenTable::Close(EntryId id) {
     return std::nullopt;
   }
   handle = {.link = handle.link, .state = OpenState::kClosing};
-  if (link->is_delete_pending && !HasActiveOpen(handle.link)) handle.state = OpenState::kUnlinking;
+  if (link->NeedsUnlink() && !HasActiveOpen(handle.link)) handle.state = OpenState::kUnlinking;
   return handle.state;
 }
 
@@ -81,7 +81,7 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
                         ? *current
                         : LinkState{.id = link, .original_name = NameHash{ToInteger(link)}};
   for (const LinkName& name : update.names) {
-    if (HasName(state, name.hash)) continue;
+    if (name.IsHidden() || HasName(state, name.hash)) continue;
     if (state.is_delete_pending) return Status::kDeletePending;
     // Such an open looked the name up before an earlier rename, and will fail its verification
     // unless this rename restores the name. The file would then have two IDs for one link.
@@ -89,7 +89,13 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
   }
   state.version = version;
   state.is_delete_pending = update.is_delete_pending.value_or(state.is_delete_pending);
-  if (!update.names.empty()) state.names = std::move(update.names);
+  if (!update.names.empty()) {
+    const LinkName* hidden_name = state.FindHiddenName();
+    if (hidden_name != nullptr && !update.names.back().IsHidden()) {
+      update.names.push_back(*hidden_name);
+    }
+    state.names = std::move(update.names);
+  }
   Restore(state);
   return Status::kSuccess;
 }
@@ -139,12 +145,12 @@ bool OpenTable::HasShareConflict(ShareMode mode) const {
   return false;
 }
 
-std::optional<EntryId> OpenTable::FindConflictingOpen(std::optional<NameHash> name, ShareMode mode,
-                                                      OpenState state) const {
+std::optional<EntryId> OpenTable::FindConflictingOpen(std::optional<NameHash> name,
+                                                      ShareMode mode) const {
   const auto link = name ? std::optional(ResolveLink(*name)) : std::nullopt;
   for (const auto& [id, held] : opens_) {
     if (held.state == OpenState::kClosing || (link && held.link != link)) continue;
-    if (state == OpenState::kReplacing || HasModeConflict(mode, held.mode)) return id;
+    if (HasModeConflict(mode, held.mode)) return id;
   }
   return std::nullopt;
 }
@@ -179,9 +185,15 @@ LinkId OpenTable::ResolveLink(NameHash name) const {
   return LinkId{id};
 }
 
-bool OpenTable::HasActiveOpen(std::optional<LinkId> link) const {
+bool OpenTable::HasActiveOpen(LinkId link) const {
   return std::ranges::any_of(opens_, [&](const auto& open) {
-    return open.second.state != OpenState::kClosing && (!link || open.second.link == link);
+    return open.second.link == link && open.second.state != OpenState::kClosing;
+  });
+}
+
+bool OpenTable::IsClosed(LinkId link) const {
+  return std::ranges::none_of(opens_, [&](const auto& open) {
+    return open.second.link == link && open.second.state == OpenState::kOpen;
   });
 }
 

@@ -14,9 +14,9 @@ namespace godwit::locking {
 
 enum class OpenState : std::uint8_t {
   kOpen,
-  kReplacing,  // A rename is about to replace the file; excludes every other open.
+  kReplacing,  // A rename is about to replace the file; later opens get kRetry.
   kClosing,    // No longer open, but its holder still has a copy of the link state.
-  kUnlinking,  // Closed last on a delete-pending link; its holder must remove the name.
+  kUnlinking,  // Closed last on a link that NeedsUnlink; its holder must remove the name.
 };
 
 struct OpenEntry {
@@ -32,13 +32,16 @@ struct OpenEntry {
 class OpenTable {
  public:
   // Returns the status that an open through `name` gets. `state` is kOpen or kReplacing.
+  // The status is kRetry while the file is being replaced or the link is being removed: either can
+  // fail, so a refusal might have no lasting cause. A kReplacing open ignores delete-pending, and
+  // gets kAccessDenied for a share conflict.
   Status CheckOpen(NameHash name, ShareMode mode, OpenState state) const;
 
   // Returns an open that excludes a new one; with `name`, one through that link. Takes linear time.
-  std::optional<EntryId> FindConflictingOpen(std::optional<NameHash> name, ShareMode mode,
-                                             OpenState state) const;
+  std::optional<EntryId> FindConflictingOpen(std::optional<NameHash> name, ShareMode mode) const;
 
-  // `version` is that of the record after this change.
+  // `version` is that of the record after this change. After a kReplacing open, the link has a
+  // LinkState if it has another open.
   Result<LinkId> Open(EntryId id, NameHash name, ShareMode mode, OpenState state, Version version);
 
   void ReduceAccess(EntryId id, Access access);
@@ -52,6 +55,7 @@ class OpenTable {
 
   // Updates the link of the open `id`. An update that adds a name fails with kDeletePending on a
   // delete-pending link, and with kRetry while another link of the file is open under that name.
+  // Adding a hidden name never fails.
   Status UpdateLink(EntryId id, LinkUpdate update, Version version);
 
   // Adds an open that was granted elsewhere. Aborts if its share mode conflicts.
@@ -88,8 +92,10 @@ class OpenTable {
   Handle& GetHandle(EntryId id);
   const LinkState* FindLink(LinkId link) const;
   LinkId ResolveLink(NameHash name) const;
-  // Ignores kClosing entries. Without `link`, considers every link.
-  bool HasActiveOpen(std::optional<LinkId> link) const;
+  // Ignores kClosing entries.
+  bool HasActiveOpen(LinkId link) const;
+  // Returns true if the link has only kClosing and kUnlinking entries.
+  bool IsClosed(LinkId link) const;
 
   absl::btree_map<EntryId, Handle> opens_;
   std::forward_list<LinkState> links_;

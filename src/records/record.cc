@@ -34,8 +34,7 @@ Status ApplyProbe(const Record& record, const wire::Operation::Open& open,
       status == Status::kOtherLinkConflict) {
     const auto blocker_name =
         status == Status::kOtherLinkConflict ? std::nullopt : std::optional(name);
-    EncodeBlocker(
-        opens.FindConflictingOpen(blocker_name, DecodeShareMode(open), GetOpenState(open)), result);
+    EncodeBlocker(opens.FindConflictingOpen(blocker_name, DecodeShareMode(open)), result);
   }
   return status;
 }

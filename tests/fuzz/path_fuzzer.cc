@@ -13,8 +13,7 @@ void CheckName(std::string_view name, std::string_view pattern) {
                    name.find_first_of(std::string_view("\\:\0", 3)) == std::string_view::npos,
                "a normalized path has name={:?}", name);
   const std::string folded = FoldName(name);
-  GODWIT_CHECK(FoldName(folded) == folded && HashName(folded) == HashName(name) &&
-                   IsReservedName(folded) == IsReservedName(name),
+  GODWIT_CHECK(FoldName(folded) == folded && HashName(folded) == HashName(name),
                "name={:?} is not equivalent to {:?}", name, folded);
   GODWIT_CHECK(MatchPattern("*", name) && MatchPattern(folded, name) &&
                    MatchPattern(pattern, folded) == MatchPattern(pattern, name),
@@ -22,6 +21,12 @@ void CheckName(std::string_view name, std::string_view pattern) {
 }
 
 void CheckPath(std::string_view path, std::string_view pattern) {
+  // Any bytes can be a stored name.
+  if (!path.empty() && path.size() <= kMaxNameSize && path.find('/') == std::string_view::npos) {
+    const std::string escaped = EscapeName(path);
+    GODWIT_CHECK(IsValidName(escaped) && FoldName(escaped) == FoldName(path),
+                 "stored name={:?} cannot be reached as {:?}", path, escaped);
+  }
   const auto normalized = NormalizePath(path);
   if (!normalized || normalized->empty()) return;
   GODWIT_CHECK(NormalizePath(normalized->substr(1)) == normalized,

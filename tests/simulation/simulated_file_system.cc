@@ -101,6 +101,9 @@ SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
                      return Fail(result.error());
                    }
                    const InodePointer& inode = ancestors.back();
+                   if (inode->metadata.type == FileType::kSymbolicLink && mode != OpenMode::kPath) {
+                     return Fail(errc::too_many_symbolic_link_levels);
+                   }
                    if (IsDirectory(*inode) && IsWritable(mode)) return Fail(errc::is_a_directory);
                    if (auto result = CheckPermission(*inode, GetPermissionBits(mode)); !result) {
                      return Fail(result.error());
@@ -441,7 +444,7 @@ SystemResult<> SimulatedFileSystem::ResolvePath(std::vector<InodePointer>& ances
     }
     const auto inode = LookUpName(ancestors.back(), name);
     if (!inode) return Fail(inode.error());
-    if ((*inode)->metadata.type == FileType::kSymbolicLink) {
+    if ((*inode)->metadata.type == FileType::kSymbolicLink && !path.empty()) {
       return Fail(errc::too_many_symbolic_link_levels);
     }
     ancestors.push_back(*inode);

@@ -142,7 +142,7 @@ Result<Enumeration> SelectEnumeration(Exchange& exchange, const QueryDirectoryRe
   if (!handle->is_directory || !encoded_pattern) return Fail(Status::kInvalidParameter);
   if (!HasAny(handle->access, files::AccessMask::kReadData)) return Fail(Status::kAccessDenied);
   auto pattern = DecodeUtf16(*encoded_pattern);
-  if (!pattern || pattern->size() > files::kMaxNameSize) return Fail(Status::kObjectNameInvalid);
+  if (!pattern || !files::IsValidPattern(*pattern)) return Fail(Status::kObjectNameInvalid);
   if (pattern->empty()) pattern = current != nullptr ? current->pattern : "*";
   return Enumeration{.pattern = std::move(*pattern)};
 }

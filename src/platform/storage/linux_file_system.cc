@@ -49,7 +49,7 @@ int ToOpenFlags(OpenMode mode, IoMode io_mode) {
     case OpenMode::kPath:
       break;
   }
-  return O_PATH | O_CLOEXEC;
+  return O_PATH | O_NOFOLLOW | O_CLOEXEC;
 }
 
 FileType ToFileType(mode_t mode) {

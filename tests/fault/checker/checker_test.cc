@@ -384,9 +384,24 @@ TEST_F(CheckerTest, ReplacementIsVisibleWithItsContent) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("value_never_written"));
 }
 
-TEST_F(CheckerTest, ReplacementIsRefusedExactlyWhileTheFileIsOpen) {
+TEST_F(CheckerTest, HandleThatSharesDeletionConflictsOnlyWithOpensOfItsOwnFile) {
   AddReplacement(0, 10, {1});
-  const Operation& reader = AddReader(1, 20, {1});
+  AddReader(1, 20, {1});
+  Operation& second = AddReplacement(0, 30, {2});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  second.status = Status::kAccessDenied;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  second.status = Status::kSuccess;
+  AddReader(2, 40, {2}).share_access = kReadAccess;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddReader(0, 35, {2});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));
+}
+
+TEST_F(CheckerTest, ReplacementIsRefusedExactlyWhileAHandleDeniesDeletion) {
+  AddReplacement(0, 10, {1});
+  Operation& reader = AddReader(1, 20, {1});
+  reader.share_access = kReadAccess;
   Operation& second = AddReplacement(0, 30, {2});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants", "replaced_file_used"));
   second.status = Status::kAccessDenied;

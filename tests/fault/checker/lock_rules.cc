@@ -2,6 +2,7 @@
 #include <bit>
 
 #include "fault/checker/prefix_maximum.h"
+#include "fault/checker/replaced_handles.h"
 #include "fault/checker/rules.h"
 
 namespace godwit::fault {
@@ -26,8 +27,10 @@ LockMode GetLockMode(const Operation& operation) {
   const std::uint64_t any_lock = slots << kLocksSlot;
   const std::uint64_t exclusive_lock = slots << kLocksSlotExclusively;
   switch (operation.kind) {
-    // Its handle shares nothing, and no handle may be open on the file that it replaces.
+    // Its handle shares nothing, and the handles of the file that it replaces must share deletion.
     case OperationKind::kReplace:
+      return {kAllAccess << kHasAccess | kAllAccess << kDeniesAccess,
+              kDeleteAccess << kDeniesAccess};
     case OperationKind::kOpen: {
       const std::uint64_t access = operation.access;
       const std::uint64_t denied = access == 0 ? 0 : kAllAccess & ~operation.share_access;
@@ -79,8 +82,13 @@ class ConflictIndex {
 
 class LockChecker {
  public:
-  LockChecker(const CheckContext& context, std::span<const OperationIndex> indices)
-      : context_(context), operations_(context.history.operations), report_(context.report) {
+  // `is_one_file` states that the operations concern one of the files that have had their name.
+  LockChecker(const CheckContext& context, std::span<const OperationIndex> indices,
+              bool is_one_file)
+      : context_(context),
+        operations_(context.history.operations),
+        report_(context.report),
+        is_one_file_(is_one_file) {
     for (const OperationIndex index : indices) AddIntervals(index);
     certain_grants_.BuildIndex();
     certain_waiters_.BuildIndex();
@@ -102,12 +110,31 @@ class LockChecker {
     if (operation.queue_time != kNever && IsAnswerLate(context_, index)) CheckLongWait(index);
   }
 
+  // Two grants overlap if neither can have ended before the other was acknowledged.
+  void CheckExclusion(OperationIndex index) {
+    const Operation& operation = operations_[index];
+    const bool is_grant = GetLockMode(operation).properties != 0;
+    const Time earliest_end = is_grant ? GetEarliestEnd(index) : operation.send_time;
+    if (const auto* holder =
+            certain_grants_.FindConflict(index, earliest_end, operation.receive_time)) {
+      report_.AddViolation(is_grant ? "conflicting_grants" : "lock_not_enforced", operation,
+                           holder);
+    }
+  }
+
  private:
+  // A handle stops conflicting with opens of its name once its file has been replaced.
+  Time GetEarliestEnd(OperationIndex index) const {
+    const Operation& operation = operations_[index];
+    const bool ends_at_once = !is_one_file_ && CanLoseName(operation);
+    return ends_at_once ? operation.send_time : context_.end_bounds[index].earliest;
+  }
+
   void AddIntervals(OperationIndex index) {
     const Operation& operation = operations_[index];
     const EndBounds& end = context_.end_bounds[index];
     if (operation.IsSuccessful()) {
-      certain_grants_.AddInterval(index, operation.receive_time, end.earliest);
+      certain_grants_.AddInterval(index, operation.receive_time, GetEarliestEnd(index));
       if (operation.fencing_token != Version{}) {
         fencing_tokens_.AddEntry(operation.receive_time, {operation.fencing_token, true}, index);
       }
@@ -120,18 +147,6 @@ class LockChecker {
     } else if (operation.queue_time != kNever ||
                (operation.timeout_ms > 0 && operation.status != Status::kRetry)) {
       possible_waiters_.AddInterval(index, operation.send_time, end.latest);
-    }
-  }
-
-  // Two grants overlap if neither can have ended before the other was acknowledged.
-  void CheckExclusion(OperationIndex index) {
-    const Operation& operation = operations_[index];
-    const bool is_grant = GetLockMode(operation).properties != 0;
-    const Time earliest_end = is_grant ? context_.end_bounds[index].earliest : operation.send_time;
-    if (const auto* holder =
-            certain_grants_.FindConflict(index, earliest_end, operation.receive_time)) {
-      report_.AddViolation(is_grant ? "conflicting_grants" : "lock_not_enforced", operation,
-                           holder);
     }
   }
 
@@ -184,6 +199,7 @@ class LockChecker {
   const CheckContext& context_;
   const std::vector<Operation>& operations_;
   Report& report_;
+  bool is_one_file_;
   ConflictIndex certain_grants_{operations_};
   ConflictIndex certain_waiters_{operations_};
   ConflictIndex possible_grants_{operations_};
@@ -195,8 +211,15 @@ class LockChecker {
 }  // namespace
 
 void CheckLocks(const CheckContext& context, std::span<const OperationIndex> indices) {
-  LockChecker checker(context, indices);
+  LockChecker checker(context, indices, /*is_one_file=*/false);
   for (const OperationIndex index : indices) checker.CheckOperation(index);
+}
+
+void CheckHandlesOfFile(const CheckContext& context, std::span<const OperationIndex> indices) {
+  LockChecker checker(context, indices, /*is_one_file=*/true);
+  for (const OperationIndex index : indices) {
+    if (context.history.operations[index].IsSuccessful()) checker.CheckExclusion(index);
+  }
 }
 
 }  // namespace godwit::fault

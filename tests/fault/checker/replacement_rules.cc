@@ -1,4 +1,4 @@
-// A file gets the name once, by a kReplace, and keeps it at least while any of its handles is open.
+// A file gets the name once, by a kReplace, and keeps it at least while a handle denies deletion.
 // Its content identifies it, so no search for an order of the files is needed.
 
 #include <algorithm>
@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "fault/checker/prefix_maximum.h"
+#include "fault/checker/replaced_handles.h"
 #include "fault/checker/rules.h"
 
 namespace godwit::fault {
@@ -25,6 +26,7 @@ struct File {
   Time first_seen_time = kNever;
   Time last_seen_time = Time::min();
   OperationIndex last_seen_index = kNoOperation;
+  Time last_open_time = Time::min();  // It had a handle at or after this time.
 };
 
 class ReplacementChecker {
@@ -45,9 +47,12 @@ class ReplacementChecker {
         report_.AddViolation("replaced_file_used", operations_[file.last_seen_index],
                              &operations_[*other]);
       }
+      std::vector<OperationIndex> open_indices;
       for (const Handle* handle : file.handles) {
         if (handle->deletion != nullptr) CheckDeletion(file, *handle->deletion);
+        open_indices.push_back(handle->index);
       }
+      CheckHandlesOfFile(context_, open_indices);
     }
   }
 
@@ -106,7 +111,9 @@ class ReplacementChecker {
     if (operation.IsSuccessful()) {
       file.first_seen_time = std::min(file.first_seen_time, operation.receive_time);
     }
-    const Time seen_time = std::max(operation.send_time, GetEnd(handle.index).earliest);
+    const Time open_time = std::max(operation.send_time, GetEnd(handle.index).earliest);
+    file.last_open_time = std::max(file.last_open_time, open_time);
+    const Time seen_time = CanLoseName(operation) ? operation.send_time : open_time;
     if (seen_time <= file.last_seen_time) return;
     file.last_seen_time = seen_time;
     file.last_seen_index = handle.index;
@@ -131,9 +138,9 @@ class ReplacementChecker {
       const Time end =
           GetReplacementTime(open.IsSuccessful() ? open.receive_time : GetEnd(index).latest);
       const auto file = handle.read != nullptr ? files_.find(handle.read->value) : files_.end();
-      const Time last_seen_time = file != files_.end() ? file->second.last_seen_time : Time::min();
+      const Time last_open_time = file != files_.end() ? file->second.last_open_time : Time::min();
       possible_deletions_.AddEntry(handle.deletion_request_time, end, index);
-      possible_absences_.AddEntry(std::max(handle.deletion_request_time, last_seen_time), end,
+      possible_absences_.AddEntry(std::max(handle.deletion_request_time, last_open_time), end,
                                   index);
     }
     possible_deletions_.BuildIndex();

@@ -56,9 +56,6 @@ INVALID_NAMES = {
     "reserved_character": [f"a{character}b" for character in '"*:<>?|'],
     "over_255_characters": ["a" * 256],
     "over_255_bytes": ["ä" * 128],
-    "device": ["CON", "PRN", "AUX", "NUL", "nul"]
-    + [f"{prefix}{number}" for prefix in ["COM", "LPT"] for number in range(1, 10)],
-    "trailing_period_or_space": ["name.", "name "],
 }
 
 
@@ -72,7 +69,7 @@ def test_invalid_name_is_not_created(a, b, names):
 
 
 def test_names_at_the_limits_are_valid(a, b):
-    names = ["a" * 255, "CONSOLE", "COM10", ".hidden", " leading space", "~$owner"]
+    names = ["a" * 255, "CON", "aux.c", "name.", "name ", ".hidden", " leading space", "~$owner"]
     for name in names:
         a.create_file(name)
     assert b.list_names() == sorted(names + ["file"])

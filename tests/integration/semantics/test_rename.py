@@ -36,8 +36,8 @@ TARGET_CASES = {
     "without_replace": (False, None, "OBJECT_NAME_COLLISION"),
     "closed": (True, None, SUCCESS),
     "open": (True, "r/rw", ACCESS_DENIED),
-    "open_with_shared_delete": (True, "r/rwd", ACCESS_DENIED),
-    "open_attribute_only": (True, "/rwd", ACCESS_DENIED),
+    "open_with_shared_delete": (True, "r/rwd", SUCCESS),
+    "open_attribute_only": (True, "/rwd", SUCCESS),
 }
 
 

@@ -54,10 +54,11 @@ class NameWorkload final : public Workload {
   }
 
   Task<> UseFile(ClientSession& session) {
+    const std::uint32_t share = random_.DrawBool(0.8) ? kAllAccess : kReadAccess;
     auto handle =
         co_await session.Open({.path = DrawPath(),
                                .access = kAllAccess,
-                               .share = random_.DrawBool(0.8) ? kAllAccess : kReadAccess,
+                               .share = share,
                                .disposition = random_.DrawOneOf(
                                    {proto::OpenRequest::CREATE, proto::OpenRequest::OPEN_IF}),
                                .delete_on_close = random_.DrawBool(0.3)});
@@ -80,16 +81,22 @@ class NameWorkload final : public Workload {
             fmt::format("a handle does not read its own write: offset={} content={:?}", offset,
                         content.value_or("")));
       }
-      if (!HasName(handle->open->file_id) || GetDirectoryPath() != directory_path) {
-        cluster_.ReportViolation(fmt::format(
-            "an open file was unlinked, or its directory renamed: file={}", handle->open->file_id));
+      // A file that shares delete access can be replaced, and then has only a hidden name.
+      const auto hidden =
+          cluster_.GetSimulation().GetVolume().FindInode(GetStoragePath(".godwit:links"));
+      const std::uint64_t file_id = handle->open->file_id;
+      const bool is_replaced = share == kAllAccess && hidden && HasName(*hidden, file_id);
+      if (!is_replaced &&
+          (!HasName(*directory_, file_id) || GetDirectoryPath() != directory_path)) {
+        cluster_.ReportViolation(
+            fmt::format("an open file was unlinked, or its directory renamed: file={}", file_id));
       }
     }
     std::ignore = co_await session.Close(*handle);
   }
 
-  bool HasName(std::uint64_t file_id) const {
-    return std::ranges::any_of(directory_->entries, [&](const auto& entry) {
+  static bool HasName(const Inode& directory, std::uint64_t file_id) {
+    return std::ranges::any_of(directory.entries, [&](const auto& entry) {
       return entry.second->metadata.inode == file_id;
     });
   }

@@ -7,7 +7,10 @@ godwit_add_test(files
     durability_test.cc
     file_cluster.cc
     io_test.cc
+    listing_test.cc
+    name_errors_test.cc
     names_test.cc
     open_test.cc
     rename_test.cc
+    replacement_test.cc
   DEPENDS godwit::files godwit::recovery godwit::simulation)

@@ -73,10 +73,29 @@ TEST_P(SemanticsTest, HardLinksShareLocksButNotDeletion) {
   OpenFile link = second.Open("link", "r", "rd");
   EXPECT_EQ(first.TryOpen("file", MakeOptions("w")), kSharingViolation);
   EXPECT_EQ(first.Delete("file"), kSuccess);
-  EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "link"));
+  EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "Link"));
   EXPECT_EQ(link.Close(), kSuccess);
-  EXPECT_EQ(volume.ReadFile("/share/link"), "old");
-  EXPECT_EQ(volume.FindInode("/share/link")->metadata.link_count, 1);
+  EXPECT_EQ(volume.ReadFile("/share/Link"), "old");
+  EXPECT_EQ(volume.FindInode("/share/Link")->metadata.link_count, 1);
+}
+
+TEST_F(FileClusterTest, OpenAwaitsTheOutcomeOfAnUnlink) {
+  for (const Status expected : {kSuccess, kObjectNameNotFound}) {
+    volume.SetFaultInjector([=](const FileCall& call) -> std::optional<simulation::FileFault> {
+      if (call.operation != FileOperation::kUnlink || expected != kSuccess) return std::nullopt;
+      return simulation::FileFault{};
+    });
+    const auto stall = StallCalls(0, FileOperation::kUnlink);
+    const Future deletion(first.service.DeletePath(*first.tree, "file"));
+    RunUntilIdle();
+    Future open(second.StartOpen("file", {}));
+    simulation.RunFor(10s);
+    simulation.EndStall(stall);
+    RunUntilIdle();
+    ASSERT_EQ(GetStatus(open.GetResult()), expected);
+    if (expected != kSuccess) continue;
+    EXPECT_EQ(simulation.RunTask(second.service.Close(*open.GetResult()->handle)), kSuccess);
+  }
 }
 
 TEST_F(FileClusterTest, SurvivorCompletesTheDeletionOfADeadNode) {

@@ -19,15 +19,51 @@ class LargeDirectoryTest : public FileClusterTest {
   std::uint64_t GetScanCount() { return first.GetCount("files.directory_scans"); }
 };
 
-TEST_F(FileClusterTest, DoesNotRescanAnUnchangedDirectory) {
-  EXPECT_EQ(first.Stat("absent"), kObjectNameNotFound);
-  simulation.RunFor(3s);
-  for (int index = 0; index < 10; ++index) {
-    EXPECT_EQ(first.Stat(std::to_string(index)), kObjectNameNotFound);
+// On CephFS, a change from a host whose clock is behind leaves the directory's times as they are.
+TEST(ClockOffsetTest, SeesANameWhoseCreationLeftTheDirectoryTimesUnchanged) {
+  for (const std::size_t large_directory_entry_count : {2, 4096}) {
+    SCOPED_TRACE(large_directory_entry_count);
+    FileCluster cluster({.large_directory_entry_count = large_directory_entry_count});
+    Client client = cluster.Connect(0);
+    for (int index = 0; index < 2; ++index) {
+      EXPECT_THAT(client.ListNames(""), ElementsAre("directory", "file"));
+      cluster.simulation.RunFor(3s);
+    }
+    FileMetadata& directory = cluster.volume.FindInode("/share")->metadata;
+    const FileMetadata old_directory = directory;
+    EXPECT_EQ(cluster.Connect(1).Create("New"), kSuccess);
+    directory = old_directory;
+    EXPECT_EQ(client.Create("NEW"), kObjectNameCollision);
+    EXPECT_THAT(client.ListNames(""), ElementsAre("directory", "file", "New"));
   }
+}
+
+TEST_F(FileClusterTest, FindsAnotherCaseAgainWithoutAScan) {
+  volume.WriteFile("/share/directory/file", "");
+  for (int index = 0; index < 5; ++index) EXPECT_EQ(first.Stat("DIRECTORY/FILE"), kSuccess);
   EXPECT_EQ(first.GetCount("files.directory_scans"), 2);
-  volume.WriteFile("/share/New", "");
-  EXPECT_EQ(first.Stat("new"), kSuccess);
+}
+
+TEST_F(FileClusterTest, LookupMakesCallsInProportionToTheExistingDepth) {
+  constexpr int kDepth = 300;
+  const auto repeat = [](std::string_view text, int count) {
+    std::string result;
+    while (count-- > 0) result += text;
+    return result;
+  };
+  volume.CreateDirectories("/share" + repeat("/a", kDepth));
+  int call_count = 0;
+  volume.SetFaultInjector([&](const FileCall&) {
+    ++call_count;
+    return std::nullopt;
+  });
+  EXPECT_EQ(first.Stat(repeat("b/", 2000)), kObjectPathNotFound);
+  EXPECT_LT(std::exchange(call_count, 0), 10);
+  EXPECT_EQ(first.Stat(repeat("a/", 2000)), kObjectPathNotFound);
+  EXPECT_LT(std::exchange(call_count, 0), 3 * kDepth);
+  EXPECT_EQ(first.Stat(repeat("A/", kDepth)), kSuccess);
+  EXPECT_LT(call_count, 7 * kDepth);
+  volume.SetFaultInjector(nullptr);
 }
 
 TEST_F(FileClusterTest, SeesAChangeThatLeavesTheTimestampUnchanged) {
@@ -71,7 +107,7 @@ TEST_F(LargeDirectoryTest, ListsOneNameThatBypassedTheClusterAtTheSameTimestamp)
   volume.SetTimestampResolution(1s);
   FillCache();
   volume.WriteFile("/share/FILE", "");
-  EXPECT_THAT(first.ListNames("", "FILE"), ElementsAre("FILE", "file"));
+  EXPECT_THAT(first.ListNames("", "FILE"), ElementsAre("FILE"));
   for (const char* pattern : {".", ".."}) EXPECT_THAT(first.ListNames("", pattern), ElementsAre());
 }
 
@@ -79,7 +115,7 @@ TEST_F(LargeDirectoryTest, CreatesANameInTheRequestedCaseAfterAnotherWasRemoved)
   FillCache();
   EXPECT_EQ(second.Delete("file"), kSuccess);
   EXPECT_EQ(first.Create("FILE"), kSuccess);
-  EXPECT_THAT(first.ListNames(""), ElementsAre("FILE", "directory"));
+  EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "FILE"));
 }
 
 TEST_F(LargeDirectoryTest, RescansAfterAChangeThatBypassedTheCluster) {
@@ -154,8 +190,8 @@ TEST(DirectoryCacheTest, EvictsOnlyIdleDirectoriesBelowItsMemoryLimit) {
   }
 }
 
-TEST_P(SemanticsTest, ListsEachUnchangedNameOnceFromOneScan) {
-  for (const char* name : {"a.dwg", "b.txt", "c.DWG", "d.dwg", "e.txt", "invalid:name"}) {
+TEST_P(SemanticsTest, ListsEachUnchangedNameOnce) {
+  for (const char* name : {"a.dwg", "b.txt", "c.DWG", "d.dwg", "e.txt"}) {
     volume.WriteFile(fmt::format("/share/directory/{}", name), name);
   }
   OpenFile directory = first.Open("directory", "r");
@@ -173,7 +209,6 @@ TEST_P(SemanticsTest, ListsEachUnchangedNameOnceFromOneScan) {
   EXPECT_TRUE(last_page.is_last);
   EXPECT_THAT(last_page.entries, ElementsAre(testing::Field(&ListEntry::name, "c.DWG"),
                                              testing::Field(&ListEntry::name, "e.txt")));
-  EXPECT_EQ(first.GetCount("files.directory_scans"), 1);
   EXPECT_THAT(second.ListNames("directory", "*.dwg"), ElementsAre("a.dwg", "c.DWG"));
 }
 

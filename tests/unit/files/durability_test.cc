@@ -39,6 +39,7 @@ TEST_F(FileClusterTest, SaveSyncsADirectoryWhoseCreatorDied) {
   RunUntilIdle();
   CrashNode(0);
   PublishView();
+  EXPECT_EQ(volume.FindInode("/share/new")->metadata.mode & 01000, 0);
   EXPECT_EQ(second.Create("new/file"), kSuccess);
   LosePower();
   EXPECT_EQ(volume.ReadFile("/share/new/file"), "");

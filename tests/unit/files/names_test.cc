@@ -29,13 +29,23 @@ TEST(NamesTest, FoldsEachCodeUnitWithoutNormalization) {
   }
 }
 
-TEST(NamesTest, DetectsReservedNames) {
-  for (const char* name : {"CON", "nul.txt", "Com1", "LPT9.a.b", "a.", "a "}) {
-    EXPECT_TRUE(IsReservedName(name)) << name;
+TEST(NamesTest, EscapedNameIsValidAndEquivalentToTheStoredOne) {
+  const std::pair<std::string, std::string> test_cases[] = {
+      {"11:05?.jpg", "11\uF02205\uF025.jpg"},
+      {"\"*<>\\|", "\uF020\uF021\uF023\uF024\uF026\uF027"},
+      {"a\nb", "a\uF00Ab"},
+      {"pl\xE4n \u00E4", "pl\uF0E4n \u00E4"},
+      {"plain. ", "plain. "},
+  };
+  for (const auto& [stored, expected] : test_cases) {
+    EXPECT_EQ(EscapeName(stored), expected);
+    EXPECT_TRUE(IsValidName(expected)) << expected;
+    EXPECT_EQ(HashName(expected), HashName(stored)) << expected;
+    EXPECT_TRUE(MatchPattern(expected, stored)) << expected;
   }
-  for (const char* name : {"CONSOLE", "COM0", "COM10", "a.con", ".a"}) {
-    EXPECT_FALSE(IsReservedName(name)) << name;
-  }
+  EXPECT_EQ(FoldName("a\uF028\uF029"), FoldName("a ."));
+  EXPECT_TRUE(IsValidName(EscapeName(std::string(255, '\xFF'))));
+  EXPECT_FALSE(IsValidName(EscapeName(std::string(256, '\xFF'))));
 }
 
 TEST(NamesTest, MatchesWildcards) {
@@ -49,7 +59,8 @@ TEST(NamesTest, MatchesWildcards) {
       {"a?c", "ac", false},       {"a*b*c", "abbc", true},   {"abc", "abcd", false},
       {"<", "plan", true},        {"<", "plan.dwg", false},  {"<.dwg", "a.b.dwg", true},
       {"a>>.x", "ab.x", true},    {"a>.x", "abc.x", false},  {"a\"*", "a", true},
-      {"a\"*", "a.b", true},      {"a\"*", "ab", false},
+      {"a\"*", "a.b", true},      {"a\"*", "ab", false},     {"*.*", "Makefile", true},
+      {"\uF021", "a", false},
   };
   for (const auto& [pattern, name, expected] : kTestCases) {
     EXPECT_EQ(MatchPattern(pattern, name), expected) << pattern << " " << name;

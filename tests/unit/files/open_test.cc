@@ -83,7 +83,24 @@ TEST_F(FileClusterTest, ChecksTheFileKind) {
             kInvalidParameter);
   EXPECT_EQ(first.TryOpen("", MakeOptions("rwd")), kSuccess);
   EXPECT_EQ(first.Create(""), kObjectNameCollision);
-  EXPECT_EQ(first.Create("aux.c"), kObjectNameInvalid);
+}
+
+// A save that deletes the old file first could otherwise not give the new one its name.
+TEST_F(FileClusterTest, CreatesDeviceNamesAndNamesWithATrailingPeriodOrSpace) {
+  for (const char* name : {"CON", "AUX.xlsx", "com1.cfg", "name.", "name "}) {
+    EXPECT_EQ(first.Create(name), kSuccess) << name;
+    EXPECT_EQ(first.Rename(name, "backup"), kSuccess) << name;
+    EXPECT_EQ(first.Rename("backup", name), kSuccess) << name;
+    EXPECT_EQ(volume.ReadFile(fmt::format("/share/{}", name)), "") << name;
+  }
+}
+
+TEST_F(FileClusterTest, WriterExcludesReadersInADirectoryThatItCannotWrite) {
+  volume.FindInode("/share")->metadata.mode = 0755;
+  volume.FindInode("/share/file")->metadata.mode = 0666;
+  Client user = Connect(2, {.root_path = "/share", .credentials = Credentials{7, 7}});
+  user.Open("file", "rw", "");
+  EXPECT_EQ(first.TryOpen("file", MakeOptions("r")), kSharingViolation);
 }
 
 TEST_F(FileClusterTest, ReadOnlyTreeModifiesNothingAndAlwaysSharesRead) {
@@ -131,9 +148,10 @@ TEST_F(FileClusterTest, FollowsOnlySymbolicLinksInsideTheShare) {
               kAccessDenied)
         << name;
   }
-  EXPECT_EQ(first.Delete("directory/relative"), kAccessDenied);
+  EXPECT_EQ(first.TryOpen("directory/relative", MakeOptions("rd")), kAccessDenied);
   EXPECT_EQ(first.Rename("file", "directory/up/file"), kAccessDenied);
-  EXPECT_THAT(first.ListNames("directory"), ElementsAre("relative", "root"));
+  EXPECT_THAT(first.ListNames("directory"),
+              ElementsAre("absolute", "loop", "relative", "root", "up"));
   EXPECT_EQ(first.Open("DIRECTORY/ROOT/FILE", "r", "").GetInfo().path, "file");
   EXPECT_EQ(second.TryOpen("directory/relative", MakeOptions("r")), kSharingViolation);
 }
@@ -162,6 +180,38 @@ TEST_F(FileClusterTest, CreatorKeepsItsOpenAgainstANodeThatSeesTheName) {
   RunUntilIdle();
   EXPECT_EQ(GetStatus(creation.GetResult()), kSuccess);
   EXPECT_EQ(GetStatus(open.GetResult()), kSharingViolation);
+}
+
+TEST_F(FileClusterTest, CreatorOfADirectoryKeepsItsOpenAgainstANodeThatSeesTheName) {
+  const auto stall = simulation.StallStorage([this](const FileCall& call) {
+    return call.caller.id == NodeId{0} && volume.FindInode("/share/new");
+  });
+  OpenOptions options = MakeOptions("r", "", kCreate);
+  options.kind = FileKind::kDirectory;
+  Future creation(first.StartOpen("new", options));
+  RunUntilIdle();
+  Future open(second.StartOpen("new", MakeOptions("r")));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(creation.GetResult()), kSuccess);
+  EXPECT_EQ(GetStatus(open.GetResult()), kSharingViolation);
+}
+
+TEST_F(FileClusterTest, OpenReturnsTheTimesOfTheNextQuery) {
+  volume.SetTimestampResolution(Duration(1));
+  for (const auto attributes : {DosAttributes::kNone, DosAttributes::kHidden}) {
+    for (const Disposition disposition : {kCreate, kOverwrite}) {
+      OpenOptions options = MakeOptions("rw", "rwd", disposition);
+      options.dos_attributes = attributes;
+      const std::string path = fmt::format("new{}", ToInteger(attributes));
+      const OpenResult opened = simulation.RunTask(first.StartOpen(path, options)).value();
+      const FileInfo info = simulation.RunTask(first.service.QueryInfo(*opened.handle)).value();
+      EXPECT_EQ(opened.info.creation_time, info.creation_time);
+      EXPECT_EQ(opened.info.modification_time, info.modification_time);
+      EXPECT_EQ(opened.info.change_time, info.change_time);
+    }
+  }
 }
 
 TEST(OpenTest, IgnoresTheAnswerOfAFileThatLostTheName) {

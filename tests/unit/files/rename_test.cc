@@ -19,9 +19,9 @@ TEST_P(SemanticsTest, StateStaysWithARenamedFile) {
   EXPECT_EQ(first.Stat("file"), kSuccess);
 }
 
-TEST_P(SemanticsTest, ReplacesOnlyAClosedWritableFile) {
+TEST_P(SemanticsTest, ReplacesOnlyAWritableFileWhoseHandlesShareDeletion) {
   volume.WriteFile("/share/target", "target");
-  OpenFile target = second.Open("target", "");
+  OpenFile target = second.Open("target", "r", "rw");
   EXPECT_EQ(first.Rename("file", "TARGET"), kObjectNameCollision);
   EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kAccessDenied);
   EXPECT_EQ(first.Rename("file", "directory", /*can_replace=*/true), kAccessDenied);
@@ -30,7 +30,7 @@ TEST_P(SemanticsTest, ReplacesOnlyAClosedWritableFile) {
   EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kAccessDenied);
   volume.FindInode("/share/target")->metadata.mode = 0644;
   EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kSuccess);
-  EXPECT_THAT(second.ListNames(""), ElementsAre("TARGET", "directory"));
+  EXPECT_THAT(second.ListNames(""), ElementsAre("directory", "TARGET"));
   EXPECT_EQ(second.Open("target", "r").Read(), "old");
 }
 
@@ -118,6 +118,31 @@ TEST_F(FileClusterTest, DirectoryRenameDelaysOpensOfMembersAndJoiners) {
   EXPECT_EQ(rename.GetResult(), kSuccess);
   EXPECT_EQ(GetStatus(member_open.GetResult()), kObjectPathNotFound);
   EXPECT_EQ(GetStatus(joiner_open.GetResult()), kObjectPathNotFound);
+}
+
+TEST_F(FileClusterTest, RefusedDirectoryRenameDelaysNoOpen) {
+  volume.WriteFile("/share/directory/file", "");
+  volume.WriteFile("/share/other/file", "");
+  first.Open("directory/file", "r");
+  Client third = Connect(2);
+  // A barrier would last until this unrelated creation has completed.
+  const auto stall = StallCalls(1, FileOperation::kCreate);
+  const Future creation(second.StartOpen("new", {.disposition = Disposition::kCreate}));
+  RunUntilIdle();
+  Future in_use(first.StartRename("directory", "moved"));
+  Future collision(first.StartRename("other", "file"));
+  Future cycle(first.StartRename("other", "other/inner"));
+  RunUntilIdle();
+  Future first_open(third.StartOpen("directory/file", {}));
+  Future second_open(third.StartOpen("other/file", {}));
+  RunUntilIdle();
+  EXPECT_TRUE(first_open.IsReady() && second_open.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(in_use.GetResult(), kAccessDenied);
+  EXPECT_EQ(collision.GetResult(), kObjectNameCollision);
+  EXPECT_EQ(cycle.GetResult(), kAccessDenied);
+  EXPECT_EQ(first.GetCount("files.barriers_raised"), 0);
 }
 
 TEST_F(FileClusterTest, BarrierLastsUntilItsOwnerIsDeclaredDead) {

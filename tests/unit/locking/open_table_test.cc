@@ -68,7 +68,9 @@ TEST_F(OpenTableTest, LastHandleOfDeletePendingLinkMustUnlink) {
   EXPECT_EQ(table.Close(first), OpenState::kClosing);
   EXPECT_EQ(table.Close(last), OpenState::kUnlinking);
   table.Remove(first);
-  EXPECT_EQ(Check(kName), Status::kDeletePending);
+  EXPECT_EQ(Check(kName), Status::kRetry);
+  ASSERT_EQ(table.UpdateLink(last, {.is_delete_pending = false}, MakeVersion()), Status::kSuccess);
+  EXPECT_EQ(Check(kName), Status::kRetry);
   table.Remove(last);
   EXPECT_EQ(Check(kName), Status::kSuccess);
 }
@@ -94,21 +96,35 @@ TEST_F(OpenTableTest, RefusesRenameOfDeletePendingLinkOrToAnOpenName) {
   EXPECT_EQ(SetNames(id, {{kName, "old"}, {NameHash{300}, "new"}}), Status::kDeletePending);
 }
 
-TEST_F(OpenTableTest, ReplacementExcludesAttributeOnlyOpens) {
-  const EntryId id = Open(kName, {});
-  EXPECT_EQ(table.CheckOpen(kName, {}, OpenState::kReplacing), Status::kAccessDenied);
-  table.Close(id);
-  Open(kName, {}, OpenState::kReplacing);
+TEST_F(OpenTableTest, ReplacementNeedsSharedDeletionAndDelaysOpens) {
+  constexpr ShareMode kReplacement{Access::kDelete, Access::kAll};
+  const EntryId reader = Open(kName, {Access::kRead, Access::kRead});
+  EXPECT_EQ(table.CheckOpen(kName, kReplacement, OpenState::kReplacing), Status::kAccessDenied);
+  table.Close(reader);
+  const EntryId replacer = Open(kName, kReplacement, OpenState::kReplacing);
+  EXPECT_EQ(table.FindLinkState(replacer), nullptr);
   EXPECT_EQ(Check(kName), Status::kRetry);
 }
 
+TEST_F(OpenTableTest, LastHandleOfAReplacedLinkRemovesItsHiddenName) {
+  const LinkName hidden_name{kHiddenNameHash, "hidden"};
+  const EntryId holder = Open(kName, {});
+  const EntryId replacer = Open(kName, {}, OpenState::kReplacing);
+  ASSERT_NE(table.FindLinkState(replacer), nullptr);
+  const LinkName name{kName, "name"};
+  EXPECT_EQ(table.UpdateLink(replacer, {.names = {name, hidden_name}}, MakeVersion()),
+            Status::kSuccess);
+  EXPECT_EQ(table.Close(replacer), OpenState::kClosing);
+  EXPECT_EQ(table.Close(holder), OpenState::kUnlinking);
+}
+
 // A recovery restores a closing handle before its close is repeated.
-TEST_F(OpenTableTest, ReplacementIsDeniedWhileTheLastHandleOfADeletedFileCloses) {
+TEST_F(OpenTableTest, OpensWaitWhileTheLastHandleOfADeletedFileCloses) {
   const LinkId link{ToInteger(kName)};
   table.Restore(OpenEntry{.id = EntryId{9}, .link = link, .state = OpenState::kClosing});
   table.Restore(LinkState{.id = link, .original_name = kName, .is_delete_pending = true});
-  EXPECT_EQ(Check(kName), Status::kDeletePending);
-  EXPECT_EQ(table.CheckOpen(kName, {}, OpenState::kReplacing), Status::kAccessDenied);
+  EXPECT_EQ(Check(kName), Status::kRetry);
+  EXPECT_EQ(table.CheckOpen(kName, {}, OpenState::kReplacing), Status::kRetry);
 }
 
 TEST_F(OpenTableTest, AbortsOnConflictingClaims) {

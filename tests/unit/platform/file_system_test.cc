@@ -137,7 +137,7 @@ TEST_P(FileSystemTest, ResolvesPathsBeneathTheDirectoryAndFollowsNoSymbolicLink)
       {"..", errc::cross_device_link},
       {"directory/../..", errc::cross_device_link},
       {root_path + "/file", errc::cross_device_link},
-      {"link", errc::too_many_symbolic_link_levels},
+      {"link/.", errc::too_many_symbolic_link_levels},
       {"link/../file", errc::too_many_symbolic_link_levels},
       {std::string(256, 'x'), errc::filename_too_long},
   };

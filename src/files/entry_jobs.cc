@@ -1,0 +1,79 @@
+#include "files/entry_jobs.h"
+
+#include "files/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+// Returns the result of a call that failed with `error`.
+SystemResult<> ResolveFailure(errc error, SystemResult<bool> has_taken_effect) {
+  if (has_taken_effect == true) return {};
+  // A caller that cannot search the directory cannot have changed it.
+  const bool is_known = has_taken_effect || has_taken_effect.error() == errc::permission_denied;
+  return Fail(is_known ? error : errc::io_error);
+}
+
+}  // namespace
+
+SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
+                                FileIdentity file) {
+  const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name);
+  if (metadata) return GetIdentity(*metadata) == file;
+  if (metadata.error() == errc::no_such_file_or_directory) return false;
+  return Fail(metadata.error());
+}
+
+SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
+                           const EntryName& target, FileIdentity file, RenameMode mode) {
+  const auto renamed =
+      mode == RenameMode::kReplace
+          ? file_system.RenameFile(source.directory, source.name, target.directory, target.name)
+          : RenameWithoutReplacing(file_system, source.directory, source.name, target.directory,
+                                   target.name);
+  if (renamed) return {};
+  const auto has_new_name = RefersToFile(file_system, target, file);
+  // RenameWithoutReplacing can fail between its two steps.
+  if (has_new_name == true && RefersToFile(file_system, source, file) != false) {
+    return Fail(errc::io_error);
+  }
+  return ResolveFailure(renamed.error(), has_new_name);
+}
+
+SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const EntryName& target,
+                         FileIdentity file) {
+  const auto linked =
+      file_system.LinkFile(source.directory, source.name, target.directory, target.name);
+  if (linked) return {};
+  return ResolveFailure(linked.error(), RefersToFile(file_system, target, file));
+}
+
+SystemResult<> RemoveEntry(FileSystem& file_system, const EntryName& entry, FileIdentity file,
+                           bool is_directory) {
+  const auto exists = RefersToFile(file_system, entry, file);
+  if (exists != true) return exists.map([](bool) {});
+  const auto removed = is_directory ? file_system.RemoveDirectory(entry.directory, entry.name)
+                                    : file_system.UnlinkFile(entry.directory, entry.name);
+  if (removed) return {};
+  const auto is_gone = RefersToFile(file_system, entry, file).map(std::logical_not());
+  // The caller would take no_such_file_or_directory for a completed removal.
+  return ResolveFailure(IsRemovalError(removed.error()) ? errc::io_error : removed.error(),
+                        is_gone);
+}
+
+Task<Status> SyncNameOfEmptyParent(Storage& storage, const Tree& tree, const Location& location) {
+  const std::string_view parent_path = GetParentPath(location.path);
+  if (!location.is_parent_empty || !IsBelow(parent_path, tree.root->path)) {
+    co_return Status::kSuccess;
+  }
+  const auto synced = co_await storage.Run([&](FileSystem& file_system) {
+    return file_system.OpenRoot(ToSystemPath(GetParentPath(parent_path)))
+        .and_then([&](Descriptor directory) {
+          return file_system.SyncFile(*ScopedDescriptor(file_system, directory));
+        });
+  });
+  co_return ToRetryOrStatus(synced);
+}
+
+}  // namespace godwit::files

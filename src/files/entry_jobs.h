@@ -1,0 +1,52 @@
+#pragma once
+
+// The storage calls that change a directory entry. Each runs inside a Storage job, under the
+// entry's name lock.
+//
+// A call can fail although it took effect: if a reply is lost, an NFS client repeats the request,
+// and reports the error of that second execution. After an error, these functions therefore read
+// the entries, and succeed if the change has been made. They fail with io_error if that is unknown.
+
+#include <string>
+
+#include "files/location.h"
+#include "files/tree.h"
+
+namespace godwit::files {
+
+struct EntryName {
+  Descriptor directory;
+  std::string name;
+};
+
+inline EntryName GetEntryName(const Location& location) {
+  return {*location.parent.descriptor, location.GetName()};
+}
+
+// Returns false if `entry` is absent or refers to another file.
+SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry, FileIdentity file);
+
+// `source` refers to `file`.
+SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
+                           const EntryName& target, FileIdentity file, RenameMode mode);
+SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const EntryName& target,
+                         FileIdentity file);
+
+// Does nothing unless `entry` refers to `file`.
+SystemResult<> RemoveEntry(FileSystem& file_system, const EntryName& entry, FileIdentity file,
+                           bool is_directory);
+
+// Returns kRetry if the addition of an entry lost a race: its directory was removed, or a program
+// that bypasses the cluster has removed its source or taken its name.
+inline Status ToRetryOrStatus(const SystemResult<>& result) {
+  const bool is_race =
+      !result && (IsRemovalError(result.error()) || result.error() == std::errc::file_exists);
+  return is_race ? Status::kRetry : ToStatus(result);
+}
+
+// Precedes the addition of the entry at `location`. If its directory is empty, the request that
+// created it may still be in progress or have died, so this makes the directory's name durable.
+// Syncing a file's own directory then suffices to make its whole path durable.
+Task<Status> SyncNameOfEmptyParent(Storage& storage, const Tree& tree, const Location& location);
+
+}  // namespace godwit::files

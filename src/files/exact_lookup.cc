@@ -1,0 +1,168 @@
+#include "files/exact_lookup.h"
+
+#include "files/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+using Outcome = ExactLookup::Outcome;
+
+// For a descriptor, no_such_file_or_directory does not show that its name is absent now.
+SystemResult<FileMetadata> ReadMetadata(FileSystem& file_system, Descriptor file) {
+  return file_system.GetMetadata(file).map_error(
+      [](errc error) { return IsRemovalError(error) ? kStaleFileError : error; });
+}
+
+SystemResult<Outcome> ToOutcome(errc error, std::string_view path) {
+  if (error == errc::too_many_symbolic_link_levels) return Outcome::kSymbolicLink;
+  // The escaped form of a stored name can be too long for the storage.
+  const bool is_absent = error == errc::no_such_file_or_directory ||
+                         (error == errc::filename_too_long && path.size() > kMaxNameSize);
+  if (is_absent) return Outcome::kAbsent;
+  return Fail(error);
+}
+
+struct OpenedDirectory {
+  ScopedDescriptor descriptor;
+  FileMetadata metadata;
+};
+
+SystemResult<OpenedDirectory> OpenDirectory(FileSystem& file_system, Descriptor base,
+                                            std::string_view path) {
+  const auto opened = file_system.OpenFile(base, std::string(path), OpenMode::kPath);
+  if (!opened) return Fail(opened.error());
+  ScopedDescriptor descriptor(file_system, *opened);
+  const auto metadata = ReadMetadata(file_system, *descriptor);
+  if (!metadata) return Fail(metadata.error());
+  if (metadata->type == FileType::kSymbolicLink) return Fail(errc::too_many_symbolic_link_levels);
+  if (!IsDirectory(*metadata)) return Fail(errc::not_a_directory);
+  return OpenedDirectory{std::move(descriptor), *metadata};
+}
+
+}  // namespace
+
+ExactLookup::ExactLookup(DescriptorCloser& closer, const Tree& tree, std::string_view path,
+                         Options options, Directory start, std::size_t start_size)
+    : closer_(closer),
+      tree_(tree),
+      path_(path),
+      options_(options),
+      start_(std::move(start)),
+      parent_size_(start_.descriptor.IsOpen() ? start_size : 0) {
+  location_.parent.file_system_id = tree.options.file_system_id;
+  location_.is_root = path.empty();
+}
+
+SystemResult<Outcome> ExactLookup::RunJob(FileSystem& file_system) {
+  const std::string& root_path = tree_.root->path;
+  if (root_path.size() + path_.size() > kMaxPathSize) return Fail(errc::filename_too_long);
+  file_system.SetCredentials(tree_.options.credentials);
+  auto outcome = OpenParent(file_system);
+  if (!outcome) return outcome;
+  if (!IsServed(location_.parent.metadata)) return Fail(errc::permission_denied);
+
+  const std::string name(location_.is_root ? "." : GetName());
+  const std::string_view path = path_.substr(0, parent_size_ + 1 + name.size());
+  location_.path.reserve(root_path.size() + path.size());
+  location_.path.append(root_path).append(path);
+  if (*outcome == Outcome::kFound) outcome = OpenLastName(file_system, name);
+  if (outcome != Outcome::kSymbolicLink) return outcome;
+
+  auto target = file_system.ReadSymbolicLink(*location_.parent.descriptor, name);
+  if (!target) {
+    const bool is_race = IsRemovalError(target.error()) || target.error() == errc::invalid_argument;
+    return Fail(is_race ? kStaleFileError : target.error());
+  }
+  link_target_ = *std::move(target);
+  return outcome;
+}
+
+std::string_view ExactLookup::GetName() const {
+  const std::string_view rest = path_.substr(parent_size_ + 1);
+  return rest.substr(0, rest.find('/'));
+}
+
+SystemResult<Outcome> ExactLookup::OpenParent(FileSystem& file_system) {
+  const bool starts_at_root = !start_.descriptor.IsOpen();
+  if (starts_at_root) start_.descriptor = tree_.root->descriptor.Borrow();
+  std::optional<OpenedDirectory> deepest;
+  Outcome outcome = Outcome::kFound;
+  // The first call opens all remaining directories. If it fails, each later one opens the next.
+  for (bool is_first_call = true; !IsAtLastName(); is_first_call = false) {
+    const std::string_view step =
+        is_first_call ? GetParentPath(path_).substr(parent_size_ + 1) : GetName();
+    auto child =
+        OpenDirectory(file_system, deepest ? *deepest->descriptor : *start_.descriptor, step);
+    if (child) {
+      deepest.emplace(*std::move(child));
+      parent_size_ += 1 + step.size();
+    } else if (const auto failure = ToOutcome(child.error(), step); !failure) {
+      return failure;
+    } else if (step == GetName()) {
+      outcome = *failure;
+      break;
+    }
+  }
+
+  Directory& parent = location_.parent;
+  if (deepest) {
+    parent.descriptor = OwnedDescriptor(closer_, deepest->descriptor.Release());
+    parent.metadata = deepest->metadata;
+    return outcome;
+  }
+  parent.descriptor = std::move(start_.descriptor);
+  const auto metadata =
+      starts_at_root ? ReadMetadata(file_system, *parent.descriptor) : start_.metadata;
+  if (!metadata) return Fail(metadata.error());
+  parent.metadata = *metadata;
+  return outcome;
+}
+
+SystemResult<Outcome> ExactLookup::OpenLastName(FileSystem& file_system, const std::string& name) {
+  const auto metadata = OpenEntry(file_system, name);
+  if (!metadata) {
+    const auto outcome = ToOutcome(metadata.error(), name);
+    const bool is_refused = outcome == Outcome::kSymbolicLink && !options_.follows_last_link;
+    return is_refused ? Fail(errc::permission_denied) : outcome;
+  }
+  if (metadata->type == FileType::kSymbolicLink && options_.follows_last_link) {
+    return Outcome::kSymbolicLink;
+  }
+  if (!IsServed(*metadata)) return Fail(errc::permission_denied);
+  location_.metadata = *metadata;
+  if (!options_.needs_permissions) return Outcome::kFound;
+  return ReadPermissions(file_system).map([] { return Outcome::kFound; });
+}
+
+SystemResult<FileMetadata> ExactLookup::OpenEntry(FileSystem& file_system,
+                                                  const std::string& name) {
+  const Descriptor parent = *location_.parent.descriptor;
+  if (!options_.mode) return file_system.GetMetadataAt(parent, name);
+  auto opened = file_system.OpenFile(parent, name, *options_.mode);
+  if (!opened && opened.error() == errc::is_a_directory) {
+    opened = file_system.OpenFile(parent, name, OpenMode::kRead);
+  }
+  if (!opened) return Fail(opened.error());
+  location_.descriptor = OwnedDescriptor(closer_, *opened);
+  return ReadMetadata(file_system, *opened);
+}
+
+SystemResult<> ExactLookup::ReadPermissions(FileSystem& file_system) {
+  const auto writable = file_system.CheckWriteAccess(*location_.parent.descriptor);
+  if (!writable && ToStatus(writable) != Status::kAccessDenied) return writable;
+  const FileMetadata& parent = location_.parent.metadata;
+  const std::uint32_t user = file_system.GetUserId();
+  location_.can_write_parent = writable.has_value();
+  location_.can_remove = writable && ((parent.mode & kStickyBit) == 0 || user == 0 ||
+                                      user == parent.uid || user == location_.metadata->uid);
+  return {};
+}
+
+// Another mounted file system has its own inode numbers, which would collide in record keys.
+bool ExactLookup::IsServed(const FileMetadata& file) const {
+  if (IsDirectory(file)) return file.device == tree_.root->device;
+  return file.type == FileType::kRegular || !AccessesData(options_.mode);
+}
+
+}  // namespace godwit::files

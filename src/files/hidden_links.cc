@@ -1,0 +1,96 @@
+#include "files/hidden_links.h"
+
+#include <fmt/format.h>
+
+#include "files/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+constexpr char kDirectoryName[] = ".godwit:links";  // See IsInternalName.
+
+// Another request removes the directory with its last link, which can happen between two calls.
+constexpr int kMaxCreationAttemptCount = 16;
+
+SystemResult<ScopedDescriptor> OpenShareRoot(FileSystem& file_system, std::string_view link_path) {
+  return file_system.OpenRoot(ToSystemPath(GetParentPath(GetParentPath(link_path))))
+      .map([&](Descriptor root) { return ScopedDescriptor(file_system, root); });
+}
+
+SystemResult<ScopedDescriptor> OpenHiddenDirectory(FileSystem& file_system, Descriptor root) {
+  const auto opened = file_system.OpenFile(root, kDirectoryName, OpenMode::kPath);
+  if (!opened) return Fail(opened.error());
+  ScopedDescriptor directory(file_system, *opened);
+  const auto metadata = file_system.GetMetadata(*directory);
+  if (!metadata) return Fail(metadata.error());
+  // A user with direct access to the storage could have created it, to read other users' files.
+  if (!IsDirectory(*metadata) || metadata->uid != file_system.GetUserId()) {
+    return Fail(errc::operation_not_permitted);
+  }
+  return directory;
+}
+
+// Fails harmlessly while the directory has another link.
+void RemoveHiddenDirectory(FileSystem& file_system, Descriptor root) {
+  std::ignore = file_system.RemoveDirectory(root, kDirectoryName);
+}
+
+}  // namespace
+
+std::string GetHiddenLinkPath(const Tree& tree, FileIdentity file, std::string_view tag) {
+  return fmt::format("{}/{}/{:x}-{}", tree.root->path, kDirectoryName, file.inode, tag);
+}
+
+SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const EntryName& source,
+                                                FileIdentity file, std::string_view path) {
+  const auto root = OpenShareRoot(file_system, path);
+  if (!root) return Fail(root.error());
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto created = file_system.CreateDirectory(**root, kDirectoryName, 0700);
+    auto directory = OpenHiddenDirectory(file_system, **root);
+    SystemResult<> linked = directory.and_then([&](const ScopedDescriptor& opened) {
+      return LinkEntry(file_system, source, {*opened, std::string(GetLastName(path))}, file);
+    });
+    if (linked) return directory;
+    if (!directory && !created && created.error() != errc::file_exists) linked = created;
+    if (!IsRemovalError(linked.error()) || attempt_count == kMaxCreationAttemptCount) {
+      RemoveHiddenDirectory(file_system, **root);
+      return Fail(linked.error());
+    }
+  }
+}
+
+SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, FileIdentity file) {
+  const auto root = OpenShareRoot(file_system, path);
+  if (!root) return Fail(root.error());
+  const auto removed =
+      OpenHiddenDirectory(file_system, **root).and_then([&](const ScopedDescriptor& directory) {
+        return RemoveEntry(file_system, {*directory, std::string(GetLastName(path))}, file,
+                           /*is_directory=*/false);
+      });
+  if (removed) RemoveHiddenDirectory(file_system, **root);
+  return !removed && IsRemovalError(removed.error()) ? SystemResult<>() : removed;
+}
+
+SystemResult<std::vector<Location>> ListHiddenLinks(FileSystem& file_system, const Tree& tree) {
+  const auto directory = OpenHiddenDirectory(file_system, *tree.root->descriptor);
+  const auto entries = directory.and_then(
+      [&](const ScopedDescriptor& opened) { return file_system.ListDirectory(*opened); });
+  std::vector<Location> links;
+  if (!entries && IsRemovalError(entries.error())) return links;
+  if (!entries) return Fail(entries.error());
+  if (entries->empty()) RemoveHiddenDirectory(file_system, *tree.root->descriptor);
+  for (const DirectoryEntry& entry : *entries) {
+    const auto metadata = file_system.GetMetadataAt(**directory, entry.name);
+    if (!metadata && IsRemovalError(metadata.error())) continue;
+    if (!metadata) return Fail(metadata.error());
+    links.push_back({.path = JoinPath(JoinPath(tree.root->path, kDirectoryName), entry.name),
+                     .parent = {.file_system_id = tree.options.file_system_id},
+                     .metadata = *metadata});
+  }
+  return links;
+}
+
+}  // namespace godwit::files

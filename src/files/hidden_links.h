@@ -1,0 +1,28 @@
+#pragma once
+
+// Hard links that no client can reach, in one directory below a share's root. That directory
+// belongs to the daemon, and exists only while it has a link. The functions run inside a Storage
+// job, with the daemon's credentials, and take absolute paths.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "files/entry_jobs.h"
+
+namespace godwit::files {
+
+// `tag` distinguishes the hidden links of one file.
+std::string GetHiddenLinkPath(const Tree& tree, FileIdentity file, std::string_view tag);
+
+// Links `source`, which refers to `file`, at `path`. Returns the hidden directory.
+SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const EntryName& source,
+                                                FileIdentity file, std::string_view path);
+
+// Succeeds if the link is absent.
+SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, FileIdentity file);
+
+// Returns the links with their paths and metadata, and without descriptors.
+SystemResult<std::vector<Location>> ListHiddenLinks(FileSystem& file_system, const Tree& tree);
+
+}  // namespace godwit::files

@@ -1,0 +1,87 @@
+#include "files/naming_job.h"
+
+#include <fmt/format.h>
+
+#include "files/hidden_links.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+// The checks that the kernel would make if the user made the calls: Linux permits a link to a file
+// that the user owns, or can read and write.
+SystemResult<> CheckLinkPermissions(FileSystem& file_system, const NamingJob& job) {
+  if (!job.target.can_remove) return Fail(errc::permission_denied);
+  if (file_system.GetUserId() == job.source.metadata->uid) return {};
+  return file_system
+      .OpenFile(*job.source.parent.descriptor, job.source.GetName(), OpenMode::kReadWrite)
+      .and_then([&](Descriptor file) { return file_system.CloseFile(file); });
+}
+
+// link() cannot replace a name, so this renames a hidden link.
+SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
+  if (auto permitted = CheckLinkPermissions(file_system, job); !permitted) return permitted;
+  file_system.SetCredentials(std::nullopt);
+  const FileIdentity file = GetIdentity(*job.source.metadata);
+  const std::string path = GetHiddenLinkPath(
+      job.tree, file, fmt::format("new-{:x}", ToInteger(job.target.GetNameHash())));
+  const auto renamed =
+      CreateHiddenLink(file_system, GetEntryName(job.source), file, path)
+          .and_then([&](const ScopedDescriptor& directory) {
+            return RenameEntry(file_system, {*directory, std::string(GetLastName(path))},
+                               GetEntryName(job.target), file, RenameMode::kReplace);
+          });
+  std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
+  return renamed;
+}
+
+SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
+  if (job.is_hard_link) return ReplaceWithLink(file_system, job);
+  return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
+                     GetIdentity(*job.source.metadata), RenameMode::kReplace);
+}
+
+bool IsUnsupportedLinkError(errc error) {
+  return error == errc::cross_device_link || error == errc::too_many_links ||
+         error == errc::operation_not_supported || error == errc::function_not_supported ||
+         ToStatus(error) == Status::kAccessDenied;
+}
+
+}  // namespace
+
+SystemResult<> NamingJob::Run(FileSystem& file_system) {
+  const FileIdentity file = GetIdentity(*source.metadata);
+  const EntryName new_entry{*target.parent.descriptor, new_name};
+  if (!is_replacing) {
+    file_system.SetCredentials(tree.options.credentials);
+    if (is_hard_link) return LinkEntry(file_system, GetEntryName(source), new_entry, file);
+    return RenameEntry(file_system, GetEntryName(source), new_entry, file, RenameMode::kNoReplace);
+  }
+
+  const EntryName old_entry = GetEntryName(target);
+  const FileIdentity old_file = GetIdentity(*target.metadata);
+  if (hidden_path) {
+    if (const auto linked = CreateHiddenLink(file_system, old_entry, old_file, *hidden_path);
+        !linked) {
+      is_hidden_link_refused = IsUnsupportedLinkError(linked.error());
+      return Fail(linked.error());
+    }
+  }
+  file_system.SetCredentials(tree.options.credentials);
+  if (const auto replaced = ReplaceTarget(file_system, *this); !replaced) {
+    file_system.SetCredentials(std::nullopt);
+    if (hidden_path && RefersToFile(file_system, old_entry, old_file) == true) {
+      std::ignore = RemoveHiddenLink(file_system, *hidden_path, old_file);  // Or the last close.
+    }
+    return replaced;
+  }
+
+  // The target was replaced under its stored name, so that the directory never has both spellings.
+  if (old_entry.name == new_name) return {};
+  // Any other error would tell the client that the old target still exists.
+  return RenameEntry(file_system, old_entry, new_entry, file, RenameMode::kNoReplace)
+      .map_error([](errc) { return errc::io_error; });
+}
+
+}  // namespace godwit::files

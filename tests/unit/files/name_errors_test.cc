@@ -1,0 +1,186 @@
+// Storage calls that fail during an operation on names.
+
+#include <cerrno>
+
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+using simulation::FileFault;
+using std::errc;
+using testing::AnyOf;
+
+constexpr errc kStale{ESTALE};
+
+// Fails the call with this index, among those that `is_selected` accepts.
+class OneFault {
+ public:
+  OneFault(simulation::Volume& volume, int index, FileFault fault,
+           Function<bool(const FileCall&)> is_selected)
+      : volume_(volume), remaining_count_(index), is_selected_(std::move(is_selected)) {
+    volume.SetFaultInjector([this, fault](const FileCall& call) -> std::optional<FileFault> {
+      if (!is_selected_(call) || remaining_count_-- != 0) return std::nullopt;
+      return fault;
+    });
+  }
+  OneFault(const OneFault&) = delete;
+  OneFault& operator=(const OneFault&) = delete;
+  ~OneFault() { volume_.SetFaultInjector(nullptr); }
+
+  bool HasOccurred() const { return remaining_count_ < 0; }
+
+ private:
+  simulation::Volume& volume_;
+  int remaining_count_;
+  Function<bool(const FileCall&)> is_selected_;
+};
+
+std::vector<std::string> GetStoredNames(const simulation::Volume& volume) {
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : volume.FindInode("/share")->entries) names.push_back(name);
+  return names;
+}
+
+struct NameOperation {
+  const char* label;
+  Status (*run)(Client&);
+  std::vector<std::string> expected_names;
+};
+
+const NameOperation kNameOperations[] = {
+    {"create",
+     [](Client& client) { return client.Create("new"); },
+     {"directory", "file", "new", "other"}},
+    {"mkdir",
+     [](Client& client) {
+       return client.simulation.RunTask(client.service.CreateDirectory(*client.tree, "new"));
+     },
+     {"directory", "file", "new", "other"}},
+    {"unlink", [](Client& client) { return client.Delete("file"); }, {"directory", "other"}},
+    {"rmdir", [](Client& client) { return client.Delete("directory"); }, {"file", "other"}},
+    {"rename",
+     [](Client& client) { return client.Rename("file", "new"); },
+     {"directory", "new", "other"}},
+    {"replace",
+     [](Client& client) { return client.Rename("other", "FILE", /*can_replace=*/true); },
+     {"FILE", "directory"}},
+    {"link",
+     [](Client& client) { return client.Link("file", "new"); },
+     {"directory", "file", "new", "other"}},
+    {"replacing link",
+     [](Client& client) { return client.Link("other", "file", /*can_replace=*/true); },
+     {"directory", "file", "other"}},
+};
+
+// Runs each operation with `fault` in each selected call, and passes its status to `check_status`.
+void RunWithEachFault(FileFault fault, bool (*is_selected)(const FileCall&),
+                      void (*check_status)(Status, bool is_unchanged)) {
+  for (const NameOperation& operation : kNameOperations) {
+    bool has_occurred = true;
+    for (int index = 0; has_occurred; ++index) {
+      SCOPED_TRACE(
+          fmt::format("{} error={} index={}", operation.label, ToInteger(fault.error), index));
+      FileCluster cluster;
+      cluster.volume.WriteFile("/share/other", "other");
+      Client client = cluster.Connect(0);
+      cluster.RunUntilIdle();
+      const auto old_names = GetStoredNames(cluster.volume);
+      const OneFault injection(cluster.volume, index, fault, is_selected);
+      const Status status = operation.run(client);
+      has_occurred = injection.HasOccurred();
+      auto names = GetStoredNames(cluster.volume);
+      std::erase(names, ".godwit:links");  // If its removal failed, it is empty.
+      if (status == kSuccess) EXPECT_EQ(names, operation.expected_names);
+      check_status(status, names == old_names && cluster.volume.ReadFile("/share/file") == "old");
+    }
+  }
+}
+
+bool ChangesNames(const FileCall& call) {
+  return call.operation == FileOperation::kCreate ||
+         call.operation >= FileOperation::kCreateDirectory;
+}
+
+TEST(NameErrorsTest, ChangeThatTookEffectSucceeds) {
+  for (const errc error : {errc::no_such_file_or_directory, errc::file_exists, errc::io_error}) {
+    RunWithEachFault({.error = error, .is_applied = true}, ChangesNames,
+                     [](Status status, bool) { EXPECT_EQ(status, kSuccess); });
+  }
+}
+
+TEST(NameErrorsTest, FailedCallGivesNoWrongAnswer) {
+  for (const errc error : {errc::io_error, kStale}) {
+    RunWithEachFault(
+        {.error = error}, [](const FileCall&) { return true; },
+        [](Status status, bool) { EXPECT_THAT(status, AnyOf(kSuccess, kUnexpectedIoError)); });
+  }
+}
+
+TEST(NameErrorsTest, FullStorageIsReportedOnlyIfNothingChanged) {
+  RunWithEachFault({.error = errc::no_space_on_device}, ChangesNames,
+                   [](Status status, bool is_unchanged) {
+                     EXPECT_THAT(status, AnyOf(kSuccess, kDiskFull, kUnexpectedIoError));
+                     if (status == kDiskFull) EXPECT_TRUE(is_unchanged);
+                   });
+}
+
+TEST_F(FileClusterTest, FailedScanIsNotTakenForAnEmptyDirectory) {
+  const auto is_scan = [](const FileCall& call) { return call.operation == FileOperation::kList; };
+  const FileFault fault{.error = errc::no_such_file_or_directory};
+  RunUntilIdle();
+  {
+    const OneFault injection(volume, 0, fault, is_scan);
+    EXPECT_EQ(first.Create("FILE"), kObjectNameCollision);
+  }
+  const OneFault injection(volume, 0, fault, is_scan);
+  EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "file"));
+}
+
+TEST_F(FileClusterTest, ListingIsCompleteOrFails) {
+  volume.CreateSymbolicLink("/share/link", "file");
+  RunUntilIdle();
+  for (const errc error : {errc::io_error, kStale}) {
+    bool has_occurred = true;
+    for (int index = 0; has_occurred; ++index) {
+      SCOPED_TRACE(fmt::format("error={} index={}", ToInteger(error), index));
+      const OneFault injection(volume, index, {.error = error}, [](auto&) { return true; });
+      const auto page = simulation.RunTask(first.service.ListPath(*first.tree, "", {}));
+      has_occurred = injection.HasOccurred();
+      if (!page && error != kStale) {
+        EXPECT_EQ(page.error(), kUnexpectedIoError);
+        continue;
+      }
+      ASSERT_EQ(page.value().entries.size(), 3);
+      EXPECT_EQ(page->entries[2].info.inode, page->entries[1].info.inode);
+    }
+  }
+}
+
+TEST_F(FileClusterTest, OpenIsRepeatedAfterAStaleFileHandle) {
+  RunUntilIdle();
+  bool has_occurred = true;
+  for (int index = 0; has_occurred; ++index) {
+    const OneFault injection(volume, index, {.error = kStale}, [](const FileCall& call) {
+      return call.operation == FileOperation::kOpen ||
+             call.operation == FileOperation::kGetMetadata;
+    });
+    EXPECT_EQ(first.TryOpen("FILE", MakeOptions("r")), kSuccess) << index;
+    has_occurred = injection.HasOccurred();
+  }
+}
+
+TEST_F(FileClusterTest, RenameKeepsATargetThatAppearedAfterItsCheck) {
+  const auto stall = StallCalls(0, FileOperation::kRename);
+  Future rename(first.StartRename("file", "new"));
+  RunUntilIdle();
+  volume.WriteFile("/share/new", "direct");
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(rename.GetResult(), kObjectNameCollision);
+  EXPECT_EQ(volume.ReadFile("/share/new"), "direct");
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -40,7 +40,7 @@ godwit_add_executable(godwit-bench
   DEPENDS godwit::allocation_cache godwit::bench godwit::client)
 
 godwit_add_library(smb_channel
-  SOURCES smb/ntlm_client.cc smb/smb_channel.cc
+  SOURCES smb/ntlm_client.cc smb/smb_channel.cc smb/smb_compound.cc
   DEPENDS godwit::openssl_cryptography godwit::smb_frontend)
 target_include_directories(godwit_smb_channel PUBLIC ${PROJECT_SOURCE_DIR})
 set_target_properties(godwit_smb_channel PROPERTIES EXCLUDE_FROM_ALL ON)

@@ -1,73 +1,205 @@
 #include "bench/smb/smb_channel.h"
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "frontend/smb/hashes.h"
 #include "frontend/smb/status_codes.h"
 #include "platform/tls/random.h"
 
 namespace godwit::bench {
+namespace {
 
 using smb::Command;
 using smb::GetBytes;
 using smb::kPayloadOffset;
+using smb::Le16;
 using smb::ToLe16;
+
+// Enough for 64 transfers of 1 MiB.
+constexpr std::uint16_t kCreditCount = 1024;
+constexpr std::size_t kKeySize = 16;
+
+// What follows a NegotiateRequest for SMB 3.1.1 (MS-SMB2 2.2.3.1).
+struct NegotiatePayload {
+  struct ContextHeader {
+    Le16 type;
+    Le16 size;
+    smb::Le32 reserved;
+  };
+
+  Le16 dialect = ToInteger(smb::Dialect::kSmb311);
+  Le16 padding;
+  ContextHeader preauth_header{.type = 1, .size = 38};
+  Le16 hash_count = 1;
+  Le16 salt_size = 32;
+  Le16 sha512 = 1;
+  std::array<char, 32> salt;
+  Le16 preauth_padding;
+  ContextHeader encryption_header{.type = 2, .size = 4};
+  Le16 cipher_count = 1;
+  Le16 cipher = ToInteger(smb::CipherAlgorithm::kAes128Gcm);
+};
+
+template <std::size_t Size>
+std::array<char, Size> GenerateRandomArray() {
+  return smb::ReadStructure<std::array<char, Size>>(platform::GenerateRandomBytes(Size)).value();
+}
+
+}  // namespace
 
 SmbChannel::SmbChannel(platform::EventLoop& loop, const platform::Endpoint& server,
                        const platform::ConnectionOptions& options)
-    : connection_(platform::Connection::Connect(loop, server, options, *this)),
-      response_arrival_(loop) {}
+    : loop_(loop),
+      connection_(platform::Connection::Connect(loop, server, options, *this)),
+      credit_arrival_(loop) {}
 
 Task<Status> SmbChannel::ConnectShare(SmbCredentials credentials, std::string_view share) {
-  smb::NegotiateRequest negotiate{.dialect_count = 1, .security_mode = smb::kSigningEnabled};
-  platform::GenerateRandomBytes(sizeof(smb::Guid))
-      .copy(negotiate.client_guid.data(), sizeof(smb::Guid));
-  Status status = co_await ExecuteRequest(Command::kNegotiate, negotiate,
-                                          GetBytes(smb::Le16(ToInteger(smb::Dialect::kSmb210))));
-  if (status == Status::kSuccess) status = co_await LogOn(std::move(credentials));
-  if (status != Status::kSuccess) co_return status;
   const std::string path = smb::EncodeUtf16(
       fmt::format(R"(\\{}\{})", connection_->GetRemoteEndpoint().GetAddress(), share));
+  Status status = co_await Negotiate(/*is_guest=*/credentials.user.empty());
+  if (status == Status::kSuccess) status = co_await LogOn(std::move(credentials));
+  if (status != Status::kSuccess) co_return status;
   const smb::TreeConnectRequest request{
       .path = {kPayloadOffset<smb::TreeConnectRequest>, ToLe16(path.size())}};
-  co_return co_await ExecuteRequest(Command::kTreeConnect, request, path);
+  SmbCompound compound(Command::kTreeConnect, request, path);
+  compound.CompleteHeaders([](smb::Header& header) { header.credit_count = kCreditCount; });
+  status = co_await ExecuteAndStore(std::move(compound), nullptr);
+  tree_id_ = latest_header_.tree_id;
+  co_return status;
 }
 
-void SmbChannel::CancelRequest() {
-  smb::Header header = CreateHeader(Command::kCancel, response_header_.message_id);
-  header.SetAsyncId(response_header_.GetAsyncId());
-  SendMessage(header, GetBytes(smb::EmptyBody{}), {});
+Task<SmbResponses> SmbChannel::ExecuteCompound(SmbCompound compound,
+                                               InterimHandler interim_handler) {
+  while (credit_count_ < compound.GetCreditCharge() && !is_closed_) co_await credit_arrival_.Wait();
+  PendingCompound pending(loop_);
+  pending.responses.resize(compound.GetRequestCount());
+  if (is_closed_) co_return std::move(pending.responses);
+
+  credit_count_ -= compound.GetCreditCharge();
+  compound.CompleteHeaders([&](smb::Header& header) {
+    header.message_id = std::exchange(next_message_id_, next_message_id_ + header.credit_charge);
+    header.tree_id = tree_id_;
+    header.session_id = session_id_;
+    pending.message_ids.push_back(header.message_id);
+  });
+  pending.interim_handler = std::move(interim_handler);
+  pending_.push_back(pending);
+  SendFrame(compound.GetFrame());
+  co_await pending.completion.Wait();
+  co_return std::move(pending.responses);
+}
+
+void SmbChannel::CancelRequest(const smb::Header& interim_header) {
+  smb::Header header{.command = ToInteger(Command::kCancel),
+                     .message_id = interim_header.message_id,
+                     .session_id = session_id_};
+  header.SetAsyncId(interim_header.GetAsyncId());
+  SendFrame(std::string(GetBytes(header)).append(GetBytes(smb::EmptyBody{})));
+}
+
+void SmbChannel::Close() {
+  if (is_closed_) return;
+  connection_->Abort();
+  HandleClosed({});
 }
 
 void SmbChannel::HandleFrame(std::string_view payload) {
-  const auto header = smb::ReadStructure<smb::Header>(payload);
-  GODWIT_CHECK(header && is_awaiting_response_ && header->message_id == next_message_id_ - 1,
-               "expected one response with message_id={}", next_message_id_ - 1);
-  response_header_ = *header;
-  if (header->status == ToInteger(Status::kPending)) {
-    if (interim_handler_) interim_handler_();
-    return;
+  smb::Buffer plaintext;
+  const bool is_encrypted =
+      smb::ReadStructure<smb::Le32>(payload) == smb::TransformHeader::kProtocolId;
+  if (is_encrypted) {
+    GODWIT_CHECK(cipher_ && cipher_->DecryptFrame(payload, plaintext),
+                 "an encrypted frame of session_id={} is not authentic", session_id_.value());
+    payload = GetBytes(plaintext);
   }
-  // A server has no key for a session that it has ended.
-  GODWIT_CHECK(!signer_ || header->status == ToInteger(Status::kSessionLost) ||
-                   signer_->VerifyMessage(payload),
-               "the response with message_id={} has no valid signature", next_message_id_ - 1);
-  if (!header->HasFlag(smb::Header::kAsync)) tree_id_ = header->tree_id;
-  response_ = payload;
-  is_awaiting_response_ = false;
-  response_arrival_.NotifyOne();
+  while (!payload.empty()) {
+    const auto header = smb::ReadStructure<smb::Header>(payload);
+    GODWIT_CHECK(header && header->next_command <= payload.size(),
+                 "a frame of session_id={} has a truncated response", session_id_.value());
+    // A server has no key for a session that it has ended.
+    GODWIT_CHECK(is_encrypted || !cipher_ || header->status == ToInteger(Status::kSessionLost),
+                 "the response with message_id={} is not encrypted", header->message_id.value());
+    const std::size_t size = header->next_command == 0 ? payload.size() : +header->next_command;
+    HandleResponse(*header, payload.substr(0, size));
+    payload.remove_prefix(size);
+  }
 }
 
 void SmbChannel::HandleClosed(const platform::CloseReason& /*reason*/) {
   is_closed_ = true;
-  response_arrival_.NotifyOne();
+  credit_arrival_.NotifyAll();
+  pending_.clear_and_dispose([](PendingCompound* pending) { pending->completion.NotifyOne(); });
+}
+
+void SmbChannel::HandleResponse(const smb::Header& header, std::string_view message) {
+  latest_header_ = header;
+  credit_count_ += header.credit_count;
+  credit_arrival_.NotifyAll();
+  for (PendingCompound& pending : pending_) {
+    const auto id = std::ranges::find(pending.message_ids, header.message_id.value());
+    if (id == pending.message_ids.end()) continue;
+    if (header.status == ToInteger(Status::kPending)) {
+      if (pending.interim_handler) pending.interim_handler(header);
+      return;
+    }
+    pending.responses[id - pending.message_ids.begin()] = {Status{header.status.value()},
+                                                           std::string(message)};
+    if (++pending.response_count == pending.responses.size()) {
+      pending.unlink();
+      pending.completion.NotifyOne();
+    }
+    return;
+  }
+  GODWIT_CHECK(is_closed_, "message_id={} belongs to no request", header.message_id.value());
+}
+
+Task<Status> SmbChannel::ExecuteAndStore(SmbCompound compound, Callback interim_handler) {
+  SmbResponses responses = co_await ExecuteCompound(std::move(compound), [&](const smb::Header&) {
+    if (interim_handler) interim_handler();
+  });
+  response_ = std::move(responses.front());
+  co_return response_.status;
+}
+
+Task<Status> SmbChannel::Negotiate(bool is_guest) {
+  smb::NegotiateRequest request{.dialect_count = 1,
+                                .security_mode = smb::kSigningEnabled,
+                                .client_guid = GenerateRandomArray<sizeof(smb::Guid)>()};
+  if (is_guest) {
+    co_return co_await ExecuteRequest(Command::kNegotiate, request,
+                                      GetBytes(Le16(ToInteger(smb::Dialect::kSmb210))));
+  }
+  request.context_offset =
+      kPayloadOffset<smb::NegotiateRequest> + offsetof(NegotiatePayload, preauth_header);
+  request.context_count = 2;
+  preauth_hash_.emplace();
+  const NegotiatePayload payload{.salt = GenerateRandomArray<sizeof(NegotiatePayload::salt)>()};
+  const Status status = co_await ExecuteRequest(Command::kNegotiate, request, GetBytes(payload));
+  preauth_hash_->AddMessage(GetResponse());
+  co_return status;
 }
 
 Task<Status> SmbChannel::LogOn(SmbCredentials credentials) {
   Status status = co_await SendToken(CreateNtlmNegotiateMessage(credentials));
   if (status != smb::kMoreProcessingRequired) co_return status;
-  const auto [message, session_key] = AnswerNtlmChallenge(
-      credentials, GetResponseBody<smb::SessionSetupResponse>().token.ReadFrom(response_).value());
-  status = co_await SendToken(message);
-  if (!session_key.empty()) signer_.emplace(smb::SigningAlgorithm::kHmacSha256, session_key);
+  session_id_ = latest_header_.session_id;
+  if (preauth_hash_) preauth_hash_->AddMessage(GetResponse());
+  const NtlmAuthentication authentication = AnswerNtlmChallenge(
+      credentials,
+      GetResponseBody<smb::SessionSetupResponse>().token.ReadFrom(GetResponse()).value());
+  status = co_await SendToken(authentication.message);
+  if (status != Status::kSuccess || !preauth_hash_) co_return status;
+
+  // MS-SMB2 3.2.5.3.1.
+  const std::string context = std::exchange(preauth_hash_, std::nullopt)->GetValue();
+  const auto derive_key = [&](std::string_view label) {
+    return smb::DeriveKey(authentication.session_key, smb::AddTerminator(label), context, kKeySize);
+  };
+  smb::MessageSigner signer(smb::SigningAlgorithm::kAesCmac, derive_key("SMBSigningKey"));
+  GODWIT_CHECK(signer.VerifyMessage(GetResponse()),
+               "the logon response for user={} has no valid signature", credentials.user);
+  cipher_.emplace(session_id_, derive_key("SMBC2SCipherKey"), derive_key("SMBS2CCipherKey"));
   co_return status;
 }
 
@@ -77,28 +209,12 @@ Task<Status> SmbChannel::SendToken(std::string_view token) {
   return ExecuteRequest(Command::kSessionSetup, request, token);
 }
 
-smb::Header SmbChannel::CreateHeader(Command command, std::uint64_t message_id) const {
-  return {.credit_charge = command != Command::kNegotiate,
-          .command = ToInteger(command),
-          .credit_count = 1,
-          .flags = signer_ ? smb::Header::kSigned : 0,
-          .message_id = message_id,
-          .tree_id = tree_id_,
-          .session_id = response_header_.session_id};
-}
-
-void SmbChannel::SendMessage(const smb::Header& header, std::string_view body,
-                             std::string_view payload) {
-  smb::Buffer message;
-  for (const std::string_view part : {GetBytes(header), body, payload}) message.append(part);
-  if (signer_) signer_->SignMessage({message.data(), message.size()});
-  connection_->SendFrame(GetBytes(message));
-  is_awaiting_response_ = true;
-}
-
-Task<Status> SmbChannel::ReceiveStatus() {
-  while (is_awaiting_response_ && !is_closed_) co_await response_arrival_.Wait();
-  co_return is_awaiting_response_ ? Status::kSessionLost : Status{response_header_.status.value()};
+void SmbChannel::SendFrame(std::string_view plaintext) {
+  if (is_closed_) return;
+  if (preauth_hash_) preauth_hash_->AddMessage(plaintext);
+  if (!cipher_) return connection_->SendFrame(plaintext);
+  cipher_->EncryptFrame(
+      plaintext, connection_->AllocateFrame(sizeof(smb::TransformHeader) + plaintext.size()));
 }
 
 }  // namespace godwit::bench

@@ -5,63 +5,91 @@
 #include <string>
 #include <string_view>
 
+#include <boost/intrusive/list.hpp>
+
 #include "bench/smb/ntlm_client.h"
+#include "bench/smb/smb_compound.h"
 #include "effects/wait_queue.h"
 #include "frontend/smb/message_protection.h"
+#include "frontend/smb/negotiation.h"
 #include "platform/network/connection.h"
 
 namespace godwit::bench {
 
-namespace smb = frontend::smb;
-
-// An SMB 2.1 connection with one session, one tree and one request in progress. Once the connection
-// is closed, every request gets kSessionLost. A malformed or wrongly signed response aborts.
+// An SMB connection with one session and one tree. A user's session is SMB 3.1.1 with AES-128-GCM.
+// A guest has no key, and uses SMB 2.1. Any number of tasks can have requests in progress; the
+// channel must outlive them. Once the connection is closed, every request gets kSessionLost. A
+// malformed response, or one that is not authentic, aborts.
 class SmbChannel final : private platform::Connection::Handler {
  public:
+  // Receives the header of each response with kPending.
+  using InterimHandler = Function<void(const smb::Header&)>;
+
   SmbChannel(platform::EventLoop& loop, const platform::Endpoint& server,
              const platform::ConnectionOptions& options = {});
 
-  // Negotiates, logs on and connects to `share`. A user's later messages are signed.
+  // Negotiates, logs on and connects to `share`. Precedes every other request.
   Task<Status> ConnectShare(SmbCredentials credentials, std::string_view share);
 
-  // Sends the request before it returns. `interim_handler` runs if the server answers kPending.
+  // Sends the compound when the task starts, or as soon as there are enough credits.
+  Task<SmbResponses> ExecuteCompound(SmbCompound compound,
+                                     InterimHandler interim_handler = nullptr);
+  // Ends the request to which `interim_header` belongs, unless it has ended already.
+  void CancelRequest(const smb::Header& interim_header);
+
+  bool IsClosed() const { return is_closed_; }
+  // Resets the connection.
+  void Close();
+
+  // These four serve a caller that has one request in progress.
   Task<Status> ExecuteRequest(smb::Command command, const smb::WireStructure auto& body,
                               std::string_view payload = {}, Callback interim_handler = nullptr) {
-    interim_handler_ = std::move(interim_handler);
-    SendMessage(CreateHeader(command, next_message_id_++), smb::GetBytes(body), payload);
-    return ReceiveStatus();
+    return ExecuteAndStore(SmbCompound(command, body, payload), std::move(interim_handler));
   }
-
   // Requires: the caller is an `interim_handler`.
-  void CancelRequest();
-
+  void CancelRequest() { CancelRequest(latest_header_); }
   // The latest response, including its header.
-  std::string_view GetResponse() const { return response_; }
+  std::string_view GetResponse() const { return response_.message; }
   template <smb::WireStructure Body>
   Body GetResponseBody() const {
-    return smb::ReadStructure<Body>(response_, sizeof(smb::Header)).value();
+    return response_.GetBody<Body>();
   }
 
  private:
+  struct PendingCompound : boost::intrusive::list_base_hook<
+                               boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    explicit PendingCompound(Scheduler& scheduler) : completion(scheduler) {}
+
+    boost::container::small_vector<std::uint64_t, 3> message_ids;
+    SmbResponses responses;
+    std::size_t response_count = 0;
+    InterimHandler interim_handler;
+    WaitQueue completion;
+  };
+
   void HandleFrame(std::string_view payload) override;
   void HandleClosed(const platform::CloseReason& reason) override;
+  void HandleResponse(const smb::Header& header, std::string_view message);
 
+  Task<Status> ExecuteAndStore(SmbCompound compound, Callback interim_handler);
+  Task<Status> Negotiate(bool is_guest);
   Task<Status> LogOn(SmbCredentials credentials);
   Task<Status> SendToken(std::string_view token);
-  smb::Header CreateHeader(smb::Command command, std::uint64_t message_id) const;
-  void SendMessage(const smb::Header& header, std::string_view body, std::string_view payload);
-  Task<Status> ReceiveStatus();
+  void SendFrame(std::string_view plaintext);
 
+  platform::EventLoop& loop_;
   std::unique_ptr<platform::Connection> connection_;
-  std::optional<smb::MessageSigner> signer_;
-  std::uint64_t next_message_id_ = 0;
-  smb::Le32 tree_id_ = 0;
-  smb::Header response_header_{};
-  std::string response_;
-  bool is_awaiting_response_ = false;
   bool is_closed_ = false;
-  Callback interim_handler_;
-  WaitQueue response_arrival_;
+  std::optional<smb::PreauthHash> preauth_hash_;  // Exists during a user's logon.
+  std::optional<smb::MessageCipher> cipher_;
+  smb::Le64 session_id_ = 0;
+  smb::Le32 tree_id_ = 0;
+  std::uint64_t next_message_id_ = 0;
+  std::size_t credit_count_ = 1;
+  WaitQueue credit_arrival_;
+  boost::intrusive::list<PendingCompound, boost::intrusive::constant_time_size<false>> pending_;
+  smb::Header latest_header_{};
+  SmbResponse response_;
 };
 
 }  // namespace godwit::bench

@@ -16,6 +16,7 @@ godwit_add_library(cluster_simulation
     queue_workload.cc
     run.cc
     scenario.cc
+    share_faults.cc
     transaction_workload.cc
     tree_workload.cc
     workload.cc

@@ -122,7 +122,22 @@ Task<Result<ClientHandle>> ClientSession::Open(OpenArguments arguments) {
   if (open.fencing_token.has_value() != needs_fencing_tokens) {
     cluster_.ReportViolation("an open's fencing token does not match its fencing_tokens option");
   }
+  if (first_handle_id_ == 0) {
+    first_handle_id_ = open.handle_id;
+    if (old_handle_id_ != 0) co_await UseOldHandle();
+  }
   co_return ClientHandle{.open = &open};
+}
+
+Task<> ClientSession::UseOldHandle() {
+  Request request;
+  request.mutable_query_info()->set_handle_id(old_handle_id_);
+  const Status status = GetStatus(co_await connection_.Call(std::move(request), nullptr));
+  if (status != kFileClosed && !IsLost()) {
+    cluster_.ReportViolation(
+        fmt::format("a handle of an earlier session works: handle={} status={}", old_handle_id_,
+                    GetStatusName(status)));
+  }
 }
 
 Task<Status> ClientSession::Close(ClientHandle& handle) {
@@ -132,7 +147,7 @@ Task<Status> ClientSession::Close(ClientHandle& handle) {
   grants.push_back(handle.open);
   for (Acquisition* grant : grants) grant->release_request_time = simulation_.GetTime();
   const Status status = GetStatus(co_await Call(std::move(request)));
-  if (status == kSuccess) {
+  if (status == kSuccess || IsStorageError(status)) {
     for (Acquisition* grant : grants) grant->release_answer_time = simulation_.GetTime();
   }
   co_return status;
@@ -208,18 +223,21 @@ Task<Result<std::string>> ClientSession::Read(ClientHandle& handle, std::uint64_
 }
 
 Task<Status> ClientSession::Write(ClientHandle& handle, std::uint64_t offset, std::string data) {
-  Acquisition& write = AddAcquisition(Type::kWrite, handle, offset, data.size());
   Request request;
   request.set_data(std::move(data));
   request.mutable_write()->set_handle_id(handle.open->handle_id);
   request.mutable_write()->set_offset(offset);
-  co_return GetStatus(co_await Call(std::move(request), &write));
+  const auto send_write = [&] {
+    return Call(request, &AddAcquisition(Type::kWrite, handle, offset, request.data().size()));
+  };
+  const Status status = GetStatus(co_await send_write());
+  co_return IsStorageError(status) ? GetStatus(co_await send_write()) : status;
 }
 
 Task<Status> ClientSession::Flush(ClientHandle& handle) {
   Request request;
   request.mutable_flush()->set_handle_id(handle.open->handle_id);
-  co_return GetStatus(co_await Call(std::move(request)));
+  return CallWithRepetition(std::move(request));
 }
 
 Task<Status> ClientSession::Rename(ClientHandle& handle, std::string new_path, bool can_replace) {
@@ -227,7 +245,12 @@ Task<Status> ClientSession::Rename(ClientHandle& handle, std::string new_path, b
   request.mutable_rename()->set_handle_id(handle.open->handle_id);
   request.mutable_rename()->set_new_path(std::move(new_path));
   request.mutable_rename()->set_replace(can_replace);
-  co_return GetStatus(co_await Call(std::move(request)));
+  return CallWithRepetition(std::move(request));
+}
+
+Task<Status> ClientSession::CallWithRepetition(Request request) {
+  const Status status = GetStatus(co_await Call(request));
+  co_return IsStorageError(status) ? GetStatus(co_await Call(request)) : status;
 }
 
 Task<Status> ClientSession::RenamePath(std::string path, std::string new_path, bool can_replace) {
@@ -282,8 +305,13 @@ Task<> ClientSession::InterruptLock(ClientHandle& handle, Acquisition& lock,
 
 Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisition) {
   const Request::BodyCase type = request.body_case();
+  // A handle can remember an error, but a request by path must not get an earlier request's.
+  const bool has_path = request.has_open() || request.has_stat() || request.has_list();
+  const Duration error_start_time = has_path ? simulation_.GetTime() : start_time_;
   proto::Response response = co_await connection_.Call(std::move(request), acquisition);
-  if (!IsLost() && !IsPossibleStatus(type, GetStatus(response))) {
+  const bool has_injected_error = IsStorageError(GetStatus(response)) &&
+                                  cluster_.GetShareFaults().HasErrorSince(error_start_time);
+  if (!IsLost() && !has_injected_error && !IsPossibleStatus(type, GetStatus(response))) {
     cluster_.ReportViolation(fmt::format("a request has an impossible status: request={} status={}",
                                          Request::descriptor()->FindFieldByNumber(type)->name(),
                                          GetStatusName(GetStatus(response))));

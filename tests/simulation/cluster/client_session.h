@@ -35,6 +35,10 @@ struct ClientHandle {
   std::vector<Acquisition*> locks;  // Granted or pending.
 };
 
+inline bool IsStorageError(Status status) {
+  return status == Status::kUnexpectedIoError || status == Status::kDiskFull;
+}
+
 // One session of a simulated client. It records each request in the lock history, and reports a
 // status that the request can never have. Once the session is lost, requests fail with
 // kSessionLost.
@@ -49,6 +53,13 @@ class ClientSession {
   ClientConnection& GetConnection() { return connection_; }
   bool IsLost() const { return connection_.IsLost(); }
 
+  // The session tries to use `handle_id`, of an earlier session, after its own first open.
+  void SetOldHandleId(std::uint64_t handle_id) { old_handle_id_ = handle_id; }
+  std::uint64_t GetFirstHandleId() const { return first_handle_id_; }  // Or zero.
+
+  // Whether an injected error can have affected the session's handles.
+  bool MayHaveStorageError() { return cluster_.GetShareFaults().HasErrorSince(start_time_); }
+
   Task<> Start();
   Task<> LogOff();
   Task<> SleepForThinkTime();
@@ -60,6 +71,7 @@ class ClientSession {
   // Requires: the handle has a lock on exactly this range.
   Task<> Unlock(ClientHandle& handle, std::uint64_t offset, std::uint64_t length);
   Task<Result<std::string>> Read(ClientHandle& handle, std::uint64_t offset, std::uint32_t length);
+  // Write, Flush and Rename repeat their request once after a storage error, as a user does.
   Task<Status> Write(ClientHandle& handle, std::uint64_t offset, std::string data);
   Task<Status> Flush(ClientHandle& handle);
   Task<Status> Rename(ClientHandle& handle, std::string new_path, bool can_replace);
@@ -70,6 +82,8 @@ class ClientSession {
   Task<proto::Response> Call(proto::Request request, Acquisition* acquisition = nullptr);
 
  private:
+  Task<> UseOldHandle();
+  Task<Status> CallWithRepetition(proto::Request request);
   Acquisition& AddAcquisition(Acquisition::Type type, const ClientHandle& handle,
                               std::uint64_t offset, std::uint64_t length);
   Task<> InterruptLock(ClientHandle& handle, Acquisition& lock, std::uint64_t request_id,
@@ -80,6 +94,9 @@ class ClientSession {
   Scheduler& scheduler_;
   std::deque<Acquisition>& history_;
   ClientConnection connection_;
+  Duration start_time_ = simulation_.GetTime();
+  std::uint64_t old_handle_id_ = 0;
+  std::uint64_t first_handle_id_ = 0;
   WaitQueue interruption_end_{scheduler_};
 };
 

@@ -130,6 +130,7 @@ std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
                       call.caller.id, call.path));
     }
   }
+  if (call.path.starts_with(kShareDirectory)) return share_faults_.DrawFault(call);
   return hooks_.inject_error ? hooks_.inject_error(call) : std::nullopt;
 }
 

@@ -7,6 +7,7 @@
 #include "cluster_log/cluster_log.h"
 #include "simulation/cluster/daemon.h"
 #include "simulation/cluster/scenario.h"
+#include "simulation/cluster/share_faults.h"
 #include "simulation/memory_replica.h"
 
 namespace godwit::simulation {
@@ -33,6 +34,7 @@ class Cluster {
     return scenario_.node_options.membership.fencing_method;
   }
   spdlog::logger& GetLogger() { return logger_; }
+  ShareFaults& GetShareFaults() { return share_faults_; }
   MemoryReplica& GetReplica(NodeId node) { return hosts_[node].replica; }
 
   // Every incarnation so far. None is destroyed before the cluster is.
@@ -83,6 +85,7 @@ class Cluster {
   spdlog::logger logger_;
   Counters counters_;
   FaultHooks hooks_;
+  ShareFaults share_faults_{*this};
   std::vector<std::string> violations_;
   DescriptorTable descriptors_;
   SimulatedFileSystem file_system_;

@@ -16,7 +16,9 @@ class DocumentWorkload final : public Workload {
   }
 
   Task<> RunIteration(ClientSession& session) override {
-    return simulation_.GetRandom().DrawBool(0.5) ? SaveDocument(session) : ReadDocument(session);
+    Random& random = simulation_.GetRandom();
+    if (random.DrawBool(0.5)) return ReadDocument(session);
+    return random.DrawBool(0.7) ? SaveDocument(session) : RenameOpenDocument(session);
   }
 
   Task<> CheckFinalState(ClientSession& session) override {
@@ -38,13 +40,8 @@ class DocumentWorkload final : public Workload {
       co_return;
     }
 
-    const Duration request_time = simulation_.GetTime();
-    confirmation_times_[content] = kNever;
-    const Status status = co_await session.RenamePath(temporary_path, kPath, /*can_replace=*/true);
-    if (status == Status::kSuccess) {
-      confirmation_times_[content] = simulation_.GetTime();
-      latest_save_time_ = std::max(latest_save_time_, request_time);
-    } else if (co_await session.RemovePath(temporary_path) != Status::kSuccess) {
+    if (!co_await ReplaceDocument(content, session.RenamePath(temporary_path, kPath, true)) &&
+        co_await session.RemovePath(temporary_path) != Status::kSuccess) {
       co_return;
     }
     // A deletion is not confirmed as saved, so a power loss, which ends the session, may undo it.
@@ -53,11 +50,36 @@ class DocumentWorkload final : public Workload {
     }
   }
 
+  // Only the rename saves the data, so it must not succeed if that was lost.
+  Task<> RenameOpenDocument(ClientSession& session) {
+    const std::string content = fmt::format("<version {}>", ++save_count_);
+    auto handle = co_await session.Open({.path = fmt::format("documents/{}.tmp", save_count_),
+                                         .access = kAllAccess,
+                                         .share = kReadAccess | kDeleteAccess,
+                                         .disposition = proto::OpenRequest::CREATE});
+    if (!handle) co_return;
+    if (co_await session.Write(*handle, 0, content) == Status::kSuccess) {
+      co_await ReplaceDocument(content, session.Rename(*handle, kPath, /*can_replace=*/true));
+    }
+    std::ignore = co_await session.Close(*handle);
+  }
+
+  // Returns whether `rename`, of a file with `content`, succeeded.
+  Task<bool> ReplaceDocument(const std::string& content, Task<Status> rename) {
+    const Duration request_time = simulation_.GetTime();
+    confirmation_times_[content] = kNever;
+    if (co_await rename != Status::kSuccess) co_return false;
+    confirmation_times_[content] = simulation_.GetTime();
+    latest_save_time_ = std::max(latest_save_time_, request_time);
+    co_return true;
+  }
+
   Task<> ReadDocument(ClientSession& session) {
     const Duration latest_save_time = latest_save_time_;
     auto handle = co_await session.Open({.path = kPath, .access = kReadAccess});
     if (!handle) {
-      if (!session.IsLost() && handle.error() != Status::kRetry) {
+      if (!session.IsLost() && handle.error() != Status::kRetry &&
+          !IsStorageError(handle.error())) {
         cluster_.ReportViolation(
             fmt::format("a document cannot be opened: status={}", GetStatusName(handle.error())));
       }

@@ -49,6 +49,7 @@ class Run {
     const Scenario& scenario = cluster_.GetScenario();
     const Duration end_time = simulation_.GetTime() + scenario.fault_phase_duration;
     faults_.Start(scenario.fault_phase_duration);
+    cluster_.GetShareFaults().Start(scenario.fault_phase_duration);
     for (std::size_t index = 0; index < scenario.client_count; ++index) {
       tasks_.Spawn(RunClient(end_time));
     }
@@ -88,18 +89,21 @@ class Run {
   Duration GetHealthyDuration() const { return simulation_.GetTime() - last_unhealthy_time_; }
 
   Task<> RunClient(Duration end_time) {
+    std::uint64_t old_handle_id = 0;
     while (simulation_.GetTime() < end_time) {
       co_await SleepFor(clients_.GetScheduler(), random_.DrawDuration(1ms, 500ms));
       const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
       if (daemons.empty()) continue;
       ClientSession& session = clients_.CreateSession(*random_.DrawElement(daemons));
       session.GetConnection().EnableFailures();
+      session.SetOldHandleId(old_handle_id);
       co_await session.Start();
       while (!session.IsLost() && simulation_.GetTime() < end_time && random_.DrawBool(0.95)) {
         co_await random_.DrawElement(workloads_)->RunIteration(session);
         co_await session.SleepForThinkTime();
       }
       co_await session.LogOff();
+      old_handle_id = session.GetFirstHandleId();
     }
   }
 

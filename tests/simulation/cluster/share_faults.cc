@@ -1,0 +1,62 @@
+#include "simulation/cluster/share_faults.h"
+
+#include "simulation/cluster/cluster.h"
+
+namespace godwit::simulation {
+
+ShareFaults::ShareFaults(Cluster& cluster)
+    : cluster_(cluster), simulation_(cluster.GetSimulation()), random_(simulation_.GetRandom()) {
+  // The server does not yet answer correctly under these errors.
+  constexpr double kRunProbability = 0;
+  if (!random_.DrawBool(kRunProbability)) return;
+  using enum Type;
+  types_.resize(random_.DrawBetween(1, 3));
+  for (Type& type : types_) {
+    type = random_.DrawOneOf({kFailure, kRetransmission, kFailedSync, kFailedWriteback});
+  }
+  probability_ = random_.DrawOneOf({0.01, 0.05, 0.2});
+}
+
+std::optional<FileFault> ShareFaults::DrawFault(const FileCall& call) {
+  using enum FileOperation;
+  if (types_.empty() || simulation_.GetTime() >= end_time_) return std::nullopt;
+  // Lookups outnumber the other calls, and at the same rate would fail nearly every request.
+  const bool is_lookup = call.operation == kOpen || call.operation == kGetMetadata;
+  if (!random_.DrawBool(is_lookup ? probability_ / 10 : probability_)) return std::nullopt;
+  switch (random_.DrawElement(types_)) {
+    case Type::kFailure:
+      RecordError("fault.share_error", call.caller.id);
+      return FileFault{.is_applied = random_.DrawBool(0.5)};
+    case Type::kRetransmission:
+      if (call.operation != kCreate && call.operation < kCreateDirectory) break;
+      // A client that gets an error for it has been told that a completed request failed.
+      cluster_.RecordEvent("fault.retransmission", call.caller.id);
+      return FileFault{.is_retransmitted = true};
+    case Type::kFailedSync:
+      if (call.operation != kSync && call.operation != kClose && call.operation != kWrite) break;
+      RecordError("fault.failed_sync", call.caller.id);
+      return FileFault{.error = std::errc::no_space_on_device, .is_data_lost = true};
+    case Type::kFailedWriteback:
+      if (call.operation == kWrite) ScheduleWritebackFailure(call);
+      break;
+  }
+  return std::nullopt;
+}
+
+void ShareFaults::RecordError(std::string_view counter, NodeId node) {
+  cluster_.RecordEvent(counter, node);
+  last_error_time_ = simulation_.GetTime();
+}
+
+void ShareFaults::ScheduleWritebackFailure(const FileCall& write) {
+  const Duration delay = random_.DrawDuration({}, 2 * cluster_.GetScenario().max_storage_latency);
+  simulation_.Schedule(delay, [this, node = write.caller.id, path = std::string(write.path)] {
+    Volume& volume = simulation_.GetVolume();
+    if (!volume.FindInode(path)) return;
+    RecordError("fault.failed_writeback", node);
+    volume.LoseUnsyncedWrites(path, std::errc::io_error,
+                              random_.DrawOneOf({LossReport::kSync, LossReport::kClose}));
+  });
+}
+
+}  // namespace godwit::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "simulation/simulation.h"
+
+namespace godwit::simulation {
+
+class Cluster;
+
+// Fails random storage calls on the share. They cost no node its membership, so they are no entries
+// of the fault history, and overlap with every fault of FaultGenerator.
+class ShareFaults {
+ public:
+  // Selects the types and the rate of this run's errors. Many runs have none.
+  explicit ShareFaults(Cluster& cluster);
+
+  // Injects errors from now until `duration` has passed.
+  void Start(Duration duration) { end_time_ = simulation_.GetTime() + duration; }
+
+  std::optional<FileFault> DrawFault(const FileCall& call);
+
+  bool HasErrorSince(Duration time) const { return last_error_time_ >= time; }
+
+ private:
+  enum class Type : std::uint8_t {
+    kFailure,         // Before or after the call takes effect.
+    kRetransmission,  // The call takes effect, and returns the error of its second execution.
+    kFailedSync,      // The file's unsynced data is lost, and the next sync succeeds.
+    kFailedWriteback  // The same at a later moment, which only one sync or close reports.
+  };
+
+  void RecordError(std::string_view counter, NodeId node);
+  void ScheduleWritebackFailure(const FileCall& write);
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Random& random_;
+  std::vector<Type> types_;
+  double probability_ = 0;
+  Duration end_time_{};
+  Duration last_error_time_ = Duration::min();
+};
+
+}  // namespace godwit::simulation

@@ -60,7 +60,9 @@ auto ClusterLog::ReadFromStart(LogIndex known_index, Read read) {
             .and_then([&](const EntryReader& reader) { return read(reader, start_index); });
     const auto snapshot_index = FindSnapshotIndex();
     if (!snapshot_index) {
-      if (result) result = Fail(snapshot_index.error());
+      // `result` is unverified, even if it is an error. Unmounted storage is reported for the log.
+      const bool is_unmounted = !result && snapshot_index.error().code == LogErrorCode::kMissing;
+      if (!is_unmounted) result = Fail(snapshot_index.error());
       return result;
     }
     if (*snapshot_index <= start_index) return result;

@@ -194,6 +194,14 @@ TEST_F(ClusterLogTest, LookupErrorDoesNotMarkTheTail) {
   EXPECT_EQ(GetErrorCode(log_.ReadEntry(2)), kIoError);
 }
 
+TEST_F(ClusterLogTest, DeletedEntryIsNotMissingWhileTheSnapshotsCannotBeListed) {
+  AppendBatches(2, 4);
+  ASSERT_TRUE(log_.CompactEntries({4, "data"}));
+  InjectFault(FileOperation::kOpen, "/snapshots", {});
+  EXPECT_EQ(GetErrorCode(log_.ReadEntry(2)), kIoError);
+  EXPECT_EQ(GetErrorCode(log_.FindTailIndex(2)), kIoError);
+}
+
 TEST_F(ClusterLogTest, RefusesEveryFlippedByteAndEveryTruncation) {
   const std::string original = volume_.ReadFile(GetEntryPath(1)).value();
   for (std::size_t offset = 0; offset < original.size(); ++offset) {

@@ -63,3 +63,41 @@ of 24 nodes takes 92 socket calls of about 6 us, which is no cheaper than scanni
 Small directories are therefore scanned again, and the scan builds no hash table and sorts nothing.
 The threshold of 4,096 comes from this estimate and has not been tuned. If scans dominate a profile
 (counter `files.directory_scans`), try option 5.
+
+## Option 3 was wrong
+
+It assumed that any later change alters the directory's change time. On CephFS that time comes from
+the changing client's clock and only moves forward. With one host 5 s behind, a new file stayed missing
+from another node's listing, and its name could be created again in another case.
+
+No answer about a change through the cluster now depends on a timestamp. A small directory is scanned
+for every proof of absence, and a large one always pulls the members' logs (option 6), even if its
+change time is unchanged. The time intervals remain only as an early sign of a direct change.
+
+To keep wrong-case paths cheap, a lookup first tries the spelling in any old scan. The storage verifies
+it, so its age does not matter: five lookups of `DIRECTORY/FILE` take two scans instead of ten.
+
+The resolver was recursive, with a copy of the path and a lookup object at each level: 256 stats of an
+absent path with 2,000 names took 4 GiB. It now continues in the deepest directory that exists. The
+same batch takes no measurable memory, and a path whose first name is absent fewer than ten calls.
+
+## Names that Windows cannot express
+
+Such names were left out of listings, so a backup missed them and their directory could not be deleted.
+
+| Option | Objection |
+|---|---|
+| Short names derived from a hash | Unreadable, and the reverse mapping needs a scan as well |
+| Translate private-use characters in both directions | Linux clients have already stored names with those characters, which would become unreachable |
+| Show the escaped name, and treat it as one more spelling | Two stored names can have one escaped form, but only by direct access. Chosen |
+
+The case fold maps a forbidden character to its escape, so lookups, name locks and patterns needed no
+other change, and a name that needs no escape costs nothing more.
+
+## Listings while names change case
+
+Pages were ordered by stored name, and a scanned name that no longer existed was skipped. Renaming 60
+files to upper case during a listing omitted those not yet returned. Pages are now ordered and continued
+by folded name, and an absent name is searched in its other spellings. The cursor marks the rare entry
+that an equivalent name follows; counting spellings in the next scan instead would skip the second one
+whenever the client had deleted the first.

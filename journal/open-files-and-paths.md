@@ -31,6 +31,13 @@ before A has synced the name.
 **Symbolic links are resolved by the file service.** With the kernel following them, one file would
 have several paths, and a directory rename could not find the handles below it by prefix.
 
+**A directory has no marker.** A crash during `mkdir` left the sticky bit, which on a directory keeps
+users from replacing each other's files. `mkdir` can set no other spare bit, and a temporary name would
+be left by a crash too. The marker had two jobs. An open of a directory that can conflict now takes its
+name lock, shared, and so waits for a creator. Whoever adds the first entry to an empty directory
+syncs that directory's name first; the proof of absence shows emptiness for free. A cache of directories
+known to be complete was rejected, because without birth times a reused inode number defeats it.
+
 ## Directory rename
 
 The design called for one round, in which each member blocks new opens below the directory and
@@ -38,6 +45,10 @@ reports its handles there. That misses a handle: node Y answers, then node X, no
 a file that Y has open into the directory, closes its own handle and answers too. So the first round
 only blocks and drains, and a second one checks. A barrier lasts until its owner lowers it or is
 declared dead, and a joiner opens nothing until every member has sent its barriers.
+
+A check before the barrier refuses most renames that would fail. Without it, a refused rename held
+back every open below its directory while any node had one slow operation, such as a scan of a million
+names elsewhere.
 
 The check visits all of a node's handles. An index by directory would cost memory per handle, and
 would have to follow renames made by other nodes; directory renames are rare.

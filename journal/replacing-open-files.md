@@ -1,0 +1,46 @@
+# Replacing a file that is open
+
+## Problem
+
+A rename over an open file was refused, as on Windows. The Linux client answers `ACCESS_DENIED` by
+deleting the target and renaming again. With a reader on another mount the deletion stayed pending, the
+second rename failed too, and `sed -i` removed its temporary file. At the reader's close no version was left.
+
+## Options
+
+| Option | Objection |
+|---|---|
+| Refuse with a status that the Linux client does not act on | Every save fails while anyone reads the file |
+| Replace, and let the handles keep their descriptors | Descriptors are evicted and sessions move. On NFS another host's descriptor becomes stale |
+| Rename the target to a hidden name first | The name is absent for a moment, or for good after a crash |
+| A hidden link beside the target | Leftovers of a crash could be found only by scanning the share |
+| A hidden link in one directory below the share's root | Fails across project quotas, where the first option remains. Chosen |
+
+## Decisions
+
+**The holders learn the hidden name before it exists**, as they learn a rename's new name. It is one
+more candidate in the link state, marked by a reserved hash, so the peer protocol did not change. If the
+saver dies, the storage tells whether the old name still has the file, and the last close removes the
+hidden link either way. A test crashes the saver after every event.
+
+**The name is the inode number and the link ID.** It is unique among open links, and repeating the
+`link` call finds its own result. A random name would have left one link for each interrupted attempt.
+
+**The record tells whether a link is needed.** The replacing open creates the link state if the link
+has other handles, so a save that nobody reads costs no further message or call.
+
+**An open waits for an unlink** instead of getting `DELETE_PENDING`. The unlink can fail, and the refusal
+then had no cause. Writing this showed a lost deletion: an open that joined a link while its previous
+unlinker still had an entry was never the last to close.
+
+**Waiting is not a lost race.** An open had 24 attempts, about 0.7 s, and used them up on one slow save.
+Attempts that find a replacement or unlink in progress no longer count. Every attempt after the first
+holds the name lock, shared, so a series of saves cannot starve it either.
+
+## What failed
+
+- A replacing hard link changed the name's case in a second call, as a rename does. The random test
+  found an open between the two calls, whose path then no longer existed: only a rename announces its names. Such
+  a link now keeps the stored spelling.
+- `ESTALE` during the search for an open file was first taken as "this path is outdated". A test that
+  fails each call in turn showed a deletion that was acknowledged and not made. The search is now repeated.

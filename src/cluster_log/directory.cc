@@ -53,7 +53,8 @@ LogResult<Directory> Directory::OpenOrCreate(FileSystem& file_system,
 LogError Directory::DescribeError(std::errc error, std::string_view operation,
                                   std::string_view path) {
   return {ClassifyError(error),
-          fmt::format("cannot {} {}: {}", operation, path, std::make_error_code(error).message())};
+          fmt::format("cannot {} {}: {}", operation, path, std::make_error_code(error).message()),
+          error};
 }
 
 std::string Directory::GetPath(std::string_view name) const {

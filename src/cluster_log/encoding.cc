@@ -49,8 +49,15 @@ ClusterState DecodeState(LogIndex index, const proto::LogState& message) {
   const proto::LogView& view = message.view();
   state.view.generation = Generation{view.has_generation() ? view.generation() : index};
   state.view.recovery_master = DecodeNodeId(view.recovery_master());
-  for (const auto& member : view.members()) state.view.members.push_back(DecodeMember(member));
-  for (const auto& member : view.evicted()) state.view.evicted.push_back(DecodeMember(member));
+  const auto decode_with_mounts = [&](const proto::LogMember& encoded) {
+    const Member member = DecodeMember(encoded);
+    for (const std::string& name : encoded.mounts()) state.view.mounts[member].insert(name);
+    return member;
+  };
+  for (const auto& member : view.members())
+    state.view.members.push_back(decode_with_mounts(member));
+  for (const auto& member : view.evicted())
+    state.view.evicted.push_back(decode_with_mounts(member));
   for (const auto& node : view.modes()) {
     state.view.modes[DecodeNodeId(node.node_id())] = static_cast<NodeMode>(node.mode());
   }
@@ -108,8 +115,12 @@ std::string EncodeState(StateReference previous_state, const ClusterState& state
   proto::LogView& view = *message.mutable_view();
   if (state.view.generation != Generation{}) view.set_generation(ToInteger(state.view.generation));
   view.set_recovery_master(ToInteger(state.view.recovery_master));
-  for (const Member member : state.view.members) EncodeMember(member, view.add_members());
-  for (const Member member : state.view.evicted) EncodeMember(member, view.add_evicted());
+  const auto encode_with_mounts = [&](Member member, proto::LogMember* encoded) {
+    EncodeMember(member, encoded);
+    for (const std::string& name : state.view.GetMounts(member)) encoded->add_mounts(name);
+  };
+  for (const Member member : state.view.members) encode_with_mounts(member, view.add_members());
+  for (const Member member : state.view.evicted) encode_with_mounts(member, view.add_evicted());
   for (const auto& [id, mode] : state.view.modes) {
     proto::LogNodeMode& node = *view.add_modes();
     node.set_node_id(ToInteger(id));

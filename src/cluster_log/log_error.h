@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <system_error>
 
 #include "base/status.h"
 
@@ -20,7 +21,8 @@ enum class LogErrorCode : std::uint8_t {
 
 struct LogError {
   LogErrorCode code = LogErrorCode::kIoError;
-  std::string message;  // Names the path and the cause.
+  std::string message;       // Names the path and the cause.
+  std::errc system_error{};  // Zero unless a call has failed.
 };
 
 template <typename Value = void>

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -29,6 +30,9 @@ struct ModeChange {
 // Omits the enabled nodes.
 using NodeModes = std::map<NodeId, NodeMode>;
 
+// One incarnation's clients of the storage, as the fence agent names them.
+using MountNames = std::set<std::string>;
+
 // The cluster's membership, as one log entry states it.
 struct View {
   Generation generation{};
@@ -36,9 +40,15 @@ struct View {
   NodeId recovery_master{};
   std::vector<Member> evicted;  // Not yet declared dead: their locks are still in force.
   NodeModes modes;
+  std::map<Member, MountNames> mounts;  // Of members and evicted nodes; omits empty sets.
 
   bool HasMember(Member member) const { return std::ranges::binary_search(members, member); }
   bool HasNode(NodeId id) const { return std::ranges::binary_search(members, id, {}, &Member::id); }
+
+  MountNames GetMounts(Member member) const {
+    const auto entry = mounts.find(member);
+    return entry == mounts.end() ? MountNames() : entry->second;
+  }
 
   NodeMode GetMode(NodeId id) const {
     const auto entry = modes.find(id);

@@ -10,7 +10,10 @@ godwit_add_library(membership
     fencer.cc
     incarnation_file.cc
     joiner.cc
+    lease_file.cc
+    lease_monitor.cc
     lease_renewer.cc
+    log_follower.cc
     membership.cc
     record_loop_monitor.cc
     status_report.cc

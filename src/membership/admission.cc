@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/coherence_proof.h"
+#include "membership/shared_mount.h"
 
 namespace godwit::membership {
 namespace {
@@ -65,6 +66,7 @@ void Admission::HandleRequest(Member sender, const proto::MembershipMessage& mes
   join.request_time = context_.GetTime();
 
   const proto::JoinRequest& request = message.join_request();
+  join.mounts = {request.mounts().begin(), request.mounts().end()};
   if (!request.is_ready() || Generation{message.generation()} != context_.GetView().generation) {
     join.ready_time.reset();
   } else if (!join.ready_time) {
@@ -91,17 +93,19 @@ std::optional<std::uint32_t> Admission::FindProcessId(NodeId id) const {
   return entry->second.process_id;
 }
 
-std::vector<Member> Admission::SelectJoiners() const {
+Joiners Admission::SelectJoiners() const {
   const std::vector<Member>& members = context_.GetView().members;
   const Time now = context_.GetTime();
-  std::vector<Member> joiners;
+  Joiners joiners;
   Time first_ready_time = Time::max();
   Time last_ready_time = Time::min();
   for (const auto& [id, join] : pending_joins_) {
     if (!join.ready_time || std::ranges::count(members, id, &Member::id) > 0) continue;
     if (context_.GetView().IsExcluded(id)) continue;
     if (backoffs_.contains(id) && now < backoffs_.at(id).end_time) continue;
-    joiners.push_back({id, join.incarnation});
+    // A joiner that shares a mount with a member finds that in the view, and exits.
+    if (FindNodeWithSharedMount(joiners, id, join.mounts)) continue;
+    joiners[{id, join.incarnation}] = join.mounts;
     first_ready_time = std::min(first_ready_time, *join.ready_time);
     last_ready_time = std::max(last_ready_time, *join.ready_time);
   }

@@ -3,11 +3,12 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "membership/context.h"
 
 namespace godwit::membership {
+
+using Joiners = std::map<Member, MountNames>;
 
 // A member's side of admission. Every member tracks the pending joins; the master challenges them
 // and admits them in groups, since each view costs a recovery.
@@ -25,7 +26,7 @@ class Admission {
   std::optional<std::uint32_t> FindProcessId(NodeId id) const;
 
   // Returns the pending joins to admit now.
-  std::vector<Member> SelectJoiners() const;
+  Joiners SelectJoiners() const;
 
  private:
   enum class ChallengeState : std::uint8_t { kNone, kWriting, kWritten };
@@ -33,6 +34,7 @@ class Admission {
   struct PendingJoin {
     Incarnation incarnation{};
     std::uint32_t process_id = 0;
+    MountNames mounts;
     Time request_time;
     std::optional<Time> ready_time;
     ChallengeState challenge_state = ChallengeState::kNone;

@@ -57,6 +57,8 @@ struct Context : Environment {
   bool IsMember() const { return state.view.HasMember(self); }
   bool IsMaster() const { return IsMember() && state.view.recovery_master == self.id; }
   bool HasLease() const { return GetTime() < lease_expiry; }
+  // Returns whether a renewal that began after `time` has succeeded.
+  bool HasRenewedSince(Time time) const { return lease_expiry > time + kLeaseDuration; }
 
   // Fills in the fields that every message has.
   std::string EncodeMessage(proto::MembershipMessage message) const {
@@ -89,6 +91,7 @@ struct Context : Environment {
 
   RunningClock running_clock{scheduler};
   cluster_log::ClusterState state;  // The latest that this node has read.
+  MountNames mounts;                // This incarnation's.
   Time lease_expiry = Time::min();
   bool is_record_loop_stuck = false;
   bool is_stopped = false;  // The process is about to restart or exit.

@@ -1,6 +1,7 @@
 #include "membership/election.h"
 
 #include <algorithm>
+#include <array>
 
 #include "cluster_log/cluster_log.h"
 #include "membership/timing.h"
@@ -11,11 +12,12 @@ using cluster_log::NodeMode;
 using cluster_log::View;
 
 Election::Election(const Context& context, const FailureDetector& detector,
-                   const DeathMonitor& monitor, const Fencer& fencer, const Admission& admission,
-                   Callback read_log)
+                   const DeathMonitor& deaths, const LeaseMonitor& leases, Fencer& fencer,
+                   const Admission& admission, Callback read_log)
     : context_(context),
       detector_(detector),
-      monitor_(monitor),
+      deaths_(deaths),
+      leases_(leases),
       fencer_(fencer),
       admission_(admission),
       read_log_(std::move(read_log)) {}
@@ -27,36 +29,40 @@ void Election::RequestNewView(std::optional<ModeChange> change) {
 
 void Election::ProposeIfDue() {
   if (context_.is_stopped || context_.is_record_loop_stuck) return;
-  if (is_appending_ || superseded_index_ == context_.state.index) return;
   std::optional<View> view = context_.IsMember() ? PlanSuccessor() : PlanTakeover();
-  if (view || (round_.has_been_suspended && context_.IsMaster() && context_.HasLease())) {
-    tasks_.Spawn(AppendState(std::move(view)));
-  }
+  const bool must_repeat_state =
+      round_.has_been_suspended && context_.IsMaster() && context_.HasLease();
+  if (CanAppend() && (view || must_repeat_state)) tasks_.Spawn(AppendState(std::move(view)));
+}
+
+bool Election::CanAppend() const {
+  return !append_start_time_ && superseded_index_ != context_.state.index;
 }
 
 // A non-member judges by the storage, not by the network: otherwise the losers of a partition
 // would restart and evict the winners.
 std::optional<View> Election::PlanTakeover() {
+  if (!CanAppend()) return std::nullopt;
   if (context_.GetView().IsExcluded(context_.self.id)) {
     warning_.Log(context_, "cannot join: an administrator has banned or removed this node");
     return std::nullopt;
   }
   std::vector<NodeId> evicted_ids;
   for (const Member member : context_.GetView().members) {
-    if (!monitor_.IsProvenDead(member) && !monitor_.HasCounterStopped(member)) return std::nullopt;
+    if (!deaths_.IsProvenDead(member) && !leases_.HasCounterStopped(member)) return std::nullopt;
     evicted_ids.push_back(member.id);
   }
-  View view = BuildView(evicted_ids, {context_.self});
-  // A node cannot fence its own ID.
-  const auto predecessor = std::ranges::find(view.evicted, context_.self.id, &Member::id);
-  if (predecessor == view.evicted.end()) {
-    for (const Member member : context_.GetView().members) {
-      LogEviction(member.id, monitor_.IsProvenDead(member)
-                                 ? "it is proven dead"
-                                 : "it is silent and has stopped renewing its lease");
-    }
-    return view;
+  for (const Member member : context_.GetView().members) {
+    LogEviction(member.id, deaths_.IsProvenDead(member)
+                               ? "it is proven dead"
+                               : "it is silent and has stopped renewing its lease");
   }
+  View view = BuildView(evicted_ids, {{context_.self, context_.mounts}});
+  const auto predecessor = std::ranges::find(view.evicted, context_.self.id, &Member::id);
+  if (predecessor == view.evicted.end()) return view;
+  // A view lists an ID only once, and only an eviction ends the predecessor's lease.
+  if (!evicted_ids.empty()) return BuildView(evicted_ids, {});
+  if (context_.running_clock.GetElapsed() < 2 * kTakeoverTimeout) return std::nullopt;
   warning_.Log(context_,
                fmt::format("cannot start: this node's previous process is not proven dead; once "
                            "it cannot write, create the file {}",
@@ -79,21 +85,30 @@ std::optional<View> Election::PlanSuccessor() {
     if (view.evicted == context_.GetView().evicted) return std::nullopt;
     return view;
   }
-  std::vector<Member> joiners;
-  if (round_.is_recovered && !fencer_.IsAgentRunning()) joiners = admission_.SelectJoiners();
+  Joiners joiners;
+  if (round_.is_recovered && !fencer_.IsAgentRunning() && !detector_.IsAnyPeerRunningAgent()) {
+    joiners = admission_.SelectJoiners();
+  }
   if (joiners.empty() && !round_.is_new_view_requested) return std::nullopt;
-  return BuildView({}, std::move(joiners));
+  return BuildView({}, joiners);
 }
 
-std::optional<std::vector<NodeId>> Election::SelectEvictions() {
+std::vector<MemberHealth> Election::ListMemberHealth() const {
   std::vector<MemberHealth> members;
   for (const Member member : context_.GetView().members) {
     MemberHealth& health = members.emplace_back(detector_.GetHealth(member));
-    health.is_dead = monitor_.IsProvenDead(member);
-    health.has_failed |=
-        round_.failed_ids.contains(member.id) || context_.GetView().IsExcluded(member.id);
+    health.is_dead = deaths_.IsProvenDead(member);
+    health.has_failed |= round_.failed_ids.contains(member.id) ||
+                         context_.GetView().IsExcluded(member.id) || fencer_.IsFenced(member);
+    health.is_renewing |= leases_.IsCounterAdvancing(member);
   }
-  EvictionPlan plan = PlanEvictions(members, context_.self.id, context_.GetView().recovery_master);
+  return members;
+}
+
+std::optional<std::vector<NodeId>> Election::SelectEvictions() {
+  const std::vector<MemberHealth> members = ListMemberHealth();
+  EvictionPlan plan = PlanEvictions(members, context_.self.id, context_.GetView().recovery_master,
+                                    [this] { return context_.host.IsLinkUp(); });
   const bool is_confirmed = ConfirmReports(members, plan.evicted_ids);
   if (plan.evicted_ids.empty()) {
     round_.eviction_wait_start.reset();
@@ -101,9 +116,31 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
   }
   const Duration now = context_.running_clock.GetElapsed();
   if (!round_.eviction_wait_start) round_.eviction_wait_start = now;
-  if (!is_confirmed || now - *round_.eviction_wait_start < plan.delay) return std::nullopt;
+  if (!is_confirmed) return std::nullopt;
+  const Duration wait_time = now - *round_.eviction_wait_start;
+  if (plan.fence_delay && wait_time >= *plan.fence_delay && IsBlockedByStorage()) {
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      const MemberHealth& health = members[index];
+      if (std::ranges::binary_search(plan.evicted_ids, health.id) && !health.is_renewing &&
+          !health.is_dead) {
+        fencer_.FenceBeforeEviction(context_.GetView().members[index]);
+      }
+    }
+  }
+  if (wait_time < plan.delay || !CanAppend()) return std::nullopt;
   for (const NodeId id : plan.evicted_ids) LogEviction(id, DescribeFailure(members, id));
   return plan.evicted_ids;
+}
+
+// CephFS blocks the files that a silent host has used, the log included, until that host is fenced.
+// A renewal since then excludes the other causes: an outage of the storage, or that this node is
+// the one that is cut off or fenced.
+bool Election::IsBlockedByStorage() const {
+  return std::ranges::any_of(
+      std::array{append_start_time_, leases_.GetReadStartTime()}, [this](std::optional<Time> time) {
+        return time && context_.GetTime() - *time >= kBlockedCallThreshold &&
+               context_.HasRenewedSince(std::max(*time, context_.GetTime() - kSilenceTimeout));
+      });
 }
 
 std::string Election::DescribeFailure(const std::vector<MemberHealth>& members, NodeId id) const {
@@ -111,6 +148,9 @@ std::string Election::DescribeFailure(const std::vector<MemberHealth>& members, 
   if (failed.is_dead) return "it is proven dead";
   if (context_.GetView().IsExcluded(id)) return "an administrator has banned or removed it";
   if (round_.failed_ids.contains(id)) return "it makes no progress in a recovery or a commit";
+  if (fencer_.IsFenced(*std::ranges::find(context_.GetView().members, id, &Member::id))) {
+    return "it is fenced";
+  }
   if (failed.has_failed) return "it cannot renew its lease on the storage";
   std::vector<NodeId> reporter_ids;
   for (const MemberHealth& member : members) {
@@ -151,17 +191,24 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
   return now - round_.report_wait->start >= round_.report_wait->delay;
 }
 
-View Election::BuildView(const std::vector<NodeId>& evicted_ids,
-                         std::vector<Member> joiners) const {
-  View view{.members = std::move(joiners),
-            .recovery_master = context_.self.id,
+View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& joiners) const {
+  View view{.recovery_master = context_.self.id,
             .evicted = context_.GetView().evicted,
-            .modes = context_.GetView().modes};
+            .modes = context_.GetView().modes,
+            .mounts = context_.GetView().mounts};
+  for (const auto& [member, mounts] : joiners) {
+    view.members.push_back(member);
+    if (!mounts.empty()) view.mounts[member] = mounts;
+  }
   for (const Member member : context_.GetView().members) {
     const bool is_evicted = std::ranges::binary_search(evicted_ids, member.id);
     (is_evicted ? view.evicted : view.members).push_back(member);
   }
-  std::erase_if(view.evicted, [this](Member member) { return fencer_.CanDeclareDead(member); });
+  std::erase_if(view.evicted, [&](Member member) {
+    if (!fencer_.CanDeclareDead(member)) return false;
+    view.mounts.erase(member);
+    return true;
+  });
   std::ranges::sort(view.members);
   std::ranges::sort(view.evicted);
   if (round_.mode_change) view.modes[round_.mode_change->id] = round_.mode_change->mode;
@@ -178,7 +225,7 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids,
 // A non-member may have begun a takeover while the master was suspended, and a pause can delay its
 // append indefinitely. Any later state voids it, and a repeated one causes no recovery.
 Task<> Election::AppendState(std::optional<View> view) {
-  is_appending_ = true;
+  append_start_time_ = context_.GetTime();
   const bool has_been_suspended = std::exchange(round_.has_been_suspended, false);
   context_.counters.Increment("membership.proposal");
   const cluster_log::ClusterState base = context_.state;
@@ -196,7 +243,7 @@ Task<> Election::AppendState(std::optional<View> view) {
     warning_.Log(context_, "cannot append a view: " + appended.error().message);
     co_await SleepFor(context_.scheduler, kRenewalInterval);
   }
-  is_appending_ = false;
+  append_start_time_.reset();
 }
 
 }  // namespace godwit::membership

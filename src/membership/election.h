@@ -10,6 +10,7 @@
 #include "membership/death_monitor.h"
 #include "membership/failure_detector.h"
 #include "membership/fencer.h"
+#include "membership/lease_monitor.h"
 
 namespace godwit::membership {
 
@@ -19,8 +20,9 @@ using cluster_log::ModeChange;
 class Election {
  public:
   // `read_log` asks for the log's tail to be read now.
-  Election(const Context& context, const FailureDetector& detector, const DeathMonitor& monitor,
-           const Fencer& fencer, const Admission& admission, Callback read_log);
+  Election(const Context& context, const FailureDetector& detector, const DeathMonitor& deaths,
+           const LeaseMonitor& leases, Fencer& fencer, const Admission& admission,
+           Callback read_log);
 
   void HandleView() { round_ = {}; }
 
@@ -52,27 +54,30 @@ class Election {
     std::optional<ReportWait> report_wait;
   };
 
+  bool CanAppend() const;
   std::optional<cluster_log::View> PlanTakeover();
   std::optional<cluster_log::View> PlanSuccessor();
-  // Returns nullopt while the delay of a planned eviction runs.
+  std::vector<MemberHealth> ListMemberHealth() const;
+  // Returns nullopt while the delay of a planned eviction runs, or an append is in progress.
   std::optional<std::vector<NodeId>> SelectEvictions();
+  bool IsBlockedByStorage() const;
   std::string DescribeFailure(const std::vector<MemberHealth>& members, NodeId id) const;
   void LogEviction(NodeId id, std::string_view reason) const;
   bool ConfirmReports(const std::vector<MemberHealth>& members,
                       const std::vector<NodeId>& evicted_ids);
-  cluster_log::View BuildView(const std::vector<NodeId>& evicted_ids,
-                              std::vector<Member> joiners) const;
+  cluster_log::View BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& joiners) const;
   // Without `view`, repeats the current state.
   Task<> AppendState(std::optional<cluster_log::View> view);
 
   const Context& context_;
   const FailureDetector& detector_;
-  const DeathMonitor& monitor_;
-  const Fencer& fencer_;
+  const DeathMonitor& deaths_;
+  const LeaseMonitor& leases_;
+  Fencer& fencer_;
   const Admission& admission_;
   Callback read_log_;
   Round round_;
-  bool is_appending_ = false;
+  std::optional<Time> append_start_time_;
   std::optional<cluster_log::LogIndex> superseded_index_;  // A state known not to be the latest.
   ThrottledWarning warning_;
   TaskScope tasks_;

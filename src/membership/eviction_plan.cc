@@ -6,6 +6,8 @@
 #include <optional>
 #include <tuple>
 
+#include "membership/timing.h"
+
 namespace godwit::membership {
 namespace {
 
@@ -15,6 +17,15 @@ constexpr Duration kMinMinorityDelay = 400ms;
 constexpr Duration kMaxMinorityDelay = 1200ms;
 // For a node that the best side excludes: it proposes only if that side fails to.
 constexpr Duration kExcludedDelay = 2s;
+// Of two equal sides, for the one without the master.
+constexpr Duration kTieDelay = 400ms;
+// For a node whose side omits more renewing members than it has, or that is excluded and omits
+// any. Packet loss delays its reports, but within kSuspicionTimeout the others have either received
+// one or suspect it, and they evict it first.
+constexpr Duration kOutnumberedDelay = kSuspicionTimeout + 1500ms;
+// Longer than a fence agent usually takes, so that two sides do not fence each other.
+constexpr Duration kMinorityFenceDelay = 2s;
+constexpr Duration kLinkDownDelay = 2s;
 static_assert(kMaxRankDelay < kMinMinorityDelay);
 static_assert(kMaxMinorityDelay + kMaxRankDelay < kExcludedDelay);
 
@@ -52,15 +63,18 @@ NodeSet FindCandidates(const std::vector<MemberHealth>& members) {
 }
 
 // The greedy approximation of a maximum independent set. It is exact when the failed links isolate
-// single nodes or separate groups. Ties favor the master, then low IDs.
-NodeSet SelectConnectedSubset(const FailedLinks& links, NodeSet candidates, NodeId master,
-                              std::optional<NodeId> first) {
+// single nodes or separate groups. Of the two ends of one failed link, it keeps the one with fewer
+// `lossy_links`, because a node that loses packets loses them on all its links. Further ties favor
+// the master, then low IDs.
+NodeSet SelectConnectedSubset(const FailedLinks& links, const FailedLinks& lossy_links,
+                              NodeSet candidates, NodeId master, std::optional<NodeId> first) {
   NodeSet side;
   while (candidates.any()) {
-    std::optional<std::tuple<bool, std::size_t, bool, NodeId>> best;
+    std::optional<std::tuple<bool, std::size_t, std::size_t, bool, NodeId>> best;
     for (const auto& [id, peers] : links) {
       if (!candidates.test(ToInteger(id))) continue;
-      const std::tuple cost(id != first, (peers & candidates).count(), id != master, id);
+      const std::tuple cost(id != first, (peers & candidates).count(), lossy_links.at(id).count(),
+                            id != master, id);
       if (!best || cost < *best) best = cost;
     }
     const auto chosen = std::get<NodeId>(*best);
@@ -70,22 +84,31 @@ NodeSet SelectConnectedSubset(const FailedLinks& links, NodeSet candidates, Node
   return side;
 }
 
-Duration ComputeDelay(const std::vector<MemberHealth>& members, const NodeSet& side, NodeId self,
-                      NodeId master) {
+// `side` contains `self`, and is the best side.
+void SetDelays(const std::vector<MemberHealth>& members, const NodeSet& side, NodeId self,
+               NodeId master, absl::FunctionRef<bool()> is_link_up, EvictionPlan& plan) {
   const auto rank = std::ranges::count_if(members, [&](const MemberHealth& member) {
     return self != master && member.id < self && side.test(ToInteger(member.id));
   });
-  const Duration rank_delay = std::min(rank * kRankDelay, kMaxRankDelay);
+  plan.delay = std::min(rank * kRankDelay, kMaxRankDelay);
+  Duration fence_delay{};
   const auto voter_count = std::ranges::count(members, false, &MemberHealth::is_dead);
   const auto deficit = voter_count - 2 * static_cast<std::ptrdiff_t>(side.count());
-  if (deficit < 0) return rank_delay;
-  return rank_delay + kMinMinorityDelay +
-         (kMaxMinorityDelay - kMinMinorityDelay) * deficit / voter_count;
+  if (deficit >= 0) {
+    const bool wins_tie = deficit == 0 && self == master;
+    const Duration link_delay = is_link_up() ? Duration{} : kLinkDownDelay;
+    plan.delay += link_delay + kMinMinorityDelay +
+                  (kMaxMinorityDelay - kMinMinorityDelay) * deficit / voter_count;
+    if (deficit == 0 && !wins_tie) plan.delay += kTieDelay;
+    fence_delay = 2 * link_delay + (wins_tie ? Duration{} : kMinorityFenceDelay);
+  }
+  if (rank == 0) plan.fence_delay = fence_delay;
 }
 
 }  // namespace
 
-EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master) {
+EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,
+                           absl::FunctionRef<bool()> is_link_up) {
   if (std::ranges::none_of(members, [](const MemberHealth& member) {
         return member.is_dead || member.has_failed || !member.suspected_ids.empty();
       })) {
@@ -94,19 +117,31 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   // The links of one fault become suspected one by one, but by then all of them are silent.
   const FailedLinks silent_links = CollectLinks(members, &MemberHealth::silent_ids);
   const FailedLinks suspected_links = CollectLinks(members, &MemberHealth::suspected_ids);
+  const FailedLinks lossy_links = CollectLinks(members, &MemberHealth::late_ids);
   const NodeSet candidates = FindCandidates(members);
-  const NodeSet side = SelectConnectedSubset(silent_links, candidates, master, self);
+  const NodeSet side = SelectConnectedSubset(silent_links, lossy_links, candidates, master, self);
 
   EvictionPlan plan;
+  std::size_t renewing_count = 0;  // Outside `side`.
   for (const MemberHealth& member : members) {
     if (member.is_dead || member.has_failed || (suspected_links.at(member.id) & side).any()) {
       plan.evicted_ids.push_back(member.id);
     }
+    if (member.is_renewing && !member.is_dead && !member.has_failed &&
+        !side.test(ToInteger(member.id))) {
+      ++renewing_count;
+    }
   }
   if (self != master && !std::ranges::binary_search(plan.evicted_ids, master)) return {};
-  const NodeSet best_side = SelectConnectedSubset(silent_links, candidates, master, std::nullopt);
-  plan.delay =
-      best_side.test(ToInteger(self)) ? ComputeDelay(members, side, self, master) : kExcludedDelay;
+  const bool is_excluded =
+      !SelectConnectedSubset(silent_links, lossy_links, candidates, master, std::nullopt)
+           .test(ToInteger(self));
+  if (is_excluded) {
+    plan.delay = kExcludedDelay;
+  } else {
+    SetDelays(members, side, self, master, is_link_up, plan);
+  }
+  if (renewing_count > (is_excluded ? 0 : side.count())) plan.delay += kOutnumberedDelay;
   return plan;
 }
 

@@ -26,7 +26,11 @@ bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMess
   const auto entry = peers_.find(sender);
   if (entry == peers_.end()) return false;
   Peer& peer = entry->second;
-  peer.heard_at = context_.running_clock.GetElapsed();
+  const Duration now = context_.running_clock.GetElapsed();
+  if (peer.was_heard && context_.IsMember() && IsHeartbeatOverdue(peer)) {
+    peer.late_until = now + kLatenessHoldTime;
+  }
+  peer.heard_at = now;
   peer.was_heard = true;
   peer.message = message;
   if (message.heartbeat().has_lease()) {
@@ -51,10 +55,31 @@ bool FailureDetector::IsAnyPeerOverloaded() const {
       peers_, [](const auto& entry) { return entry.second.message.heartbeat().is_overloaded(); });
 }
 
+bool FailureDetector::IsAnyPeerRunningAgent() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) {
+    return entry.second.message.heartbeat().is_agent_running();
+  });
+}
+
+bool FailureDetector::IsAnyPeerSuspended() const {
+  return std::ranges::any_of(peers_, [this](const auto& entry) {
+    return entry.second.suspended_since && GetSilence(entry.second) < kSilenceTimeout;
+  });
+}
+
+bool FailureDetector::MayHaveFailed(Member member) const {
+  const Peer& peer = peers_.at(member);
+  if (!context_.IsMember()) return !peer.was_heard || GetSilence(peer) > kSilenceTimeout / 2;
+  return IsHeartbeatOverdue(peer) || peer.suspended_since;
+}
+
 MemberHealth FailureDetector::GetOwnHealth() const {
   MemberHealth health{.id = context_.self.id, .has_report = true};
   for (const auto& [member, peer] : peers_) {
     const Duration silence = GetSilence(peer);
+    if (IsHeartbeatOverdue(peer) || context_.running_clock.GetElapsed() < peer.late_until) {
+      health.late_ids.push_back(member.id);
+    }
     if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
     if (silence >= kSuspicionTimeout) health.suspected_ids.push_back(member.id);
   }
@@ -72,10 +97,17 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
   health.has_report = peer.was_heard && GetSilence(peer) < kSilenceTimeout;
   if (health.has_report) {
     const Generation generation{peer.message.generation()};
+    health.is_renewing = !peer.suspended_since;
+    health.late_ids = FilterReport(peer.message.heartbeat().late_node_ids(), generation);
     health.silent_ids = FilterReport(peer.message.heartbeat().silent_node_ids(), generation);
     health.suspected_ids = FilterReport(peer.message.heartbeat().suspected_node_ids(), generation);
   }
   return health;
+}
+
+bool FailureDetector::IsHeartbeatOverdue(const Peer& peer) const {
+  return GetSilence(peer) >
+         GetHeartbeatInterval(context_.GetView().members.size()) + kHeartbeatTolerance;
 }
 
 // Drops the IDs by which the reporter meant an incarnation that is no longer a member.

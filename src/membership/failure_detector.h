@@ -17,6 +17,7 @@ class FailureDetector {
     Duration heard_at{};            // The time of that view until its first heartbeat.
     bool was_heard = false;
     std::optional<Duration> suspended_since;
+    Duration late_until{};
     proto::MembershipMessage message;  // Its latest heartbeat.
   };
 
@@ -32,13 +33,19 @@ class FailureDetector {
   Duration GetSilence(const Peer& peer) const;
   bool HasMajorityHeartbeats() const;
   bool IsAnyPeerOverloaded() const;
+  bool IsAnyPeerRunningAgent() const;
+  // Considers only the peers that this node hears.
+  bool IsAnyPeerSuspended() const;
+  // Returns whether the files of the peer `member` are worth polling.
+  bool MayHaveFailed(Member member) const;
 
   // Returns this node's own report of whom it does not hear.
   MemberHealth GetOwnHealth() const;
-  // Requires: `member` is in the view. Leaves `is_dead` unset.
+  // Requires: `member` is in the view. Uses only heartbeats.
   MemberHealth GetHealth(Member member) const;
 
  private:
+  bool IsHeartbeatOverdue(const Peer& peer) const;
   std::vector<NodeId> FilterReport(const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
                                    Generation report_generation) const;
 

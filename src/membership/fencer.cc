@@ -1,13 +1,14 @@
 #include "membership/fencer.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "membership/timing.h"
 
 namespace godwit::membership {
 namespace {
 
-// An evicted node that still runs restarts itself within this time, so its host is not fenced.
+// An evicted node that still runs exits cleanly within this time, so its host is not fenced.
 constexpr Duration kAgentStartDelay = 500ms;
 constexpr Duration kAgentRetryDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
@@ -15,20 +16,22 @@ constexpr Duration kWarningInterval = 10s;
 }  // namespace
 
 void Fencer::HandleView() {
-  const std::vector<Member>& evicted = context_.GetView().evicted;
-  std::erase_if(targets_,
-                [&](const auto& entry) { return std::ranges::count(evicted, entry.first) == 0; });
-  const Time now = context_.GetTime();
-  for (const Member member : evicted) {
-    targets_.try_emplace(member, Target{now, now, now + kWarningInterval});
+  const cluster_log::View& view = context_.GetView();
+  std::erase_if(targets_, [&](const auto& entry) {
+    return !view.HasMember(entry.first) && std::ranges::count(view.evicted, entry.first) == 0;
+  });
+  for (const Member member : view.evicted) {
+    Target& target = targets_[member];
+    if (target.eviction_time) continue;
+    target.eviction_time = context_.GetTime();
+    target.next_warning_time = context_.GetTime() + kWarningInterval;
   }
 }
 
 void Fencer::HandleTick() {
-  if (!context_.IsMaster() || !context_.HasLease()) return;
   const Time now = context_.GetTime();
   for (auto& [member, target] : targets_) {
-    if (CanDeclareDead(member)) continue;
+    if (!target.eviction_time || !IsResponsibleFor(member) || CanDeclareDead(member)) continue;
     if (now >= target.next_warning_time) {
       target.next_warning_time = now + kWarningInterval;
       context_.logger.warn(
@@ -36,24 +39,40 @@ void Fencer::HandleTick() {
           "`godwit node confirm-dead {0}` or create the file {1}",
           member.id, GetDeathFilePath(context_.options.cluster_directory, member));
     }
-    if (context_.options.fencing_method == FencingMethod::kCommand &&
-        now >= target.next_attempt_time &&
-        (now >= target.eviction_time + kAgentStartDelay || monitor_.HasLeaseEnded(member))) {
-      StartAgent(member, target);
+    if (now >= *target.eviction_time + kAgentStartDelay || leases_.HasLeaseEnded(member)) {
+      StartAgentIfDue(member, target);
     }
   }
 }
 
-bool Fencer::CanDeclareDead(Member member) const {
-  if (monitor_.IsProvenDead(member)) return true;
-  if (!monitor_.HasLeaseEnded(member)) return false;
-  return context_.options.fencing_method == FencingMethod::kStorage ||
-         targets_.at(member).has_agent_succeeded;
+void Fencer::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  if (heartbeat.fenced_incarnations().empty()) return;
+  for (const auto* members : {&context_.GetView().members, &context_.GetView().evicted}) {
+    for (const Member member : *members) {
+      const bool is_reported =
+          std::ranges::count(heartbeat.fenced_incarnations(), ToInteger(member.incarnation)) > 0;
+      if (is_reported && member != context_.self) RecordFence(member);
+    }
+  }
 }
 
-void Fencer::ReportErrors(proto::Heartbeat& heartbeat) const {
+void Fencer::FenceBeforeEviction(Member member) { StartAgentIfDue(member, targets_[member]); }
+
+bool Fencer::IsFenced(Member member) const {
+  const auto entry = targets_.find(member);
+  return entry != targets_.end() && entry->second.is_fenced;
+}
+
+bool Fencer::CanDeclareDead(Member member) const {
+  if (deaths_.IsProvenDead(member)) return true;
+  return IsFenced(member) && leases_.HasLeaseEnded(member);
+}
+
+void Fencer::ReportResults(proto::Heartbeat& heartbeat) const {
+  heartbeat.set_is_agent_running(IsAgentRunning());
   for (const auto& [member, target] : targets_) {
-    if (target.error.empty()) continue;
+    if (target.is_fenced) heartbeat.add_fenced_incarnations(ToInteger(member.incarnation));
+    if (target.is_fenced || target.error.empty()) continue;
     proto::FencingError& error = *heartbeat.add_fencing_errors();
     error.set_node_id(ToInteger(member.id));
     error.set_message(target.error);
@@ -68,25 +87,38 @@ Task<Result<void, std::string>> Fencer::ConfirmDeath(NodeId id) {
   }
   const Member member = *entry;
   context_.logger.warn("an administrator confirmed that node {} is dead", id);
+  leases_.HandleFence(member);
   // Even after a mistaken confirmation, the node must not answer from its old lock state.
-  while (targets_.contains(member) && !monitor_.HasLeaseEnded(member)) {
+  while (targets_.contains(member) && !leases_.HasLeaseEnded(member)) {
     co_await SleepFor(context_.scheduler, kTickInterval);
   }
   if (!targets_.contains(member)) co_return {};
   const auto published = co_await context_.RunIncarnationJob(
       [member](const Directory& directory) { return PublishDeath(directory, member); });
   if (!published) co_return Fail(published.error().message);
-  monitor_.ExpectDeath(id);
+  deaths_.ExpectDeath(id);
   co_return {};
 }
 
-void Fencer::StartAgent(Member member, Target& target) {
-  context_.logger.info("running the fence agent for node {}", member.id);
+// Without a master, a node fences its own predecessor, unless the agent would act on this host.
+bool Fencer::IsResponsibleFor(Member member) const {
+  if (context_.IsMaster()) return context_.HasLease();
+  return context_.GetView().members.empty() && member.id == context_.self.id &&
+         context_.options.fencing_method == FencingMethod::kCephFs;
+}
+
+void Fencer::StartAgentIfDue(Member member, Target& target) {
+  if (context_.options.fencing_method == FencingMethod::kProcess || target.is_fenced ||
+      context_.GetTime() < target.next_attempt_time) {
+    return;
+  }
+  context_.logger.info("running the fence agent for node {}{}", member.id,
+                       target.eviction_time ? "" : ", whose eviction the storage blocks");
+  if (!target.eviction_time) context_.counters.Increment("membership.fence_before_eviction");
   target.next_attempt_time = Time::max();
   ++running_agent_count_;
-  context_.host.RunFenceAgent(member, [this, member](Result<void, std::string> result) {
-    HandleAgentResult(member, std::move(result));
-  });
+  context_.host.RunFenceAgent(member, context_.GetView().GetMounts(member),
+                              std::bind_front(&Fencer::HandleAgentResult, this, member));
 }
 
 void Fencer::HandleAgentResult(Member member, Result<void, std::string> result) {
@@ -95,12 +127,20 @@ void Fencer::HandleAgentResult(Member member, Result<void, std::string> result) 
                                      : "membership.fence_agent_failure");
   const auto entry = targets_.find(member);
   if (entry == targets_.end()) return;
+  if (result) {
+    context_.logger.info("node {} is fenced", member.id);
+    RecordFence(member);
+    return handle_fence_();
+  }
   Target& target = entry->second;
-  target.has_agent_succeeded = result.has_value();
-  target.error = result ? std::string() : std::move(result.error());
-  if (result) return;
+  target.error = std::move(result.error());
   context_.logger.error("the fence agent for node {} failed: {:?}", member.id, target.error);
   target.next_attempt_time = context_.GetTime() + kAgentRetryDelay;
+}
+
+void Fencer::RecordFence(Member member) {
+  targets_[member].is_fenced = true;
+  leases_.HandleFence(member);
 }
 
 }  // namespace godwit::membership

@@ -1,48 +1,66 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "membership/context.h"
 #include "membership/death_monitor.h"
+#include "membership/lease_monitor.h"
 
 namespace godwit::membership {
 
-// Decides when an evicted node can be declared dead. The master runs the fence agents.
+// Runs the fence agents, and decides when an evicted node can be declared dead.
 class Fencer {
  public:
-  Fencer(const Context& context, DeathMonitor& monitor) : context_(context), monitor_(monitor) {}
+  // `handle_fence` runs whenever an agent has succeeded.
+  Fencer(const Context& context, DeathMonitor& deaths, LeaseMonitor& leases, Callback handle_fence)
+      : context_(context),
+        deaths_(deaths),
+        leases_(leases),
+        handle_fence_(std::move(handle_fence)) {}
 
   void HandleView();
   void HandleTick();
+  // Adopts the successes of a peer's agents.
+  void HandleHeartbeat(const proto::Heartbeat& heartbeat);
 
-  // Requires: the view lists `member`.
+  // Runs the agent for a member whose host may be what blocks its eviction. After a failure, a
+  // later call retries.
+  void FenceBeforeEviction(Member member);
+
+  // These require that the view lists `member`.
+  bool IsFenced(Member member) const;
   bool CanDeclareDead(Member member) const;
 
   // An agent that outlives its target could hit the node's next incarnation.
   bool IsAgentRunning() const { return running_agent_count_ > 0; }
 
-  // Adds the latest failure of each agent that this node runs.
-  void ReportErrors(proto::Heartbeat& heartbeat) const;
+  // Adds the fenced incarnations, and the latest failure of each agent that this node runs.
+  void ReportResults(proto::Heartbeat& heartbeat) const;
 
   // See Membership::ConfirmDeath.
   Task<Result<void, std::string>> ConfirmDeath(NodeId id);
 
  private:
   struct Target {
-    Time eviction_time;
-    Time next_attempt_time;  // Time::max() while an agent runs, and after it succeeded.
+    std::optional<Time> eviction_time;
+    Time next_attempt_time = Time::min();  // Time::max() while an agent runs.
     Time next_warning_time;
-    bool has_agent_succeeded = false;
+    bool is_fenced = false;
     std::string error;
   };
 
-  void StartAgent(Member member, Target& target);
+  bool IsResponsibleFor(Member member) const;
+  void StartAgentIfDue(Member member, Target& target);
   void HandleAgentResult(Member member, Result<void, std::string> result);
+  void RecordFence(Member member);
 
   const Context& context_;
-  DeathMonitor& monitor_;
-  std::map<Member, Target> targets_;  // The view's evicted nodes.
+  DeathMonitor& deaths_;
+  LeaseMonitor& leases_;
+  Callback handle_fence_;
+  std::map<Member, Target> targets_;  // The evicted nodes, and the members whose fencing has begun.
   int running_agent_count_ = 0;
 };
 

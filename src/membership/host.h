@@ -7,13 +7,17 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "cluster_log/view.h"
 
 namespace godwit::membership {
+
+using cluster_log::MountNames;
 
 struct ProcessIdentity {
   std::string host_id;  // The same after a reboot: the machine ID and the host name.
   std::string boot_id;  // Unique to one boot of one kernel.
   std::uint32_t process_id = 0;
+  std::string hardware_id;  // The firmware's UUID, which a copy of the disk lacks. Can be empty.
 };
 
 struct ThreadActivity {
@@ -26,6 +30,7 @@ class Host {
  public:
   // The error describes the failure to an administrator.
   using FenceCompletion = Function<void(Result<void, std::string>)>;
+  using MountCompletion = Function<void(Result<MountNames, std::string>)>;
 
   virtual ~Host() = default;
 
@@ -35,19 +40,27 @@ class Host {
   // deadline.
   virtual void ArmKillTimer(Time deadline) = 0;
 
-  // Returns true if a modifying call of the record loop's FileSystem may have passed its lease
-  // check and has not returned. A call that is waiting for the lease does not count.
-  virtual bool HasWriteInFlight() const = 0;
-
   virtual ThreadActivity GetRecordThreadActivity() const = 0;
+
+  // Returns false if the interface through which the peers reach this node has no carrier.
+  virtual bool IsLinkUp() const = 0;
+
+  // For FencingMethod::kCephFs. Has the fence agent name this process's mounts, and verify that
+  // each has a session and can be fenced. Completes like RunFenceAgent.
+  virtual void IdentifyMounts(MountCompletion completion) = 0;
 
   // Runs the fence agent against `target`, concurrently with any others. Calls `completion` once,
   // on the control loop, after the agent has exited or was killed at its configured timeout.
-  virtual void RunFenceAgent(Member target, FenceCompletion completion) = 0;
+  virtual void RunFenceAgent(Member target, const MountNames& mounts,
+                             FenceCompletion completion) = 0;
 
-  // Replaces this process with a new incarnation. The descriptors, and so the OFD locks, are
-  // released only after every thread has ended, as in execve(). May return; membership is then
-  // inactive.
+  // Stops the record loop for good, completes its modifying calls and syncs its files. Then calls
+  // `completion` on the control loop, unless one of those steps blocks or fails.
+  virtual void StopServing(Callback completion) = 0;
+
+  // Replaces this process with a new incarnation, which under FencingMethod::kCephFs gets new
+  // mounts. The descriptors, and so the OFD locks, are released only after every thread has ended,
+  // as in execve(). May return; membership is then inactive.
   virtual void RestartProcess() = 0;
 
   // Reports `reason`, why this node refuses to serve, and exits with a failure status. May return,

@@ -1,10 +1,12 @@
 #include "membership/incarnation_file.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include <fmt/format.h>
 
 #include "godwit/proto/membership.pb.h"
+#include "membership/lease_file.h"
 
 namespace godwit::membership {
 namespace {
@@ -18,14 +20,8 @@ std::string GetDeathFileName(Member member) { return GetIncarnationFileName(memb
 // after its writer's host has failed. Proof of death and a restart need only this one.
 std::string GetHostFileName(Member member) { return GetIncarnationFileName(member) + ".host"; }
 
-std::string EncodeCounter(std::uint64_t counter) {
-  proto::IncarnationFile file;
-  file.set_counter(counter);
-  return file.SerializeAsString();
-}
-
-LogError DescribeDamagedFile(const Directory& directory, const std::string& name) {
-  return {LogErrorCode::kDamaged, directory.GetPath(name) + " is damaged"};
+std::string GetRemoteStorageFileName(Member member) {
+  return GetIncarnationFileName(member) + ".remote";
 }
 
 LogResult<> WriteHostFile(const Directory& directory, Member self,
@@ -33,6 +29,7 @@ LogResult<> WriteHostFile(const Directory& directory, Member self,
   proto::HostFile file;
   file.set_host_id(identity.host_id);
   file.set_boot_id(identity.boot_id);
+  file.set_hardware_id(identity.hardware_id);
   const auto created = directory.CreateSyncedFile(GetHostFileName(self), file.SerializeAsString());
   if (!created) return Fail(created.error());
   return {};
@@ -44,14 +41,14 @@ LogResult<proto::HostFile> ReadHostFile(const Directory& directory, Member membe
   if (!content) return Fail(content.error());
   proto::HostFile file;
   if (file.ParseFromString(*content) && !file.boot_id().empty()) return file;
-  return Fail(DescribeDamagedFile(directory, name));
+  return Fail(LogError{LogErrorCode::kDamaged, directory.GetPath(name) + " is damaged"});
 }
 
 LogResult<Registration> FindPredecessors(const Directory& directory, Member self,
                                          const ProcessIdentity& identity) {
   const auto names = directory.ListNames();
   if (!names) return Fail(names.error());
-  Registration registration;
+  Registration registration{.identity = identity};
   for (const std::string& name : *names) {
     std::uint64_t incarnation = 0;
     std::from_chars(name.data() + (name.find('.') + 1), name.data() + name.size(), incarnation, 16);
@@ -63,8 +60,9 @@ LogResult<Registration> FindPredecessors(const Directory& directory, Member self
     if (!file) return Fail(file.error());
     registration.predecessors.push_back(member);
     // Only this node's own files are evidence of a reboot: cloned machines share a host ID.
-    if (file->host_id() == identity.host_id && file->boot_id() != identity.boot_id) {
-      registration.ended_boot_ids.insert(file->boot_id());
+    if (file->host_id() == identity.host_id && file->boot_id() != identity.boot_id &&
+        (file->hardware_id().empty() || file->hardware_id() == identity.hardware_id)) {
+      registration.other_boot_ids.insert(file->boot_id());
     }
   }
   return registration;
@@ -75,6 +73,37 @@ LogResult<bool> IsLockFree(const Directory& directory, Member member) {
   const auto file = directory.OpenFile(name, OpenMode::kReadWrite);
   if (!file) return Fail(file.error());
   return directory.AddContext(directory.GetFileSystem().TryLockFile(**file), "lock", name);
+}
+
+LogResult<> CreateMarkerFile(const Directory& directory, const std::string& name) {
+  const auto file = directory.CreateEmptyFile(name);
+  if (!file && file.error().code != LogErrorCode::kConflict) return Fail(file.error());
+  return {};
+}
+
+LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
+                                     const Registration& registration) {
+  const auto file = ReadHostFile(directory, target);
+  if (!file) return Fail(file.error());
+  const bool is_same_kernel = file->boot_id() == registration.identity.boot_id;
+  const bool is_usable =
+      is_same_kernel ? AreWritesCompleteAtExit(registration.mount, registration.fencing_method)
+                     : registration.other_boot_ids.contains(file->boot_id());
+  if (!is_usable) return DeathEvidence::kNone;
+  const auto is_free = IsLockFree(directory, target);
+  if (!is_free) return Fail(is_free.error());
+  if (!*is_free) return DeathEvidence::kNone;
+  if (!is_same_kernel) {
+    // No second kernel has a local file system mounted.
+    if (registration.mount.is_local) return DeathEvidence::kProof;
+    // Until the old mounts are fenced, CephFS blocks the files that they have used.
+    const bool needs_agent = registration.fencing_method == FencingMethod::kCephFs;
+    return needs_agent ? DeathEvidence::kNone : DeathEvidence::kReboot;
+  }
+  // After the lock is free, because until then `target` can create this file.
+  return directory.HasFile(GetRemoteStorageFileName(target)).map([](bool has_remote_storage) {
+    return has_remote_storage ? DeathEvidence::kNone : DeathEvidence::kProof;
+  });
 }
 
 }  // namespace
@@ -88,76 +117,74 @@ std::string GetDeathFilePath(std::string_view cluster_directory, Member member) 
                      GetDeathFileName(member));
 }
 
+// A FUSE server completes a killed process's requests before that process exits. Only with one host
+// are the next holder's requests known to pass through the same server.
+bool AreWritesCompleteAtExit(const MountInfo& mount, FencingMethod method) {
+  return mount.is_local || (mount.type.starts_with("fuse") && method == FencingMethod::kProcess);
+}
+
 LogResult<Registration> RegisterIncarnation(const Directory& directory, Member self,
-                                            const ProcessIdentity& identity) {
+                                            const ProcessIdentity& identity, FencingMethod method) {
+  FileSystem& file_system = directory.GetFileSystem();
   auto registration = FindPredecessors(directory, self, identity);
   if (!registration) return registration;
+  auto mount =
+      directory.AddContext(file_system.GetMountInfo(directory.GetDescriptor()), "inspect", "");
+  if (!mount) return Fail(mount.error());
   const std::string name = GetIncarnationFileName(self);
   // These are left by a failed attempt.
   directory.DiscardFile(name);
   directory.DiscardFile(GetHostFileName(self));
   const auto written = WriteHostFile(directory, self, identity);
   if (!written) return Fail(written.error());
-  auto file = directory.CreateSyncedFile(name, EncodeCounter(0));
-  if (!file) return Fail(file.error());
-  const auto is_locked =
-      directory.AddContext(directory.GetFileSystem().TryLockFile(**file), "lock", name);
+  auto locked_file = directory.CreateSyncedFile(name, GetInitialLeaseFileContent());
+  if (!locked_file) return Fail(locked_file.error());
+  const auto is_locked = directory.AddContext(file_system.TryLockFile(**locked_file), "lock", name);
   if (!is_locked) return Fail(is_locked.error());
   if (!*is_locked) {
     return Fail(LogError{LogErrorCode::kConflict, directory.GetPath(name) + " is already locked"});
   }
   if (const auto synced = directory.SyncNames(); !synced) return Fail(synced.error());
-  std::ignore = file->Release();
+  // A second descriptor, because NFS fails all I/O through one whose lock the server has lost.
+  const auto lease_file = directory.AddContext(
+      OpenLeaseFile(file_system, directory.GetDescriptor(), name), "open", name);
+  if (!lease_file) return Fail(lease_file.error());
+  std::ignore = locked_file->Release();
+  registration->fencing_method = method;
+  registration->mount = std::move(*mount);
+  registration->lease_file = *lease_file;
   return registration;
 }
 
-LogResult<> WriteCounter(const Directory& directory, Member self, std::uint64_t counter) {
-  // Opening the name each time ensures that peers can read what is written.
-  const std::string name = GetIncarnationFileName(self);
-  const auto file = directory.OpenFile(name, OpenMode::kWrite);
-  if (!file) return Fail(file.error());
-  return directory.AddContext(
-      directory.GetFileSystem().WriteFile(**file, 0, EncodeCounter(counter)), "write", name);
+LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self) {
+  return CreateMarkerFile(directory, GetRemoteStorageFileName(self)).and_then([&] {
+    return directory.SyncNames();
+  });
 }
 
-LogResult<std::uint64_t> ReadCounter(const Directory& directory, Member target) {
-  const std::string name = GetIncarnationFileName(target);
-  const auto content = directory.ReadFile(name);
-  if (!content) return Fail(content.error());
-  proto::IncarnationFile file;
-  if (file.ParseFromString(*content) && file.has_counter()) return file.counter();
-  return Fail(DescribeDamagedFile(directory, name));
-}
-
-LogResult<bool> FindProofOfDeath(const Directory& directory, Member target,
-                                 const ProcessIdentity& identity,
-                                 const Registration& registration) {
-  auto is_published = directory.HasFile(GetDeathFileName(target));
-  if (!is_published || *is_published) return is_published;
-
-  const auto file = ReadHostFile(directory, target);
-  if (!file) return Fail(file.error());
-  // A free lock proves nothing about another kernel: storage can revoke a live client's locks.
-  auto is_dead = file->boot_id() == identity.boot_id
-                     ? IsLockFree(directory, target)
-                     : LogResult<bool>(registration.ended_boot_ids.contains(file->boot_id()));
-  if (!is_dead || !*is_dead) return is_dead;
-  return PublishDeath(directory, target).map([] { return true; });
+LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
+                                           const Registration& registration) {
+  const auto is_published = directory.HasFile(GetDeathFileName(target));
+  if (!is_published) return Fail(is_published.error());
+  if (*is_published) return DeathEvidence::kProof;
+  auto evidence = InspectLock(directory, target, registration);
+  // A full volume prevents the publication, which only other hosts need.
+  if (evidence == DeathEvidence::kProof) std::ignore = PublishDeath(directory, target);
+  return evidence;
 }
 
 LogResult<> PublishDeath(const Directory& directory, Member member) {
-  const auto file = directory.CreateEmptyFile(GetDeathFileName(member));
-  if (!file && file.error().code != LogErrorCode::kConflict) return Fail(file.error());
-  return {};
+  return CreateMarkerFile(directory, GetDeathFileName(member));
 }
 
-LogResult<> RemovePredecessors(const Directory& directory, const ProcessIdentity& identity,
-                               const Registration& registration) {
+LogResult<> RemovePredecessors(const Directory& directory, const Registration& registration) {
+  const auto names = directory.ListNames();
+  if (!names) return Fail(names.error());
   for (const Member predecessor : registration.predecessors) {
-    const auto is_dead = FindProofOfDeath(directory, predecessor, identity, registration);
-    if (!is_dead.value_or(false)) continue;
-    const auto names = directory.ListNames();
-    if (!names) return Fail(names.error());
+    if (!std::ranges::binary_search(*names, GetDeathFileName(predecessor)) &&
+        !IsLockFree(directory, predecessor).value_or(false)) {
+      continue;
+    }
     for (const std::string& name : *names) {
       if (name.starts_with(GetIncarnationFileName(predecessor))) directory.DiscardFile(name);
     }

@@ -8,43 +8,60 @@
 #include "base/ids.h"
 #include "cluster_log/directory.h"
 #include "membership/host.h"
+#include "membership/options.h"
 
-// Each incarnation has a file on the shared storage, in which it advances a counter and on which
-// it holds an OFD lock until it has exited. These functions block; `directory` holds those files.
+// Each incarnation has a lease file on the shared storage, on which it holds an OFD lock until it
+// has exited, and further files with evidence about its death. These functions block; `directory`
+// holds those files.
 namespace godwit::membership {
 
 using cluster_log::Directory;
 using cluster_log::LogResult;
 
-// The names of an incarnation's other files start with this name and a period.
+// Returns the name of the lease file. Those of an incarnation's other files start with it and a
+// period.
 std::string GetIncarnationFileName(Member member);
 
 // Returns the path of the file that PublishDeath creates.
 std::string GetDeathFilePath(std::string_view cluster_directory, Member member);
 
+// Returns whether no write through `mount` can land after its process has exited. On other storage,
+// dirty pages and queued requests outlive the process.
+bool AreWritesCompleteAtExit(const MountInfo& mount, FencingMethod method);
+
 struct Registration {
+  ProcessIdentity identity;
+  FencingMethod fencing_method{};
+  MountInfo mount;  // Of the cluster directory.
+  Descriptor lease_file{};
   std::vector<Member> predecessors;      // Other incarnations of this node that have a file.
-  std::set<std::string> ended_boot_ids;  // Earlier boots of this host, in which they ran.
+  std::set<std::string> other_boot_ids;  // Of predecessors that had this host's identity.
 };
 
 // Creates the files of `self` durably, and holds its lock for the rest of the process's life.
 LogResult<Registration> RegisterIncarnation(const Directory& directory, Member self,
-                                            const ProcessIdentity& identity);
+                                            const ProcessIdentity& identity, FencingMethod method);
 
-LogResult<> WriteCounter(const Directory& directory, Member self, std::uint64_t counter);
+// States durably that the free lock of `self` will not prove its death.
+// Requires: it has not yet written through a mount for which AreWritesCompleteAtExit is false.
+LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self);
 
-// Can block for minutes if the host of `target` failed during a WriteCounter.
-LogResult<std::uint64_t> ReadCounter(const Directory& directory, Member target);
+enum class DeathEvidence : std::uint8_t {
+  kNone,
+  // Its lock is free, and its host seems to have rebooted. So does a clone of a host whose locks
+  // the storage has revoked, so this takes the place of the fence agent but not of the lease's end.
+  kReboot,
+  kProof,
+};
 
-// Returns whether `target` is proven dead, and publishes a new proof.
-LogResult<bool> FindProofOfDeath(const Directory& directory, Member target,
-                                 const ProcessIdentity& identity, const Registration& registration);
+// Publishes a new proof.
+LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
+                                           const Registration& registration);
 
 // States to every host that `member` can no longer write.
 LogResult<> PublishDeath(const Directory& directory, Member member);
 
-// Deletes the files of the predecessors that are proven dead. Requires: no view lists them.
-LogResult<> RemovePredecessors(const Directory& directory, const ProcessIdentity& identity,
-                               const Registration& registration);
+// Deletes the files of the predecessors that do not run. Requires: no view lists them.
+LogResult<> RemovePredecessors(const Directory& directory, const Registration& registration);
 
 }  // namespace godwit::membership

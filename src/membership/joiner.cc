@@ -1,6 +1,7 @@
 #include "membership/joiner.h"
 
 #include "membership/coherence_proof.h"
+#include "membership/shared_mount.h"
 #include "membership/timing.h"
 
 namespace godwit::membership {
@@ -16,6 +17,13 @@ constexpr Duration kRefusalDelay = 500ms;
 }  // namespace
 
 void Joiner::RequestAdmission(bool is_ready) {
+  if (const auto id =
+          FindNodeWithSharedMount(context_.GetView().mounts, context_.self.id, context_.mounts)) {
+    return refuse_(fmt::format(
+        "this node shares a mount with node {}, so fencing one would fence both; expected a mount "
+        "of its own",
+        *id));
+  }
   // Admitting a node that some member cannot reach would evict one of the two.
   const std::optional<NodeId> unreachable_id = FindUnreachableMember();
   if (unreachable_id && context_.running_clock.GetElapsed() > 2 * kTakeoverTimeout) {
@@ -24,6 +32,7 @@ void Joiner::RequestAdmission(bool is_ready) {
   proto::MembershipMessage message;
   proto::JoinRequest& request = *message.mutable_join_request();
   request.set_is_ready(is_ready && is_verified_ && !unreachable_id);
+  request.mutable_mounts()->Assign(context_.mounts.begin(), context_.mounts.end());
   if (proof_) request.set_challenger_incarnation(ToInteger(proof_->master.incarnation));
   const std::string payload = context_.EncodeMessage(std::move(message));
 
@@ -52,7 +61,7 @@ void Joiner::HandleChallenge(Member sender, const proto::JoinChallenge& challeng
   } else if (method == FencingMethod::kProcess &&
              challenge.boot_id() != context_.identity.boot_id) {
     refuse_(fmt::format(R"(node {} runs on another host, which fencing="process" cannot fence; )"
-                        R"(expected fencing="command" or fencing="storage")",
+                        R"(expected fencing="command" or fencing="cephfs")",
                         sender.id));
   } else if (!proof_->incoherence) {
     tasks_.Spawn(VerifyProof());

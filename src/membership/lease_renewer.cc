@@ -1,6 +1,6 @@
 #include "membership/lease_renewer.h"
 
-#include "membership/incarnation_file.h"
+#include "membership/lease_file.h"
 #include "membership/timing.h"
 
 namespace godwit::membership {
@@ -12,66 +12,63 @@ constexpr Duration kKillPostponement = 2500ms;
 }  // namespace
 
 LeaseRenewer::LeaseRenewer(const Context& context, const FailureDetector& detector,
-                           Function<void(cluster_log::ClusterState)> handle_state,
-                           Function<void(Time expiry)> handle_lease)
+                           const LogFollower& log_follower, Handlers handlers)
     : context_(context),
       detector_(detector),
-      handle_state_(std::move(handle_state)),
-      handle_lease_(std::move(handle_lease)),
+      log_follower_(log_follower),
+      handlers_(std::move(handlers)),
       poll_timer_(context.scheduler) {}
 
-void LeaseRenewer::Start() {
-  cursor_ = {context_.state.index, context_.state.index};
+void LeaseRenewer::Start(const Registration& registration) {
+  lease_file_ = registration.lease_file;
+  is_storage_local_ = registration.mount.is_local;
   tasks_.Spawn(RenewPeriodically());
 }
 
 void LeaseRenewer::PostponeKillTimer() {
   const Time deadline = context_.GetTime() + kKillPostponement;
   if (deadline <= kill_deadline_ || !detector_.HasMajorityHeartbeats()) return;
-  // Under storage fencing only the timer stops a write that passed its lease check. The order of
-  // these conditions matters: while the lease is valid, another write can start.
-  if (context_.options.fencing_method == FencingMethod::kStorage &&
-      (context_.HasLease() || context_.host.HasWriteInFlight())) {
-    return;
-  }
   context_.counters.Increment("membership.kill_timer_postponement");
   ArmKillTimer(deadline);
 }
 
 Task<> LeaseRenewer::RenewPeriodically() {
   while (!context_.is_stopped) {
-    const Time next_time = context_.GetTime() + kRenewalInterval;
+    const Time next_time =
+        context_.GetTime() + GetHeartbeatInterval(context_.GetView().members.size());
     if (!context_.is_record_loop_stuck) co_await RenewLease();
     co_await poll_timer_.WaitFor(std::max(next_time - context_.GetTime(), Duration{}));
   }
 }
 
-// Peers rely on this order: note the time, advance the counter, read the tail.
+// LeaseMonitor relies on this order: note the time, reveal the counter, read the revocation.
 Task<> LeaseRenewer::RenewLease() {
   const Time expiry = context_.GetTime() + kLeaseDuration;
   ++counter_;
-  LogResult<> written;
-  auto changes = co_await context_.RunIncarnationJob([&](const Directory& directory) {
-    written = WriteCounter(directory, context_.self, counter_);
-    cluster_log::ClusterLog log(directory.GetFileSystem(), context_.options.cluster_directory);
-    auto result = log.ReadStateChanges(cursor_);
-    if (!result || result->states.empty()) return result;
-    // An entry is visible before its writer has synced it. If a power loss removed a view that a
-    // node has acted on, its generation, and so the fencing tokens, would be issued again.
-    return log.SyncEntries().map([&] { return std::move(*result); });
+  handlers_.announce_counter();
+  // While CephFS's metadata server restarts, a node whose client has the capabilities for its lease
+  // file goes on renewing, and one whose client lacks them is suspended. The first would evict the
+  // second. A sync needs that server, so both are suspended, and neither is evicted.
+  const bool should_sync = !is_storage_local_ && detector_.IsAnyPeerSuspended();
+  const auto is_revoked = co_await context_.storage.Run([&](FileSystem& file_system) {
+    auto result = WriteLeaseCounter(file_system, lease_file_, counter_);
+    if (!result || !should_sync) return result;
+    return file_system.SyncFile(lease_file_).map([&] { return *result; });
   });
-  if (changes) {
-    cursor_ = changes->cursor;
-    for (cluster_log::ClusterState& state : changes->states) handle_state_(std::move(state));
-  }
-  if (!changes || !written) {
+  if (!is_revoked) {
     context_.counters.Increment("membership.renewal_failure");
-    const cluster_log::LogError& error = changes ? written.error() : changes.error();
-    co_return warning_.Log(context_, "cannot renew the lease: " + error.message);
+    const std::string cause = std::make_error_code(is_revoked.error()).message();
+    if (IsMountLost(is_revoked.error())) {
+      co_return handlers_.handle_loss("its mount of the storage is fenced or lost: " + cause);
+    }
+    co_return warning_.Log(context_, "cannot renew the lease: " + cause);
   }
+  if (*is_revoked) co_return handlers_.handle_loss("its lease is revoked");
+  // A node that cannot read the log would miss views, so it is suspended and then evicted.
+  if (log_follower_.HasReadFailed()) co_return;
   if (context_.is_stopped || !context_.IsMember() || context_.GetTime() >= expiry) co_return;
   ArmKillTimer(expiry + kKillDelay);
-  handle_lease_(expiry);
+  handlers_.handle_lease(expiry);
 }
 
 void LeaseRenewer::ArmKillTimer(Time deadline) {

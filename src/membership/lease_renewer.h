@@ -1,28 +1,37 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
-#include "cluster_log/cluster_log.h"
 #include "effects/poll_timer.h"
 #include "membership/context.h"
 #include "membership/failure_detector.h"
+#include "membership/incarnation_file.h"
+#include "membership/log_follower.h"
 
 namespace godwit::membership {
 
-// Follows the log, renews the lease and maintains the kill timer.
+// Renews the lease and maintains the kill timer.
 class LeaseRenewer {
  public:
-  LeaseRenewer(const Context& context, const FailureDetector& detector,
-               Function<void(cluster_log::ClusterState)> handle_state,
-               Function<void(Time expiry)> handle_lease);
+  struct Handlers {
+    Callback announce_counter;  // A renewal begins.
+    Function<void(Time expiry)> handle_lease;
+    Function<void(std::string_view reason)> handle_loss;  // No renewal can succeed again.
+  };
 
-  // Requires: the incarnation file exists, and the context has a state.
-  void Start();
+  LeaseRenewer(const Context& context, const FailureDetector& detector,
+               const LogFollower& log_follower, Handlers handlers);
+
+  void Start(const Registration& registration);
 
   // Starts a renewal now, or as soon as the current one ends.
   void RequestRenewal() { poll_timer_.Expire(); }
 
-  // Keeps a node alive through a storage outage, where that is safe.
+  // No lease from this value or a lower one lasts beyond kLeaseDuration from now.
+  std::uint64_t GetCounter() const { return counter_; }
+
+  // Keeps a node alive through an outage of the whole storage.
   void PostponeKillTimer();
 
   // A joiner can stop after the view that admits it and before its first renewal. Its death can
@@ -36,9 +45,10 @@ class LeaseRenewer {
 
   const Context& context_;
   const FailureDetector& detector_;
-  Function<void(cluster_log::ClusterState)> handle_state_;
-  Function<void(Time)> handle_lease_;
-  cluster_log::Cursor cursor_;
+  const LogFollower& log_follower_;
+  Handlers handlers_;
+  Descriptor lease_file_{};
+  bool is_storage_local_ = false;
   std::uint64_t counter_ = 0;
   Time kill_deadline_ = Time::max();
   PollTimer poll_timer_;

@@ -1,9 +1,11 @@
 #include "membership/membership.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "cluster_log/cluster_log.h"
 #include "cluster_log/encoding.h"
+#include "membership/lease_file.h"
 #include "membership/status_report.h"
 #include "membership/timing.h"
 
@@ -13,6 +15,8 @@ namespace {
 using cluster_log::ClusterState;
 using cluster_log::LogErrorCode;
 using cluster_log::View;
+
+constexpr Duration kCleanExitTimeout = 1s;
 
 std::string FormatNodeIds(const std::vector<Member>& members) {
   std::vector<unsigned> ids;
@@ -30,21 +34,30 @@ Membership::Membership(Environment environment, Options options, Storage& storag
       record_loop_(context_, record_scheduler),
       listener_(std::move(listener)),
       detector_(context_),
-      monitor_(context_, detector_, [this] { election_.ProposeIfDue(); }),
-      fencer_(context_, monitor_),
+      leases_(context_, detector_),
+      deaths_(context_, detector_, leases_, [this] { election_.ProposeIfDue(); }),
+      fencer_(context_, deaths_, leases_, [this] { election_.ProposeIfDue(); }),
       admission_(context_),
       joiner_(context_, detector_, [this](const std::string& reason) { RefuseToServe(reason); }),
-      lease_renewer_(
-          context_, detector_, [this](ClusterState state) { HandleState(std::move(state)); },
-          [this](Time expiry) { HandleLease(expiry); }),
-      election_(context_, detector_, monitor_, fencer_, admission_,
-                [this] { lease_renewer_.RequestRenewal(); }),
-      tick_timer_(environment.scheduler) {
+      log_follower_(
+          context_, [this](ClusterState state) { HandleState(std::move(state)); },
+          [this](std::string_view reason) { RestartProcess(reason); }),
+      lease_renewer_(context_, detector_, log_follower_,
+                     {.announce_counter = [this] { BroadcastHeartbeat(); },
+                      .handle_lease = [this](Time expiry) { HandleLease(expiry); },
+                      .handle_loss = [this](std::string_view reason) { RestartProcess(reason); }}),
+      election_(context_, detector_, deaths_, leases_, fencer_, admission_,
+                [this] { log_follower_.RequestRead(); }),
+      tick_timer_(environment.scheduler),
+      restart_timer_(environment.scheduler) {
   transport.SetReceiver(
       [this](Member sender, std::string_view payload) { HandleMessage(sender, payload); });
 }
 
-void Membership::Start() { tasks_.Spawn(RegisterAndJoin()); }
+void Membership::Start() {
+  if (context_.options.fencing_method != FencingMethod::kCephFs) return HandleMountNames({});
+  context_.host.IdentifyMounts(std::bind_front(&Membership::HandleMountNames, this));
+}
 
 void Membership::AddNode(NodeId id) {
   std::vector<NodeId>& ids = context_.options.node_ids;
@@ -52,7 +65,7 @@ void Membership::AddNode(NodeId id) {
 }
 
 void Membership::HandleConnectionLoss(NodeId peer) {
-  monitor_.ExpectDeath(peer);
+  deaths_.ExpectDeath(peer);
   admission_.RemovePendingJoin(peer);
 }
 
@@ -104,8 +117,27 @@ void Membership::PublishOwnDeath(Callback completion) {
   }(context_, std::move(completion)));
 }
 
+void Membership::RecordMountUse(const MountInfo& mount,
+                                Function<void(Result<void, std::string>)> completion) {
+  const FencingMethod method = context_.options.fencing_method;
+  if (AreWritesCompleteAtExit(mount, method)) return completion({});
+  has_remote_mount_ = true;
+  tasks_.Spawn([](const Context& context, auto complete) -> Task<> {
+    auto published = co_await context.RunIncarnationJob([&](const Directory& directory) {
+      return PublishRemoteStorageUse(directory, context.self);
+    });
+    complete(published.map_error(&cluster_log::LogError::message));
+  }(context_, std::move(completion)));
+}
+
 ClusterStatus Membership::GetStatus() const {
   return BuildClusterStatus(context_, detector_, admission_, BuildHeartbeat().heartbeat());
+}
+
+void Membership::HandleMountNames(Result<MountNames, std::string> mounts) {
+  if (!mounts) return RefuseToServe("cannot identify this node's mounts: " + mounts.error());
+  context_.mounts = std::move(*mounts);
+  tasks_.Spawn(RegisterAndJoin());
 }
 
 Task<> Membership::RegisterAndJoin() {
@@ -116,28 +148,33 @@ Task<> Membership::RegisterAndJoin() {
             .ReadState();
     if (!latest) return Fail(latest.error());
     state = std::move(*latest);
-    return RegisterIncarnation(directory, context_.self, context_.identity);
+    return RegisterIncarnation(directory, context_.self, context_.identity,
+                               context_.options.fencing_method);
   };
   LogResult<Registration> registration;
   while (!(registration = co_await context_.RunIncarnationJob(register_incarnation))) {
-    const auto& [code, message] = registration.error();
-    if (code == LogErrorCode::kMissing || code == LogErrorCode::kDamaged) {
+    const auto& [code, message, system_error] = registration.error();
+    if (code == LogErrorCode::kMissing || code == LogErrorCode::kDamaged ||
+        IsMountLost(system_error)) {
       co_return RefuseToServe(message);
     }
     warning_.Log(context_, message);
     co_await SleepFor(context_.scheduler, kRenewalInterval);
   }
   registration_ = std::move(*registration);
+  has_remote_mount_ |=
+      !AreWritesCompleteAtExit(registration_->mount, context_.options.fencing_method);
   HandleState(std::move(state));
-  monitor_.Start(*registration_);
-  lease_renewer_.Start();
+  leases_.Start();
+  deaths_.Start(*registration_);
+  log_follower_.Start();
+  lease_renewer_.Start(*registration_);
   HandleTick();
 }
 
 Task<> Membership::RemovePredecessorFiles() {
-  const auto removed = co_await context_.RunIncarnationJob([this](const Directory& directory) {
-    return RemovePredecessors(directory, context_.identity, *registration_);
-  });
+  const auto removed = co_await context_.RunIncarnationJob(
+      [this](const Directory& directory) { return RemovePredecessors(directory, *registration_); });
   if (!removed) warning_.Log(context_, removed.error().message);
 }
 
@@ -160,11 +197,11 @@ void Membership::HandleTick() {
   if (context_.IsMember()) {
     if (context_.GetTime() >= next_heartbeat_time_) BroadcastHeartbeat();
     lease_renewer_.PostponeKillTimer();
-    fencer_.HandleTick();
   } else {
     lease_renewer_.ArmJoinerKillTimer();
     joiner_.RequestAdmission(is_ready_to_join_);
   }
+  fencer_.HandleTick();
   election_.ProposeIfDue();
 }
 
@@ -181,10 +218,11 @@ void Membership::HandleState(ClusterState state) {
   const ClusterState previous_state = std::exchange(context_.state, std::move(state));
   const View& previous_view = previous_state.view;
   const View& view = context_.GetView();
-  monitor_.RestartTakeoverTimeout();
+  leases_.RestartTakeoverTimeout();
   if (view.generation == previous_view.generation) return;
   detector_.HandleView();
-  monitor_.HandleView();
+  leases_.HandleView();
+  deaths_.HandleView();
   fencer_.HandleView();
   admission_.HandleView(previous_view);
   election_.HandleView();
@@ -200,13 +238,16 @@ void Membership::HandleState(ClusterState state) {
   context_.counters.Increment("membership.view");
   if (context_.IsMaster()) AnnounceView(previous_state);
   listener_.handle_view(view);
-  if (!was_member) tasks_.Spawn(RemovePredecessorFiles());
+  if (!was_member) {
+    lease_renewer_.RequestRenewal();
+    tasks_.Spawn(RemovePredecessorFiles());
+  }
   if (context_.IsMaster()) {
     // A heartbeat with a new generation makes its recipient read the log.
     BroadcastHeartbeat();
     for (const Member member : view.evicted) SendEvictionNotice(member);
   }
-  // Its successor proves its death, so no fence agent has to run.
+  // A clean exit proves its death, so no fence agent has to run.
   if (view.IsExcluded(context_.self.id)) RestartProcess("an administrator banned or removed it");
 }
 
@@ -253,7 +294,7 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
   }
   if (message.has_view_announcement()) HandleViewAnnouncement(message);
   if (Generation{message.generation()} > context_.GetView().generation) {
-    lease_renewer_.RequestRenewal();
+    log_follower_.RequestRead();
   }
   switch (message.content_case()) {
     case proto::MembershipMessage::kHeartbeat:
@@ -276,7 +317,11 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
 }
 
 void Membership::HandleHeartbeat(Member sender, const proto::MembershipMessage& message) {
-  if (detector_.HandleHeartbeat(sender, message) || !context_.IsMember()) return;
+  if (detector_.HandleHeartbeat(sender, message)) {
+    leases_.HandleAnnouncement(sender, message.heartbeat().lease_counter());
+    return fencer_.HandleHeartbeat(message.heartbeat());
+  }
+  if (!context_.IsMember()) return;
   // Only members send heartbeats, so the sender was evicted, or admitted in a view not yet read.
   if (Generation{message.generation()} < context_.GetView().generation) {
     SendEvictionNotice(sender);
@@ -296,18 +341,21 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_is_overloaded(record_loop_.IsOverloaded());
   heartbeat.set_has_lease(context_.HasLease());
+  heartbeat.set_lease_counter(lease_renewer_.GetCounter());
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != context_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);
   const MemberHealth health = detector_.GetOwnHealth();
+  for (const NodeId id : health.late_ids) heartbeat.add_late_node_ids(ToInteger(id));
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
   for (const NodeId id : health.suspected_ids) heartbeat.add_suspected_node_ids(ToInteger(id));
-  fencer_.ReportErrors(heartbeat);
+  fencer_.ReportResults(heartbeat);
   return message;
 }
 
 void Membership::BroadcastHeartbeat() {
-  // The tick nearest to the interval's end sends the next one.
-  next_heartbeat_time_ = context_.GetTime() - kTickInterval / 2 +
+  if (!context_.IsMember()) return;
+  // The next renewal sends the next one. A tick does if the storage delays that renewal.
+  next_heartbeat_time_ = context_.GetTime() + kTickInterval / 2 +
                          GetHeartbeatInterval(context_.GetView().members.size());
   BroadcastMessage(BuildHeartbeat());
 }
@@ -334,7 +382,12 @@ void Membership::RestartProcess(std::string_view reason) {
   if (std::exchange(context_.is_stopped, true)) return;
   context_.logger.warn("this node restarts as a new incarnation: {}", reason);
   context_.counters.Increment("membership.restart");
-  context_.host.RestartProcess();
+  // The peers on this host find its lock free. So does its successor, which tells the others.
+  if (!has_remote_mount_) return context_.host.RestartProcess();
+  // After a clean exit, the peers need not fence this node.
+  restart_timer_.Start(kCleanExitTimeout, [this] { context_.host.RestartProcess(); });
+  context_.host.StopServing(
+      [this] { PublishOwnDeath([this] { context_.host.RestartProcess(); }); });
 }
 
 void Membership::RefuseToServe(const std::string& reason) {

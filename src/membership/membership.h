@@ -18,7 +18,9 @@
 #include "membership/fencer.h"
 #include "membership/host.h"
 #include "membership/joiner.h"
+#include "membership/lease_monitor.h"
 #include "membership/lease_renewer.h"
+#include "membership/log_follower.h"
 #include "membership/options.h"
 #include "membership/record_loop_monitor.h"
 
@@ -29,7 +31,7 @@ struct Listener {
   // Receives every view in order, from the one that admits this incarnation to the last one that
   // has it as a member.
   Function<void(const cluster_log::View&)> handle_view;
-  // Receives the lease's new expiry, after the views that the renewal found.
+  // Receives the lease's new expiry, after the view that admits this incarnation.
   Function<void(Time expiry)> handle_lease;
   // Receives each change of whether any member is overloaded.
   Function<void(bool is_overloaded)> handle_overload;
@@ -73,12 +75,16 @@ class Membership {
   void ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion);
 
   // Stops, and stores proof of this incarnation's death. `completion` must exit the process.
-  // Requires: the node can no longer write to a share or answer a client.
+  // Requires: what Host::StopServing achieves.
   void PublishOwnDeath(Callback completion);
+
+  // Must succeed before this node first writes through `mount`. Requires: it is a member.
+  void RecordMountUse(const MountInfo& mount, Function<void(Result<void, std::string>)> completion);
 
   ClusterStatus GetStatus() const;
 
  private:
+  void HandleMountNames(Result<MountNames, std::string> mounts);
   Task<> RegisterAndJoin();
   Task<> RemovePredecessorFiles();
   bool IsCurrent(Generation generation) const;
@@ -106,17 +112,21 @@ class Membership {
   RecordLoopMonitor record_loop_;
   Listener listener_;
   FailureDetector detector_;
-  DeathMonitor monitor_;
+  LeaseMonitor leases_;
+  DeathMonitor deaths_;
   Fencer fencer_;
   Admission admission_;
   Joiner joiner_;
+  LogFollower log_follower_;
   LeaseRenewer lease_renewer_;
   Election election_;
 
   std::optional<Registration> registration_;  // Until it is set, messages are dropped.
   Timer tick_timer_;
+  Timer restart_timer_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
+  bool has_remote_mount_ = false;  // A write through it can outlive this process.
   bool is_ready_to_join_ = true;
   bool is_any_member_overloaded_ = false;
   ThrottledWarning warning_;

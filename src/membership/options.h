@@ -12,13 +12,13 @@ namespace godwit::membership {
 // What stops a write that is already in an evicted node's kernel.
 enum class FencingMethod : std::uint8_t {
   kProcess,  // Waiting for proof of death. A node on another host is refused.
-  kCommand,  // Host::RunFenceAgent.
-  kStorage,  // The file system's own fencing of a lost client.
+  kCommand,  // Host::RunFenceAgent, which acts on the node's host.
+  kCephFs,   // Host::RunFenceAgent, which acts on the mounts that the view records.
 };
 
 // Returns the value of the configuration key `fencing`.
 constexpr std::string_view GetFencingMethodName(FencingMethod method) {
-  constexpr std::string_view kNames[] = {"process", "command", "storage"};
+  constexpr std::string_view kNames[] = {"process", "command", "cephfs"};
   return kNames[ToInteger(method)];
 }
 

@@ -234,7 +234,7 @@ Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
                          group.restored_mutations + group.batch.SerializeAsString());
     });
     if (appended || !IsCurrent(group)) co_return appended;
-    const auto& [code, message] = appended.error();
+    const auto& [code, message, system_error] = appended.error();
     if (code == LogErrorCode::kOutcomeUnknown) is_outcome_unknown = true;
     const bool is_transient = code == LogErrorCode::kIoError && attempt < kMaxAppendAttemptCount;
     if (code == LogErrorCode::kConflict || !(is_outcome_unknown || is_transient)) {

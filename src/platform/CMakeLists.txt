@@ -32,7 +32,9 @@ godwit_add_library(platform
   SOURCES
     host/child_process.cc
     host/kill_timer.cc
+    host/link_state.cc
     host/linux_host.cc
+    host/open_files.cc
     host/thread_activity.cc
     network/peer_mesh.cc
     network/tcp_datagram_transport.cc

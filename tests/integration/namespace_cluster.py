@@ -98,7 +98,8 @@ class NamespaceCluster(LocalCluster):
     def _create_configuration(self):
         storage_directory = self.share_directory.parent
         arguments = ["--dir", self.directory, "--storage", storage_directory]
-        settings = ["cluster.fencing=storage", "public_interface=eth0", "state_directory=state"]
+        settings = ["cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]',
+                    "public_interface=eth0", "state_directory=state"]
         for node_id in range(self.node_count):
             arguments += ["--host", self._subnet.format(10 + node_id).partition("/")[0]]
             arguments += ["--public-address", self._subnet.format(100 + node_id)]

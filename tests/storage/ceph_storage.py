@@ -8,9 +8,11 @@ import sys
 import tempfile
 from pathlib import Path
 
+from local_cluster import BUILD_DIRECTORY
 from mounted_cluster import MountedCluster, select_loopback_subnet
 
 SCRIPT = Path(__file__).with_name("cephfs")
+CEPHFS_AGENT = BUILD_DIRECTORY / "bin/godwit-cephfs-agent"
 
 
 class CephStorage:
@@ -81,8 +83,8 @@ class CephStorage:
 class CephCluster(MountedCluster):
     """A cluster whose cluster directory and share `data` are in a new directory of `ceph`.
 
-    Node N has the ceph-fuse client `clients[N]`, with `mount_options`. Its fence agent evicts that
-    client. The other options are MountedCluster's.
+    Node N has the ceph-fuse client `clients[N]`, with `mount_options`. The fencing is `cephfs`.
+    The other options are MountedCluster's.
     """
 
     def __init__(self, directory, ceph, node_count=3, mount_options=(), settings=(), **options):
@@ -91,11 +93,8 @@ class CephCluster(MountedCluster):
         self.clients = [f"{self._name}node{node_id}" for node_id in range(node_count)]
         self._mount_options = mount_options
         self._mount_points = [directory / f"mount{node_id}" for node_id in range(node_count)]
-        fence_agent = json.dumps([str(SCRIPT), "evict", str(ceph.state_directory)])
-        fence_settings = [
-            "cluster.fencing=command", f"cluster.fence_agent={fence_agent}",
-            *(f'nodes.{node_id}.fence_parameters={{client="{client}"}}'
-              for node_id, client in enumerate(self.clients))]
+        agent = [str(CEPHFS_AGENT), "--conf", str(ceph.config_path)]
+        fence_settings = ["cluster.fencing=cephfs", f"cluster.fence_agent={json.dumps(agent)}"]
         super().__init__(directory, [path / self._name for path in self._mount_points],
                          settings=[*fence_settings, *settings], **options)
 

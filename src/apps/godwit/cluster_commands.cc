@@ -124,7 +124,7 @@ void AddCreateCommand(Command cluster) {
   Command command = cluster.AddCommand(
       "create", "Generate the certificates and configuration of a cluster on several hosts",
       "godwit cluster create --dir office --storage /mnt/storage \\\n"
-      "    --host 10.0.0.10 --host 10.0.0.11 --set cluster.fencing=storage");
+      "    --host 10.0.0.10 --host 10.0.0.11 --set cluster.fencing=cephfs");
   Arguments& arguments = SetClusterAction(command, CreateCluster);
   command.AddRequired("--host ADDRESS", arguments.hosts, "A node's IP address; one per node");
   command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.public_addresses,

@@ -13,6 +13,8 @@ using membership::FencingMethod;
 using platform::Setting;
 using platform::SettingsFile;
 
+constexpr char kCephFsAgentName[] = "godwit-cephfs-agent";
+
 spdlog::level::level_enum ReadLogLevel(const Setting& setting) {
   constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::debug, spdlog::level::info,
                                                    spdlog::level::warn, spdlog::level::err};
@@ -34,14 +36,31 @@ std::vector<std::string> ReadCommand(const Setting& setting) {
 void ReadFencing(const Setting& cluster, Configuration& configuration) {
   FencingMethod& method = configuration.node.membership.fencing_method;
   if (const Setting fencing = cluster["fencing"]; fencing.IsPresent()) {
-    method = fencing.GetEnumerator<FencingMethod>({"process", "command", "storage"});
+    if (fencing.GetString() == "storage") {
+      fencing.ReportError(
+          R"("cephfs", or "command" with a fence agent. "storage" was removed, because a dead )"
+          "node's write could overwrite saved data; stop all nodes and change it on each");
+    }
+    method = fencing.GetEnumerator<FencingMethod>({"process", "command", "cephfs"});
   }
   std::vector<std::string>& agent = configuration.host.fence_agent;
   agent = ReadCommand(cluster["fence_agent"]);
   if (method == FencingMethod::kCommand && agent.empty()) {
     cluster["fence_agent"].ReportError("an array of the agent's path and arguments");
-  } else if (method != FencingMethod::kCommand && !agent.empty()) {
+  } else if (method == FencingMethod::kProcess && !agent.empty()) {
     cluster["fencing"].ReportError(R"("command", because cluster.fence_agent is set)");
+  }
+  std::vector<std::string>& mount_paths = configuration.host.mount_paths;
+  for (const Setting& path : cluster["cephfs_mounts"].GetElements()) {
+    mount_paths.push_back(path.GetPath());
+  }
+  if (method == FencingMethod::kCephFs) {
+    mount_paths.push_back(configuration.node.membership.cluster_directory);
+    if (agent.empty()) {
+      agent = {std::filesystem::read_symlink("/proc/self/exe").replace_filename(kCephFsAgentName)};
+    }
+  } else if (!mount_paths.empty()) {
+    cluster["fencing"].ReportError(R"("cephfs", because cluster.cephfs_mounts is set)");
   }
   if (const Setting timeout = cluster["fence_agent_timeout_ms"]; timeout.IsPresent()) {
     configuration.host.fence_agent_timeout = timeout.GetMilliseconds();
@@ -220,8 +239,10 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   }
   ReadCluster(root["cluster"], configuration);
   ReadNodes(root["nodes"], configuration);
-  if (!configuration.peer_endpoints.contains(configuration.node_id)) {
+  if (!configuration.control_endpoints.contains(configuration.node_id)) {
     root["node_id"].ReportError("the id of a [[nodes]] table");
+  } else {
+    configuration.host.control_endpoint = configuration.control_endpoints.at(configuration.node_id);
   }
   ReadPublicAddresses(root, configuration);
   configuration.tls = {.ca_certificate = root["tls"]["ca_certificate"].GetPath(),

@@ -91,8 +91,8 @@ class Daemon {
         record_(self_, log_.GetLogger(), &flush_pool_, &lease_guard_, budget.job_count,
                 platform::IsOnFuse(configuration.node.membership.cluster_directory) ? &call_limiter_
                                                                                     : nullptr),
-        host_(configuration.host, control_.events, lease_guard_, record_.storage.GetLoopThreadId(),
-              log_),
+        host_(configuration.host, control_.events,
+              {record_.events, lease_guard_, record_.storage.GetLoopThreadId()}, log_),
         datagram_transport_(
             control_.environment, control_.events,
             {configuration.cluster_name, credentials.control_tls, configuration.control_endpoints},
@@ -241,9 +241,9 @@ class Daemon {
   // Proves this incarnation's death in advance, so that peers on other hosts neither wait for its
   // lease nor fence its host. Requires: the record loop has stopped.
   void LeaveCluster() {
-    lease_guard_.Revoke();
-    while (lease_guard_.HasWriteInFlight()) std::this_thread::sleep_for(1ms);
-    control_.events.Post([this] { node_.PublishOwnDeath([this] { ExitNormally(); }); });
+    if (!host_.CompleteWrites([this] { node_.PublishOwnDeath([this] { ExitNormally(); }); })) {
+      host_.ExitProcess("exiting without proof of death");
+    }
   }
 
   [[noreturn]] void ExitNormally() {

@@ -23,6 +23,7 @@ struct Arguments {
   bool should_check = false;
   bool should_create_cluster = false;
   bool should_recover = false;
+  bool should_remount = false;
 };
 
 int ReportError(const std::string& message, int exit_status) {
@@ -49,6 +50,21 @@ int RecoverFromRollback(const Configuration& configuration) {
   return EXIT_SUCCESS;
 }
 
+int RemountStorage(const platform::HostOptions& options) {
+  if (options.mount_paths.empty()) return EXIT_SUCCESS;
+  platform::EventLoop loop;
+  platform::ProcessLauncher launcher(loop);
+  Result<void, std::string> result;
+  const auto run_agent = [&]() -> Task<> {
+    result = co_await launcher.RunCommand(platform::BuildMountCommand(options, "remount"));
+    loop.Stop();
+  };
+  TaskScope tasks;
+  loop.Post([&] { tasks.Spawn(run_agent()); });
+  loop.Run();
+  return result ? EXIT_SUCCESS : ReportError(result.error(), EXIT_FAILURE);
+}
+
 int RunCommand(const Arguments& arguments) {
   auto configuration = ReadConfiguration(arguments.configuration_path);
   if (!configuration) return ReportError(configuration.error(), kUsageExitStatus);
@@ -66,6 +82,7 @@ int RunCommand(const Arguments& arguments) {
     return CreateCluster(configuration->node.membership.cluster_directory);
   }
   if (arguments.should_recover) return RecoverFromRollback(*configuration);
+  if (arguments.should_remount) return RemountStorage(configuration->host);
   if (getpid() == 1) {
     return ReportError(
         "pid=1 is invalid, because the kernel ignores the kill timer of an init process; expected "
@@ -102,6 +119,9 @@ int main(int argc, char** argv) {
       ->excludes("--check");
   app.add_flag("--recover-from-rollback", arguments.should_recover,
                "Restore a rolled-back cluster.directory from this node's replica and exit")
+      ->excludes("--check", "--create-cluster");
+  app.add_flag("--remount", arguments.should_remount,
+               "Under fencing = \"cephfs\", mount the storage anew and exit; for the systemd unit")
       ->excludes("--check", "--create-cluster");
   try {
     app.parse(argc, argv);

@@ -18,6 +18,7 @@ namespace godwit::platform {
 namespace {
 
 constexpr off_t kMaxReportedOutputSize = 512;
+constexpr off_t kMaxReturnedOutputSize = off_t{64} << 10;
 constexpr int kExecFailureStatus = 127;
 
 // Awaits the exit of one child.
@@ -82,8 +83,8 @@ std::string DescribeExitStatus(int status) {
                            : fmt::format("was terminated by signal={}", WTERMSIG(status));
 }
 
-std::string ReadOutputSuffix(int output, const std::vector<std::string>& secrets) {
-  std::string text(kMaxReportedOutputSize, '\0');
+std::string ReadOutputSuffix(int output, off_t max_size, const std::vector<std::string>& secrets) {
+  std::string text(max_size, '\0');
   // A secret can begin before the suffix.
   for (const std::string& secret : secrets) text.append(secret.size(), '\0');
   const off_t offset = std::max<off_t>(lseek(output, 0, SEEK_END) - std::ssize(text), 0);
@@ -95,12 +96,16 @@ std::string ReadOutputSuffix(int output, const std::vector<std::string>& secrets
       masked.replace(index, secret.size(), secret.size(), '*');
     }
   }
-  return masked.substr(std::max<off_t>(std::ssize(masked) - kMaxReportedOutputSize, 0));
+  return masked.substr(std::max<off_t>(std::ssize(masked) - max_size, 0));
 }
 
 }  // namespace
 
 Task<Result<void, std::string>> ProcessLauncher::RunCommand(ChildCommand command) {
+  co_return (co_await ReadCommandOutput(std::move(command))).map([](const std::string&) {});
+}
+
+Task<Result<std::string, std::string>> ProcessLauncher::ReadCommandOutput(ChildCommand command) {
   const std::string& program = command.arguments.front();
   const auto fail_to_start = [&](int error) {
     return Fail(fmt::format("cannot run {:?}: {}", program, DescribeErrno(error)));
@@ -131,13 +136,13 @@ Task<Result<void, std::string>> ProcessLauncher::RunCommand(ChildCommand command
   timeout_timer.Start(command.timeout, [&] { killpg(*process_id, SIGKILL); });
   co_await ExitWatcher(loop_, *process).WaitForExit();
   const int status = ReapProcess(*process_id);
-  if (status == 0) co_return Result<void, std::string>();
+  if (status == 0) co_return ReadOutputSuffix(*output, kMaxReturnedOutputSize, command.secrets);
   const std::string outcome =
       timeout_timer.IsPending()
           ? DescribeExitStatus(status)
           : fmt::format("was killed after timeout_ms={}", ToMilliseconds(command.timeout));
   co_return Fail(fmt::format("{:?} {}; output={:?}", program, outcome,
-                             ReadOutputSuffix(*output, command.secrets)));
+                             ReadOutputSuffix(*output, kMaxReportedOutputSize, command.secrets)));
 }
 
 std::vector<char*> MakeArgumentVector(std::vector<std::string>& arguments) {

@@ -26,6 +26,8 @@ class ProcessLauncher {
   // Runs a program that inherits none of this process's descriptors, and completes when it has
   // exited. Succeeds if its exit status is 0; an error includes the end of its output.
   Task<Result<void, std::string>> RunCommand(ChildCommand command);
+  // Like RunCommand, and returns the end of its standard output and error.
+  Task<Result<std::string, std::string>> ReadCommandOutput(ChildCommand command);
 
  private:
   EventLoop& loop_;

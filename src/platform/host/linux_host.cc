@@ -1,11 +1,15 @@
 #include "platform/host/linux_host.h"
 
 #include <fstream>
+#include <sstream>
+#include <thread>
 
 #include <unistd.h>
 
 #include "base/check.h"
 #include "platform/host/first_line.h"
+#include "platform/host/link_state.h"
+#include "platform/host/open_files.h"
 #include "platform/host/secret_keys.h"
 #include "platform/host/thread_activity.h"
 #include "platform/runtime/system_error.h"
@@ -14,6 +18,8 @@ namespace godwit::platform {
 namespace {
 
 constexpr char kBootIdPath[] = "/proc/sys/kernel/random/boot_id";
+// No lock waits for these commands. A restarting metadata server can delay them.
+constexpr Duration kMinMountCommandTimeout = 60s;
 
 // Returns an empty string if the file is missing.
 std::string ReadSystemFile(const char* path) {
@@ -22,10 +28,12 @@ std::string ReadSystemFile(const char* path) {
 }
 
 membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& configured_host_id) {
-  membership::ProcessIdentity identity{.host_id = ReadSystemFile("/proc/sys/kernel/hostname") +
-                                                  "/" + ReadSystemFile("/etc/machine-id"),
-                                       .boot_id = ReadSystemFile(kBootIdPath),
-                                       .process_id = static_cast<std::uint32_t>(getpid())};
+  membership::ProcessIdentity identity{
+      .host_id =
+          ReadSystemFile("/proc/sys/kernel/hostname") + "/" + ReadSystemFile("/etc/machine-id"),
+      .boot_id = ReadSystemFile(kBootIdPath),
+      .process_id = static_cast<std::uint32_t>(getpid()),
+      .hardware_id = ReadSystemFile("/sys/class/dmi/id/product_uuid")};
   GODWIT_CHECK(!identity.boot_id.empty(), "cannot read {}", kBootIdPath);
   if (configured_host_id) {
     identity.host_id = *configured_host_id;
@@ -36,31 +44,83 @@ membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& confi
 
 }  // namespace
 
-LinuxHost::LinuxHost(HostOptions options, EventLoop& loop, const LeaseGuard& lease_guard,
-                     const std::atomic<pid_t>& record_thread_id, AsyncLog& log)
+ChildCommand BuildMountCommand(const HostOptions& options, std::string_view action) {
+  ChildCommand command{.arguments = options.fence_agent,
+                       .input = fmt::format("action={}\n", action),
+                       .timeout = std::max(options.fence_agent_timeout, kMinMountCommandTimeout)};
+  for (const std::string& path : options.mount_paths) command.input += "path=" + path + "\n";
+  return command;
+}
+
+LinuxHost::LinuxHost(HostOptions options, EventLoop& loop, RecordLoop record_loop, AsyncLog& log)
     : options_(std::move(options)),
       loop_(loop),
-      lease_guard_(lease_guard),
-      record_thread_id_(record_thread_id),
+      record_loop_(record_loop),
       log_(log),
       identity_(ReadIdentity(options_.host_id)) {}
+
+bool LinuxHost::CompleteWrites(Callback handle_exit) {
+  record_loop_.lease_guard.Revoke();
+  while (record_loop_.lease_guard.HasWriteInFlight()) std::this_thread::sleep_for(1ms);
+  if (const auto synced = SyncOpenRemoteFiles(); !synced) {
+    log_.GetLogger().warn("cannot sync the open files, so the peers must fence this node: {}",
+                          std::make_error_code(synced.error()).message());
+    return false;
+  }
+  loop_.Post([this, handle_exit = std::move(handle_exit)]() mutable {
+    stop_completion_ ? stop_completion_() : handle_exit();
+  });
+  return true;
+}
 
 void LinuxHost::ArmKillTimer(Time deadline) {
   if (options_.is_kill_timer_enabled) kill_timer_.SetDeadline(deadline);
 }
 
 membership::ThreadActivity LinuxHost::GetRecordThreadActivity() const {
-  return ReadThreadActivity(record_thread_id_);
+  return ReadThreadActivity(record_loop_.thread_id);
 }
 
-void LinuxHost::RunFenceAgent(Member target, FenceCompletion completion) {
-  // Posted, so that a failure to start the agent does not complete inside this call.
-  loop_.Post([this, target, completion = std::move(completion)]() mutable {
-    tasks_.Spawn(FenceNode(target.id, std::move(completion)));
+bool LinuxHost::IsLinkUp() const { return HasCarrier(options_.control_endpoint); }
+
+// These two post, so that a failure to start the agent does not complete inside the call.
+void LinuxHost::IdentifyMounts(MountCompletion completion) {
+  loop_.Post([this, completion = std::move(completion)]() mutable {
+    tasks_.Spawn(ReadMountNames(std::move(completion)));
   });
 }
 
-Task<> LinuxHost::FenceNode(NodeId target, FenceCompletion completion) {
+void LinuxHost::RunFenceAgent(Member target, const membership::MountNames& mounts,
+                              FenceCompletion completion) {
+  loop_.Post([this, target, mounts, completion = std::move(completion)]() mutable {
+    tasks_.Spawn(FenceNode(target.id, mounts, std::move(completion)));
+  });
+}
+
+void LinuxHost::StopServing(Callback completion) {
+  stop_completion_ = std::move(completion);
+  record_loop_.events.Stop();
+}
+
+Task<> LinuxHost::ReadMountNames(MountCompletion completion) {
+  const auto output = co_await launcher_.ReadCommandOutput(BuildMountCommand(options_, "identify"));
+  if (!output) co_return completion(Fail(output.error()));
+  constexpr std::string_view kPrefix = "mount=";
+  std::vector<std::string> names;
+  std::istringstream lines(*output);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kPrefix)) names.push_back(line.substr(kPrefix.size()));
+  }
+  if (names.size() != options_.mount_paths.size()) {
+    co_return completion(Fail(fmt::format("{:?} printed {} lines that start with {:?}; expected {}",
+                                          options_.fence_agent.front(), names.size(), kPrefix,
+                                          options_.mount_paths.size())));
+  }
+  completion(membership::MountNames(names.begin(), names.end()));
+}
+
+Task<> LinuxHost::FenceNode(NodeId target, membership::MountNames mounts,
+                            FenceCompletion completion) {
   std::map<std::string, std::string> parameters = options_.fence_parameters[target];
   parameters.try_emplace("action", "off");
   parameters.try_emplace("nodename", fmt::format("{}", target));
@@ -69,10 +129,14 @@ Task<> LinuxHost::FenceNode(NodeId target, FenceCompletion completion) {
     command.input += fmt::format("{}={}\n", key, value);
     if (IsSecretKey(key)) command.secrets.push_back(value);
   }
+  for (const std::string& name : mounts) command.input += "mount=" + name + "\n";
   completion(co_await launcher_.RunCommand(std::move(command)));
 }
 
 void LinuxHost::RestartProcess() {
+  if (!options_.mount_paths.empty()) {
+    ExitProcess("exiting, so that the supervisor mounts the storage anew and starts a new process");
+  }
   log_.DrainQueue();
   const std::string& program = options_.restart_arguments.front();
   execv(program.c_str(), MakeArgumentVector(options_.restart_arguments).data());

@@ -10,6 +10,7 @@
 #include "membership/host.h"
 #include "platform/host/child_process.h"
 #include "platform/host/kill_timer.h"
+#include "platform/network/endpoint.h"
 #include "platform/runtime/async_log.h"
 #include "platform/runtime/event_loop.h"
 #include "platform/storage/lease_guard.h"
@@ -21,17 +22,33 @@ struct HostOptions {
   std::vector<std::string> fence_agent;        // Its path and its arguments.
   Duration fence_agent_timeout = 10s;
   std::map<NodeId, std::map<std::string, std::string>> fence_parameters;  // Per target.
+  // Under FencingMethod::kCephFs, a directory on each mount that the node uses. Otherwise empty.
+  std::vector<std::string> mount_paths;
+  Endpoint control_endpoint;
   // Replaces the machine ID and host name. Nodes with different values are on different hosts.
   std::optional<std::string> host_id;
   // Tests turn it off to show that lock state stays right when a fenced node resumes.
   bool is_kill_timer_enabled = true;
 };
 
+// Returns the command that has the CephFS agent apply `action` to HostOptions::mount_paths.
+ChildCommand BuildMountCommand(const HostOptions& options, std::string_view action);
+
 class LinuxHost final : public membership::Host {
  public:
-  // `loop` is the control loop, and `lease_guard` that of the record loop's storage.
-  LinuxHost(HostOptions options, EventLoop& loop, const LeaseGuard& lease_guard,
-            const std::atomic<pid_t>& record_thread_id, AsyncLog& log);
+  struct RecordLoop {
+    EventLoop& events;
+    LeaseGuard& lease_guard;
+    const std::atomic<pid_t>& thread_id;
+  };
+
+  // `loop` is the control loop.
+  LinuxHost(HostOptions options, EventLoop& loop, RecordLoop record_loop, AsyncLog& log);
+
+  // Blocks until the stopped record loop's writes are complete and synced. Then runs the completion
+  // of StopServing on the control loop, or else `handle_exit`. Returns false, and runs neither, if
+  // a sync fails.
+  bool CompleteWrites(Callback handle_exit);
 
   void SetFenceParameters(NodeId target, std::map<std::string, std::string> parameters) {
     options_.fence_parameters[target] = std::move(parameters);
@@ -39,22 +56,26 @@ class LinuxHost final : public membership::Host {
 
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
   void ArmKillTimer(Time deadline) override;
-  bool HasWriteInFlight() const override { return lease_guard_.HasWriteInFlight(); }
   membership::ThreadActivity GetRecordThreadActivity() const override;
-  // Requires: options.fence_agent is not empty.
-  void RunFenceAgent(Member target, FenceCompletion completion) override;
+  bool IsLinkUp() const override;
+  // These two require that options.fence_agent is not empty.
+  void IdentifyMounts(MountCompletion completion) override;
+  void RunFenceAgent(Member target, const membership::MountNames& mounts,
+                     FenceCompletion completion) override;
+  void StopServing(Callback completion) override;
   [[noreturn]] void RestartProcess() override;
   [[noreturn]] void ExitProcess(const std::string& reason) override;
 
  private:
-  Task<> FenceNode(NodeId target, FenceCompletion completion);
+  Task<> ReadMountNames(MountCompletion completion);
+  Task<> FenceNode(NodeId target, membership::MountNames mounts, FenceCompletion completion);
 
   HostOptions options_;
   EventLoop& loop_;
-  const LeaseGuard& lease_guard_;
-  const std::atomic<pid_t>& record_thread_id_;
+  RecordLoop record_loop_;
   AsyncLog& log_;
   membership::ProcessIdentity identity_;
+  Callback stop_completion_;
   KillTimer kill_timer_;
   ProcessLauncher launcher_{loop_};
   TaskScope tasks_;

@@ -16,7 +16,7 @@ function(insert_defect file anchor defect)
 endfunction()
 
 insert_defect(membership/fencer.cc
-  "if (monitor_.IsProvenDead(member)) return true;"
+  "if (deaths_.IsProvenDead(member)) return true;"
   [[if (HasDefect("no-fencing-wait")) return true;]])
 
 insert_defect(recovery/rebuild.cc

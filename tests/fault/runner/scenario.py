@@ -42,7 +42,7 @@ class Scenario:
     is_quick: bool = False  # Part of scripts/test.
     needs_root: bool = False  # Runs in network and mount namespaces.
     needs_whole_host: bool = False  # Runs after the others, alone.
-    # "process", "storage", or a behavior of fence_agent.py. With all but the first, the nodes
+    # "process", or a behavior of fence_agent.py. With all but the first, the nodes
     # behave as if each had its own host, so they cannot prove each other's death.
     fencing: str = "process"
     settings: tuple[str, ...] = ()
@@ -69,8 +69,6 @@ def get_fencing_settings(scenario, directory):
     if scenario.fencing == "process":
         return []
     settings = [f"{host}:testing.host_id=host-{host}" for host in range(scenario.node_count)]
-    if scenario.fencing == "storage":
-        return [*settings, "cluster.fencing=storage"]
     agent = json.dumps([sys.executable, str(FENCE_AGENT), scenario.fencing, str(directory)])
     return [*settings, "cluster.fencing=command", f"cluster.fence_agent={agent}"]
 

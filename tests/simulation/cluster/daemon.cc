@@ -30,8 +30,6 @@ void Daemon::Kill() {
   Simulation& simulation = cluster_.GetSimulation();
   history_.stop_time = simulation.GetTime();
   process_.Kill();
-  // This method assumes a file system that discards the writes of a client that it has lost.
-  if (cluster_.GetFencingMethod() == membership::FencingMethod::kStorage) process_.Crash();
   simulation.Schedule(cluster_.GetScenario().max_network_latency, [this] {
     for (Daemon* peer : cluster_.GetRunningDaemons()) {
       peer->process_.GetEventLoop(Loop::kControl).Post([this, peer] {
@@ -57,16 +55,22 @@ void Daemon::ArmKillTimer(Time deadline) {
   });
 }
 
-void Daemon::RunFenceAgent(Member target, FenceCompletion completion) {
+void Daemon::IdentifyMounts(MountCompletion completion) {
+  process_.GetEventLoop(Loop::kControl)
+      .Post(std::bind_front(std::move(completion), membership::MountNames{GetMountName()}));
+}
+
+void Daemon::RunFenceAgent(Member target, const membership::MountNames& mounts,
+                           FenceCompletion completion) {
   Simulation& simulation = cluster_.GetSimulation();
   const Duration run_time = simulation.GetRandom().DrawDuration(10ms, 1500ms);
-  simulation.Schedule(run_time, [this, target, report = std::move(completion)]() mutable {
+  simulation.Schedule(run_time, [this, target, mounts, report = std::move(completion)]() mutable {
     if (!process_.IsRunning()) return;
     Result<void, std::string> result;
     if (cluster_.IsFenceAgentFailing()) {
       result = Fail(std::string("the power switch is unreachable"));
     } else if (!cluster_.GetScenario().is_fence_agent_inert) {
-      cluster_.PowerOffHost(target.id);
+      mounts.empty() ? cluster_.PowerOffHost(target.id) : FenceMounts(mounts);
     }
     process_.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(report), result));
   });
@@ -76,6 +80,18 @@ void Daemon::ExitProcess(const std::string& reason) {
   cluster_.ReportViolation(
       fmt::format("a node refused to serve: node={} reason={}", GetId(), reason));
   Kill();
+}
+
+std::string Daemon::GetMountName() const { return fmt::to_string(identity_.process_id); }
+
+// The supervisor has given each later incarnation a new mount, which the fence does not affect.
+void Daemon::FenceMounts(const membership::MountNames& mounts) {
+  for (Daemon& daemon : cluster_.GetDaemons()) {
+    if (!mounts.contains(daemon.GetMountName())) continue;
+    cluster_.RecordEvent("host.mount_fence", daemon.GetId());
+    daemon.Halt();
+    cluster_.GetSimulation().GetVolume().DiscardLateWrites(daemon.GetId());
+  }
 }
 
 }  // namespace godwit::simulation

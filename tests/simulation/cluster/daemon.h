@@ -43,10 +43,16 @@ class Daemon final : membership::Host {
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
   void ArmKillTimer(Time deadline) override;
   membership::ThreadActivity GetRecordThreadActivity() const override { return {}; }
-  bool HasWriteInFlight() const override { return record_storage_.GetWriteCount() > 0; }
-  void RunFenceAgent(Member target, FenceCompletion completion) override;
+  bool IsLinkUp() const override { return true; }
+  void IdentifyMounts(MountCompletion completion) override;
+  void RunFenceAgent(Member target, const membership::MountNames& mounts,
+                     FenceCompletion completion) override;
+  // The process dies before its clean exit is complete.
+  void StopServing(Callback /*completion*/) override { Kill(); }
   void RestartProcess() override { Kill(); }
   void ExitProcess(const std::string& reason) override;
+  std::string GetMountName() const;
+  void FenceMounts(const membership::MountNames& mounts);
 
   Cluster& cluster_;
   membership::ProcessIdentity identity_;

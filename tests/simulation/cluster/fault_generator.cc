@@ -77,7 +77,7 @@ FaultGenerator::FaultGenerator(Cluster& cluster)
                      {&FaultGenerator::StallNodeStorage, &FaultGenerator::StallAllStorage,
                       &FaultGenerator::ArmWriteTrigger});
   }
-  if (cluster_.GetFencingMethod() == FencingMethod::kCommand) {
+  if (cluster_.GetFencingMethod() != FencingMethod::kProcess) {
     injectors.push_back(&FaultGenerator::FailFenceAgent);
   }
   injectors_.resize(random_.DrawBetween(1, 6));
@@ -262,9 +262,7 @@ void FaultGenerator::StallNodeStorage(Daemon& target) {
 
 void FaultGenerator::StallAllStorage(Daemon& target) {
   const Duration duration = DrawOutageDuration();
-  const bool kills_writers = cluster_.GetFencingMethod() == FencingMethod::kStorage;
-  Fault& fault = AddFault("fault.total_storage_stall", kills_writers ? kDisruptive : kTolerated,
-                          target, duration);
+  Fault& fault = AddFault("fault.total_storage_stall", kTolerated, target, duration);
   fault.target_nodes = cluster_.GetNodeIds();
   fault.can_block_recovery = true;
   simulation_.Schedule(duration,

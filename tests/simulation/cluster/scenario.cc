@@ -14,7 +14,7 @@ node::Options DrawNodeOptions(Random& random) {
     options.membership.node_ids.push_back(NodeId{id});
   }
   options.membership.fencing_method =
-      random.DrawOneOf({FencingMethod::kProcess, FencingMethod::kCommand, FencingMethod::kStorage});
+      random.DrawOneOf({FencingMethod::kProcess, FencingMethod::kCommand, FencingMethod::kCephFs});
 
   options.addresses.cluster_directory = kClusterDirectory;
   if (random.DrawBool(0.3)) {
@@ -63,7 +63,7 @@ node::Options DrawNodeOptions(Random& random) {
 
 Scenario DrawScenario(Random& random) {
   Scenario scenario{.node_options = DrawNodeOptions(random)};
-  if (scenario.node_options.membership.fencing_method == FencingMethod::kCommand) {
+  if (scenario.node_options.membership.fencing_method != FencingMethod::kProcess) {
     scenario.has_kill_timer = random.DrawBool(0.4);
     scenario.is_fence_agent_inert = !scenario.has_kill_timer && random.DrawBool(0.5);
   }

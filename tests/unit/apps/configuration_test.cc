@@ -81,6 +81,15 @@ TEST_F(ConfigurationTest, ReadsTheSameValuesWithAByteOrderMarkAndCrlf) {
   }
 }
 
+TEST_F(ConfigurationTest, CephFsFencingNeedsNoFurtherKey) {
+  const auto configuration = Read(replace_first_copy(
+      replace_first_copy(kValidText, "\"command\"", "\"cephfs\""), "fence_agent", "#"));
+  ASSERT_TRUE(configuration) << configuration.error();
+  EXPECT_THAT(configuration->host.fence_agent,
+              ElementsAre(testing::EndsWith("/godwit-cephfs-agent")));
+  EXPECT_THAT(configuration->host.mount_paths, ElementsAre("/storage/cluster"));
+}
+
 TEST_F(ConfigurationTest, ErrorNamesTheFileTheKeyAndTheExpectedValue) {
   struct TestCase {
     const char* original;
@@ -102,7 +111,9 @@ TEST_F(ConfigurationTest, ErrorNamesTheFileTheKeyAndTheExpectedValue) {
        R"(node.toml:17: unknown key "nodes[0].fence_options")"},
       {"[records]", "[[records]]", "node.toml:23: records is an array of size 1; expected a table"},
       {"\"command\"", "\"none\"",
-       R"(fencing is "none"; expected one of ["process", "command", "storage"])"},
+       R"(fencing is "none"; expected one of ["process", "command", "cephfs"])"},
+      {"\"command\"", "\"storage\"", R"(expected "cephfs", or "command" with a fence agent)"},
+      {"fence_agent", "cephfs_mounts", "cluster.cephfs_mounts is set"},
       {"fence_agent", "#", "node.toml: cluster.fence_agent is missing; expected an array"},
       {"fencing", "#", R"(node.toml: cluster.fencing is missing; expected "command")"},
       {"id = 0", "id = 1", "node.toml:19: nodes[1].id is 1; expected a unique ID"},

@@ -1,3 +1,12 @@
 godwit_add_test(membership
-  SOURCES admission_test.cc election_test.cc fencing_test.cc random_fault_test.cc test_cluster.cc
+  SOURCES
+    admission_test.cc
+    election_test.cc
+    fencing_test.cc
+    lease_test.cc
+    link_fault_test.cc
+    mount_fencing_test.cc
+    proof_of_death_test.cc
+    random_fault_test.cc
+    test_cluster.cc
   DEPENDS godwit::membership godwit::simulation)

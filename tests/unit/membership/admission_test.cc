@@ -60,14 +60,14 @@ TEST(AdmissionTest, RebootProvesDeathOfEveryNodeOnTheHost) {
 }
 
 TEST(AdmissionTest, ClonedHostIdIsNoProofOfDeath) {
-  TestCluster cluster(3, kStorage);
+  TestCluster cluster(3, kCephFs);
   for (TestCluster::Node& node : cluster.nodes) node.identity.host_id = "clone";
   cluster.StartAllNodes();
   EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
 }
 
 TEST(AdmissionTest, NonMemberTakesOverOnlyAfterCountersHaveStopped) {
-  TestCluster cluster(3, kStorage);
+  TestCluster cluster(3, kCephFs);
   cluster.StartAllNodes();
   for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
   const cluster_log::View view = cluster.latest_view;
@@ -79,7 +79,7 @@ TEST(AdmissionTest, NonMemberTakesOverOnlyAfterCountersHaveStopped) {
 
 TEST(AdmissionTest, IsolatedNonMemberDoesNotTakeOverAfterStorageOutage) {
   for (const bool is_stall : {true, false}) {
-    TestCluster cluster(2, kStorage);
+    TestCluster cluster(2, kCephFs);
     cluster.Partition({0}, {1});
     cluster.StartNode(0);
     ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
@@ -103,7 +103,7 @@ TEST(AdmissionTest, IsolatedNonMemberDoesNotTakeOverAfterStorageOutage) {
 
 // Simulator seed 152098.
 TEST(AdmissionTest, DelayedTakeoverDoesNotEvictMemberThatHasRecovered) {
-  TestCluster cluster(2, kStorage);
+  TestCluster cluster(2, kCephFs);
   cluster.has_kill_timer = false;
   cluster.Partition({0}, {1});
   cluster.StartNode(0);
@@ -118,7 +118,8 @@ TEST(AdmissionTest, DelayedTakeoverDoesNotEvictMemberThatHasRecovered) {
   // Without new readings of the counter, the proposer must not repeat its proposal either.
   const std::string counter_name = GetIncarnationFileName(view.members.front());
   cluster.StallStorage([&](const FileCall& call) {
-    return call.operation == FileOperation::kRead && call.path.ends_with(counter_name);
+    return call.caller.id == NodeId{1} && call.operation == FileOperation::kRead &&
+           call.path.ends_with(counter_name);
   });
   cluster.GetDaemon(0).process.Resume();
   cluster.RunFor(10s);
@@ -129,7 +130,7 @@ TEST(AdmissionTest, DelayedTakeoverDoesNotEvictMemberThatHasRecovered) {
 }
 
 TEST(AdmissionTest, RefusesMountThatCachesMissingNames) {
-  TestCluster cluster(2, kStorage);
+  TestCluster cluster(2, kCephFs);
   cluster.GetVolume().SetFaultInjector([](const FileCall& call) -> std::optional<FileFault> {
     if (call.caller.id != NodeId{1} || !call.path.ends_with(".created")) return std::nullopt;
     return FileFault{std::errc::no_such_file_or_directory};
@@ -138,7 +139,7 @@ TEST(AdmissionTest, RefusesMountThatCachesMissingNames) {
 }
 
 TEST(AdmissionTest, RefusesMountThatCachesData) {
-  TestCluster cluster(2, kStorage);
+  TestCluster cluster(2, kCephFs);
   cluster.GetVolume().SetFaultInjector([&](const FileCall& call) {
     if (call.operation == FileOperation::kRead && call.path.ends_with(".written")) {
       const auto inode = cluster.GetVolume().FindInode(call.path);
@@ -150,7 +151,7 @@ TEST(AdmissionTest, RefusesMountThatCachesData) {
 }
 
 TEST(AdmissionTest, MasterPowerLossAfterChallengeIsNoIncoherence) {
-  TestCluster cluster(2, kStorage);
+  TestCluster cluster(2, kCephFs);
   cluster.StartNode(0);
   ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
   const auto stall = cluster.StallStorage([&](const FileCall& call) {
@@ -192,9 +193,9 @@ TEST(AdmissionTest, RefusesSecondHostUnderProcessFencing) {
 }
 
 TEST(AdmissionTest, RefusesDifferentFencingMethod) {
-  TestCluster cluster(2, kStorage);
+  TestCluster cluster(2, kCephFs);
   cluster.nodes[1].options.fencing_method = kCommand;
-  EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr(R"(node 0 has fencing="storage")"));
+  EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr(R"(node 0 has fencing="cephfs")"));
 }
 
 TEST(AdmissionTest, RefusesUnmountedStorage) {
@@ -204,7 +205,8 @@ TEST(AdmissionTest, RefusesUnmountedStorage) {
 }
 
 TEST(AdmissionTest, IgnoresHeartbeatsThatArriveBeforeRegistration) {
-  TestCluster cluster(3, kStorage);
+  TestCluster cluster(3, kCommand);
+  cluster.GetVolume().SetMountInfo({.is_local = true});
   cluster.StartAllNodes();
   cluster.CrashNode(2);
   const auto stall = cluster.StallStorage(NodeId{2});

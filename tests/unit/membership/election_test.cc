@@ -45,7 +45,7 @@ class ElectionTest : public testing::TestWithParam<FencingMethod> {
   cluster_log::View initial_view_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, ElectionTest, testing::Values(kProcess, kCommand, kStorage),
+INSTANTIATE_TEST_SUITE_P(, ElectionTest, testing::Values(kProcess, kCommand, kCephFs),
                          [](const auto& test) {
                            return std::string(GetFencingMethodName(test.param));
                          });
@@ -118,7 +118,7 @@ void StartThreeNodesAndPauseMaster(TestCluster& cluster) {
 }
 
 TEST(PauseTest, ResumedMasterDoesNotPreferDeadNodeToItsAccuser) {
-  TestCluster cluster(3, kStorage);
+  TestCluster cluster(3, kCephFs);
   StartThreeNodesAndPauseMaster(cluster);
   const Member accuser = cluster.GetDaemon(2).process.GetMember();
   cluster.PowerOffNode(1);
@@ -130,7 +130,7 @@ TEST(PauseTest, ResumedMasterDoesNotPreferDeadNodeToItsAccuser) {
 
 TEST(PauseTest, ResumedMasterKeepsTheAccuserOfANodeThatResumesLater) {
   for (Duration delay = 1300ms; delay <= 1600ms; delay += 20ms) {
-    TestCluster cluster(3, kStorage);
+    TestCluster cluster(3, kCephFs);
     cluster.has_kill_timer = false;
     StartThreeNodesAndPauseMaster(cluster);
     const Member accuser = cluster.GetDaemon(2).process.GetMember();
@@ -226,7 +226,10 @@ TEST_P(ElectionTest, OutageOfWholeStorageOnlySuspends) {
 }
 
 TEST_P(ElectionTest, EvictsMasterWhoseStorageStalls) {
-  cluster_.StallStorage(cluster_.latest_view.recovery_master);
+  // A stalled write would keep its process from exiting.
+  cluster_.StallStorage([master = cluster_.latest_view.recovery_master](const auto& call) {
+    return call.caller.id == master && !call.IsModifying();
+  });
   ExpectSurvivors(ListAllExcept(GetMaster()), 7s);
 }
 

@@ -28,7 +28,7 @@ TEST(FencingTest, ProcessFencingWaitsForWriteInKernel) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 1s));
 }
 
-TEST(FencingTest, RemovedLockFileEndsLeaseButProvesNoDeath) {
+TEST(FencingTest, RemovedLeaseFileProvesNoDeath) {
   TestCluster cluster(3);
   cluster.StartAllNodes();
   TestDaemon& master = cluster.GetDaemon(ToInteger(cluster.latest_view.recovery_master));
@@ -39,16 +39,18 @@ TEST(FencingTest, RemovedLockFileEndsLeaseButProvesNoDeath) {
   const auto directory = file_system.OpenRoot(
       fmt::format("{}/{}", cluster_directory, cluster_log::kIncarnationDirectory));
   ASSERT_TRUE(file_system.UnlinkFile(*directory, GetIncarnationFileName(member)));
-  EXPECT_TRUE(cluster.RunUntil([&] { return !master.HasLease(); }, 4s));
+  master.process.Pause();
   cluster.RunFor(30s);
   EXPECT_EQ(cluster.latest_view.evicted, std::vector{member});
   cluster.GetVolume().WriteFile(GetDeathFilePath(cluster_directory, member), "");
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 15s));
 }
 
-TEST(FencingTest, BlockedCounterFileDelaysNeitherProofOfDeathNorRestart) {
+TEST(FencingTest, BlockedCounterFileDelaysARebootedNodeByOneLease) {
   TestCluster cluster(3, kCommand);
-  cluster.fence_agent = [](int, Host::FenceCompletion completion) { completion(Fail("failed")); };
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) {
+    completion(Fail("failed"));
+  };
   cluster.StartAllNodes();
   const std::string name = GetIncarnationFileName(cluster.GetDaemon(2).process.GetMember());
   cluster.PowerOffNode(2);
@@ -58,13 +60,13 @@ TEST(FencingTest, BlockedCounterFileDelaysNeitherProofOfDeathNorRestart) {
   cluster.RunFor(5s);
   cluster.nodes[2].identity.boot_id = "next boot";
   cluster.StartNode(2);
-  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 2s));
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 2s + kLeaseDuration));
 }
 
 TEST(FencingTest, ResumedNodeGetsNoLeaseWithoutKillTimerOrEffectiveAgent) {
   TestCluster cluster(3, kCommand);
   cluster.has_kill_timer = false;
-  cluster.fence_agent = [](int, Host::FenceCompletion completion) { completion({}); };
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) { completion({}); };
   cluster.StartAllNodes();
   TestDaemon& paused = cluster.GetDaemon(2);
   paused.process.Pause();
@@ -78,7 +80,7 @@ TEST(FencingTest, ResumedNodeGetsNoLeaseWithoutKillTimerOrEffectiveAgent) {
 TEST(FencingTest, SuccessfulAgentDoesNotShortenLease) {
   TestCluster cluster(3, kCommand);
   cluster.has_kill_timer = false;
-  cluster.fence_agent = [](int, Host::FenceCompletion completion) { completion({}); };
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) { completion({}); };
   cluster.StartAllNodes();
   // Node 2 renews until just before its eviction, of which it then cannot learn.
   cluster.Partition({0, 1}, {2});
@@ -92,7 +94,8 @@ TEST(FencingTest, SuccessfulAgentDoesNotShortenLease) {
 
 TEST(FencingTest, FreeLockOfAnotherHostIsNoProofAndFailingAgentIsRetried) {
   TestCluster cluster(3, kCommand);
-  cluster.fence_agent = [](int, Host::FenceCompletion completion) {
+  cluster.GetVolume().SetMountInfo({.is_local = true});
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) {
     completion(Fail(std::string("exit status 1")));
   };
   cluster.StartAllNodes();
@@ -112,8 +115,8 @@ TEST(FencingTest, FreeLockOfAnotherHostIsNoProofAndFailingAgentIsRetried) {
 TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   TestCluster cluster(5, kCommand);
   std::map<int, Host::FenceCompletion> agents;
-  cluster.fence_agent = [&](int index, Host::FenceCompletion completion) {
-    EXPECT_TRUE(agents.emplace(index, std::move(completion)).second);
+  cluster.fence_agent = [&](Member target, Host::FenceCompletion completion) {
+    EXPECT_TRUE(agents.emplace(ToInteger(target.id), std::move(completion)).second);
   };
   cluster.StartAllNodes();
   cluster.PowerOffNode(3);
@@ -137,21 +140,6 @@ TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 4}, 5s));
   agents.at(4)(Fail(std::string("timeout")));
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 4}, 200ms));
-}
-
-TEST(FencingTest, StorageFencingKillsSuspendedNodeWithWriteInFlight) {
-  for (const FencingMethod method : {kProcess, kCommand, kStorage}) {
-    TestCluster cluster(3, method);
-    cluster.StartAllNodes();
-    TestDaemon& idle = cluster.GetDaemon(1);
-    TestDaemon& writer = cluster.GetDaemon(2);
-    writer.has_write_in_flight = true;
-    cluster.StallStorage();
-    ASSERT_TRUE(cluster.RunUntil([&] { return !writer.HasLease(); }));
-    cluster.RunFor(400ms);
-    EXPECT_EQ(writer.process.IsRunning(), method != kStorage);
-    EXPECT_TRUE(idle.process.IsRunning());
-  }
 }
 
 TEST(FencingTest, SuspendedNodeThatHearsNoMajorityIsKilled) {
@@ -179,7 +167,7 @@ TEST(FencingTest, NodePausedBeforeItsFirstLeaseIsKilled) {
 }
 
 TEST(FencingTest, NewMasterDoesNotRestartLeaseWait) {
-  TestCluster cluster(5, kStorage);
+  TestCluster cluster(5, kCephFs);
   cluster.StartAllNodes();
   const int master = ToInteger(cluster.latest_view.recovery_master);
   NodeIndexes survivors = MakeRange(0, 4);
@@ -188,6 +176,7 @@ TEST(FencingTest, NewMasterDoesNotRestartLeaseWait) {
   ASSERT_TRUE(cluster.RunUntil([&] { return !cluster.latest_view.AreEvictedNodesFenced(); }));
   cluster.PowerOffNode(master);
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.members.size() == 3; }));
+  cluster.RunFor(2 * kTickInterval);  // For its agent.
   EXPECT_EQ(cluster.latest_view.evicted,
             std::vector{cluster.GetDaemon(master).process.GetMember()});
   EXPECT_TRUE(cluster.WaitForMembers(survivors, 1500ms));

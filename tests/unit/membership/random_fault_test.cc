@@ -37,7 +37,7 @@ TEST(RandomFaultTest, AllNodesRejoinAfterOverlappingFaults) {
     TestCluster cluster(kNodeCount, static_cast<FencingMethod>(seed % 3), seed);
     simulation::Random& random = cluster.GetRandom();
     cluster.has_kill_timer = seed % 2 == 0;
-    cluster.fence_agent = [](int, Host::FenceCompletion completion) { completion({}); };
+    cluster.fence_agent = [](Member, Host::FenceCompletion completion) { completion({}); };
     cluster.StartAllNodes();
     cluster.GetVolume().SetFaultInjector([&](const auto&) -> std::optional<simulation::FileFault> {
       if (!random.DrawBool(0.005)) return std::nullopt;

@@ -11,6 +11,12 @@ namespace godwit::membership {
 using cluster_log::View;
 using simulation::Loop;
 
+namespace {
+
+MountNames GetDefaultMounts(Member member) { return {fmt::to_string(member.incarnation)}; }
+
+}  // namespace
+
 NodeIndexes MakeRange(int begin, int end) {
   NodeIndexes indexes(end - begin);
   std::iota(indexes.begin(), indexes.end(), begin);
@@ -41,11 +47,27 @@ void TestDaemon::ArmKillTimer(Time deadline) {
   });
 }
 
-void TestDaemon::RunFenceAgent(Member target, FenceCompletion completion) {
+void TestDaemon::IdentifyMounts(MountCompletion completion) {
+  process.GetEventLoop(Loop::kControl)
+      .Post(std::bind_front(std::move(completion), cluster_.nodes[index_].mounts.value_or(
+                                                       GetDefaultMounts(process.GetMember()))));
+}
+
+void TestDaemon::RunFenceAgent(Member target, const MountNames& mounts,
+                               FenceCompletion completion) {
+  if (cluster_.nodes[index_].options.fencing_method == FencingMethod::kCephFs) {
+    EXPECT_EQ(mounts, GetDefaultMounts(target));
+  }
   cluster_.fence_agent(
-      ToInteger(target.id), [this, completion = std::move(completion)](const auto& result) mutable {
+      target, [this, completion = std::move(completion)](const auto& result) mutable {
         process.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(completion), result));
       });
+}
+
+void TestDaemon::StopServing(Callback completion) {
+  if (!can_exit_cleanly) return;
+  lease_expiry_ = Time::min();
+  process.GetEventLoop(Loop::kControl).Post(std::move(completion));
 }
 
 void TestDaemon::ExitProcess(const std::string& reason) {
@@ -78,6 +100,7 @@ void TestDaemon::HandleView(const View& new_view) {
 TestCluster::TestCluster(int node_count, FencingMethod method, std::uint64_t seed)
     : Simulation(seed) {
   GetVolume().CreateDirectories(kClusterDirectory);
+  if (method != FencingMethod::kProcess) GetVolume().SetMountInfo({.type = "network"});
   simulation::Process creator(*this, NodeId{0});
   EXPECT_TRUE(cluster_log::ClusterLog(creator.GetFileSystem(), kClusterDirectory).CreateCluster(7));
   Options options{.cluster_directory = kClusterDirectory, .fencing_method = method};
@@ -90,8 +113,9 @@ TestCluster::TestCluster(int node_count, FencingMethod method, std::uint64_t see
         {options,
          {fmt::format("host {}", host), fmt::format("boot {}", host), 1000U + ToInteger(id)}});
   }
-  fence_agent = [this](int index, Host::FenceCompletion completion) {
-    GetDaemon(index).process.Crash();
+  fence_agent = [this, method](Member target, Host::FenceCompletion completion) {
+    const bool is_host_fenced = method == FencingMethod::kCommand;
+    (is_host_fenced ? GetDaemon(ToInteger(target.id)) : FindDaemon(target)).process.Crash();
     completion({});
   };
   RestartExitedNodes();
@@ -99,6 +123,11 @@ TestCluster::TestCluster(int node_count, FencingMethod method, std::uint64_t see
 
 TestCluster::~TestCluster() {
   for (const auto& daemon : daemons_) daemon->process.Crash();
+}
+
+TestDaemon& TestCluster::FindDaemon(Member member) {
+  return **std::ranges::find(daemons_, member,
+                             [](const auto& daemon) { return daemon->process.GetMember(); });
 }
 
 void TestCluster::StartNode(int index) {

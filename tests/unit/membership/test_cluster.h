@@ -26,9 +26,11 @@ class TestDaemon final : public Host {
 
   ProcessIdentity GetIdentity() const override;
   void ArmKillTimer(Time deadline) override;
-  bool HasWriteInFlight() const override { return has_write_in_flight; }
   ThreadActivity GetRecordThreadActivity() const override { return record_thread; }
-  void RunFenceAgent(Member target, FenceCompletion completion) override;
+  bool IsLinkUp() const override { return is_link_up; }
+  void IdentifyMounts(MountCompletion completion) override;
+  void RunFenceAgent(Member target, const MountNames& mounts, FenceCompletion completion) override;
+  void StopServing(Callback completion) override;
   void RestartProcess() override { process.Kill(); }
   void ExitProcess(const std::string& reason) override;
 
@@ -37,7 +39,8 @@ class TestDaemon final : public Host {
   simulation::Process process;
   std::optional<Membership> membership;
   cluster_log::View view;
-  bool has_write_in_flight = false;
+  bool is_link_up = true;
+  bool can_exit_cleanly = true;
   ThreadActivity record_thread;
   bool is_any_member_overloaded = false;
   std::string exit_reason;
@@ -58,16 +61,19 @@ class TestCluster : public simulation::Simulation {
   struct Node {
     Options options;
     ProcessIdentity identity;
-    TestDaemon* daemon = nullptr;  // The latest incarnation.
-    bool is_supervised = false;    // It is restarted after it exits.
+    std::optional<Result<MountNames, std::string>> mounts;  // Default: a new one at each start.
+    TestDaemon* daemon = nullptr;                           // The latest incarnation.
+    bool is_supervised = false;                             // It is restarted after it exits.
   };
 
-  // With process fencing, all nodes share one host; otherwise each has its own. Starts none.
+  // With process fencing, all nodes share one host; otherwise each has its own, and the
+  // storage is a network file system. Starts none.
   explicit TestCluster(int node_count, FencingMethod method = FencingMethod::kProcess,
                        std::uint64_t seed = 1);
   ~TestCluster();
 
   TestDaemon& GetDaemon(int index) { return *nodes.at(index).daemon; }
+  TestDaemon& FindDaemon(Member member);
 
   void StartNode(int index);
   // Returns once all nodes are members and have exchanged heartbeats.
@@ -90,7 +96,7 @@ class TestCluster : public simulation::Simulation {
   cluster_log::View latest_view;
   bool has_kill_timer = true;
   bool completes_recoveries = true;
-  Function<void(int index, Host::FenceCompletion)> fence_agent;
+  Function<void(Member target, Host::FenceCompletion)> fence_agent;
 
  private:
   friend class TestDaemon;

@@ -15,9 +15,10 @@ using testing::HasSubstr;
 
 struct TestHost {
   explicit TestHost(HostOptions options = {})
-      : host(std::move(options), loop, lease_guard, record_thread_id, log) {}
+      : host(std::move(options), loop, {record_loop, lease_guard, record_thread_id}, log) {}
 
   EventLoop loop;
+  EventLoop record_loop;
   LeaseGuard lease_guard;
   std::atomic<pid_t> record_thread_id = gettid();
   AsyncLog log{NodeId{}, spdlog::level::info};
@@ -30,9 +31,9 @@ std::string RunAgent(std::vector<std::string> agent, Duration timeout = 60s) {
                  .fence_agent_timeout = timeout,
                  .fence_parameters = {{NodeId{3}, {{"plug", "a b; $c"}}}}});
   std::string outcome;
-  test.host.RunFenceAgent({NodeId{3}, Incarnation{1}}, [&](Result<void, std::string> result) {
-    outcome = result ? "success" : result.error();
-  });
+  test.host.RunFenceAgent(
+      {NodeId{3}, Incarnation{1}}, {"first"},
+      [&](Result<void, std::string> result) { outcome = result ? "success" : result.error(); });
   EXPECT_EQ(outcome, "");
   EXPECT_TRUE(RunUntil(test.loop, [&] { return !outcome.empty(); }));
   return outcome;
@@ -41,8 +42,9 @@ std::string RunAgent(std::vector<std::string> agent, Duration timeout = 60s) {
 TEST(FenceAgentTest, SucceedsOnExitStatusZero) { EXPECT_EQ(RunAgent({"/bin/true"}), "success"); }
 
 TEST(FenceAgentTest, ReceivesItsParametersOnStandardInput) {
-  EXPECT_EQ(RunAgent({"/bin/sh", "-c", "cat; exit 7"}),
-            R"("/bin/sh" exited with status=7; output="action=off\nnodename=3\nplug=a b; $c\n")");
+  EXPECT_EQ(
+      RunAgent({"/bin/sh", "-c", "cat; exit 7"}),
+      R"("/bin/sh" exited with status=7; output="action=off\nnodename=3\nplug=a b; $c\nmount=first\n")");
 }
 
 TEST(FenceAgentTest, DoesNotInheritTheUmask) {
@@ -56,6 +58,33 @@ TEST(FenceAgentTest, IsKilledAtItsTimeout) {
 
 TEST(FenceAgentTest, ReportsAMissingProgram) {
   EXPECT_EQ(RunAgent({"/nonexistent"}), R"(cannot run "/nonexistent": No such file or directory)");
+}
+
+TEST(FenceAgentTest, NamesOneMountPerPath) {
+  const auto identify_mounts = [](const char* script) {
+    TestHost test({.fence_agent = {"/bin/sh", "-c", script}, .mount_paths = {"/a", "/b"}});
+    std::optional<Result<membership::MountNames, std::string>> result;
+    test.host.IdentifyMounts([&](auto names) { result = std::move(names); });
+    EXPECT_TRUE(RunUntil(test.loop, [&] { return result.has_value(); }));
+    return result.value();
+  };
+  EXPECT_EQ(identify_mounts("sed s,path=/,mount=,"), (membership::MountNames{"a", "b"}));
+  EXPECT_THAT(identify_mounts("true").error(), HasSubstr("printed 0 lines"));
+}
+
+TEST(LinuxHostTest, CleanExitWaitsForAWriteInFlight) {
+  TestHost test;
+  test.lease_guard.ExtendTo(Time::max());
+  bool has_stopped = false;
+  test.host.StopServing([&] { has_stopped = true; });
+  std::jthread record_thread;
+  test.lease_guard.RunWrite([&] {
+    record_thread = std::jthread([&] { EXPECT_TRUE(test.host.CompleteWrites([] { FAIL(); })); });
+    const Time end_time = test.loop.GetTime() + 50ms;
+    return RunUntil(test.loop, [&] { return test.loop.GetTime() >= end_time; });
+  });
+  EXPECT_FALSE(has_stopped);
+  EXPECT_TRUE(RunUntil(test.loop, [&] { return has_stopped; }));
 }
 
 TEST(LinuxHostTest, DistinguishesARunningRecordThreadFromABlockedOne) {

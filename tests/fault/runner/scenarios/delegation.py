@@ -64,7 +64,7 @@ def kill_each_role(experiment):
         fail_at_event(experiment, node, signal.SIGKILL, event)
 
 
-@register_delegation_scenario("delegation-long-pause", fencing="storage")
+@register_delegation_scenario("delegation-long-pause", fencing="succeed")
 def pause_each_role(experiment):
     """A data master, a delegate and a holder are each paused until they are declared dead."""
     for node, event in iterate_roles(experiment):
@@ -100,7 +100,7 @@ def delay_recoveries(experiment):
     wait_for_all_events(experiment)
 
 
-@register_delegation_scenario("delegation-partition", needs_root=True, fencing="storage")
+@register_delegation_scenario("delegation-partition", needs_root=True, fencing="succeed")
 def isolate_each_role(experiment):
     """A data master, a delegate and a holder are each cut off from the others, but not clients."""
     for node, _ in iterate_roles(experiment):
@@ -109,7 +109,7 @@ def isolate_each_role(experiment):
         experiment.wait_until_settled()
 
 
-@register_delegation_scenario("delegation-partition-partial", needs_root=True, fencing="storage")
+@register_delegation_scenario("delegation-partition-partial", needs_root=True, fencing="succeed")
 def disconnect_each_role_from_one_peer(experiment):
     """One link fails, so recalls, hand-offs and releases overtake each other on the other links."""
     for node, _ in iterate_roles(experiment):

@@ -18,7 +18,7 @@ def pause_with_write_in_flight(node):
     node.control.are_data_writes_stalled = False
 
 
-@register_scenario("late-write", fencing="storage")
+@register_scenario("late-write", fencing="succeed")
 @register_scenario("late-write-agent", is_quick=True, fencing="kill", settings=NO_KILL_TIMER)
 def fence_node_with_write_in_flight(experiment):
     """A node is paused with a write that has passed its lease check."""

@@ -28,7 +28,7 @@ def exclude_nodes(experiment, excluded_nodes):
     return [node for node in experiment.nodes if node not in excluded_nodes]
 
 
-@register_scenario("partition", is_quick=True, needs_root=True, fencing="storage")
+@register_scenario("partition", is_quick=True, needs_root=True, fencing="succeed")
 @register_scenario("partition-agent", needs_root=True, node_count=5, fencing="kill")
 def isolate_node(experiment):
     """A node is cut off from the others, which must all survive."""
@@ -37,14 +37,14 @@ def isolate_node(experiment):
         partition_network(experiment, [node], ([node], others), (others, [node]))
 
 
-@register_scenario("partition-outbound", needs_root=True, node_count=4, fencing="storage")
+@register_scenario("partition-outbound", needs_root=True, node_count=4, fencing="succeed")
 def drop_outbound_packets(experiment):
     """A node receives the others' packets, but its own are lost."""
     for node in experiment.iterate_targets():
         partition_network(experiment, [node], ([node], exclude_nodes(experiment, [node])))
 
 
-@register_scenario("partition-inbound", needs_root=True, node_count=4, fencing="storage")
+@register_scenario("partition-inbound", needs_root=True, node_count=4, fencing="succeed")
 def drop_inbound_packets(experiment):
     """A node's packets arrive, but it receives none from the others."""
     for node in experiment.iterate_targets():
@@ -52,7 +52,7 @@ def drop_inbound_packets(experiment):
 
 
 @register_scenario(
-    "partition-partial", is_quick=True, needs_root=True, node_count=4, fencing="storage"
+    "partition-partial", is_quick=True, needs_root=True, node_count=4, fencing="succeed"
 )
 def disconnect_two_nodes(experiment):
     """Two nodes cannot reach each other, but both reach all others."""
@@ -65,7 +65,7 @@ def disconnect_two_nodes(experiment):
     "partition-12-12",
     needs_root=True,
     node_count=24,
-    fencing="storage",
+    fencing="succeed",
     load_size=LoadSize(session_count=72, smb_session_count=24, think_time_ms=100),
 )
 def split_cluster_evenly(experiment):
@@ -91,7 +91,7 @@ def split_cluster_evenly(experiment):
     experiment.wait_until_settled()
 
 
-@register_scenario("silent-host", needs_root=True, fencing="storage")
+@register_scenario("silent-host", needs_root=True, fencing="succeed")
 def silence_host(experiment):
     """A host loses power: neither peers nor clients see its connections end."""
     for node in experiment.iterate_targets():

@@ -22,7 +22,7 @@ def kill_nodes(experiment):
 
 
 @register_scenario("fast-restart")
-@register_scenario("fast-restart-remote", is_quick=True, fencing="storage")
+@register_scenario("fast-restart-remote", is_quick=True, fencing="succeed")
 def restart_nodes(experiment):
     """A node is killed and restarts before its silence is noticed."""
     for node in experiment.iterate_targets(round_count=2):
@@ -50,7 +50,7 @@ def pause_briefly(experiment):
             pause_node(node, 1)
 
 
-@register_scenario("borderline-pause", fencing="storage")
+@register_scenario("borderline-pause", fencing="succeed")
 def pause_until_lease_ends(experiment):
     """A node resumes at about the time of its eviction."""
     for node in experiment.iterate_targets(round_count=3):
@@ -59,7 +59,7 @@ def pause_until_lease_ends(experiment):
 
 
 @register_scenario("long-pause", is_quick=True, node_count=4)
-@register_scenario("long-pause-remote", node_count=4, fencing="storage")
+@register_scenario("long-pause-remote", node_count=4, fencing="succeed")
 @register_scenario("long-pause-agent", fencing="kill", settings=("testing.kill_timer=false",))
 def pause_until_declared_dead(experiment):
     """A node is paused until it is declared dead."""
@@ -83,7 +83,7 @@ def hang_record_loop(experiment):
     hang_thread(experiment, "is_record_loop_hung")
 
 
-@register_scenario("hung-control-loop", fencing="storage")
+@register_scenario("hung-control-loop", fencing="succeed")
 def hang_control_loop(experiment):
     """A node's control loop hangs while its other threads run."""
     hang_thread(experiment, "is_control_loop_hung")

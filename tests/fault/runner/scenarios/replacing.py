@@ -32,7 +32,7 @@ def kill_at_each_event(experiment):
         fail_at_event(experiment, experiment.choose_node(), signal.SIGKILL, event)
 
 
-@register_replacing_scenario("replacing-long-pause", fencing="storage")
+@register_replacing_scenario("replacing-long-pause", fencing="succeed")
 def pause_at_each_event(experiment):
     """Nodes are paused as they rename, delete and force a close, until they are declared dead."""
     for event in EVENTS:
@@ -77,8 +77,8 @@ register_variant(
     "contention", saturate_cluster, load_size=dataclasses.replace(REPLACING_LOAD, think_time_ms=0)
 )
 register_variant("delegation-kill", kill_each_role, load_size=DELEGATING_LOAD)
-register_variant("partition", isolate_node, needs_root=True, fencing="storage")
-register_variant("partition-partial", disconnect_two_nodes, needs_root=True, fencing="storage")
+register_variant("partition", isolate_node, needs_root=True, fencing="succeed")
+register_variant("partition-partial", disconnect_two_nodes, needs_root=True, fencing="succeed")
 register_variant("random", inject_overlapping_faults, node_count=6)
 register_variant("slow-recoveries", delay_recoveries, node_count=5, load_size=DELEGATING_LOAD)
 

@@ -11,7 +11,7 @@ from ..scenario import register_scenario
 
 
 @register_scenario("storage-stall-one", is_quick=True)
-@register_scenario("storage-stall-one-remote", fencing="storage")
+@register_scenario("storage-stall-one-remote", fencing="succeed")
 def stall_storage_of_one_node(experiment):
     """One node's storage calls block until it is declared dead."""
     for node in experiment.iterate_targets():

@@ -1,0 +1,36 @@
+#include "membership/log_follower.h"
+
+#include "membership/timing.h"
+
+namespace godwit::membership {
+
+void LogFollower::Start() {
+  cursor_ = {context_.state.index, context_.state.index};
+  tasks_.Spawn(ReadPeriodically());
+}
+
+Task<> LogFollower::ReadPeriodically() {
+  while (!context_.is_stopped) {
+    co_await ReadStates();
+    co_await poll_timer_.WaitFor(kRenewalInterval);
+  }
+}
+
+Task<> LogFollower::ReadStates() {
+  auto changes = co_await context_.storage.Run([&](FileSystem& file_system) {
+    cluster_log::ClusterLog log(file_system, context_.options.cluster_directory);
+    auto result = log.ReadStateChanges(cursor_);
+    if (!result || result->states.empty()) return result;
+    // An entry is visible before its writer has synced it. If a power loss removed a view that a
+    // node has acted on, its generation, and so the fencing tokens, would be issued again.
+    return log.SyncEntries().map([&] { return std::move(*result); });
+  });
+  has_read_failed_ = !changes;
+  if (!changes) co_return warning_.Log(context_, "cannot read the log: " + changes.error().message);
+  cursor_ = changes->cursor;
+  for (cluster_log::ClusterState& state : changes->states) handle_state_(std::move(state));
+  // Those views may have admitted and evicted this incarnation.
+  if (changes->has_gap && !context_.IsMember()) handle_loss_("it has missed compacted views");
+}
+
+}  // namespace godwit::membership

@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include "unit/membership/test_cluster.h"
+
+namespace godwit::membership {
+namespace {
+
+// Emulates TCP under packet loss: each further loss of a segment doubles the link's stall.
+void LosePackets(TestCluster& cluster, NodeId sender, NodeId recipient, double probability) {
+  Duration stall{};
+  for (Duration timeout = 200ms; timeout < 10s && cluster.GetRandom().DrawBool(probability);
+       timeout *= 2) {
+    stall += timeout;
+  }
+  cluster.GetNetwork().CutLink(sender, recipient);
+  cluster.Schedule(stall, [=, &cluster] { cluster.GetNetwork().RestoreLink(sender, recipient); });
+  cluster.Schedule(stall + 250ms,
+                   [=, &cluster] { LosePackets(cluster, sender, recipient, probability); });
+}
+
+TEST(LinkFaultTest, PacketLossOnOneNodeEvictsNoOther) {
+  int eviction_count = 0;
+  for (std::uint64_t seed = 1; seed <= 120; ++seed) {
+    const int node_count = 3 + static_cast<int>(seed % 4);
+    TestCluster cluster(node_count, FencingMethod::kCephFs, seed);
+    cluster.StartAllNodes();
+    std::vector<Member> healthy = cluster.latest_view.members;
+    const Member lossy = cluster.GetRandom().DrawElement(healthy);
+    std::erase(healthy, lossy);
+    for (const Member peer : healthy) {
+      if (seed % 3 != 0) LosePackets(cluster, lossy.id, peer.id, 0.45);
+      if (seed % 3 != 1) LosePackets(cluster, peer.id, lossy.id, 0.45);
+    }
+    cluster.RunFor(60s);
+    EXPECT_TRUE(std::ranges::includes(cluster.latest_view.members, healthy)) << "seed=" << seed;
+    eviction_count += !cluster.latest_view.HasMember(lossy);
+  }
+  EXPECT_GT(eviction_count, 100);
+}
+
+TEST(LinkFaultTest, OfTwoNodesTheOneWithoutALinkIsEvicted) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    TestCluster cluster(2, FencingMethod::kCommand, seed);
+    cluster.StartAllNodes();
+    const int index = static_cast<int>(seed % 2);
+    const Member survivor = cluster.GetDaemon(1 - index).process.GetMember();
+    cluster.GetDaemon(index).is_link_up = false;
+    cluster.Partition({0}, {1});
+    cluster.RunFor(4500ms);
+    EXPECT_EQ(cluster.latest_view.members, std::vector{survivor}) << "seed=" << seed;
+  }
+}
+
+TEST(LinkFaultTest, OneNodeServesIfNoNodeReachesAnother) {
+  TestCluster cluster(3, FencingMethod::kCommand);
+  cluster.StartAllNodes();
+  cluster.Partition({0, 1, 2}, {0, 1, 2});
+  EXPECT_TRUE(cluster.RunUntil(
+      [&] {
+        return cluster.latest_view.members.size() == 1 && cluster.latest_view.evicted.empty();
+      },
+      10s));
+}
+
+}  // namespace
+}  // namespace godwit::membership

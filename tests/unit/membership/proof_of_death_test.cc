@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include "unit/membership/test_cluster.h"
+
+namespace godwit::membership {
+namespace {
+
+using enum FencingMethod;
+
+const MountInfo kLocalMount{.type = "xfs", .is_local = true};
+const MountInfo kFuseMount{.type = "fuse.ceph-fuse"};
+const MountInfo kKernelMount{.type = "nfs4"};
+
+void StartWithFailingAgent(TestCluster& cluster, const MountInfo& mount) {
+  cluster.GetVolume().SetMountInfo(mount);
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) {
+    completion(Fail("failed"));
+  };
+  cluster.StartAllNodes();
+}
+
+TEST(ProofOfDeathTest, FreeLockCountsOnlyWhereNoWriteOutlivesItsProcess) {
+  struct TestCase {
+    FencingMethod method;
+    MountInfo mount;
+    bool is_proof;
+  };
+  for (const auto& [method, mount, is_proof] : {TestCase{kProcess, kLocalMount, true},
+                                                {kProcess, kFuseMount, true},
+                                                {kProcess, kKernelMount, false},
+                                                {kCommand, kLocalMount, true},
+                                                {kCommand, kFuseMount, false},
+                                                {kCommand, kKernelMount, false}}) {
+    SCOPED_TRACE(fmt::format("{} on {}", GetFencingMethodName(method), mount.type));
+    TestCluster cluster(3, method);
+    StartWithFailingAgent(cluster, mount);
+    cluster.CrashNode(2);
+    cluster.StartNode(2);
+    EXPECT_EQ(cluster.WaitForMembers({0, 1, 2}, 30s), is_proof);
+  }
+}
+
+TEST(ProofOfDeathTest, FreeLockIsNoProofAfterTheUseOfAShareOnNetworkStorage) {
+  for (const MountInfo& share_mount : {kLocalMount, kKernelMount}) {
+    TestCluster cluster(3, kCommand);
+    StartWithFailingAgent(cluster, kLocalMount);
+    bool is_recorded = false;
+    cluster.GetDaemon(2).membership->RecordMountUse(
+        share_mount, [&](const auto& result) { is_recorded = result.has_value(); });
+    ASSERT_TRUE(cluster.RunUntil([&] { return is_recorded; }));
+    cluster.CrashNode(2);
+    cluster.StartNode(2);
+    EXPECT_EQ(cluster.WaitForMembers({0, 1, 2}, 30s), share_mount.is_local);
+  }
+}
+
+TEST(ProofOfDeathTest, EvictedNodeNeedsNoAgentOnlyAfterACleanExit) {
+  for (const bool can_exit_cleanly : {true, false}) {
+    TestCluster cluster(3, kCommand);
+    StartWithFailingAgent(cluster, kKernelMount);
+    TestDaemon& daemon = cluster.GetDaemon(2);
+    daemon.can_exit_cleanly = can_exit_cleanly;
+    cluster.Partition({0, 1}, {2});
+    EXPECT_EQ(cluster.WaitForMembers({0, 1}, 30s), can_exit_cleanly);
+    EXPECT_TRUE(daemon.process.HasExited());
+  }
+}
+
+// The clone has the node's ID and host ID, a new boot ID, and the storage but no network.
+TEST(ProofOfDeathTest, CloneDoesNotDeclareThePausedOriginalDead) {
+  for (const MountInfo& mount : {kLocalMount, kKernelMount}) {
+    TestCluster cluster(3, kCommand);
+    cluster.has_kill_timer = false;
+    StartWithFailingAgent(cluster, mount);
+    const Member original = cluster.GetDaemon(2).process.GetMember();
+    cluster.GetDaemon(2).process.Pause();
+    cluster.RunFor(10s);
+    ASSERT_EQ(cluster.latest_view.evicted, std::vector{original});
+
+    simulation::Process clone(cluster, NodeId{9});
+    const auto directory = Directory::Open(clone.GetFileSystem(), kClusterDirectory,
+                                           cluster_log::kIncarnationDirectory);
+    ProcessIdentity identity = cluster.nodes[2].identity;
+    identity.boot_id = "clone";
+    const auto registration =
+        RegisterIncarnation(*directory, {NodeId{2}, Incarnation{1}}, identity, kCommand);
+    ASSERT_TRUE(registration);
+    EXPECT_EQ(FindDeathEvidence(*directory, original, *registration).value(), DeathEvidence::kNone);
+    EXPECT_TRUE(RemovePredecessors(*directory, *registration));
+    EXPECT_TRUE(directory->HasFile(GetIncarnationFileName(original)).value());
+    EXPECT_FALSE(cluster.WaitForMembers({0, 1}, 10s));
+  }
+}
+
+TEST(ProofOfDeathTest, RebootReplacesTheAgentButNotTheLeaseEnd) {
+  TestCluster cluster(3, kCommand);
+  StartWithFailingAgent(cluster, kKernelMount);
+  cluster.PowerOffNode(2);
+  cluster.StartNode(2);
+  cluster.RunFor(kLeaseDuration);
+  EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 6s));
+}
+
+TEST(ProofOfDeathTest, NewBootOnOtherHardwareIsNoReboot) {
+  TestCluster cluster(3, kCommand);
+  cluster.nodes[2].identity.hardware_id = "original";
+  StartWithFailingAgent(cluster, kKernelMount);
+  cluster.PowerOffNode(2);
+  cluster.nodes[2].identity.hardware_id = "copy";
+  cluster.StartNode(2);
+  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 30s));
+}
+
+TEST(ProofOfDeathTest, ClusterStartsAfterAPowerLossOfAllHostsWithoutRunningAnAgent) {
+  TestCluster cluster(3, kCommand);
+  StartWithFailingAgent(cluster, kKernelMount);
+  for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
+  for (const int index : {0, 1, 2}) cluster.StartNode(index);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 7s));
+  EXPECT_EQ(cluster.GetCount("membership.fence_agent_failure"), 0);
+}
+
+}  // namespace
+}  // namespace godwit::membership

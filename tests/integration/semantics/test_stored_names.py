@@ -1,0 +1,46 @@
+"""Entries that only direct access to the storage can create."""
+
+import os
+import socket
+
+import pytest
+
+import godwit
+
+
+def delete_listed_names(session, directory):
+    for name in session.listdir("data", directory):
+        session.rename("data", f"{directory}/{name}", f"{directory}/moved")
+        session.delete("data", f"{directory}/moved")
+    session.delete("data", directory)
+
+
+def test_files_with_inexpressible_names_are_read_and_deleted(cluster, shared_session,
+                                                             test_directory):
+    stored_names = [b"door 11:05?.jpg", b"a\\b", b"tab\t", b"pl\xe4n", b"\xff" * 255]
+    for name in stored_names:
+        (cluster.share_directory / test_directory / os.fsdecode(name)).write_bytes(name)
+    contents = []
+    for name in shared_session.listdir("data", test_directory):
+        with shared_session.open("data", f"{test_directory}/{name}") as file:
+            contents.append(file.read(0, 1000))
+    assert sorted(contents) == sorted(stored_names)
+    delete_listed_names(shared_session, test_directory)
+
+
+def test_links_and_special_files_are_deleted_but_not_read(cluster, shared_session, test_directory,
+                                                          tmp_path, monkeypatch):
+    (tmp_path / "outside").write_text("secret")
+    monkeypatch.chdir(cluster.share_directory / test_directory)
+    os.symlink(tmp_path / "outside", "link")
+    os.symlink("loop", "loop")
+    os.mkfifo("fifo")
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind("socket")
+    names = shared_session.listdir("data", test_directory)
+    assert names == ["fifo", "link", "loop", "socket"]
+    for name in names:
+        with pytest.raises(godwit.AccessDenied):
+            shared_session.open("data", f"{test_directory}/{name}")
+    delete_listed_names(shared_session, test_directory)
+    assert (tmp_path / "outside").read_text() == "secret"

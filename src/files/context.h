@@ -48,10 +48,7 @@ struct Context {
   DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
                              options.large_directory_entry_count};
   PathResolver resolver{storage, closer, directories, locks};
-  RenameBarriers barriers{environment, poll, [this](std::string_view directory) {
-                            return roots.HasRootAtOrBelow(directory) ||
-                                   handles.HasHandleBelow(directory);
-                          }};
+  RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};
 };
 

@@ -121,6 +121,7 @@ Task<Status> DirectoryCache::Validate(Entry& entry, const Directory& directory, 
     entry.byte_count = sizeof(Entry) + entry.additions.names.GetMemoryUsage() +
                        (entry.scan.names ? entry.scan.names->GetMemoryUsage() : 0);
     byte_count_ += entry.byte_count;
+    if (entry.byte_count > max_byte_count_ / 2) oversized_entry_ = &entry;
     EvictEntries();
   }
   --entry.user_count;
@@ -216,13 +217,17 @@ bool DirectoryCache::ApplyChanges(LoggedChanges& logged, WallTime change_time,
 void DirectoryCache::EvictEntries() {
   const Time now = environment_.scheduler.GetTime();
   auto entry = usage_order_.begin();
-  while (entry != usage_order_.end() &&
-         (byte_count_ > max_byte_count_ || now - entry->usage_time > kMaxIdleTime)) {
-    if (entry->user_count > 0) {
+  while (entry != usage_order_.end()) {
+    const bool is_idle = now - entry->usage_time > kMaxIdleTime;
+    const std::size_t uncounted_size =
+        oversized_entry_ != nullptr ? oversized_entry_->byte_count : 0;
+    if (!is_idle && byte_count_ - uncounted_size <= max_byte_count_) break;
+    if (entry->user_count > 0 || (&*entry == oversized_entry_ && !is_idle)) {
       ++entry;
       continue;
     }
     const records::RecordKey key = entry->key;
+    if (&*entry == oversized_entry_) oversized_entry_ = nullptr;
     byte_count_ -= entry->byte_count;
     entry = usage_order_.erase(entry);
     entries_.erase(key);

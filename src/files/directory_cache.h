@@ -114,6 +114,9 @@ class DirectoryCache {
   std::size_t max_byte_count_;
   std::size_t large_entry_count_;
   std::size_t byte_count_ = 0;
+  // The latest entry that needs most of `max_byte_count_`. It is not counted, because each page of
+  // its listing would otherwise find it evicted, and scan it again.
+  Entry* oversized_entry_ = nullptr;
   boost::unordered_flat_map<records::RecordKey, std::unique_ptr<Entry>> entries_;
   boost::intrusive::list<Entry> usage_order_;  // Least recently used first.
 };

@@ -42,13 +42,14 @@ Handle& HandleTable::AddHandle(const Tree& tree, std::string_view path,
 }
 
 std::unique_ptr<Handle> HandleTable::ExtractHandle(Handle& handle) {
+  if (next_searched_ == handles_.iterator_to(handle)) ++next_searched_;
   handles_.erase(handles_.iterator_to(handle));
   return std::unique_ptr<Handle>(&handle);
 }
 
-bool HandleTable::HasHandleBelow(std::string_view directory) const {
+Task<bool> HandleTable::SearchHandles(std::string_view directory) {
   std::string path;  // Unlike GetCandidatePaths, allocates once for all handles.
-  return std::ranges::any_of(handles_, [&](const Handle& handle) {
+  const auto is_below = [&](const Handle& handle) {
     if (handle.is_opening) return false;
     const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
     if (link == nullptr || link->names.empty()) {
@@ -57,7 +58,13 @@ bool HandleTable::HasHandleBelow(std::string_view directory) const {
     }
     return std::ranges::any_of(
         link->names, [&](const locking::LinkName& name) { return IsBelow(name.path, directory); });
-  });
+  };
+  next_searched_ = handles_.begin();
+  for (std::size_t count = handles_.size(); count > 0 && next_searched_ != handles_.end();) {
+    if (is_below(*next_searched_++)) co_return true;
+    if (--count % kSearchSliceSize == 0 && count > 0) co_await SleepFor(scheduler_, {});
+  }
+  co_return false;
 }
 
 std::vector<std::string> GetCandidatePaths(const Handle& handle, const locking::LinkState* link) {

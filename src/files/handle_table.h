@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "effects/semaphore.h"
 #include "effects/wait_queue.h"
 #include "files/handle.h"
 #include "files/location.h"
@@ -29,7 +30,7 @@ class HandleTable {
   };
 
   HandleTable(Scheduler& scheduler, const records::LockService& locks)
-      : locks_(locks), progress_(scheduler) {}
+      : scheduler_(scheduler), locks_(locks), progress_(scheduler), searches_(scheduler, 1) {}
   ~HandleTable() { handles_.clear_and_dispose(std::default_delete<Handle>()); }
 
   // Requires: the entry at `location` exists.
@@ -40,8 +41,11 @@ class HandleTable {
   std::size_t GetSize() const { return handles_.size(); }
 
   // Visits every handle, because a rename on another node changes a path without notifying this
-  // table. Ignores those whose open is in progress, and may still fail.
-  bool HasHandleBelow(std::string_view directory) const;
+  // table. It yields to the event loop, and can miss a handle that is added or moved meanwhile.
+  // Ignores those whose open is in progress, and may still fail.
+  Task<bool> HasHandleBelow(std::string_view directory) {
+    return searches_.RunWithPermit(SearchHandles(directory));
+  }
 
   // Resumes when a call ends that a close or an unlock waits for, or after NotifyProgress. All
   // handles share the queue, since few calls overlap with one of those.
@@ -49,9 +53,16 @@ class HandleTable {
   void NotifyProgress() { progress_.NotifyAll(); }
 
  private:
+  static constexpr std::size_t kSearchSliceSize = 2048;
+
+  Task<bool> SearchHandles(std::string_view directory);
+
+  Scheduler& scheduler_;
   const records::LockService& locks_;
   boost::intrusive::list<Handle> handles_;
   WaitQueue progress_;
+  Semaphore searches_;
+  boost::intrusive::list<Handle>::iterator next_searched_ = handles_.end();
 };
 
 // Returns the absolute paths that the handle's link may have, given its state `link`, which can be

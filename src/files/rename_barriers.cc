@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "files/handle_table.h"
 #include "files/names.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -31,11 +33,12 @@ Task<> RenameBarriers::Operation::YieldToBarrier(std::string path) {
   }
 }
 
-RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll,
-                               Function<bool(std::string_view)> is_in_use)
+RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
+                               HandleTable& handles)
     : environment_(environment),
       poll_(poll),
-      is_in_use_(std::move(is_in_use)),
+      roots_(roots),
+      handles_(handles),
       operations_(environment.scheduler),
       barriers_{{{environment.self, kJoinBarrierId}, ""}},
       barrier_removal_(environment.scheduler) {}
@@ -63,9 +66,7 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
     barriers_[{*member, request.raise_barrier().barrier_id()}] = request.raise_barrier().path();
     tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
   } else if (request.has_check_use()) {
-    response.set_is_in_use(is_in_use_(request.check_use()));
-    // A close in progress has no handle any more, but may still unlink a path.
-    tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
+    tasks_.Spawn(CheckUse(*member, request.request_id(), request.check_use()));
   } else if (request.has_drain()) {
     tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
   } else if (request.has_lower_barrier()) {
@@ -117,6 +118,14 @@ Task<> RenameBarriers::JoinCluster() {
   co_await poll_.AskMembers(std::move(request));
   barriers_.erase({environment_.self, kJoinBarrierId});
   barrier_removal_.NotifyAll();
+}
+
+Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::string directory) {
+  MemberPoll::Response response;
+  response.set_is_in_use(roots_.HasRootAtOrBelow(directory));
+  if (!response.is_in_use()) response.set_is_in_use(co_await handles_.HasHandleBelow(directory));
+  // A close in progress has no handle any more, but may still unlink a path.
+  co_await RespondWhenDrained(sender, request_id, std::move(response));
 }
 
 Task<> RenameBarriers::RespondWhenDrained(Member sender, std::uint64_t request_id,

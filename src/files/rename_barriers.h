@@ -11,6 +11,9 @@
 
 namespace godwit::files {
 
+class HandleTable;
+class ShareRoots;
+
 // Keeps every node from using the paths below a directory while it is renamed. The paths of open
 // files therefore change only through their own link state. All paths here are absolute.
 class RenameBarriers {
@@ -34,9 +37,8 @@ class RenameBarriers {
     std::vector<std::string> blocked_paths_;
   };
 
-  // `is_in_use` tells whether this node depends on a path below a directory.
-  RenameBarriers(Environment environment, MemberPoll& poll,
-                 Function<bool(std::string_view directory)> is_in_use);
+  RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
+                 HandleTable& handles);
 
   // Requires: the MemberPoll has handled the view.
   void HandleView();
@@ -54,12 +56,14 @@ class RenameBarriers {
 
   Task<bool> IsInUse(std::string directory);
   Task<> JoinCluster();
+  Task<> CheckUse(Member sender, std::uint64_t request_id, std::string directory);
   Task<> RespondWhenDrained(Member sender, std::uint64_t request_id, MemberPoll::Response response);
   void LowerBarrier(std::uint64_t barrier_id);
 
   Environment environment_;
   MemberPoll& poll_;
-  Function<bool(std::string_view)> is_in_use_;
+  const ShareRoots& roots_;
+  HandleTable& handles_;
   OperationTracker operations_;
   std::map<BarrierKey, std::string> barriers_;  // Those in force on this node.
   WaitQueue barrier_removal_;

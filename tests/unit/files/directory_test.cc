@@ -179,6 +179,23 @@ TEST(DirectoryCacheTest, EvictsBeyondItsMemoryLimit) {
   EXPECT_EQ(client.GetCount("files.directory_evictions"), 2);
 }
 
+TEST(DirectoryCacheTest, ListsADirectoryBeyondItsMemoryLimitFromOneScan) {
+  FileCluster cluster({.max_directory_cache_bytes = 4096});
+  for (int index = 0; index < 40; ++index) {
+    cluster.volume.WriteFile(fmt::format("/share/directory/{:0200}", index), "");
+  }
+  Client client = cluster.Connect(0);
+  std::uint64_t page_count = 0;
+  for (ListPage page; !page.is_last; ++page_count) {
+    const std::string cursor = page_count == 0 ? "" : page.GetCursorAfter(page.entries.back());
+    page = cluster.simulation
+               .RunTask(client.service.ListPath(*client.tree, "directory", {cursor, "*", 4}))
+               .value();
+    EXPECT_EQ(client.Stat("absent"), kObjectNameNotFound);  // Scans the root.
+  }
+  EXPECT_EQ(client.GetCount("files.directory_scans"), 1 + page_count);
+}
+
 TEST(DirectoryCacheTest, EvictsOnlyIdleDirectoriesBelowItsMemoryLimit) {
   FileCluster cluster;
   Client client = cluster.Connect(0);

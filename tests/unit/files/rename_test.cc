@@ -145,6 +145,24 @@ TEST_F(FileClusterTest, RefusedDirectoryRenameDelaysNoOpen) {
   EXPECT_EQ(first.GetCount("files.barriers_raised"), 0);
 }
 
+TEST_F(FileClusterTest, DirectoryRenameFindsOneOfManyHandlesWhileOthersClose) {
+  volume.WriteFile("/share/directory/file", "");
+  std::deque<Handle*> handles;
+  for (int index = 0; index < 7000; ++index) handles.push_back(&first.Open("file", "").handle);
+  OpenFile held = first.Open("directory/file", "");
+  Future rename(first.StartRename("directory", "moved"));
+  std::deque<Future<Status>> closes;
+  EXPECT_TRUE(simulation.RunUntil([&] {
+    for (int index = 0; index < 30 && !handles.empty(); ++index, handles.pop_front()) {
+      closes.emplace_back(first.service.Close(*handles.front()));
+    }
+    return rename.IsReady();
+  }));
+  EXPECT_EQ(rename.GetResult(), kAccessDenied);
+  EXPECT_EQ(held.Close(), kSuccess);
+  EXPECT_EQ(first.Rename("directory", "moved"), kSuccess);
+}
+
 TEST_F(FileClusterTest, BarrierLastsUntilItsOwnerIsDeclaredDead) {
   volume.WriteFile("/share/directory/file", "");
   StallCalls(0, FileOperation::kRename);

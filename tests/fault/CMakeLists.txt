@@ -37,6 +37,7 @@ godwit_add_executable(godwit-record-history
     recorder/main.cc
     recorder/native_session.cc
     recorder/replacing_steps.cc
+    recorder/smb_codec.cc
     recorder/smb_session.cc
     recorder/workload.cc
   DEPENDS godwit::fault_recording godwit::smb_channel CLI11::CLI11)

@@ -68,6 +68,10 @@ Status AssignName(const Operation& operation, TreeState& tree) {
   const TreeArguments& names = operation.tree;
   if (const Status status = CheckPath(tree, names.new_entry); status != kSuccess) return status;
   EntryState& target = tree[names.new_entry];
+  // A link keeps the letter case of the name that it replaces, which may be a deleted one.
+  const std::optional<bool> is_uppercase =
+      operation.kind == OperationKind::kLink && names.can_replace ? target.is_uppercase
+                                                                  : names.is_uppercase;
   if (names.new_entry != names.entry) {
     if (target.IsPresent() && !names.can_replace) return kObjectNameCollision;
     if (target.IsPresent() && IsDirectoryEntry(names.new_entry)) return kAccessDenied;
@@ -77,7 +81,7 @@ Status AssignName(const Operation& operation, TreeState& tree) {
       std::ranges::swap_ranges(GetChildren(tree, names.entry), GetChildren(tree, names.new_entry));
     }
   }
-  target.is_uppercase = names.is_uppercase;
+  target.is_uppercase = is_uppercase;
   // The server can need two calls to replace a name and change its letter case.
   if (!operation.IsSuccessful()) target.is_uppercase.reset();
   return kSuccess;

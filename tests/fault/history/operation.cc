@@ -99,10 +99,10 @@ std::string_view GetProtocolName(Protocol protocol) {
 
 std::string_view GetKindName(OperationKind kind) {
   constexpr std::array kNames = {
-      "none",        "connect", "logoff",   "open",          "close",  "lock",
-      "unlock",      "read",    "write",    "write_padding", "flush",  "rename",
-      "list",        "get",     "commit",   "replace",       "delete", "find_session",
-      "force_close", "stat",    "set_size", "set_time",      "link",   "use_old_handle"};
+      "none",     "connect", "logoff",         "open",         "close",       "lock", "unlock",
+      "read",     "write",   "write_padding",  "flush",        "rename",      "list", "get",
+      "commit",   "replace", "delete",         "find_session", "force_close", "stat", "set_size",
+      "set_time", "link",    "use_old_handle", "read_large"};
   return kNames.at(ToInteger(kind));
 }
 
@@ -112,8 +112,8 @@ std::string FormatTime(Time time) {
 }
 
 std::string FormatObject(Object object) {
-  constexpr std::array kTypeNames = {"none", "counter",  "document",  "renamed", "held",
-                                     "key",  "replaced", "temporary", "tree",    "guard"};
+  constexpr std::array kTypeNames = {"none",     "counter",   "document", "renamed", "held", "key",
+                                     "replaced", "temporary", "tree",     "guard",   "large"};
   return fmt::format("{}/{}", kTypeNames.at(ToInteger(object.type)), object.number);
 }
 

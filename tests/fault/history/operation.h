@@ -22,6 +22,7 @@ inline constexpr Time kNever = Time::max();
 // and 8 bytes that nothing reads.
 inline constexpr std::uint64_t kSlotSize = 16;
 inline constexpr std::uint8_t kMaxSlotCount = 24;
+inline constexpr std::uint32_t kLargeFileSize = 1 << 20;
 
 // The bits of Operation::access and Operation::share_access.
 inline constexpr std::uint8_t kReadAccess = 1;
@@ -56,6 +57,7 @@ enum class OperationKind : std::uint8_t {
   kSetTime,
   kLink,
   kUseOldHandle,  // Reads through a handle of the client's previous session.
+  kReadLarge,     // Reads kLargeFileSize bytes of the kLargeFile.
 };
 
 enum class Disposition : std::uint8_t { kOpenIf, kOpen, kCreate, kOverwriteIf };
@@ -72,6 +74,7 @@ enum class ObjectType : std::uint8_t {
   kTemporaryFile,  // The next file of a kReplacedFile, before its rename.
   kTree,           // The directory of tree.h. Clients change it while they lock its kTreeGuard.
   kTreeGuard,
+  kLargeFile,  // Its content is not checked.
 };
 
 struct Object {

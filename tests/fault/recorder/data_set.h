@@ -51,6 +51,8 @@ struct DataSet {
         return fmt::format("{}/temporary-{}", directory, object.number);
       case ObjectType::kTreeGuard:
         return fmt::format("{}/guard-{}", directory, object.number);
+      case ObjectType::kLargeFile:
+        return fmt::format("{}/large", directory);
       case ObjectType::kDatabaseKey:
         return fmt::format("{}/{}/", directory, object.number);
       case ObjectType::kRenamedFile:

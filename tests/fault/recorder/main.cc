@@ -43,7 +43,14 @@ Task<Result<void, client::Error>> CreateDataSet(client::Share share, DataSet dat
     if (!file) co_return Fail(file.error());
     result = co_await file->Close();
   }
-  co_return result;
+  if (!result) co_return result;
+  const auto file = co_await share.Open(
+      data_set.GetPath({ObjectType::kLargeFile}, {}),
+      {.access = proto::ACCESS_RIGHT_WRITE_DATA, .disposition = proto::OpenRequest::CREATE});
+  if (!file) co_return Fail(file.error());
+  result = co_await file->Write(kLargeFileSize - 1, "x");
+  if (!result) co_return result;
+  co_return co_await file->Close();
 }
 
 int PrepareRun(const Arguments& arguments, const client::Configuration& configuration) {
@@ -140,6 +147,7 @@ void AddWorkloadOptions(CLI::App& command, Arguments& arguments) {
   command.add_flag("--repetitive", workload.is_repetitive, "Cause delegations and hand-offs");
   command.add_flag("--replacing", workload.is_replacing,
                    "Also replace and delete files, and force closes");
+  command.add_flag("--copying", workload.is_copying, "Only read a large file");
   command.add_option("--seed", workload.seed, "Selects the steps");
 }
 

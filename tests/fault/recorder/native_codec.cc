@@ -130,10 +130,11 @@ proto::Request EncodeRequest(const Request& request, const std::string& share,
       EncodeRange(request, *message.mutable_unlock());
       break;
     case OperationKind::kRead:
+    case OperationKind::kReadLarge:
     case OperationKind::kUseOldHandle:
       message.mutable_read()->set_handle_id(request.handle_id.number);
       message.mutable_read()->set_offset(offset);
-      message.mutable_read()->set_length(sizeof(Value));
+      message.mutable_read()->set_length(GetReadSize(operation));
       break;
     case OperationKind::kWritePadding:
     case OperationKind::kWrite:

@@ -13,8 +13,8 @@ namespace godwit::fault {
 
 // The server's ID of a handle.
 struct HandleId {
-  std::uint64_t number = 0;
-  std::uint64_t persistent_number = 0;  // The other half of an SMB FileId.
+  std::uint64_t number = 0;           // As administrators see it.
+  std::uint64_t volatile_number = 0;  // The other half of an SMB FileId.
 };
 
 struct Request {

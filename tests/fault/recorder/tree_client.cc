@@ -10,9 +10,6 @@ using enum OperationKind;
 constexpr std::array<EntryIndex, 3> kListedEntries = {kRootEntry, kDirectoryEntries[0],
                                                       kDirectoryEntries[1]};
 
-// A listing still omits a name whose letter case changes during it.
-constexpr bool kChangesLetterCase = false;
-
 }  // namespace
 
 Task<> TreeClient::ChangeEntries() {
@@ -85,7 +82,7 @@ Task<> TreeClient::ChangeName(const Success& open, EntryIndex entry) {
   const TreeArguments names{
       .entry = entry,
       .new_entry = is_directory ? SelectElement(kDirectoryEntries) : SelectElement(kFileEntries),
-      .is_uppercase = kChangesLetterCase && GenerateOneIn(2),
+      .is_uppercase = GenerateOneIn(2),
       .can_replace = GenerateOneIn(2)};
   OperationKind kind = SelectElement(std::array{kRename, kRename, kLink, kDelete, kDelete});
   if (kind == kLink && (is_directory || names.new_entry == entry)) kind = kRename;
@@ -98,15 +95,12 @@ RecordingSession::Outcome TreeClient::OpenEntry(EntryIndex entry, Disposition di
       IsDirectoryEntry(entry)
           ? kAllAccess
           : SelectElement(std::array<std::uint8_t, 3>{0, kReadAccess, kAllAccess});
-  return session_.SendRequest(
-      {.kind = OperationKind::kOpen,
-       .access = IsDirectoryEntry(entry) ? kDeleteAccess : kAllAccess,
-       .share_access = share_access,
-       .disposition = disposition,
-       .object = tree_,
-       .tree = {.entry = entry,
-                .is_uppercase = (kChangesLetterCase || disposition == Disposition::kOpen) &&
-                                GenerateOneIn(3)}});
+  return session_.SendRequest({.kind = OperationKind::kOpen,
+                               .access = IsDirectoryEntry(entry) ? kDeleteAccess : kAllAccess,
+                               .share_access = share_access,
+                               .disposition = disposition,
+                               .object = tree_,
+                               .tree = {.entry = entry, .is_uppercase = GenerateOneIn(3)}});
 }
 
 Operation TreeClient::GenerateObservation() {

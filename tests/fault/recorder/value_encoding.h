@@ -26,6 +26,10 @@ inline Value DecodeName(const std::string& name) {
   return {.count = static_cast<std::uint32_t>(std::stoul(name))};
 }
 
+inline std::uint32_t GetReadSize(const Operation& read) {
+  return read.kind == OperationKind::kReadLarge ? kLargeFileSize : sizeof(Value);
+}
+
 // The first byte that a read, write, lock or unlock covers.
 inline std::uint64_t GetOffset(const Operation& operation) {
   const bool is_padding = operation.kind == OperationKind::kWritePadding;

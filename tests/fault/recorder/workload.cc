@@ -21,6 +21,7 @@ constexpr Duration kMaxConflictInterval = 60ms;
 // node, so that a restarted node gets load again.
 constexpr int kFailoverStepCount = 40;
 constexpr int kStepsPerForcedClose = 100;
+constexpr std::size_t kReadsPerCopy = 32;
 
 bool HasSoleAccess(const Operation& open, std::uint8_t access) {
   return (open.access & access) != 0 && (open.share_access & access) == 0;
@@ -125,6 +126,7 @@ Task<> WorkloadClient::AcquireHeldFile(std::uint32_t number) {
 }
 
 Task<> WorkloadClient::RunStep() {
+  if (options_.is_copying) return CopyLargeFile();
   if (!options_.is_replacing || GenerateBelow(3) != 0) {
     return options_.is_repetitive ? RunRepetitiveStep() : RunRandomStep();
   }
@@ -265,6 +267,13 @@ Task<> WorkloadClient::UpdateDatabaseKey() {
   if (!read || GenerateBelow(4) != 0) co_return;
   co_await session_->SendRequest(
       {.kind = kCommit, .object = key, .value = GenerateSuccessor(read->value)}, read->value);
+}
+
+Task<> WorkloadClient::CopyLargeFile() {
+  const auto open = co_await OpenShared({ObjectType::kLargeFile});
+  if (!open) co_return;
+  co_await session_->SendPipelined(open, std::vector(kReadsPerCopy, Operation{.kind = kReadLarge}));
+  co_await session_->SendRequest(*open, {.kind = kClose});
 }
 
 Task<> WorkloadClient::ChangeTree() {

@@ -13,6 +13,8 @@ struct WorkloadOptions {
   bool is_repetitive = false;
   // Some steps replace or delete a file, or have an administrator close a handle or the session.
   bool is_replacing = false;
+  // Every step is a copy of a large file, with more reads in progress than a socket can buffer.
+  bool is_copying = false;
   std::uint32_t seed = 0;
   std::uint32_t total_client_count = 0;  // Over all processes.
   std::uint32_t smb_client_count = 0;    // The last of those.
@@ -61,6 +63,7 @@ class WorkloadClient {
   Task<> ProbeRandomHeldFile() { return ProbeHeldFile(GenerateBelow(GetHeldFileCount())); }
   Task<> ProbeHeldFile(std::uint32_t number);
   Task<> UpdateDatabaseKey();
+  Task<> CopyLargeFile();
   Task<> ChangeTree();
   Task<> ObserveTree();
 

@@ -49,13 +49,13 @@ class Load:
             self.start_client(index)
         self.wait_until_ready()
 
-    def start_client(self, index, command_prefix=()):
+    def start_client(self, index, command_prefix=(), options=()):
         name = f"client-{next(self._serial_numbers)}"
         smb_count = self.size.smb_session_count
         arguments = ["--clients", self.size.session_count + smb_count, "--smb-clients", smb_count]
         arguments += ["--processes", self.size.process_count]
         arguments += ["--process-index", index, "--think-time-ms", self.size.think_time_ms]
-        arguments += ["--seed", self._seed, self._directory / f"{name}.history"]
+        arguments += [*options, "--seed", self._seed, self._directory / f"{name}.history"]
         if self.size.is_repetitive:
             arguments.append("--repetitive")
         if self.size.is_replacing:

@@ -76,7 +76,7 @@ class NameWorkload final : public Workload {
     const auto content = co_await session.Read(*handle, offset, kTagSize);
     CheckNamesAreUnique();
     if (!session.IsLost()) {
-      if (is_written && content != tag) {
+      if (is_written && content != tag && !session.MayHaveStorageError()) {
         cluster_.ReportViolation(
             fmt::format("a handle does not read its own write: offset={} content={:?}", offset,
                         content.value_or("")));

@@ -3,6 +3,7 @@
 import signal
 import time
 
+from ..programs import run_command, wait_until
 from ..scenario import register_scenario
 
 # After this time without an answer, TCP fails a connection.
@@ -27,6 +28,33 @@ def pause_client(experiment):
     with experiment.record_fault("client hang", extends_deadlines=True):
         client.process.send_signal(signal.SIGSTOP)
         time.sleep(20)
+        client.process.send_signal(signal.SIGCONT)
+    experiment.wait_until_settled()
+
+
+@register_scenario("client-stops-reading", needs_root=True)
+def pause_client_during_reads(experiment):
+    """A client is paused with a full receive window, beyond TCP's timeout; it keeps its locks."""
+    load = experiment.load
+    load.clients[0].process.terminate()
+    client = load.start_client(0, options=["--copying"])
+    load.wait_until_ready()
+
+    def has_zero_window():
+        prefixes = [experiment.network.get_command_prefix(node.id) for node in experiment.nodes]
+        return any("timer:(persist" in run_command(*prefix, "ss", "-to").stdout
+                   for prefix in prefixes)
+
+    def pause_during_copy():
+        client.process.send_signal(signal.SIGCONT)
+        time.sleep(0.1)
+        client.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.5)
+        return has_zero_window()
+
+    with experiment.record_fault("client hang", extends_deadlines=True):
+        wait_until(pause_during_copy, "a zero window")
+        time.sleep(TCP_USER_TIMEOUT + 15)  # And the time for which a session can be resumed.
         client.process.send_signal(signal.SIGCONT)
     experiment.wait_until_settled()
 

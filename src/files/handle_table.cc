@@ -60,9 +60,10 @@ Task<bool> HandleTable::SearchHandles(std::string_view directory) {
         link->names, [&](const locking::LinkName& name) { return IsBelow(name.path, directory); });
   };
   next_searched_ = handles_.begin();
-  for (std::size_t count = handles_.size(); count > 0 && next_searched_ != handles_.end();) {
+  const std::size_t handle_count = handles_.size();  // Later handles would keep it from ending.
+  for (std::size_t index = 1; index <= handle_count && next_searched_ != handles_.end(); ++index) {
     if (is_below(*next_searched_++)) co_return true;
-    if (--count % kSearchSliceSize == 0 && count > 0) co_await SleepFor(scheduler_, {});
+    if (index % kSearchSliceSize == 0) co_await SleepFor(scheduler_, {});
   }
   co_return false;
 }

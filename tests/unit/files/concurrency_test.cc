@@ -14,7 +14,9 @@ using testing::AnyOf;
 class NameRace {
  public:
   explicit NameRace(std::uint64_t seed)
-      : cluster_({.max_idle_descriptor_count = 0, .large_directory_entry_count = seed % 2 * 100},
+      : cluster_({.max_idle_descriptor_count = 0,
+                  .operation_descriptor_count = seed % 3 == 0 ? 6U : 1024U,
+                  .large_directory_entry_count = seed % 2 * 100},
                  seed) {
     cluster_.volume.SetTimestampResolution(random_.DrawOneOf<Duration>({1us, 4ms, 1s}));
     if (random_.DrawBool(0.5)) cluster_.volume.DisableBirthTimes();
@@ -31,6 +33,7 @@ class NameRace {
       if (!clients_[index].process.IsRunning()) continue;
       EXPECT_TRUE(cluster_.simulation.RunUntil([&] { return runs[index].IsReady(); }));
     }
+    cluster_.Connect(0);  // Removes the hidden links of the dead node's handles.
     cluster_.RunUntilIdle();
     ExpectDistinctNames(*cluster_.volume.FindInode("/share"));
     EXPECT_EQ(clients_[0].service.GetHandleCount(), 0);

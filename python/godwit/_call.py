@@ -23,6 +23,7 @@ class Call:
 
     outcome: "messages.Response | Error | None" = None
     response_data: memoryview | None = None  # See ResponseDecoder.
+    undo_call: "Call | None" = None
     response_epoch = 0
     retry_count = 0
     first_retry_time = 0.0
@@ -53,6 +54,13 @@ class Call:
             detail = f"{self._describe_request()} {self.outcome.error_message}"
             raise make_error(self.outcome.status, detail.rstrip())
         return self.outcome
+
+    def has_started(self, unanswered_calls: "dict[int, Call]") -> bool:
+        return (
+            unanswered_calls.get(self.request.id) is self
+            or self.outcome is not None
+            or self.retry_count > 0
+        )
 
     def can_move_to_new_session(self) -> bool:
         if self.handle_epoch is not None:

@@ -4,15 +4,15 @@ import contextlib
 import os
 import threading
 import time
-import weakref
 from collections.abc import Callable
-from os import eventfd, eventfd_read, eventfd_write  # type: ignore[attr-defined]
 
 import godwit.proto.client_pb2 as messages
 from godwit._call import Call
 from godwit._config import Config, parse_address
 from godwit._connection import MAX_FRAME_SIZE, Connection
 from godwit._errors import Error, SessionLost, Status, make_error
+from godwit._reader_role import ReaderRole
+from godwit._session_state import SessionState
 from godwit._setup import SETUP_REQUEST_ID, Attachment, Reconnection, shuffle_addresses
 
 _ECHO_INTERVAL = 1.0
@@ -29,6 +29,11 @@ class Channel:
     One of the waiting callers, the reader, polls the socket and dispatches every response, so a
     single caller needs no other thread. A monitor thread takes that role only when there is no
     reader, and the connection ends or a timer is due.
+
+    KeyboardInterrupt can arrive between any two statements of a caller's thread. A call stays in
+    `_calls`, and its response unacknowledged, until every effect of that response is applied, and
+    each effect can be repeated. So an interrupted send or dispatch resets the connection, and the
+    resume repeats it.
     """
 
     def __init__(self, config: Config, attachment: Attachment, timeout: float, retry: bool) -> None:
@@ -39,23 +44,20 @@ class Channel:
         self._timeout = timeout
         self._retry = retry
         self._process_id = os.getpid()
-        self._mutex = threading.Lock()
+        self._mutex = threading.RLock()  # No signal keeps Condition.wait from taking an RLock back.
         self._state_change = threading.Condition(self._mutex)
-        self._wakeup_descriptor = eventfd(0)
-        self._has_reader = False
-        self._is_wakeup_pending = False
+        self._reader = ReaderRole(self._state_change)
         self._connection: Connection | None = attachment.connection
         self._address = attachment.connection.address
         self._reconnection: Reconnection | None = None
         self._has_session = True
-        self._shares: dict[int, str] = {}  # By tree ID.
+        self._state = SessionState()
         self._calls: dict[int, Call] = {}  # Unanswered, in request ID order.
         self._last_request_id = SETUP_REQUEST_ID
         self._sequence_number = 0
         self._echo: Call | None = None
         self._silence_start_time = 0.0
         self._silence_timeout = _SILENCE_TIMEOUT
-        weakref.finalize(self, os.close, self._wakeup_descriptor).atexit = False
         threading.Thread(target=self._run_monitor, name="godwit-monitor", daemon=True).start()
 
     def submit(
@@ -67,46 +69,68 @@ class Channel:
     def execute(self, request: messages.Request, handle_epoch: int | None = None) -> Call:
         """Returns the completed call. If the wait is interrupted, by KeyboardInterrupt for
         example, any handle or lock that the request acquires is released."""
-        with self._mutex:
-            call = self._start(Call(request, handle_epoch))
-            try:
-                while call.outcome is None:
-                    self._wait_for_event(_TIMER_INTERVAL)
-            except BaseException:
+        call = Call(request, handle_epoch)
+        try:
+            with self._mutex:
+                self._start(call)
+            self.wait_until(lambda: call.outcome is not None)
+            return call
+        except BaseException:
+            with self._mutex:
                 call.is_abandoned = True
                 self._undo(call)
                 self._cancel(call)
-                raise
-            return call
+            raise
 
     def wait_until(self, predicate: Callable[[], bool], timeout: float | None = None) -> bool:
         """Processes responses until `predicate` holds. Returns False after `timeout` seconds."""
         deadline = float("inf") if timeout is None else time.monotonic() + timeout
-        with self._mutex:
-            while not predicate():
-                remaining_time = max(0.0, deadline - time.monotonic())
-                self._wait_for_event(min(remaining_time, _TIMER_INTERVAL))
-                if remaining_time == 0:
-                    return predicate()
-            return True
+        wait_time = _TIMER_INTERVAL
+        try:
+            while True:
+                with self._mutex:
+                    if self._reader.release():
+                        self._process_events()
+                    if (is_satisfied := predicate()) or wait_time == 0:
+                        return is_satisfied
+                    wait_time = min(max(0.0, deadline - time.monotonic()), _TIMER_INTERVAL)
+                    if (connection := self._connection) is None or self._reader.thread_id:
+                        self._state_change.wait(wait_time)
+                        continue
+                    self._reader.thread_id = threading.get_ident()
+                connection.wait_until_ready(wait_time, self._reader.wakeup_descriptor)
+        except BaseException:
+            with self._mutex:
+                self._reader.release()
+            raise
 
     def cancel(self, call: Call) -> None:
         with self._mutex:
             self._cancel(call)
 
-    def close(self) -> None:
-        """Logs off. Raises if a written file could not be saved, but not if the session is lost."""
+    def record_reported_loss(self, handle_id: int) -> None:
         with self._mutex:
-            if self.is_closed or not self._has_session:
-                return self._shut_down()
-            logoff = self._start(Call(messages.Request(logoff={}), self.epoch))
-            try:
-                while logoff.outcome is None and not self._has_resume_stalled():
-                    self._wait_for_event(_TIMER_INTERVAL)
-            finally:
+            self._state.record_reported_loss(handle_id)
+
+    def close(self) -> None:
+        """Logs off. Raises if written data was not saved, also because a session was lost."""
+        logoff = Call(messages.Request(logoff={}), self.epoch)
+        try:
+            with self._mutex:
+                if has_session := self._has_session and not self.is_closed:
+                    logoff.handle_epoch = self.epoch
+                    self._start(logoff)
+            if has_session:
+                self.wait_until(lambda: logoff.outcome is not None or self._has_resume_stalled())
+        finally:
+            with self._mutex:
                 self._shut_down()
-        with contextlib.suppress(SessionLost):
-            logoff.get_response()
+        with self._mutex:
+            if message := self._state.take_loss_message():
+                raise make_error(Status.USER_SESSION_DELETED, message)
+        if has_session:
+            with contextlib.suppress(SessionLost):
+                logoff.get_response()
 
     def close_from_finalizer(self) -> None:
         """Ends the session without taking the mutex, which the interrupted code may hold."""
@@ -139,17 +163,17 @@ class Channel:
             return
         if not self._calls:
             self._silence_start_time = call.start_time
-        self._calls[self._last_request_id] = call
         call.is_transmitted = False
         self._transmit(call, head)
 
     def _transmit(self, call: Call, head: bytes) -> None:
-        if self._connection is None:
-            return self._reconnect()
-        call.is_transmitted = True
         try:
+            self._calls[call.request.id] = call
+            if self._connection is None:
+                return self._reconnect()
+            call.is_transmitted = True
             if not self._connection.send_frame(head, call.data):
-                self._wake_waiters()  # The reader must also poll for writability.
+                self._reader.wake_all_threads()  # The reader must also poll for writability.
         except BaseException as error:
             self._handle_transfer_error(error)
 
@@ -159,44 +183,22 @@ class Channel:
             self._start(Call(messages.Request(cancel={"request_id": call.request.id}), self.epoch))
 
     def _undo(self, call: Call) -> None:
-        if (request := call.make_undo_request()) is not None:
-            self._start(Call(request, call.response_epoch))
+        if call.undo_call is None and (request := call.make_undo_request()) is not None:
+            call.undo_call = Call(request, call.response_epoch)
+        if (undo_call := call.undo_call) is not None and not undo_call.has_started(self._calls):
+            self._start(undo_call)
 
     def _send_echo(self) -> None:
         self._echo = self._start(Call(messages.Request(echo={}), self.epoch))
 
     # Receiving.
 
-    def _wait_for_event(self, timeout: float) -> None:
-        connection = self._connection
-        if self._has_reader or connection is None:
-            self._state_change.wait(timeout)
-            return
-        self._has_reader = True
-        try:
-            self._mutex.release()
-            connection.wait_until_ready(timeout, self._wakeup_descriptor)
-        finally:
-            self._mutex.acquire()
-            self._has_reader = False
-            self._state_change.notify_all()
-        if self._is_wakeup_pending:
-            self._is_wakeup_pending = False
-            eventfd_read(self._wakeup_descriptor)
-        self._process_events()
-
-    def _wake_waiters(self) -> None:
-        self._state_change.notify_all()
-        if self._has_reader:
-            eventfd_write(self._wakeup_descriptor, 1)
-            self._is_wakeup_pending = True
-
     def _run_monitor(self) -> None:
         while not self.is_closed:
             connection = self._connection
             has_ended = connection is None or connection.wait_for_hangup(_ECHO_INTERVAL)
             with self._mutex:
-                if self._connection is not None and not self._has_reader:
+                if self._connection is not None and self._reader.thread_id is None:
                     self._process_events()
                 elif has_ended and connection is self._connection and not self.is_closed:
                     self._state_change.wait(_ECHO_INTERVAL)
@@ -209,13 +211,13 @@ class Channel:
         try:
             has_input = connection.receive()
             connection.flush()
+            if has_input:
+                self._cancel_reconnection()
+                self._dispatch_responses(connection)
+            elif self._calls:
+                self._handle_silence()
         except BaseException as error:
-            return self._handle_transfer_error(error)
-        if has_input:
-            self._cancel_reconnection()
-            self._dispatch_responses(connection)
-        elif self._calls:
-            self._handle_silence()
+            self._handle_transfer_error(error)
 
     def _handle_silence(self) -> None:
         now = time.monotonic()
@@ -231,13 +233,14 @@ class Channel:
         self._silence_start_time = time.monotonic()
         while connection.responses and connection is self._connection:
             response, data = connection.responses.popleft()
-            self._sequence_number = max(self._sequence_number, response.sequence_number)
             if (call := self._calls.get(response.id)) is not None:
                 call.response_data = data
                 self._handle_response(call, response)
             elif response.HasField("session_moved"):
                 self._address = parse_address(response.session_moved.address)
                 self._handle_connection_failure()
+            if connection is self._connection:
+                self._sequence_number = max(self._sequence_number, response.sequence_number)
 
     def _handle_response(self, call: Call, response: messages.Response) -> None:
         status = response.status
@@ -246,24 +249,15 @@ class Channel:
             return
         if status == Status.USER_SESSION_DELETED:
             return self._lose_session(make_error(status, "the server ended the session"))
-        del self._calls[response.id]
         if self._silence_timeout > _SILENCE_TIMEOUT and not call.request.HasField("echo"):
             self._silence_timeout = _SILENCE_TIMEOUT
-        if status == Status.FILE_NOT_AVAILABLE and self._schedule_retry(call):
-            return
-        call.outcome = response
-        call.response_epoch = self.epoch
-        if call.is_abandoned:
-            self._undo(call)
-        if call.handle_epoch is None and status == Status.SUCCESS:
-            self._track_trees(call.request)
-
-    def _track_trees(self, request: messages.Request) -> None:
-        operation = request.WhichOneof("body")
-        if operation == "tree_connect":
-            self._shares[request.tree_connect.tree_id] = request.tree_connect.share
-        elif operation == "tree_disconnect":
-            self._shares.pop(request.tree_disconnect.tree_id, None)
+        if status != Status.FILE_NOT_AVAILABLE or not self._schedule_retry(call):
+            self._state.record_response(call.request, response, self._last_request_id)
+            call.response_epoch = self.epoch
+            call.outcome = response
+            if call.is_abandoned:
+                self._undo(call)
+        del self._calls[response.id]
 
     def _schedule_retry(self, call: Call) -> bool:
         if call.retry_count == 0:
@@ -272,16 +266,19 @@ class Channel:
             return False
         call.retry_count += 1
         delay = min(_FIRST_RETRY_DELAY * call.retry_count, _MAX_RETRY_DELAY)
-        timer = threading.Timer(delay, self._run_retry, [call])
+        timer = threading.Timer(delay, self._run_retry, [call, call.request.id])
         timer.daemon = True
         timer.start()
         return True
 
-    def _run_retry(self, call: Call) -> None:
+    def _run_retry(self, call: Call, request_id: int) -> None:
         with self._mutex:
+            if call.request.id != request_id or call.outcome is not None:
+                return  # An interrupted dispatch was repeated, and has started two timers.
+            self._calls.pop(request_id, None)
             call.deduct_elapsed_time()
             self._start(call)
-            self._wake_waiters()
+            self._reader.wake_all_threads()
 
     # Reconnecting.
 
@@ -292,26 +289,28 @@ class Channel:
             raise error
 
     def _handle_connection_failure(self) -> None:
-        assert self._connection is not None
-        self._connection.reset()
-        self._connection = None
-        self._reconnect()
-        self._wake_waiters()
+        if self._connection is not None:
+            self._connection.reset()
+            self._connection = None
+        if self._has_session or self._calls:
+            self._reconnect()
+        self._reader.wake_all_threads()
 
     def _reconnect(self) -> None:
         if self._reconnection is not None or self.is_closed:
             return
-        self._reconnection = Reconnection(self._config, self._timeout, self._finish_reconnection)
+        reconnection = Reconnection(self._config, self._timeout, self._finish_reconnection)
         if self._has_session:
             request = messages.Request(
                 id=SETUP_REQUEST_ID,
                 acknowledged_sequence_number=self._sequence_number,
                 session_resume={"resume_token": self.session.resume_token},
             )
-            self._reconnection.start_resume(self._address, request)
+            reconnection.start_resume(self._address, request)
         else:
             others = shuffle_addresses(self._config.get_all_addresses())
-            self._reconnection.start_new_session([self._address, *others])
+            reconnection.start_new_session([self._address, *others])
+        self._reconnection = reconnection
 
     def _cancel_reconnection(self) -> None:
         if self._reconnection is not None:
@@ -348,11 +347,19 @@ class Channel:
             self._transmit(call, call.encode_head())
         self._send_echo()
         self._dispatch_responses(attachment.connection)
-        self._wake_waiters()
+        self._reader.wake_all_threads()
 
     def _lose_session(self, cause: Error) -> None:
         """Fails the unanswered calls. If a node reported the loss, the cluster is reachable, so
         those that are safe to repeat continue in a new session."""
+        calls = [call for call in self._calls.values() if call.outcome is None]
+        try:
+            self._replace_session(cause, calls)
+        except BaseException:
+            self._replace_session(cause, calls)
+            raise
+
+    def _replace_session(self, cause: Error, calls: list[Call]) -> None:
         self._cancel_reconnection()
         if self._connection is not None:
             self._connection.close()
@@ -360,21 +367,22 @@ class Channel:
         can_continue = isinstance(cause, SessionLost) and not self.is_closed
         if self._has_session and not isinstance(cause, SessionLost):
             cause = make_error(Status.USER_SESSION_DELETED, str(cause))
-        calls, self._calls = self._calls, {}
+        self._calls = {}
+        self._state.record_session_loss()
         self._has_session = False
         self._sequence_number = 0
         self.epoch += 1
         self._queue_tree_connects()
-        for call in calls.values():
+        for call in calls:
             if can_continue and call.can_move_to_new_session():
                 self._start(call)
             else:
                 call.outcome = cause
-        self._wake_waiters()
+        self._reader.wake_all_threads()
 
     def _queue_tree_connects(self) -> None:
         """Makes the next session begin by connecting the trees, without starting that session."""
-        for tree_id, share in self._shares.items():
+        for tree_id, share in self._state.shares.items():
             self._last_request_id += 1
             request = messages.Request(
                 id=self._last_request_id, tree_connect={"tree_id": tree_id, "share": share}

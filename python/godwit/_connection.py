@@ -120,7 +120,8 @@ class Connection:
 
     def reset(self) -> None:
         """Closes with a TCP reset, after which the server keeps the session for a resume."""
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        with contextlib.suppress(OSError):  # It is already closed.
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self._socket.close()
 
     def _run_handshake(self, deadline: float) -> None:

@@ -249,6 +249,7 @@ class Handle:
             return call.get_response()
         except SessionLost:
             self._has_reported_loss = True
+            self._channel.record_reported_loss(self.id)
             raise
 
     def _execute_pipelined(

@@ -11,7 +11,7 @@ import godwit.proto.client_pb2 as messages
 from godwit._call import Call
 from godwit._channel import Channel
 from godwit._config import load_config
-from godwit._errors import ConfigError, Status
+from godwit._errors import ConfigError, Error, Status
 from godwit._handle import Handle, list_entries
 from godwit._setup import shuffle_addresses, start_session
 from godwit._values import DirectoryEntry, FileInfo, decode_file_info
@@ -86,8 +86,13 @@ class Session:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        """Closes the session, without replacing an exception."""
+        try:
+            self.close()
+        except Error:
+            if exception_type is None:
+                raise
 
     @property
     def id(self) -> int:
@@ -100,7 +105,9 @@ class Session:
         return int(self._channel.session.node_id)
 
     def close(self) -> None:
-        """Closes all handles and ends the session."""
+        """Closes all handles and ends the session. Raises if written data was not saved: the
+        storage's error, or `SessionLost` for unflushed writes of a handle that was lost and has not
+        raised that itself."""
         self._channel.close()
 
     def open(

@@ -31,8 +31,6 @@ bool HasStatus(const proto::Response& response, Status status) {
   return response.status() == ToInteger(status);
 }
 
-Error MakeLossError() { return {Status::kSessionLost, "the session and its handles were lost"}; }
-
 }  // namespace
 
 Session::Session(platform::EventLoop& loop, const Configuration& configuration,
@@ -60,6 +58,11 @@ Task<Result<void, Error>> Session::LogOff() {
   }
   StartNextEpoch();
   FailAllCalls({Status::kSessionLost, "the session was logged off"});
+  if (const std::size_t count = unsaved_writes_.TakeLostHandleCount(); count > 0) {
+    co_return Fail(Error{
+        Status::kSessionLost,
+        fmt::format("the session was lost before the writes of {} handle(s) were saved", count)});
+  }
   co_return result;
 }
 
@@ -91,7 +94,7 @@ void Session::CancelCall(Call& call) {
 
 void Session::SubmitCall(Call& call) {
   if (call.options_.handle && call.options_.handle->epoch != epoch_) {
-    return call.FinishWithError(MakeLossError());
+    return FailWithLoss(call);
   }
   if (!channel_) {
     call.state_ = Call::State::kUnsent;
@@ -157,6 +160,7 @@ void Session::HandleResponse(proto::Response& response) {
     }
   }
   if (HasStatus(response, Status::kSessionLost)) return HandleLoss();
+  unsaved_writes_.RecordResponse(call->request_, response, next_request_id_ - 1);
   call->Finish(response).resume();
 }
 
@@ -311,13 +315,19 @@ void Session::HandleLoss() {
   ReportEvent(SessionEvent::kLost);
   StartNextEpoch();
   sent_calls_.remove_and_dispose_if([](const Call& call) { return !IsSafeToRepeat(call.request_); },
-                                    [](Call* call) { call->FinishWithError(MakeLossError()); });
+                                    [this](Call* call) { FailWithLoss(*call); });
   unsent_calls_.splice(unsent_calls_.begin(), retrying_calls_);
   unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);
   SubmitCalls(unsent_calls_);
 }
 
+void Session::FailWithLoss(Call& call) {
+  if (call.options_.handle) unsaved_writes_.RecordReportedLoss(call.options_.handle->id);
+  call.FinishWithError({Status::kSessionLost, "the session and its handles were lost"});
+}
+
 void Session::StartNextEpoch() {
+  unsaved_writes_.RecordSessionEnd();
   ++epoch_;
   channel_.reset();
   resume_token_.clear();

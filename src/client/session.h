@@ -9,6 +9,7 @@
 #include "client/call.h"
 #include "client/configuration.h"
 #include "client/connector.h"
+#include "client/unsaved_writes.h"
 #include "platform/runtime/event_loop.h"
 
 namespace godwit::client {
@@ -47,7 +48,9 @@ class Session final : private Channel::Receiver, private Connector::Handler {
 
   // Optional: reports a wrong password or an unreachable cluster before the first real call.
   Task<Result<void, Error>> Connect();
-  // Returns when everything is released. Unfinished calls fail with kSessionLost.
+  // Returns when everything is released. Unfinished calls fail with kSessionLost. Fails if written
+  // data was not saved: with the storage's error, or with kSessionLost for unflushed writes of a
+  // lost handle on which no call has failed so.
   Task<Result<void, Error>> LogOff();
   // Sends a request of admin.proto. A commit without a transaction ID gets a random one.
   Task<Result<proto::AdminResponse, Error>> SendAdminRequest(proto::AdminRequest request);
@@ -93,6 +96,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void StartConnector();
   void ResumeAfterDisconnect();
   void HandleLoss();
+  void FailWithLoss(Call& call);
   void StartNextEpoch();
   void FailAllCalls(const Error& error);
   void ReportEvent(SessionEvent event);
@@ -125,7 +129,8 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   Call::List sent_calls_;      // In the order of their IDs.
   Call::List unsent_calls_;    // They wait for a channel.
   Call::List retrying_calls_;  // They wait for retry_timer_.
-  std::vector<Tree> trees_;    // Indexed by tree ID - 1.
+  UnsavedWrites unsaved_writes_;
+  std::vector<Tree> trees_;  // Indexed by tree ID - 1.
 
   bool is_awaiting_echo_ = false;  // Nothing has arrived since the last echo was sent.
   Time silence_start_time_;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "client/file.h"
+#include "client/run_task.h"
 #include "platform/tls/certificates.h"
 #include "unit/client/scripted_node.h"
 
@@ -94,6 +95,26 @@ TEST_F(SessionTest, MatchesPipelinedResponsesInAnyOrder) {
   node.SendStatus(first_request, Status::kObjectNameNotFound);
   EXPECT_EQ(WaitForStatus(first), Status::kObjectNameNotFound);
   EXPECT_EQ(node.tree_connect_count, 1);
+}
+
+TEST_F(SessionTest, LogOffReportsUnflushedWritesOfALostSession) {
+  for (const bool is_flushed : {true, false}) {
+    const auto execute = [&](const proto::Request& request, Status status) {
+      Call call(session, request, {.handle = Handle{0, session.GetEpoch()}});
+      RunUntil([&] { return !node.requests.empty() || !other_node.requests.empty(); });
+      ScriptedNode& recipient = node.requests.empty() ? other_node : node;
+      recipient.SendStatus(ReceiveRequest(recipient), status);
+      EXPECT_EQ(WaitForStatus(call), status);
+    };
+    proto::Request request;
+    request.mutable_write()->set_handle_id(7);
+    execute(request, Status::kSuccess);
+    request.mutable_flush()->set_handle_id(7);
+    if (is_flushed) execute(request, Status::kSuccess);
+    request.mutable_query_info();
+    execute(request, Status::kSessionLost);
+    EXPECT_EQ(RunTask(loop, session.LogOff()).has_value(), is_flushed);
+  }
 }
 
 TEST_F(SessionTest, RetriesWithNewIdAndRemainingLockTimeout) {

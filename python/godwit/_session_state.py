@@ -1,0 +1,72 @@
+"""What a channel knows about its session's trees and written files."""
+
+import dataclasses
+
+import godwit.proto.client_pb2 as messages
+from godwit._errors import Status
+
+_WRITE_ACCESS = messages.ACCESS_RIGHT_WRITE_DATA | messages.ACCESS_RIGHT_APPEND_DATA
+_MAX_REPORTED_PATH_COUNT = 10
+
+
+@dataclasses.dataclass
+class _WritableFile:
+    tree_id: int
+    path: str
+    # The latest request ID when the last unsaved write was answered; a later flush saves it.
+    unsaved_request_id: int | None = None
+
+
+class SessionState:
+    """Guarded by its channel's mutex. Repeating a call of a method has no further effect."""
+
+    def __init__(self) -> None:
+        self.shares: dict[int, str] = {}  # By tree ID.
+        self._files: dict[int, _WritableFile] = {}  # By handle ID.
+        self._lost_paths: dict[int, str] = {}  # By handle ID; their writes were not saved.
+
+    def record_response(
+        self, request: messages.Request, response: messages.Response, last_request_id: int
+    ) -> None:
+        operation = request.WhichOneof("body")
+        # These two close handles also if they fail, and their caller gets the error.
+        if operation == "close":
+            self._files.pop(request.close.handle_id, None)
+        elif operation == "logoff":
+            self._files.clear()
+        elif response.status != Status.SUCCESS:
+            return
+        elif operation == "open":
+            if (body := request.open).access & _WRITE_ACCESS and not body.write_through:
+                self._files[response.open.handle_id] = _WritableFile(body.tree_id, body.path)
+        elif operation == "write" or (operation == "set_info" and request.set_info.HasField("size")):
+            if file := self._files.get(getattr(request, operation).handle_id):
+                file.unsaved_request_id = last_request_id
+        elif operation == "flush":
+            file = self._files.get(request.flush.handle_id)
+            if file and request.id > (file.unsaved_request_id or 0):
+                file.unsaved_request_id = None
+        elif operation == "tree_connect":
+            self.shares[request.tree_connect.tree_id] = request.tree_connect.share
+        elif operation == "tree_disconnect":
+            tree_id = request.tree_disconnect.tree_id
+            self.shares.pop(tree_id, None)
+            self._files = {key: file for key, file in self._files.items() if file.tree_id != tree_id}
+
+    def record_session_loss(self) -> None:
+        for handle_id, file in self._files.items():
+            if file.unsaved_request_id is not None:
+                self._lost_paths[handle_id] = f"{self.shares.get(file.tree_id)}/{file.path}"
+        self._files.clear()
+
+    def record_reported_loss(self, handle_id: int) -> None:
+        self._lost_paths.pop(handle_id, None)
+
+    def take_loss_message(self) -> str | None:
+        """Names the files with lost writes that no exception has reported yet, if any."""
+        paths = sorted(set(self._lost_paths.values()))
+        self._lost_paths.clear()
+        if not paths:
+            return None
+        return (f"the session was lost before the writes to {len(paths)} file(s) were saved: "
+                + ", ".join(map(repr, paths[:_MAX_REPORTED_PATH_COUNT])))

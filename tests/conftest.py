@@ -71,9 +71,18 @@ def fresh_cluster(start_cluster):
 @pytest.fixture
 def connect(exit_stack):
     """A function (cluster, node=None) that returns a session, which is closed after the test."""
-    return lambda cluster, node=None, **options: exit_stack.enter_context(
-        cluster.connect(node, **options)
-    )
+    import godwit
+
+    def close_session(session):
+        with contextlib.suppress(godwit.SessionLost):  # Many tests end a node before a flush.
+            session.close()
+
+    def start_session(cluster, node=None, **options):
+        session = cluster.connect(node, **options)
+        exit_stack.callback(close_session, session)
+        return session
+
+    return start_session
 
 
 @pytest.fixture(scope="session")

@@ -39,7 +39,7 @@ class SessionState:
         elif operation == "open":
             if (body := request.open).access & _WRITE_ACCESS and not body.write_through:
                 self._files[response.open.handle_id] = _WritableFile(body.tree_id, body.path)
-        elif operation == "write" or (operation == "set_info" and request.set_info.HasField("size")):
+        elif operation == "write" or request.set_info.HasField("size"):
             if file := self._files.get(getattr(request, operation).handle_id):
                 file.unsaved_request_id = last_request_id
         elif operation == "flush":
@@ -51,7 +51,9 @@ class SessionState:
         elif operation == "tree_disconnect":
             tree_id = request.tree_disconnect.tree_id
             self.shares.pop(tree_id, None)
-            self._files = {key: file for key, file in self._files.items() if file.tree_id != tree_id}
+            self._files = {
+                key: file for key, file in self._files.items() if file.tree_id != tree_id
+            }
 
     def record_session_loss(self) -> None:
         for handle_id, file in self._files.items():

@@ -16,8 +16,13 @@ class ClientLink {
   // Closes the connection, which the session no longer refers to.
   virtual void HandleDetached() = 0;
 
-  // Only a transferable session calls these two. While Session::IsQuiesced, no request may start.
-  virtual void HandleQuiescenceChange() {}
+  // The session has released everything, and no longer refers to this link.
+  virtual void HandleEnded() {}
+
+  // Stops or resumes reading. No request may start while Session::IsQuiesced, or while the
+  // session's RequestWindow is full.
+  virtual void UpdateFlowControl() {}
+
   // The session, which no longer refers to this link, can be resumed at `server_address`.
   virtual void HandleMoved(const std::string& /*server_address*/) {}
 };

@@ -10,7 +10,7 @@ namespace godwit::sessions {
 // journal/overload.md has its effect on latency and throughput.
 inline constexpr std::size_t kMaxConsecutiveRequestCount = 32;
 
-// The limits of one session; docs/security.md lists them for users.
+// The limits of sessions; docs/security.md lists them for users.
 struct Limits {
   // A request beyond one of these fails with kInsufficientResources.
   std::size_t max_tree_count = 1024;
@@ -18,11 +18,15 @@ struct Limits {
   std::size_t max_lock_count = std::size_t{1} << 20;  // Held and requested.
   std::size_t max_waiter_count = std::size_t{1} << 14;
   std::size_t max_range_count = std::size_t{1} << 14;  // Of one request.
-  // Of all sessions of a node. One peer message can carry all, in up to 26 and 46 bytes each.
+
+  // Of all sessions of a node; NodeBudget divides them among the users. One peer message can carry
+  // all handles and locks, in up to 26 and 46 bytes each.
+  std::size_t max_node_session_count = 12'000;
   std::size_t max_node_handle_count = std::size_t{1} << 21;
   std::size_t max_node_lock_count = std::size_t{1} << 22;
+  std::size_t max_node_memory_bytes = std::size_t{4} << 30;
 
-  // At one of these, the front end stops reading requests. Waiting lock requests do not count.
+  // The capacity of a native session's RequestWindow.
   std::size_t max_request_count = 256;
   std::size_t max_request_bytes = std::size_t{16} << 20;
 

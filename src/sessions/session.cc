@@ -8,6 +8,12 @@ namespace {
 // Bounds the closes in progress, and those that one iteration of the event loop starts.
 constexpr std::size_t kCloseBatchSize = 512;
 
+// Estimates of memory, including a connection's state, and a handle's claim and record.
+constexpr std::ptrdiff_t kSessionBytes = 64 << 10;
+constexpr std::ptrdiff_t kTreeBytes = 512;
+constexpr std::size_t kHandleBytes = 768;
+constexpr std::size_t kPathCopyCount = 2;
+
 // Returns the first error.
 Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles) {
   Status first_error = Status::kSuccess;
@@ -40,12 +46,25 @@ Session::Session(Context& context, SessionId id, User user, std::string resume_t
       user_(std::move(user)),
       resume_token_(std::move(resume_token)),
       replay_log_(context.limits.max_replay_bytes),
-      request_budget_(context.limits),
+      request_window_(*context.slow_request_monitor, context.limits.max_request_count,
+                      context.limits.max_request_bytes),
+      charge_(context.budget, user_),
       last_handle_id_(last_handle_id),
       state_change_(context.environment.scheduler),
       closes_(context.environment.scheduler),
       path_changes_(context.environment.scheduler),
-      handle_changes_(context.environment.scheduler) {}
+      handle_changes_(context.environment.scheduler) {
+  request_window_.SetUser(context.budget, user_);
+  charge_.Adjust(Resource::kSessions, 1);
+  charge_.Adjust(Resource::kMemoryBytes, kSessionBytes);
+}
+
+std::string Session::DescribeLimits() const {
+  return fmt::format(
+      "a limit of the request, handle, session or user is reached: the session holds trees={} "
+      "handles={} locks={} waiters={}; {}",
+      trees_.size(), handles_.size(), GetLockCount(), waiters_.size(), charge_.DescribeAmounts());
+}
 
 Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
   co_await WaitForTreeConnect(tree_id);
@@ -57,8 +76,12 @@ Task<Status> Session::ConnectTree(TreeId tree_id, std::string share) {
   if (has_ended_) co_return Status::kSessionLost;
   if (const auto entry = trees_.find(tree_id); entry != trees_.end()) {
     if (entry->second.share != authorized->share) co_return Status::kInvalidParameter;
-  } else if (trees_.size() >= context_.limits.max_tree_count) {
+  } else if (trees_.size() >= context_.limits.max_tree_count ||
+             (!trees_.empty() && !charge_.CheckAvailable(Resource::kMemoryBytes, 0))) {
     co_return Status::kInsufficientResources;
+  } else if (trees_.size() >= charged_tree_count_) {
+    ++charged_tree_count_;
+    charge_.Adjust(Resource::kMemoryBytes, kTreeBytes);
   }
   trees_[tree_id] = std::move(*authorized);
   co_return Status::kSuccess;
@@ -119,7 +142,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   const auto tree = co_await FindTree(tree_id);
   if (!tree) co_return Fail(tree.error());
   if (handles_.size() >= context_.limits.max_handle_count ||
-      context_.files.GetHandleCount() >= context_.limits.max_node_handle_count) {
+      !charge_.CheckAvailable(Resource::kHandles, 1)) {
     co_return Fail(Status::kInsufficientResources);
   }
   const OperationTracker::Scope change(path_changes_);
@@ -134,7 +157,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     co_return Fail(Status::kNetworkNameDeleted);
   }
   const HandleId handle_id = AllocateHandleId();
-  AddHandle(handle_id, *opened->handle, tree_id);
+  AddHandle(handle_id, *opened->handle, tree_id, path.size());
   co_return OpenedFile{handle_id, opened->action, opened->version, opened->info};
 }
 
@@ -148,8 +171,13 @@ Task<Status> Session::Close(HandleId handle_id) {
   co_return status;
 }
 
-void Session::AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id) {
-  handles_.emplace(handle_id, HandleEntry{.handle = &handle, .tree_id = tree_id});
+void Session::AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id,
+                        std::size_t path_size) {
+  const auto byte_count = static_cast<std::uint32_t>(kHandleBytes + kPathCopyCount * path_size);
+  handles_.emplace(handle_id,
+                   HandleEntry{.handle = &handle, .tree_id = tree_id, .byte_count = byte_count});
+  charge_.Adjust(Resource::kHandles, 1);
+  charge_.Adjust(Resource::kMemoryBytes, byte_count);
   handle_ids_by_tree_[tree_id].insert(handle_id);
 }
 
@@ -160,7 +188,9 @@ files::Handle& Session::RemoveHandle(HandleId handle_id) {
   if (const auto ids = handle_ids_by_tree_.find(entry.tree_id); ids != handle_ids_by_tree_.end()) {
     ids->second.erase(handle_id);
   }
-  AdjustTotalLockCounts(-std::ptrdiff_t{entry.lock_count});
+  charge_.Adjust(Resource::kHandles, -1);
+  charge_.Adjust(Resource::kMemoryBytes, -std::ptrdiff_t{entry.byte_count});
+  ChargeLocks(-std::ptrdiff_t{entry.lock_count});
   return *entry.handle;
 }
 

@@ -25,7 +25,7 @@
 #include "sessions/ids.h"
 #include "sessions/limits.h"
 #include "sessions/replay_log.h"
-#include "sessions/request_budget.h"
+#include "sessions/request_window.h"
 
 namespace godwit::sessions {
 
@@ -39,7 +39,9 @@ struct Context {
   files::FileService& files;
   AccessPolicy& policy;
   Limits limits;
-  std::size_t lock_count = 0;  // Of all sessions.
+  std::shared_ptr<NodeBudget> budget = std::make_shared<NodeBudget>(environment, limits);
+  std::shared_ptr<SlowRequestMonitor> slow_request_monitor =
+      std::make_shared<SlowRequestMonitor>(environment.scheduler);
 };
 
 struct OpenedFile {
@@ -95,9 +97,11 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   const std::string& GetResumeToken() const { return resume_token_; }
   const Attachment& GetAttachment() const { return attachment_; }
   ReplayLog& GetReplayLog() { return replay_log_; }
-  RequestBudget& GetRequestBudget() { return request_budget_; }
+  RequestWindow& GetRequestWindow() { return request_window_; }  // Of the native protocol.
   std::size_t GetHandleCount() const { return handles_.size(); }
-  std::size_t GetLockCount() const { return lock_count_; }
+  std::size_t GetLockCount() const { return charge_.GetAmount(Resource::kLocks); }
+  // Explains kInsufficientResources.
+  std::string DescribeLimits() const;
   NodeId GetHomeNode() const { return home_node_; }
   bool HasEnded() const { return has_ended_; }  // Or has moved to another node.
   bool IsQuiesced() const { return is_quiesced_; }
@@ -195,6 +199,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     files::Handle* handle = nullptr;
     TreeId tree_id{};
     std::uint32_t lock_count = 0;  // Held and requested.
+    std::uint32_t byte_count = 0;  // Charged for the handle itself.
     std::unique_ptr<HandleExtension> extension;
   };
 
@@ -204,6 +209,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     bool is_queued = false;
     bool has_request = true;  // False from its import until the client repeats the request.
     std::optional<Result<Version>> outcome;
+    // Exists while its request awaits `outcome`. With a shared queue, each of N outcomes would
+    // resume N tasks.
+    WaitQueue* outcome_arrival = nullptr;
   };
 
   template <typename Value>
@@ -220,10 +228,10 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
   Task<> WaitForTreeConnect(TreeId tree_id);
   // Only these two change `handles_`.
-  void AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id);
+  void AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id, std::size_t path_size);
   files::Handle& RemoveHandle(HandleId handle_id);
   void AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference);
-  void AdjustTotalLockCounts(std::ptrdiff_t difference);  // Of this session and its node.
+  void ChargeLocks(std::ptrdiff_t difference);
   Task<Result<Version>> Lock(HandleId handle_id, std::span<const files::LockElement> elements,
                              std::optional<WaitOptions> wait_options);
   void StoreOutcome(RequestId request_id, Result<Version> outcome);
@@ -251,15 +259,17 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   bool is_quiesced_ = false;
   std::size_t request_count_ = 0;
   ReplayLog replay_log_;
-  RequestBudget request_budget_;
+  // It belongs to the session, so that a client cannot exceed its limits by reconnecting.
+  RequestWindow request_window_;
+  ResourceCharge charge_;
   boost::unordered_flat_map<TreeId, TreeEntry> trees_;
   boost::unordered_flat_set<TreeId> connecting_tree_ids_;
   boost::unordered_flat_map<HandleId, HandleEntry> handles_;
   // Indexes `handles_`, so that a disconnect costs no more than its own handles.
   boost::unordered_flat_map<TreeId, boost::unordered_flat_set<HandleId>> handle_ids_by_tree_;
   boost::unordered_flat_map<RequestId, Waiter> waiters_;
+  std::size_t charged_tree_count_ = 0;  // The most that `trees_` has had.
   std::uint64_t last_handle_id_;
-  std::size_t lock_count_ = 0;
   WaitQueue state_change_;  // Of a waiter, or of `is_quiesced_`.
   WaitQueue tree_connect_completion_{context_.environment.scheduler};
   OperationTracker closes_;

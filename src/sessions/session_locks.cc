@@ -6,6 +6,12 @@
 #include "sessions/session.h"
 
 namespace godwit::sessions {
+namespace {
+
+constexpr std::ptrdiff_t kLockBytes = 256;     // An estimate, for the claim and the record's entry.
+constexpr std::size_t kUnlockBatchSize = 256;  // Other connections are served between batches.
+
+}  // namespace
 
 Task<Result<Version>> Session::ChangeLocks(HandleId handle_id,
                                            std::span<const files::LockElement> elements,
@@ -25,8 +31,8 @@ Task<Result<Version>> Session::Lock(HandleId handle_id,
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) co_return Fail(Status::kFileClosed);
   if (elements.size() > context_.limits.max_range_count ||
-      lock_count_ + elements.size() > context_.limits.max_lock_count ||
-      context_.lock_count + elements.size() > context_.limits.max_node_lock_count ||
+      GetLockCount() + elements.size() > context_.limits.max_lock_count ||
+      !charge_.CheckAvailable(Resource::kLocks, elements.size()) ||
       (wait_options && waiters_.size() >= context_.limits.max_waiter_count)) {
     co_return Fail(Status::kInsufficientResources);
   }
@@ -59,13 +65,19 @@ void Session::StoreOutcome(RequestId request_id, Result<Version> outcome) {
       outcome == Fail(Status::kCancelled) && !handles_.contains(waiter.handle_id);
   waiter.outcome = is_orphaned ? Fail(Status::kRangeNotLocked) : outcome;
   waiter.wait = nullptr;
+  if (waiter.outcome_arrival != nullptr) waiter.outcome_arrival->NotifyAll();
   state_change_.NotifyAll();
 }
 
 Task<Result<Version>> Session::TakeOutcome(RequestId request_id) {
   waiters_.at(request_id).has_request = true;
+  if (!waiters_.at(request_id).outcome) {
+    WaitQueue outcome_arrival(context_.environment.scheduler);
+    waiters_.at(request_id).outcome_arrival = &outcome_arrival;
+    co_await outcome_arrival.Wait();
+  }
   do {
-    while (is_quiesced_ || !waiters_.at(request_id).outcome) co_await state_change_.Wait();
+    while (is_quiesced_) co_await state_change_.Wait();
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   } while (is_quiesced_);
   const Result<Version> outcome = *waiters_.at(request_id).outcome;
@@ -86,6 +98,9 @@ Task<Result<Version>> Session::Unlock(HandleId handle_id,
         co_await CallOnHandle(handle_id, &files::FileService::ChangeLocks, {&element, 1}, nullptr);
     if (!result) co_return result;
     AdjustLockCount(handle_id, -1);
+    if (static_cast<std::size_t>(&element - elements.data() + 1) % kUnlockBatchSize == 0) {
+      co_await SleepFor(context_.environment.scheduler, 1us);
+    }
   }
   co_return Version{};
 }
@@ -94,13 +109,13 @@ void Session::AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference) {
   // The removal of a handle has already subtracted all of its locks.
   if (const auto entry = handles_.find(handle_id); entry != handles_.end()) {
     entry->second.lock_count += static_cast<std::uint32_t>(difference);
-    AdjustTotalLockCounts(difference);
+    ChargeLocks(difference);
   }
 }
 
-void Session::AdjustTotalLockCounts(std::ptrdiff_t difference) {
-  lock_count_ += difference;
-  context_.lock_count += difference;
+void Session::ChargeLocks(std::ptrdiff_t difference) {
+  charge_.Adjust(Resource::kLocks, difference);
+  charge_.Adjust(Resource::kMemoryBytes, difference * kLockBytes);
 }
 
 void Session::CancelLock(RequestId request_id) {

@@ -38,6 +38,9 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   if (!IsServing() || redirect_resolver.FindRedirectTarget(attachment.server_address)) {
     return Fail(Status::kRetry);
   }
+  if (!ResourceCharge(context_.budget, user).CheckAvailable(Resource::kSessions, 1)) {
+    return Fail(Status::kInsufficientResources);
+  }
   SessionPointer session = AddSession(id ? *id : GenerateSessionId(), std::move(user));
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
   session->attachment_ = std::move(attachment);
@@ -137,7 +140,7 @@ void SessionManager::SetQuiesced(Session& session, bool is_quiesced) {
   session.is_quiesced_ = is_quiesced;
   session.state_change_.NotifyAll();
   if (ClientLink* link = session.attachment_.link) {
-    link->HandleQuiescenceChange();
+    link->UpdateFlowControl();
   } else if (is_quiesced) {
     session.remaining_timeout_ = std::max(session.expiry_time_ - serving_time_, Duration{});
   } else if (!session.has_ended_) {
@@ -183,7 +186,8 @@ Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode) 
   sessions_.erase(session->GetId());
   context_.environment.counters.Increment("sessions.ended");
   const Status status = co_await session->ReleaseAll(mode);
-  session->attachment_.link = nullptr;
+  if (ClientLink* const link = std::exchange(session->attachment_.link, nullptr))
+    link->HandleEnded();
   co_return status;
 }
 

@@ -30,6 +30,8 @@ class SessionManager {
 
   const Environment& GetEnvironment() const { return context_.environment; }
   const Limits& GetLimits() const { return context_.limits; }
+  const std::shared_ptr<NodeBudget>& GetBudget() const { return context_.budget; }
+  SlowRequestMonitor& GetSlowRequestMonitor() const { return *context_.slow_request_monitor; }
   SessionMessenger& GetMessenger() { return messenger_; }
 
   // Is called after the recovery has seen `view`, so that a client which is told that its session
@@ -44,7 +46,8 @@ class SessionManager {
   Task<Result<User>> Authenticate(std::string name, std::string password);
 
   // Starts a session for a user whom Authenticate or the front end has authenticated. Fails with
-  // kRetry while the node is not serving, or while it or the attachment's address is drained.
+  // kRetry while the node is not serving, or while it or the attachment's address is drained, and
+  // with kInsufficientResources beyond the user's limits.
   // `id` is from GenerateSessionId, for a protocol that needs it before the logon is complete.
   Result<SessionPointer> CreateSession(User user, Attachment attachment,
                                        std::optional<SessionId> id = std::nullopt);

@@ -70,7 +70,7 @@ bool SessionTransfer::PrepareExport(Session& session) {
 }
 
 std::size_t SessionTransfer::EstimateExportSize(const Session& session) const {
-  std::size_t size = session.replay_log_.GetByteCount() + session.lock_count_ * kMaxRangeSize +
+  std::size_t size = session.replay_log_.GetByteCount() + session.GetLockCount() * kMaxRangeSize +
                      session.waiters_.size() * kMaxWaiterSize;
   for (const auto& [id, entry] : session.handles_) {
     size += handles_.EstimateExportSize(*entry.handle);
@@ -200,7 +200,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   for (const wire::Handle& handle : state.handles()) {
     const HandleId id{handle.id()};
     session->AddHandle(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
-                       TreeId{handle.tree_id()});
+                       TreeId{handle.tree_id()}, handle.opened_path().size());
     session->AdjustLockCount(id, handle.claim().ranges_size());
   }
   for (const wire::Waiter& waiter : update.waiters()) {

@@ -12,14 +12,15 @@ namespace {
 using std::string_literals::operator""s;
 
 // Keeps the last frame.
-class FakeTransport final : public platform::Connection {
+class FakeSocket final : public platform::Connection {
  public:
-  explicit FakeTransport(std::string& frame) : frame_(frame) {}
+  explicit FakeSocket(std::string& frame) : frame_(frame) {}
 
   char* AllocateFrame(std::size_t payload_size) override {
     return frame_.assign(payload_size, '\0').data();
   }
   std::size_t GetUnsentByteCount() const override { return 0; }
+  std::size_t GetBufferedByteCount() const override { return 0; }
   void PauseReading() override {}
   void ResumeReading() override {}
   void SetMaxFrameSize(std::size_t /*max_frame_size*/) override {}
@@ -43,8 +44,9 @@ class Harness final : public sessions::SessionFixture {
     while (input_.remaining_bytes() > 0 && connection_->IsOpen()) {
       SendFrame(input_.ConsumeIntegralInRange(0, 15) == 15 ? input_.ConsumeRandomLengthString()
                                                            : GenerateCompound());
-      // A short delay leaves requests in progress when the next frame arrives.
-      simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 100us, 0us}));
+      // A short delay leaves requests in progress when the next frame arrives. The longest makes
+      // them slow.
+      simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 100us, 0us, 600ms}));
     }
     connection_->Reset();
     simulation.RunFor(std::chrono::seconds(10));
@@ -203,7 +205,7 @@ class Harness final : public sessions::SessionFixture {
   ClientConnectionPointer connection_{
       new ClientConnection(server_, ConnectionId{}, [this](auto& handler) {
         handler_ = &handler;
-        return std::make_unique<FakeTransport>(response_);
+        return std::make_unique<FakeSocket>(response_);
       })};
 };
 

@@ -1,5 +1,6 @@
 godwit_add_library(daemon_configuration
-  SOURCES configuration.cc instrumentation.cc node_credentials.cc process_setup.cc
+  SOURCES configuration.cc instrumentation.cc memory_budget.cc
+          node_credentials.cc process_setup.cc
   DEPENDS godwit::node godwit::platform godwit::settings)
 
 godwit_add_library(daemon_monitoring

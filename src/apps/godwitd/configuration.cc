@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "apps/godwitd/memory_budget.h"
 #include "base/parse_integer.h"
 #include "platform/host/setting.h"
 
@@ -185,11 +186,13 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
     configuration.node.smb.fixed_addresses[id] = endpoint.GetAddress();
     if (endpoint.GetPort() == port) table["port"].ReportError("a port that no client_address has");
   }
-  const auto read_requirement = [](const Setting& setting, bool& is_required) {
-    if (setting.IsPresent()) is_required = setting.GetEnumerator<bool>({"optional", "required"});
-  };
-  read_requirement(table["signing"], configuration.smb.requires_signing);
-  read_requirement(table["encryption"], configuration.smb.requires_encryption);
+  if (const Setting signing = table["signing"]; signing.IsPresent()) {
+    configuration.smb.requires_signing = signing.GetEnumerator<bool>({"optional", "required"});
+  }
+  if (const Setting encryption = table["encryption"]; encryption.IsPresent()) {
+    configuration.smb.encryption_mode =
+        encryption.GetEnumerator<frontend::smb::EncryptionMode>(kEncryptionModeNames);
+  }
 }
 
 void ReadHooks(const Setting& table, HookSettings& hooks) {
@@ -237,6 +240,10 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   if (const Setting count = root["send_thread_count"]; count.IsPresent()) {
     configuration.send_thread_count = count.GetInteger(0, 7);
   }
+  const Setting memory_budget = root["memory_budget_mib"];
+  configuration.node.sessions.max_node_memory_bytes =
+      memory_budget.IsPresent() ? memory_budget.GetInteger(16, 1 << 24) << 20
+                                : ComputeDefaultMemoryBudget();
   ReadCluster(root["cluster"], configuration);
   ReadNodes(root["nodes"], configuration);
   if (!configuration.control_endpoints.contains(configuration.node_id)) {

@@ -34,6 +34,8 @@ struct HookSettings {
 // The values of records.migration and recovery.selection, by enumerator.
 inline constexpr std::initializer_list<std::string_view> kMigrationModeNames = {"always", "sticky",
                                                                                 "adaptive"};
+inline constexpr std::initializer_list<std::string_view> kEncryptionModeNames = {
+    "optional", "preferred", "required"};
 inline constexpr std::initializer_list<std::string_view> kSelectionModeNames = {"centralized",
                                                                                 "distributed"};
 

@@ -44,6 +44,7 @@ node::Options GetNodeOptions(const Configuration& configuration, const NodeCrede
                              DescriptorBudget budget) {
   node::Options options = configuration.node;
   options.files.max_idle_descriptor_count = budget.idle_file_count;
+  options.sessions.max_node_session_count = budget.connection_count;
   options.files.operation_descriptor_count = budget.operation_count;
   if (const auto& bootstrap = configuration.bootstrap) {
     options.bootstrap = {.administrator = bootstrap->administrator,

@@ -59,7 +59,7 @@ std::map<std::string, std::string> ListSharedSettings(const Configuration& confi
       {"recovery.selection", GetName(kSelectionModeNames, node.recovery.selection_mode)},
       {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""},
       {"smb.signing", configuration.smb.requires_signing ? "required" : "optional"},
-      {"smb.encryption", configuration.smb.requires_encryption ? "required" : "optional"}};
+      {"smb.encryption", GetName(kEncryptionModeNames, configuration.smb.encryption_mode)}};
   for (const NodeId id : node.membership.node_ids) {
     settings[GetNodeKey(id)] = DescribeNode(configuration, id);
   }

@@ -8,14 +8,12 @@
 #include "frontend/native/operations.h"
 #include "frontend/native/request_traits.h"
 #include "frontend/native/responses.h"
+#include "platform/network/socket.h"
 
 namespace godwit::frontend::native {
 namespace {
 
-// A request for one range is larger only if it is padded.
-constexpr std::size_t kMaxLockRequestSize = 128;
 constexpr std::size_t kMaxLoggedNameSize = 64;
-constexpr Duration kMoveNoticeTimeout = 50ms;
 
 // After a failure the request has no body, but still has its ID if that preceded the error. This
 // way a path that is not UTF-8 gets an answer.
@@ -43,6 +41,10 @@ LatencyHistogram& GetLatencyHistogram(ServerContext& server, const proto::Reques
   return *histogram;
 }
 
+sessions::SessionMessenger::MovedClient IdentifyClient(const sessions::Session& session) {
+  return {session.GetId(), session.GetAttachment().client_address};
+}
+
 // Tells the client where to continue, unless `address` is empty.
 void SetRedirect(const std::string& address, proto::Response& response) {
   if (!address.empty()) response.mutable_session_moved()->set_address(address);
@@ -57,10 +59,11 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
       transport_(platform::Connection::Accept(
           server.loop, std::move(socket),
           {.tls = &server.tls,
+           .can_peer_pause = true,
            .max_consecutive_frame_count = sessions::kMaxConsecutiveRequestCount,
            .registry = &server.registry},
           *this)),
-      authentication_timer_(server.loop) {
+      close_timer_(server.loop) {
   AwaitAuthentication();
 }
 
@@ -71,13 +74,21 @@ void ClientConnection::Reset() {
 }
 
 void ClientConnection::HandleFrame(std::string_view payload) {
-  if (has_session_moved_) return;
+  if (moved_session_) return;
+  if (is_logging_off_) return HandleFrameDuringLogoff(payload);
   is_resume_unconfirmed_ = false;
   server_.requests.Spawn(session_ ? ServeSessionRequest(payload) : ServeSetupRequest(payload));
 }
 
 void ClientConnection::HandleClosed(const platform::CloseReason& reason) {
   using Kind = platform::CloseReason::Kind;
+  if (moved_session_) {
+    // Once a public address has moved to another host, its connections time out here.
+    const bool has_disconnected =
+        reason.kind != Kind::kTimedOut || platform::IsLocalAddress(transport_->GetLocalEndpoint());
+    server_.sessions.GetMessenger().RemoveMovedClient(IdentifyClient(*moved_session_),
+                                                      has_disconnected);
+  }
   if (reason.kind == Kind::kProtocolError) return ResetAfterProtocolError(reason.message);
   if (!session_ || reason.kind != Kind::kOrderly || is_resume_unconfirmed_) return Reset();
   server_.sessions.AbandonSession(*session_);
@@ -94,13 +105,14 @@ void ClientConnection::HandleDetached() {
   Reset();
 }
 
-// Requests are discarded for a moment first: closing with unread input would reset the connection,
-// which can lose the notice.
+// The connection stays open, and its requests are discarded, until the client closes it. A client
+// that is paused thus keeps its session; see SessionMessenger::AddMovedClient.
 void ClientConnection::HandleMoved(const std::string& server_address) {
   if (server_address.empty()) return HandleDetached();
-  session_ = nullptr;
-  has_session_moved_ = true;
-  authentication_timer_.Start(kMoveNoticeTimeout, [this] { Close(); });
+  moved_session_ = std::exchange(session_, nullptr);
+  server_.sessions.GetMessenger().AddMovedClient(IdentifyClient(*moved_session_));
+  has_overflowed_ = false;
+  close_timer_.Cancel();
   proto::Response notice;
   SetRedirect(server_address, notice);
   SendResponse(notice.SerializeAsString(), {});
@@ -125,20 +137,10 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   }
   if (request.has_logoff()) co_return co_await LogOff(exchange);
 
-  // A waiting lock request must not keep the unlock or cancel that ends it from being read. A tree
-  // connect takes the whole budget, so that later requests wait for it even on a new connection.
-  sessions::RequestBudget& budget = session->GetRequestBudget();
-  const bool is_budgeted = !CanWaitForLock(request) || payload.size() > kMaxLockRequestSize;
-  const std::size_t cost = request.has_tree_connect()
-                               ? budget.GetMaxByteCount()
-                               : payload.size() + EstimateResponseSize(request);
-  if (is_budgeted) budget.AddRequest(cost);
-  if (budget.IsExhausted()) transport_->PauseReading();
-  Status status = Status::kInvalidParameter;
-  const Time start_time = server_.loop.GetTime();
-  if (is_well_formed) status = co_await ExecuteRequest(*session, exchange);
-  GetLatencyHistogram(server_, request).AddSample(server_.loop.GetTime() - start_time);
-  if (is_budgeted) budget.RemoveRequest(cost);
+  const Status status = co_await RunInWindow(*session, exchange, payload.size(), is_well_formed);
+  if (status == Status::kInsufficientResources && exchange.GetResponse().error_message().empty()) {
+    exchange.GetResponse().set_error_message(session->DescribeLimits());
+  }
 
   if (is_retained) exchange.GetResponse().set_sequence_number(replay_log.GetNextSequenceNumber());
   const std::string_view response = EncodeResponse(exchange, status, server_.encoding_buffer);
@@ -146,6 +148,29 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   if (sessions::ClientLink* const link = session->GetAttachment().link) {
     link->SendResponse(response, exchange.GetResponseData());
   }
+}
+
+Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange& exchange,
+                                           std::size_t payload_size, bool is_well_formed) {
+  const proto::Request& request = exchange.GetRequest();
+  sessions::RequestWindow& window = session.GetRequestWindow();
+  const sessions::RequestCost cost = EstimateCost(request, payload_size + exchange.GetArenaSize());
+  // An imported lock request already waits, and only its repetition can take its outcome.
+  if (!IsAlwaysAdmitted(request) &&
+      !session.HasImportedRequest(sessions::RequestId{request.id()}) &&
+      !window.CheckAdmission(cost)) {
+    co_return Status::kInsufficientResources;
+  }
+  sessions::RequestWindow::Request entry(window, cost, [&session] {
+    if (sessions::ClientLink* const link = session.GetAttachment().link) link->UpdateFlowControl();
+  });
+  // A waiting lock request must not keep the unlock or cancel that ends it from being read.
+  if (CanWaitForLock(request)) entry.MarkWaiting();
+  if (window.IsFull()) transport_->PauseReading();
+  Status status = Status::kInvalidParameter;
+  if (is_well_formed) status = co_await ExecuteRequest(session, exchange);
+  GetLatencyHistogram(server_, request).AddSample(server_.loop.GetTime() - entry.GetStartTime());
+  co_return status;
 }
 
 Task<> ClientConnection::ServeSetupRequest(std::string_view payload) {
@@ -204,6 +229,9 @@ Task<Status> ClientConnection::StartSession(Exchange& exchange) {
   if (!user) co_return user.error();
   if (!transport_) co_return Status::kSessionLost;
   auto session = server_.sessions.CreateSession(std::move(*user), std::move(attachment));
+  if (session == Fail(Status::kInsufficientResources)) {
+    exchange.GetResponse().set_error_message("the user has too many sessions on this node");
+  }
   if (!session) co_return session.error();
   BindSession(std::move(*session), exchange);
   co_return Status::kSuccess;
@@ -228,13 +256,26 @@ Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
 }
 
 Task<> ClientConnection::LogOff(Exchange& exchange) {
-  is_changing_session_ = true;
-  UpdateFlowControl();
+  is_logging_off_ = true;
   const Status status = co_await server_.sessions.EndSession(session_);
-  is_changing_session_ = false;
+  is_logging_off_ = is_changing_session_ = false;
   if (!transport_) co_return;
   AwaitAuthentication();
   SendResponse(EncodeResponse(exchange, status, server_.encoding_buffer), {});
+  if (const auto payload = std::exchange(frame_after_logoff_, std::nullopt)) HandleFrame(*payload);
+}
+
+// A logoff syncs the written files. Without answers to its echoes, the client would try to resume
+// meanwhile, find no session, and report saved data as lost. Any other request waits.
+void ClientConnection::HandleFrameDuringLogoff(std::string_view payload) {
+  Exchange exchange;
+  if (DecodeRequest(payload, exchange) && exchange.GetRequest().has_echo()) {
+    exchange.GetResponse().mutable_echo();
+    return SendResponse(EncodeResponse(exchange, Status::kSuccess, server_.encoding_buffer), {});
+  }
+  frame_after_logoff_ = payload;
+  is_changing_session_ = true;
+  UpdateFlowControl();
 }
 
 sessions::Attachment ClientConnection::MakeAttachment() {
@@ -252,14 +293,15 @@ void ClientConnection::BindSession(sessions::SessionPointer session, Exchange& e
   session_ = std::move(session);
   server_.unauthenticated_ids.erase(id_);
   transport_->SetMaxFrameSize(server_.limits.max_frame_size);
-  authentication_timer_.Cancel();
+  close_timer_.Cancel();
+  has_overflowed_ = false;
 }
 
 void ClientConnection::AwaitAuthentication() {
   session_ = nullptr;
   server_.unauthenticated_ids.insert(id_);
   transport_->SetMaxFrameSize(server_.limits.max_unauthenticated_frame_size);
-  authentication_timer_.Start(server_.limits.authentication_timeout, [this] {
+  close_timer_.Start(server_.limits.authentication_timeout, [this] {
     server_.sessions.GetEnvironment().counters.Increment("native.authentication_timeouts");
     Reset();
   });
@@ -275,14 +317,31 @@ void ClientConnection::RepeatResponses() {
 }
 
 void ClientConnection::UpdateFlowControl() {
-  const std::size_t max_unsent_bytes =
-      session_ ? server_.limits.max_unsent_bytes : server_.limits.max_unauthenticated_frame_size;
-  if (is_changing_session_ || transport_->GetUnsentByteCount() > max_unsent_bytes ||
-      (session_ && (session_->IsQuiesced() || session_->GetRequestBudget().IsExhausted()))) {
+  std::size_t max_unsent_bytes = server_.limits.max_unauthenticated_frame_size;
+  bool is_session_busy = false;
+  if (session_) {
+    sessions::RequestWindow& window = session_->GetRequestWindow();
+    const std::size_t buffered_bytes =
+        transport_->GetBufferedByteCount() + session_->GetReplayLog().GetByteCount();
+    if (!window.SetBufferedBytes(buffered_bytes) && !std::exchange(has_overflowed_, true)) {
+      // Deferred, because the caller may be inside the session or the lock service.
+      close_timer_.Start(0s, [this] { EndSessionAfterOverflow(); });
+    }
+    max_unsent_bytes = window.GetMaxUnsentBytes(server_.limits.max_unsent_bytes);
+    is_session_busy = session_->IsQuiesced() || window.IsFull() || has_overflowed_;
+  }
+  // After a move, input is discarded, and reading must continue to see the end of the connection.
+  if (!moved_session_ && (is_changing_session_ || is_session_busy ||
+                          transport_->GetUnsentByteCount() > max_unsent_bytes)) {
     transport_->PauseReading();
   } else {
     transport_->ResumeReading();
   }
+}
+
+void ClientConnection::EndSessionAfterOverflow() {
+  if (session_) server_.sessions.AbandonSession(*session_);
+  HandleDetached();
 }
 
 void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
@@ -296,7 +355,7 @@ void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
 void ClientConnection::Close() {
   transport_ = nullptr;
   session_ = nullptr;
-  authentication_timer_.Cancel();
+  close_timer_.Cancel();
   server_.unauthenticated_ids.erase(id_);
   const ClientConnectionPointer self(this);
   server_.connections.erase(id_);

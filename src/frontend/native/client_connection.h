@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -45,28 +46,32 @@ class ClientConnection final
 
  private:
   void HandleFrame(std::string_view payload) override;
+  void HandleInputGrowth() override { UpdateFlowControl(); }
   void HandleDrained() override { UpdateFlowControl(); }
   void HandleClosed(const platform::CloseReason& reason) override;
   void SendResponse(std::string_view head, std::string_view tail) override;
   void HandleDetached() override;
-  void HandleQuiescenceChange() override { UpdateFlowControl(); }
+  void UpdateFlowControl() override;
   void HandleMoved(const std::string& server_address) override;
 
   // Both use `payload` only until their first suspension.
   Task<> ServeSessionRequest(std::string_view payload);
   Task<> ServeSetupRequest(std::string_view payload);
 
+  Task<Status> RunInWindow(sessions::Session& session, Exchange& exchange, std::size_t payload_size,
+                           bool is_well_formed);
   Task<Status> ExecuteSetupRequest(Exchange& exchange);
   Status NegotiateVersion(Exchange& exchange);
   Task<Status> StartSession(Exchange& exchange);
   Task<Status> ResumeSession(Exchange& exchange);
   Task<> LogOff(Exchange& exchange);
+  void HandleFrameDuringLogoff(std::string_view payload);
 
   sessions::Attachment MakeAttachment();
   void BindSession(sessions::SessionPointer session, Exchange& exchange);
   void AwaitAuthentication();
   void RepeatResponses();
-  void UpdateFlowControl();
+  void EndSessionAfterOverflow();
   void ResetAfterProtocolError(std::string_view cause);
   // Closes the socket, and may destroy this object.
   void Close();
@@ -75,9 +80,13 @@ class ClientConnection final
   ConnectionId id_;
   std::unique_ptr<platform::Connection> transport_;  // Null after Close.
   sessions::SessionPointer session_;
-  Timer authentication_timer_;
+  // Set once the session has moved away, until the client disconnects. Its charge stays too.
+  sessions::SessionPointer moved_session_;
+  Timer close_timer_;  // Pending without a session, and after an overflow of the buffers.
+  std::optional<std::string> frame_after_logoff_;
   bool is_negotiated_ = false;
-  bool has_session_moved_ = false;
+  bool is_logging_off_ = false;
+  bool has_overflowed_ = false;
   bool is_changing_session_ = false;    // No other request starts meanwhile.
   bool is_resume_unconfirmed_ = false;  // The client has sent nothing since its resume.
 };

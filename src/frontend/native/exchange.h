@@ -23,6 +23,9 @@ class Exchange {
     return google::protobuf::Arena::CreateArray<char>(&arena_, size);
   }
 
+  // Returns the memory of the decoded request, which can be 20 times its encoded size.
+  std::size_t GetArenaSize() const { return arena_.SpaceAllocated(); }
+
   // Response.data, which is kept outside the message to save two copies.
   std::string_view GetResponseData() const { return response_data_; }
   void SetResponseData(std::string_view data) { response_data_ = data; }

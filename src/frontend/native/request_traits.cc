@@ -33,9 +33,19 @@ bool IsIdempotent(const proto::Request& request) {
 
 bool CanWaitForLock(const proto::Request& request) { return request.lock().timeout_ms() != 0; }
 
-std::size_t EstimateResponseSize(const proto::Request& request) {
-  if (request.has_read()) return std::min<std::size_t>(request.read().length(), kMaxIoSize);
-  return request.has_list() || IsReadOnly(request.admin()) ? kPageSizeEstimate : 0;
+bool IsAlwaysAdmitted(const proto::Request& request) {
+  return request.has_close() || request.has_unlock() || request.has_cancel() ||
+         request.has_tree_disconnect() || request.has_echo() || request.has_admin();
+}
+
+sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t request_size) {
+  if (request.has_read()) {
+    return {request_size + std::min<std::size_t>(request.read().length(), kMaxIoSize),
+            sessions::HandleId{request.read().handle_id()}};
+  }
+  if (request.has_write()) return {request_size, sessions::HandleId{request.write().handle_id()}};
+  return {request_size +
+          (request.has_list() || IsReadOnly(request.admin()) ? kPageSizeEstimate : 0)};
 }
 
 }  // namespace godwit::frontend::native

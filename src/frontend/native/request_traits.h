@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "godwit/proto/client.pb.h"
+#include "sessions/request_window.h"
 
 namespace godwit::frontend::native {
 
@@ -14,7 +15,11 @@ bool IsIdempotent(const proto::Request& request);
 // Returns true for a lock request that can wait for another client.
 bool CanWaitForLock(const proto::Request& request);
 
-// Returns about the most memory that the response needs, or zero if that is negligible.
-std::size_t EstimateResponseSize(const proto::Request& request);
+// Returns true for a request that no limit refuses, because it releases something, keeps the
+// connection alive, or lets an administrator find and close the sessions that fill the node.
+bool IsAlwaysAdmitted(const proto::Request& request);
+
+// `request_size` is the memory of `request` itself.
+sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t request_size);
 
 }  // namespace godwit::frontend::native

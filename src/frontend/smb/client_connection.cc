@@ -1,45 +1,45 @@
 #include "frontend/smb/client_connection.h"
 
+#include <algorithm>
+
 #include "frontend/smb/compound.h"
-#include "platform/tls/random.h"
 
 namespace godwit::frontend::smb {
 namespace {
 
 constexpr std::size_t kMaxFrameSize = std::size_t{2} * kMaxPayloadSize;
 // Enough to overlap storage with the network. More buffers only cost cache misses and page faults.
-constexpr sessions::Limits kFrameLimits{.max_request_bytes = std::size_t{3} * kMaxPayloadSize};
+constexpr std::size_t kMaxRequestBytes = std::size_t{3} * kMaxPayloadSize;
 
 }  // namespace
 
 ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
-                                   TransportFactory create_transport)
+                                   SocketFactory create_socket)
     : server_(server),
       id_(id),
-      transport_(create_transport(*this)),
+      transport_(std::make_unique<Transport>(std::move(create_socket),
+                                             static_cast<Transport::Handler&>(*this))),
       attachment_{.link = this,
-                  .client_address = transport_->GetRemoteEndpoint().ToString(),
-                  .server_address = transport_->GetLocalEndpoint().ToString(),
+                  .client_address = transport_->GetSocket().GetRemoteEndpoint().ToString(),
+                  .server_address = transport_->GetSocket().GetLocalEndpoint().ToString(),
                   .is_transferable = false},
-      authentication_timer_(server.environment.scheduler),
+      reset_timer_(server.environment.scheduler),
       negotiation_(server.options),
-      budget_(kFrameLimits) {
-  server_.unauthenticated_ids.insert(id_);
-  transport_->SetMaxFrameSize(server_.options.max_unauthenticated_frame_size);
-  authentication_timer_.Start(server_.options.authentication_timeout, [this] {
-    server_.environment.counters.Increment("smb.authentication_timeouts");
-    Reset();
-  });
+      request_window_(server.sessions.GetSlowRequestMonitor(),
+                      server.sessions.GetLimits().max_request_count, kMaxRequestBytes) {
+  transport_->GetSocket().SetMaxFrameSize(server_.options.max_unauthenticated_frame_size);
+  AwaitAuthentication();
 }
 
 SmbSessionPointer ClientConnection::AddSession() {
-  // An unauthenticated client can make each unfinished logon retain one frame.
+  // Each unfinished logon can retain one token, which counts against no user's memory.
   constexpr std::size_t kMaxUnauthenticatedSessionCount = 4;
-  boost::unordered::erase_if(sessions_, [](const auto& entry) {
-    return entry.second->core && !entry.second->IsEstablished();
-  });
-  if (sessions_.size() >= (authentication_timer_.IsPending() ? kMaxUnauthenticatedSessionCount
-                                                             : server_.options.max_session_count)) {
+  constexpr std::ptrdiff_t kMaxUnfinishedLogonCount = 16;
+  RemoveEndedSessions();
+  const auto is_unfinished = [](const auto& entry) { return !entry.second->core; };
+  if (sessions_.size() >= (has_authenticated_ ? server_.options.max_session_count
+                                              : kMaxUnauthenticatedSessionCount) ||
+      std::ranges::count_if(sessions_, is_unfinished) >= kMaxUnfinishedLogonCount) {
     return nullptr;
   }
   SmbSessionPointer session(new SmbSession(server_.environment.scheduler));
@@ -55,16 +55,23 @@ SmbSessionPointer ClientConnection::FindSession(std::uint64_t session_id) const 
 }
 
 Task<Status> ClientConnection::EndSession(SmbSessionPointer session) {
+  if (session->core) co_return co_await server_.sessions.EndSession(session->core);
   sessions_.erase(session->id);
-  if (!session->core) co_return Status::kSuccess;
-  co_return co_await server_.sessions.EndSession(session->core);
+  co_return Status::kSuccess;
 }
 
-void ClientConnection::MarkAuthenticated() {
-  if (!transport_) return;
+void ClientConnection::AddKeys(SmbSession& session, SessionKeys keys) {
+  session.has_keys = true;
+  if (transport_) transport_->AddKeys(session.id, std::move(keys));
+}
+
+void ClientConnection::MarkAuthenticated(const sessions::User& user) {
+  if (!transport_ || has_overflowed_) return;
+  has_authenticated_ = true;
   server_.unauthenticated_ids.erase(id_);
-  authentication_timer_.Cancel();
-  transport_->SetMaxFrameSize(kMaxFrameSize);
+  reset_timer_.Cancel();
+  request_window_.SetUser(server_.sessions.GetBudget(), user);
+  transport_->GetSocket().SetMaxFrameSize(kMaxFrameSize);
 }
 
 void ClientConnection::CancelRequest(std::uint64_t message_id) {
@@ -73,28 +80,40 @@ void ClientConnection::CancelRequest(std::uint64_t message_id) {
   }
 }
 
-void ClientConnection::ReserveBudget(std::size_t byte_count) {
-  budget_.AddRequest(byte_count);
-  UpdateFlowControl();
+void ClientConnection::SendResponses(std::span<char> messages,
+                                     std::uint64_t encrypting_session_id) {
+  if (transport_) transport_->SendResponses(messages, encrypting_session_id);
 }
 
-void ClientConnection::ReleaseBudget(std::size_t byte_count) {
-  budget_.RemoveRequest(byte_count);
-  UpdateFlowControl();
-}
-
-void ClientConnection::SendFrame(std::string_view messages, MessageCipher* cipher) {
+void ClientConnection::UpdateFlowControl() {
   if (!transport_) return;
-  if (cipher == nullptr) return SendResponse(messages, {});
-  cipher->EncryptFrame(messages,
-                       transport_->AllocateFrame(sizeof(TransformHeader) + messages.size()));
+  platform::Connection& socket = transport_->GetSocket();
+  // The reset is deferred, because a caller may be inside the lock service.
+  if (!request_window_.SetBufferedBytes(socket.GetBufferedByteCount())) {
+    has_overflowed_ = true;
+    reset_timer_.Start(0s, [this] { Reset(); });
+  }
+  const std::size_t unsent_count = socket.GetUnsentByteCount();
+  // An unauthenticated connection has one frame in progress, so the logon failure delay limits it.
+  const bool is_congested =
+      has_authenticated_
+          ? request_window_.IsFull() ||
+                unsent_count > request_window_.GetMaxUnsentBytes(server_.options.max_unsent_bytes)
+          : request_window_.HasRequests() ||
+                unsent_count > server_.options.max_unauthenticated_frame_size;
+  if (is_congested || has_overflowed_) {
+    socket.PauseReading();
+  } else {
+    socket.ResumeReading();
+  }
 }
 
 void ClientConnection::Reset() {
   if (!transport_) return;
   const ClientConnectionPointer self(this);
-  std::exchange(transport_, nullptr)->Abort();
-  authentication_timer_.Cancel();
+  std::exchange(transport_, nullptr)->GetSocket().Abort();
+  std::ignore = request_window_.SetBufferedBytes(0);
+  reset_timer_.Cancel();
   server_.unauthenticated_ids.erase(id_);
   server_.connections.erase(id_);
   for (const auto& [id, session] : std::exchange(sessions_, {})) {
@@ -112,35 +131,53 @@ void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
   Reset();
 }
 
-void ClientConnection::HandleFrame(std::string_view payload) {
-  server_.requests.Spawn(ServeFrame(this, payload));
+void ClientConnection::HandleRequests(RequestFrame frame) {
+  server_.requests.Spawn(ServeFrame(this, std::move(frame)));
 }
 
-void ClientConnection::HandleClosed(const platform::CloseReason& reason) {
-  if (reason.kind == platform::CloseReason::Kind::kProtocolError) {
-    ResetAfterProtocolError(reason.message);
-  } else {
+void ClientConnection::HandleSmb1Message(std::string_view message) {
+  const WallTime now = server_.environment.scheduler.GetWallTime();
+  const auto body = negotiation_.AcceptMultiProtocolRequest(message, now);
+  if (!body || !credit_window_.ConsumeIds(0, 1)) {
+    return ResetAfterProtocolError("expected dialect 2.0.2 or later");
+  }
+  const Header header{.credit_count = credit_window_.GrantCredits(1), .flags = Header::kResponse};
+  std::string response = std::string(GetBytes(header)) + *body;
+  SendResponses(response, /*encrypting_session_id=*/0);
+}
+
+void ClientConnection::HandleClosed(std::string_view protocol_error) {
+  if (protocol_error.empty()) return Reset();
+  ResetAfterProtocolError(protocol_error);
+}
+
+// Without a session, the connection would count against no user's limit.
+void ClientConnection::HandleEnded() {
+  const auto has_session = [](const auto& entry) {
+    return entry.second->core && entry.second->core->GetAttachment().link != nullptr;
+  };
+  if (!reset_timer_.IsPending() && std::ranges::none_of(sessions_, has_session)) {
+    AwaitAuthentication();
+  }
+}
+
+void ClientConnection::AwaitAuthentication() {
+  server_.unauthenticated_ids.insert(id_);
+  reset_timer_.Start(server_.options.authentication_timeout, [this] {
+    server_.environment.counters.Increment("smb.authentication_timeouts");
     Reset();
-  }
+  });
 }
 
-void ClientConnection::SendResponse(std::string_view head, std::string_view tail) {
-  transport_->SendFrame(head, tail);
-}
-
-void ClientConnection::UpdateFlowControl() {
-  if (!transport_) return;
-  const std::size_t unsent_count = transport_->GetUnsentByteCount();
-  // An unauthenticated connection has one frame in progress, so the logon failure delay limits it.
-  const bool is_congested =
-      authentication_timer_.IsPending()
-          ? !budget_.IsUnused() || unsent_count > server_.options.max_unauthenticated_frame_size
-          : budget_.IsExhausted() || unsent_count > server_.options.max_unsent_bytes;
-  if (is_congested) {
-    transport_->PauseReading();
-  } else {
-    transport_->ResumeReading();
-  }
+// A session stays while it releases its handles, and while a request refers to it.
+void ClientConnection::RemoveEndedSessions() {
+  boost::unordered::erase_if(sessions_, [this](const auto& entry) {
+    const SmbSession& session = *entry.second;
+    const bool is_unused =
+        session.core && session.core->GetAttachment().link == nullptr && session.use_count() == 1;
+    if (is_unused) transport_->RemoveKeys(session.id);
+    return is_unused;
+  });
 }
 
 }  // namespace godwit::frontend::smb

@@ -9,7 +9,7 @@
 
 #include "frontend/smb/credit_window.h"
 #include "frontend/smb/smb_session.h"
-#include "platform/network/connection.h"
+#include "frontend/smb/transport.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::frontend::smb {
@@ -18,21 +18,19 @@ struct ServerContext;
 
 enum class ConnectionId : std::uint64_t {};  // In the order of acceptance.
 
-using TransportFactory =
-    Function<std::unique_ptr<platform::Connection>(platform::Connection::Handler&)>;
-
 // One client's connection: its sessions, credits and flow control. The sessions end with it.
 // Requests in progress keep the object alive, and may call every method after the socket is closed.
 class ClientConnection final
     : public boost::intrusive_ref_counter<ClientConnection, boost::thread_unsafe_counter>,
-      private platform::Connection::Handler,
+      private Transport::Handler,
       private sessions::ClientLink {
  public:
-  ClientConnection(ServerContext& server, ConnectionId id, TransportFactory create_transport);
+  ClientConnection(ServerContext& server, ConnectionId id, SocketFactory create_socket);
 
   ServerContext& GetServer() const { return server_; }
   Negotiation& GetNegotiation() { return negotiation_; }
   CreditWindow& GetCreditWindow() { return credit_window_; }
+  sessions::RequestWindow& GetRequestWindow() { return request_window_; }
   const sessions::Attachment& GetAttachment() const { return attachment_; }
   bool IsOpen() const { return transport_ != nullptr; }
 
@@ -41,42 +39,45 @@ class ClientConnection final
   SmbSessionPointer FindSession(std::uint64_t session_id) const;
   // Returns the first error of closing a handle.
   Task<Status> EndSession(SmbSessionPointer session);
-  // Removes the limits of an unauthenticated connection.
-  void MarkAuthenticated();
+  void AddKeys(SmbSession& session, SessionKeys keys);
+  // Removes the limits of an unauthenticated connection. Its buffers count against its first user.
+  void MarkAuthenticated(const sessions::User& user);
   // An AsyncId is the MessageId XOR a random value of this connection, so that a CANCEL for a
   // request of a lost connection matches no request. This function converts in both directions.
   std::uint64_t ConvertAsyncId(std::uint64_t id) const { return id ^ async_id_mask_; }
   void CancelRequest(std::uint64_t message_id);
 
-  // Counts the frames in progress and their buffers; reading stops at a limit.
-  void ReserveBudget(std::size_t byte_count);
-  void ReleaseBudget(std::size_t byte_count);
-
-  // Encrypts `messages` unless `cipher` is null.
-  void SendFrame(std::string_view messages, MessageCipher* cipher);
+  // See Transport::SendResponses.
+  void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
+  void UpdateFlowControl() override;
 
   // Both may destroy this object.
   void Reset();
   void ResetAfterProtocolError(std::string_view cause);
 
  private:
-  void HandleFrame(std::string_view payload) override;
-  void HandleDrained() override { UpdateFlowControl(); }
-  void HandleClosed(const platform::CloseReason& reason) override;
-  void SendResponse(std::string_view head, std::string_view tail) override;
+  void HandleRequests(RequestFrame frame) override;
+  void HandleSmb1Message(std::string_view message) override;
+  void HandleBufferChange() override { UpdateFlowControl(); }
+  void HandleClosed(std::string_view protocol_error) override;
+  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
   void HandleDetached() override { Reset(); }
+  void HandleEnded() override;
 
-  void UpdateFlowControl();
+  void AwaitAuthentication();
+  void RemoveEndedSessions();
 
   ServerContext& server_;
   ConnectionId id_;
-  std::unique_ptr<platform::Connection> transport_;
+  std::unique_ptr<Transport> transport_;  // Null after Reset.
   sessions::Attachment attachment_;
-  Timer authentication_timer_;  // Pending while the connection is unauthenticated.
+  bool has_authenticated_ = false;
+  Timer reset_timer_;  // Pending while there is no authenticated session, or after an overflow.
+  bool has_overflowed_ = false;
   Negotiation negotiation_;
   CreditWindow credit_window_;
   const std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();
-  sessions::RequestBudget budget_;
+  sessions::RequestWindow request_window_;
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
 };
 

@@ -1,28 +1,73 @@
 #include "frontend/smb/compound.h"
 
-#include <boost/container/small_vector.hpp>
+#include <bitset>
 
 #include "frontend/smb/commands.h"
+#include "frontend/smb/response_writer.h"
 
 namespace godwit::frontend::smb {
 namespace {
 
-// Keeps the responses within the 24-bit frame length of the transport.
-constexpr std::size_t kMaxCompoundCharge = 128;
-// A frame that ends with a request for one range is larger only if it carries other data.
-constexpr std::size_t kMaxWaitingFrameSize = 1024;
+using Request = RequestFrame::Request;
 
-struct Request {
-  Header header;
-  std::string_view message;
-};
+// The interim response to a blocking LOCK normally means that it has its queue position. Without
+// one, it is sent only in time for the clients' timeouts, of which macOS has the shortest: 35 s.
+constexpr Duration kUnqueuedLockTimeout = 20s;
 
-// The error is the cause of a reset.
-using FrameResult = Result<void, std::string_view>;
+template <typename Body>
+std::optional<Body> ReadBody(const RequestFrame& frame, const Request& request) {
+  return ReadStructure<Body>(frame.GetMessage(request), sizeof(Header));
+}
 
-bool HasResponseBody(Status status) {
-  return status == Status::kSuccess || status == kMoreProcessingRequired ||
-         status == kBufferOverflow || status == kBufferTooSmall;
+sessions::RequestCost EstimateCost(const RequestFrame& frame) {
+  sessions::RequestCost cost{.byte_count = frame.bytes.size()};
+  for (const Request& request : frame.requests) {
+    std::size_t response_size = 0;
+    std::optional<FileId> file_id;
+    if (request.header.GetCommand() == Command::kRead) {
+      const auto body = ReadBody<ReadRequest>(frame, request).value_or(ReadRequest{});
+      response_size = body.length;
+      file_id = body.file_id;
+    } else if (request.header.GetCommand() == Command::kWrite) {
+      file_id = ReadBody<WriteRequest>(frame, request).value_or(WriteRequest{}).file_id;
+    } else if (request.header.GetCommand() == Command::kQueryDirectory) {
+      const auto body = ReadBody<QueryDirectoryRequest>(frame, request);
+      response_size = body ? body->max_output_size.value() : 0;
+    }
+    cost.byte_count += std::min(response_size, request.header.GetCreditCharge() * kBytesPerCredit);
+    if (file_id && request.offset == 0) {
+      cost.transfer_handle_id = sessions::HandleId{file_id->persistent_id.value()};
+    }
+  }
+  return cost;
+}
+
+// Returns the flags of a LOCK's first element, or nullopt for another request.
+std::optional<std::uint32_t> ReadLockFlags(const RequestFrame& frame, const Request& request) {
+  if (request.header.GetCommand() != Command::kLock) return std::nullopt;
+  const auto element =
+      ReadStructure<LockRequestElement>(frame.GetMessage(request), kPayloadOffset<LockRequest>);
+  return element ? std::optional(element->flags.value()) : std::nullopt;
+}
+
+bool IsBlockingLock(const RequestFrame& frame, const Request& request) {
+  const auto flags = ReadLockFlags(frame, request);
+  return flags &&
+         (*flags & (files::LockElement::kUnlock | files::LockElement::kFailImmediately)) == 0;
+}
+
+// No limit refuses a request that releases something, or that keeps the connection alive.
+bool IsAlwaysAdmitted(const RequestFrame& frame, const Request& request) {
+  using enum Command;
+  const Command command = request.header.GetCommand();
+  return command == kClose || command == kTreeDisconnect || command == kLogoff ||
+         command == kEcho || ReadLockFlags(frame, request) == files::LockElement::kUnlock;
+}
+
+// The other responses are hashed, or need the TreeId that an AsyncId would replace.
+bool CanBeAsync(Command command) {
+  return command != Command::kNegotiate && command != Command::kSessionSetup &&
+         command != Command::kTreeConnect;
 }
 
 void RecordLatency(ServerContext& server, Command command, Time start_time) {
@@ -42,96 +87,59 @@ void RecordLatency(ServerContext& server, Command command, Time start_time) {
 // The requests of one frame, and their responses.
 class Compound {
  public:
-  explicit Compound(ClientConnection& connection) : connection_(connection) {}
-
-  FrameResult ParseFrame(std::string_view frame) {
-    if (ReadStructure<Le32>(frame) != TransformHeader::kProtocolId) {
-      input_.append(frame);
-    } else if (!DecryptFrame(frame)) {
-      return Fail("an encrypted frame is not authentic");
-    }
-    return SplitRequests();
-  }
-
-  bool IsCancel() const { return requests_.front().header.GetCommand() == Command::kCancel; }
+  Compound(ClientConnection& connection, const RequestFrame& frame)
+      : connection_(connection),
+        frame_(frame),
+        encrypting_session_(connection.FindSession(frame.encrypting_session_id)),
+        writer_(connection, frame),
+        lock_timer_(connection.GetServer().environment.scheduler) {}
 
   // CANCEL has no response, and a client need not sign it (MS-SMB2 3.3.5.16).
   void ExecuteCancel() {
-    const auto& [header, message] = requests_.front();
-    if (header.HasFlag(Header::kSigned) && AuthorizeRequest(requests_.front()) != Status::kSuccess)
-      return;
+    const Request& request = frame_.requests.front();
+    const Header& header = request.header;
+    if (header.HasFlag(Header::kSigned) && AuthorizeRequest(request) != Status::kSuccess) return;
     connection_.CancelRequest(header.HasFlag(Header::kAsync)
                                   ? connection_.ConvertAsyncId(header.GetAsyncId())
                                   : header.message_id.value());
   }
 
   Task<> ExecuteRequests() {
-    connection_.ReserveBudget(GetCost());
-    for (const Request& request : requests_) {
-      StartResponse();
+    ServerContext& server = connection_.GetServer();
+    const sessions::RequestCost cost = EstimateCost(frame_);
+    const bool is_admitted = connection_.GetRequestWindow().CheckAdmission(cost);
+    sessions::RequestWindow::Request entry(
+        connection_.GetRequestWindow(),
+        is_admitted ? cost : sessions::RequestCost{frame_.bytes.size()}, [this] { HandleSlow(); });
+    connection_.UpdateFlowControl();
+    for (; index_ < frame_.requests.size() && connection_.IsOpen(); ++index_) {
+      const Request& request = frame_.requests[index_];
       Status status = AuthorizeRequest(request);
-      bool is_async = false;
-      const auto send_interim_response = [&] {
-        is_async = true;
-        SendInterimResponse(request);
-      };
-      Exchange exchange{connection_, request.header, request.message,
-                        chain_,      output_,        send_interim_response};
-      const Time start_time = connection_.GetServer().environment.scheduler.GetTime();
-      if (status == Status::kSuccess) status = co_await ExecuteRequest(exchange);
-      if (!is_async)
-        RecordLatency(connection_.GetServer(), request.header.GetCommand(), start_time);
-      if (!connection_.IsOpen()) co_return;
-      FinishResponse(request, status, is_async);
-      if (exchange.preauth_hash != nullptr) {
-        exchange.preauth_hash->AddMessage(GetBytes(output_).substr(response_offset_));
+      if (status == Status::kSuccess && !is_admitted && !IsAlwaysAdmitted(frame_, request)) {
+        status = Status::kInsufficientResources;
+        // A related CLOSE must not close the handle of an earlier request instead.
+        if (request.header.GetCommand() == Command::kCreate) chain_.handle_id = Fail(status);
       }
+      bool has_waited = false;
+      const auto handle_queued = [&] {
+        has_waited = true;
+        SendInterimResponses(index_);
+        entry.MarkWaiting();
+        connection_.UpdateFlowControl();
+      };
+      Exchange exchange{connection_, request.header,          frame_.GetMessage(request),
+                        chain_,      writer_.StartResponse(), handle_queued};
+      const Time start_time =
+          index_ == 0 ? entry.GetStartTime() : server.environment.scheduler.GetTime();
+      if (status == Status::kSuccess) status = co_await ExecuteRequest(exchange);
+      if (!has_waited) RecordLatency(server, request.header.GetCommand(), start_time);
+      FinishResponse(exchange, status);
     }
-    SendOutput();
-    if (is_budgeted_) connection_.ReleaseBudget(GetCost());
+    writer_.SendFinishedResponses();
   }
 
  private:
-  // The budget's request count bounds the memory of each frame's first credit.
-  std::size_t GetCost() const {
-    return std::max(input_.size(), (credit_charge_ - 1) * kBytesPerCredit);
-  }
-
-  bool DecryptFrame(std::string_view frame) {
-    const auto header = ReadStructure<TransformHeader>(frame);
-    if (header) encrypting_session_ = connection_.FindSession(header->session_id);
-    return encrypting_session_ && encrypting_session_->cipher &&
-           encrypting_session_->cipher->DecryptFrame(frame, input_);
-  }
-
-  FrameResult SplitRequests() {
-    for (std::string_view remainder = GetBytes(input_);;) {
-      const auto header = ReadStructure<Header>(remainder);
-      if (!header || header->protocol_id != Header::kProtocolId ||
-          header->structure_size != sizeof(Header) || header->HasFlag(Header::kResponse)) {
-        return Fail("expected an SMB2 request header");
-      }
-      const bool is_last = header->next_command == 0;
-      const std::size_t size = is_last ? remainder.size() : header->next_command.value();
-      if (!is_last && (size < sizeof(Header) || size > remainder.size() || size % 8 != 0)) {
-        return Fail("NextCommand is unaligned or out of range");
-      }
-      requests_.push_back({*header, remainder.substr(0, size)});
-      if (header->GetCommand() == Command::kCancel) {
-        return size == input_.size() ? FrameResult() : Fail("CANCEL is part of a compound");
-      }
-      credit_charge_ += header->GetCreditCharge();
-      if (credit_charge_ > kMaxCompoundCharge ||
-          !connection_.GetCreditWindow().ConsumeIds(header->message_id,
-                                                    header->GetCreditCharge())) {
-        return Fail("MessageId or CreditCharge is outside the credit window");
-      }
-      if (is_last) return {};
-      remainder.remove_prefix(size);
-    }
-  }
-
-  // Selects the request's session and tree, and checks its signature or encryption.
+  // Selects the request's session and tree, and checks that it has the protection that they need.
   Status AuthorizeRequest(const Request& request) {
     const Header& header = request.header;
     if (!header.HasFlag(Header::kRelated)) {
@@ -145,110 +153,109 @@ class Compound {
     }
     const bool is_signed = header.HasFlag(Header::kSigned);
     if (!chain_.session) return is_signed ? Status::kSessionLost : Status::kSuccess;
-    SmbSession& session = *chain_.session;
-    if (!session.signer) return Status::kSuccess;
-    const bool is_authentic =
-        is_signed ? session.signer->VerifyMessage(request.message) : !session.requires_signing;
-    if (is_authentic && !connection_.GetServer().options.requires_encryption)
-      return Status::kSuccess;
+    const SmbSession& session = *chain_.session;
+    if (!session.has_keys) return Status::kSuccess;
+    const bool is_authentic = is_signed ? request.signing_session_id == session.id
+                                        : !session.requires_signing && !session.requires_encryption;
+    // Neither these requests nor their responses have names or data of files.
+    const bool can_be_plaintext =
+        !session.requires_encryption || header.GetCommand() == Command::kSessionSetup ||
+        header.GetCommand() == Command::kEcho || header.GetCommand() == Command::kCancel;
+    if (is_authentic && can_be_plaintext) return Status::kSuccess;
+    if (session.core->HasEnded()) return Status::kSessionLost;
     connection_.GetServer().environment.counters.Increment("smb.unprotected_requests");
     return Status::kAccessDenied;
   }
 
-  void StartResponse() {
-    response_offset_ = output_.size();
-    output_.resize(response_offset_ + sizeof(Header));
-  }
-
-  void FinishResponse(const Request& request, Status status, bool is_async) {
-    if (!HasResponseBody(status)) {
-      output_.resize(response_offset_ + sizeof(Header));
-      AppendStructure(output_, ErrorResponse{});
+  // A request's first response, interim or final, grants its credits.
+  Header CreateResponseHeader(std::size_t index, Status status, std::uint64_t session_id) {
+    const Header& request = frame_.requests[index].header;
+    Header header{.credit_charge = request.credit_charge,
+                  .status = ToInteger(status),
+                  .command = request.command,
+                  .flags = Header::kResponse | (request.flags & Header::kRelated),
+                  .message_id = request.message_id,
+                  .process_id = request.process_id,
+                  .tree_id = ToInteger(chain_.tree_id),
+                  .session_id = session_id};
+    if (!async_requests_[index]) {
+      header.credit_count = connection_.GetCreditWindow().GrantCredits(request.credit_count);
     }
-    if (requests_.size() > 1) PadTo8(output_);
-    std::span response = std::span(output_.data(), output_.size()).subspan(response_offset_);
+    if (status == Status::kPending) async_requests_[index] = true;
+    if (async_requests_[index]) header.SetAsyncId(connection_.ConvertAsyncId(request.message_id));
+    return header;
+  }
 
-    const bool is_interim = status == Status::kPending;
-    Header header{
-        .credit_charge = request.header.credit_charge,
-        .status = ToInteger(status),
-        .command = request.header.command,
-        .flags = Header::kResponse | (request.header.flags & Header::kRelated),
-        .next_command = ToLe32(is_interim || &request == &requests_.back() ? 0 : response.size()),
-        .message_id = request.header.message_id,
-        .process_id = request.header.process_id,
-        .tree_id = ToInteger(chain_.tree_id),
-        .session_id = chain_.session ? chain_.session->id : request.header.session_id.value()};
-    if (is_async) header.SetAsyncId(connection_.ConvertAsyncId(header.message_id));
-    if (!is_async || is_interim) {
-      header.credit_count = connection_.GetCreditWindow().GrantCredits(request.header.credit_count);
+  void FinishResponse(const Exchange& exchange, Status status) {
+    lock_timer_.Cancel();
+    const Header& request = exchange.header;
+    const SmbSession* const session = chain_.session.get();
+    Header header = CreateResponseHeader(
+        index_, status, session != nullptr ? session->id : request.session_id.value());
+    const bool is_signing_required =
+        session != nullptr && session->has_keys &&
+        (session->requires_signing || request.GetCommand() == Command::kSessionSetup);
+    if (!encrypting_session_ && (is_signing_required || request.HasFlag(Header::kSigned))) {
+      header.flags |= Header::kSigned;
+      // For a session without keys, clients expect the request's signature to be repeated.
+      header.signature = request.signature;
     }
-    StoreStructure(response, 0, header);
-    if (!is_interim && !encrypting_session_) SignResponse(request.header, header, response);
+    const std::string_view response =
+        writer_.FinishResponse(header, /*is_last=*/index_ + 1 == frame_.requests.size());
+    if (exchange.preauth_hash != nullptr) exchange.preauth_hash->AddMessage(response);
+    if (async_requests_[index_]) writer_.SendFinishedResponses();
   }
 
-  // Without a key, as after a logoff, clients expect the request's signature to be repeated.
-  void SignResponse(const Header& request, Header header, std::span<char> response) {
-    SmbSession* const session = chain_.session.get();
-    const bool has_key = session != nullptr && session->signer;
-    const bool is_required =
-        has_key && (session->requires_signing || request.GetCommand() == Command::kSessionSetup);
-    if (!is_required && !request.HasFlag(Header::kSigned)) return;
-    header.flags |= Header::kSigned;
-    header.signature = request.signature;
-    StoreStructure(response, 0, header);
-    if (has_key) session->signer->SignMessage(response);
-  }
-
-  void SendInterimResponse(const Request& request) {
-    FinishResponse(request, Status::kPending, /*is_async=*/true);
-    SendOutput();
-    output_ = Buffer();
-    StartResponse();
-    // A waiting lock request must not keep the unlock or cancel that ends it from being read.
-    if (&request == &requests_.back() && input_.size() <= kMaxWaitingFrameSize) {
-      is_budgeted_ = false;
-      connection_.ReleaseBudget(GetCost());
+  void HandleSlow() {
+    if (!IsBlockingLock(frame_, frame_.requests[index_])) {
+      SendInterimResponses(index_);
+    } else {
+      SendInterimResponses(index_ + 1);
+      lock_timer_.Start(kUnqueuedLockTimeout, [this] { SendInterimResponses(index_); });
     }
+    connection_.UpdateFlowControl();
   }
 
-  void SendOutput() {
-    connection_.SendFrame(GetBytes(output_),
-                          encrypting_session_ ? &*encrypting_session_->cipher : nullptr);
+  // The requests that have not started get one too, because clients time out each request.
+  void SendInterimResponses(std::size_t first_index) {
+    writer_.SendFinishedResponses();
+    std::uint64_t session_id = 0;
+    for (std::size_t index = 0; index < frame_.requests.size(); ++index) {
+      const Header& request = frame_.requests[index].header;
+      if (!request.HasFlag(Header::kRelated)) session_id = request.session_id;
+      if (index < first_index || async_requests_[index] || !CanBeAsync(request.GetCommand())) {
+        continue;
+      }
+      connection_.GetServer().environment.counters.Increment("smb.interim_responses");
+      writer_.SendInterimResponse(CreateResponseHeader(index, Status::kPending, session_id));
+    }
   }
 
   ClientConnection& connection_;
-  SmbSessionPointer encrypting_session_;
-  Buffer input_;
-  boost::container::small_vector<Request, 1> requests_;
-  std::size_t credit_charge_ = 0;
-  bool is_budgeted_ = true;
+  const RequestFrame& frame_;
+  const SmbSessionPointer encrypting_session_;  // The reference keeps its keys in the transport.
+  ResponseWriter writer_;
   ChainState chain_;
-  Buffer output_;
-  std::size_t response_offset_ = 0;  // Of the current response.
+  std::size_t index_ = 0;                                      // Of the request in progress.
+  std::bitset<Transport::kMaxCompoundCharge> async_requests_;  // They had an interim response.
+  Timer lock_timer_;
 };
-
-void ServeMultiProtocolNegotiate(ClientConnection& connection, std::string_view message) {
-  const WallTime now = connection.GetServer().environment.scheduler.GetWallTime();
-  const auto body = connection.GetNegotiation().AcceptMultiProtocolRequest(message, now);
-  CreditWindow& window = connection.GetCreditWindow();
-  if (!body || !window.ConsumeIds(0, 1)) {
-    return connection.ResetAfterProtocolError("expected dialect 2.1 or later");
-  }
-  const Header header{.credit_count = window.GrantCredits(1), .flags = Header::kResponse};
-  connection.SendFrame(std::string(GetBytes(header)) + *body, nullptr);
-}
 
 }  // namespace
 
-Task<> ServeFrame(ClientConnectionPointer connection, std::string_view frame) {
-  if (frame.starts_with("\xFFSMB")) co_return ServeMultiProtocolNegotiate(*connection, frame);
-  Compound compound(*connection);
-  if (const auto parsed = compound.ParseFrame(frame); !parsed) {
-    co_return connection->ResetAfterProtocolError(parsed.error());
+Task<> ServeFrame(ClientConnectionPointer connection, RequestFrame frame) {
+  Compound compound(*connection, frame);
+  if (frame.requests.front().header.GetCommand() == Command::kCancel) {
+    co_return compound.ExecuteCancel();
   }
-  if (compound.IsCancel()) co_return compound.ExecuteCancel();
+  for (const Request& request : frame.requests) {
+    if (!connection->GetCreditWindow().ConsumeIds(request.header.message_id,
+                                                  request.header.GetCreditCharge())) {
+      co_return connection->ResetAfterProtocolError("a MessageId is outside the credit window");
+    }
+  }
   co_await compound.ExecuteRequests();
+  connection->UpdateFlowControl();
 }
 
 }  // namespace godwit::frontend::smb

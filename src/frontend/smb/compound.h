@@ -1,14 +1,11 @@
 #pragma once
 
-#include <string_view>
-
 #include "frontend/smb/client_connection.h"
 
 namespace godwit::frontend::smb {
 
-// Decrypts and splits one frame, verifies and executes its requests in order, and sends their
-// responses (MS-SMB2 3.3.5.2). An error of framing, encryption or credits resets the connection.
-// Uses `frame` only until its first suspension.
-Task<> ServeFrame(ClientConnectionPointer connection, std::string_view frame);
+// Authorizes and executes the requests of one frame in order, and sends their responses (MS-SMB2
+// 3.3.5.2). If they are slow, each gets an interim response first.
+Task<> ServeFrame(ClientConnectionPointer connection, RequestFrame frame);
 
 }  // namespace godwit::frontend::smb

@@ -50,7 +50,8 @@ struct Exchange {
 
   // Returns true if the negotiated maximum and the request's credit charge allow `size`.
   bool IsPayloadSizeValid(std::size_t size) const {
-    return size <= kMaxPayloadSize && size <= header.GetCreditCharge() * kBytesPerCredit;
+    return size <= connection.GetNegotiation().GetMaxPayloadSize() &&
+           size <= header.GetCreditCharge() * kBytesPerCredit;
   }
 
   ClientConnection& connection;
@@ -59,7 +60,7 @@ struct Exchange {
   ChainState& chain;
   // The handler appends the body of the response. An error response replaces what it has appended.
   Buffer& output;
-  // Tells the client that the request waits. Requires: the handler has appended nothing.
+  // Tells the client that the request waits for another client. A slow request needs no call.
   absl::FunctionRef<void()> send_interim_response;
   // If the handler sets it, the response is added to it.
   PreauthHash* preauth_hash = nullptr;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "frontend/smb/aes_ccm.h"
 #include "identity/constant_time.h"
 
 namespace godwit::frontend::smb {
@@ -27,7 +28,10 @@ void CheckSuccess(int result) {
   GODWIT_CHECK(result == 1, "OpenSSL failed: {}", platform::TakeOpenSslError());
 }
 
-std::unique_ptr<platform::Aead> CreateAesGcm(std::string_view key) {
+std::unique_ptr<platform::Aead> CreateAead(CipherAlgorithm algorithm, std::string_view key) {
+  if (algorithm == CipherAlgorithm::kAes128Ccm || algorithm == CipherAlgorithm::kAes256Ccm) {
+    return CreateAesCcm(key);
+  }
   return platform::CreateAead(key.size() == 16 ? *EVP_aes_128_gcm() : *EVP_aes_256_gcm(),
                               ToUnsigned(key));
 }
@@ -76,10 +80,10 @@ Signature MessageSigner::ComputeSignature(std::string_view message) {
 }
 
 MessageCipher::MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
-                             std::string_view decryption_key)
+                             std::string_view decryption_key, CipherAlgorithm algorithm)
     : session_id_(session_id),
-      encryption_(CreateAesGcm(encryption_key)),
-      decryption_(CreateAesGcm(decryption_key)) {}
+      encryption_(CreateAead(algorithm, encryption_key)),
+      decryption_(CreateAead(algorithm, decryption_key)) {}
 
 void MessageCipher::EncryptFrame(std::string_view plaintext, char* frame) {
   TransformHeader header{.nonce = {++last_nonce_, 0},

@@ -3,6 +3,7 @@
 // The signing and encryption of one session's messages (MS-SMB2 3.1.4).
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -16,7 +17,13 @@ namespace godwit::frontend::smb {
 
 // The values of both appear in negotiate contexts.
 enum class SigningAlgorithm : std::uint16_t { kHmacSha256, kAesCmac };
-enum class CipherAlgorithm : std::uint16_t { kNone = 0, kAes128Gcm = 2, kAes256Gcm = 4 };
+enum class CipherAlgorithm : std::uint16_t {
+  kNone,
+  kAes128Ccm,
+  kAes128Gcm,
+  kAes256Ccm,
+  kAes256Gcm
+};
 
 // A `message` begins with a Header and includes its padding.
 class MessageSigner {
@@ -32,11 +39,12 @@ class MessageSigner {
   platform::OpenSslPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> state_;
 };
 
-// AES-GCM, with keys of 16 or 32 bytes. A `frame` is a TransformHeader and the ciphertext.
+// A `frame` is a TransformHeader and the ciphertext.
 class MessageCipher {
  public:
   MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
-                std::string_view decryption_key);
+                std::string_view decryption_key,
+                CipherAlgorithm algorithm = CipherAlgorithm::kAes128Gcm);
 
   // Writes sizeof(TransformHeader) + plaintext.size() bytes.
   void EncryptFrame(std::string_view plaintext, char* frame);
@@ -48,6 +56,11 @@ class MessageCipher {
   std::uint64_t last_nonce_ = 0;
   std::unique_ptr<platform::Aead> encryption_;
   std::unique_ptr<platform::Aead> decryption_;
+};
+
+struct SessionKeys {
+  MessageSigner signer;
+  std::optional<MessageCipher> cipher;  // Absent if the connection has negotiated none.
 };
 
 }  // namespace godwit::frontend::smb

@@ -39,6 +39,7 @@ enum class Command : std::uint16_t {
 
 enum class Dialect : std::uint16_t {
   kNone = 0,
+  kSmb202 = 0x202,
   kSmb210 = 0x210,
   kWildcard = 0x2FF,  // Answers a multi-protocol negotiate; the client then negotiates again.
   kSmb300 = 0x300,
@@ -164,9 +165,9 @@ struct NegotiateResponse {
   Le16 context_count;
   Guid server_guid;
   Le32 capabilities;
-  Le32 max_transact_size = kMaxPayloadSize;
-  Le32 max_read_size = kMaxPayloadSize;
-  Le32 max_write_size = kMaxPayloadSize;
+  Le32 max_transact_size;
+  Le32 max_read_size;
+  Le32 max_write_size;
   Le64 system_time;
   Le64 start_time;
   Extent<Le16, Le16> token;

@@ -9,7 +9,8 @@
 namespace godwit::frontend::smb {
 namespace {
 
-constexpr std::uint32_t kCapabilities = 0x4;  // SMB2_GLOBAL_CAP_LARGE_MTU
+constexpr std::uint32_t kLargeMtuCapability = 0x4;
+constexpr std::uint32_t kEncryptionCapability = 0x40;  // Of SMB 3.0 and 3.0.2.
 constexpr std::uint16_t kSaltSize = 32;
 
 enum class ContextType : std::uint16_t { kPreauthIntegrity = 1, kEncryption = 2, kSigning = 8 };
@@ -55,7 +56,7 @@ std::optional<Enum> SelectValue(std::string_view offers, std::initializer_list<E
 
 std::optional<Dialect> SelectDialect(std::string_view offers) {
   using enum Dialect;
-  return SelectValue(offers, {kSmb311, kSmb302, kSmb300, kSmb210});
+  return SelectValue(offers, {kSmb311, kSmb302, kSmb300, kSmb210, kSmb202});
 }
 
 // Returns nothing if the array exceeds `bytes`.
@@ -95,10 +96,16 @@ Result<std::string> Negotiation::AcceptMultiProtocolRequest(std::string_view mes
   if (dialect_ != Dialect::kNone || !message.starts_with("\xFFSMB\x72")) {
     return Fail(Status::kInvalidParameter);
   }
-  if (message.find(AddTerminator("\x02SMB 2.???")) == std::string_view::npos) {
+  const auto is_offered = [message](std::string_view name) {
+    return message.find(AddTerminator(name)) != std::string_view::npos;
+  };
+  if (is_offered("\x02SMB 2.???")) {
+    dialect_ = Dialect::kWildcard;
+  } else if (is_offered("\x02SMB 2.002")) {
+    dialect_ = Dialect::kSmb202;
+  } else {
     return Fail(Status::kNotSupported);
   }
-  dialect_ = Dialect::kWildcard;
   return EncodeResponse({}, now);
 }
 
@@ -109,8 +116,10 @@ Result<std::string> Negotiation::AcceptRequest(const NegotiateRequest& request,
   const auto dialect = SelectDialect(offers);
   if (!dialect) return Fail(Status::kNotSupported);
   signing_algorithm_ =
-      dialect == Dialect::kSmb210 ? SigningAlgorithm::kHmacSha256 : SigningAlgorithm::kAesCmac;
-  cipher_algorithm_ = CipherAlgorithm::kNone;
+      dialect < Dialect::kSmb300 ? SigningAlgorithm::kHmacSha256 : SigningAlgorithm::kAesCmac;
+  const bool offers_ccm = (dialect == Dialect::kSmb300 || dialect == Dialect::kSmb302) &&
+                          (request.capabilities & kEncryptionCapability) != 0;
+  cipher_algorithm_ = offers_ccm ? CipherAlgorithm::kAes128Ccm : CipherAlgorithm::kNone;
   const auto contexts =
       dialect == Dialect::kSmb311 ? AcceptContexts(request, message) : ContextList();
   if (!contexts) return Fail(contexts.error());
@@ -155,7 +164,8 @@ Result<Negotiation::ContextList> Negotiation::AcceptContexts(const NegotiateRequ
   contexts.AppendContext(ContextType::kPreauthIntegrity, preauth);
   if (!ciphers.empty()) {
     using enum CipherAlgorithm;
-    cipher_algorithm_ = SelectValue(ciphers, {kAes128Gcm, kAes256Gcm}).value_or(kNone);
+    cipher_algorithm_ =
+        SelectValue(ciphers, {kAes128Gcm, kAes256Gcm, kAes128Ccm, kAes256Ccm}).value_or(kNone);
     contexts.AppendContext(ContextType::kEncryption,
                            Selection{.algorithm = ToInteger(cipher_algorithm_)});
   }
@@ -178,7 +188,10 @@ std::string Negotiation::EncodeResponse(const ContextList& contexts, WallTime no
       .dialect = ToInteger(dialect_),
       .context_count = contexts.count,
       .server_guid = GetServerGuid(),
-      .capabilities = kCapabilities,
+      .capabilities = GetCapabilities(),
+      .max_transact_size = GetMaxPayloadSize(),
+      .max_read_size = GetMaxPayloadSize(),
+      .max_write_size = GetMaxPayloadSize(),
       .system_time = ToFileTime(now),
       .token = {kTokenOffset, ToLe16(token.size())},
       .context_offset = ToLe32(contexts.count == 0 ? 0 : AlignTo8(kTokenOffset + token.size()))};
@@ -189,13 +202,45 @@ std::string Negotiation::EncodeResponse(const ContextList& contexts, WallTime no
 
 std::optional<std::string> Negotiation::ValidateRequest(std::string_view input) const {
   const auto info = ReadStructure<ValidationInfo>(input);
-  if (!info || dialect_ == Dialect::kSmb311 || info->capabilities != request_.capabilities ||
-      info->guid != request_.client_guid || info->security_mode != request_.security_mode ||
+  if (!info || dialect_ == Dialect::kSmb311 ||
       SelectDialect(ReadOffers(input, sizeof(*info), info->dialect_count_or_dialect)) != dialect_) {
     return std::nullopt;
   }
+  if (request_ &&
+      (info->capabilities != request_->capabilities || info->guid != request_->client_guid ||
+       info->security_mode != request_->security_mode)) {
+    return std::nullopt;
+  }
   return std::string(GetBytes(
-      ValidationInfo{kCapabilities, GetServerGuid(), security_mode_, ToInteger(dialect_)}));
+      ValidationInfo{GetCapabilities(), GetServerGuid(), security_mode_, ToInteger(dialect_)}));
+}
+
+SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const std::string& session_key,
+                                           const PreauthHash& preauth_hash) const {
+  constexpr std::size_t kShortKeySize = 16;
+  if (dialect_ < Dialect::kSmb300) return {MessageSigner(signing_algorithm_, session_key)};
+  // SMB 3.1.1 has its own labels, and the hash as the context.
+  const auto derive_key = [&](std::string_view label_311, std::string_view label_300,
+                              std::string_view context_300, std::size_t size) {
+    return dialect_ == Dialect::kSmb311
+               ? DeriveKey(session_key, AddTerminator(label_311), preauth_hash.GetValue(), size)
+               : DeriveKey(session_key, AddTerminator(label_300), AddTerminator(context_300), size);
+  };
+  SessionKeys keys{MessageSigner(
+      signing_algorithm_, derive_key("SMBSigningKey", "SMB2AESCMAC", "SmbSign", kShortKeySize))};
+  if (!CanEncrypt()) return keys;
+  const std::size_t size =
+      cipher_algorithm_ >= CipherAlgorithm::kAes256Ccm ? 2 * kShortKeySize : kShortKeySize;
+  keys.cipher.emplace(session_id, derive_key("SMBS2CCipherKey", "SMB2AESCCM", "ServerOut", size),
+                      derive_key("SMBC2SCipherKey", "SMB2AESCCM", "ServerIn ", size),
+                      cipher_algorithm_);
+  return keys;
+}
+
+std::uint32_t Negotiation::GetCapabilities() const {
+  if (dialect_ == Dialect::kSmb202) return 0;
+  return kLargeMtuCapability |
+         (CanEncrypt() && dialect_ != Dialect::kSmb311 ? kEncryptionCapability : 0);
 }
 
 }  // namespace godwit::frontend::smb

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -27,8 +28,11 @@ class Negotiation {
 
   bool IsComplete() const { return dialect_ != Dialect::kNone && dialect_ != Dialect::kWildcard; }
   Dialect GetDialect() const { return dialect_; }
-  SigningAlgorithm GetSigningAlgorithm() const { return signing_algorithm_; }
-  CipherAlgorithm GetCipherAlgorithm() const { return cipher_algorithm_; }
+  bool CanEncrypt() const { return cipher_algorithm_ != CipherAlgorithm::kNone; }
+  // Of a read, a write or a query. SMB 2.0.2 has one credit per request.
+  std::uint32_t GetMaxPayloadSize() const {
+    return dialect_ == Dialect::kSmb202 ? kBytesPerCredit : kMaxPayloadSize;
+  }
   PreauthHash& GetPreauthHash() { return preauth_hash_; }
 
   // Both return the body of the response. The first takes an SMB1 message.
@@ -40,9 +44,14 @@ class Negotiation {
   // request was altered in transit.
   std::optional<std::string> ValidateRequest(std::string_view input) const;
 
+  // MS-SMB2 3.3.5.5.3. `preauth_hash` is the session's.
+  SessionKeys DeriveSessionKeys(std::uint64_t session_id, const std::string& session_key,
+                                const PreauthHash& preauth_hash) const;
+
  private:
   struct ContextList;
 
+  std::uint32_t GetCapabilities() const;
   Result<ContextList> AcceptContexts(const NegotiateRequest& request, std::string_view message);
   std::string EncodeResponse(const ContextList& contexts, WallTime now) const;
 
@@ -50,7 +59,7 @@ class Negotiation {
   Dialect dialect_ = Dialect::kNone;
   SigningAlgorithm signing_algorithm_ = SigningAlgorithm::kHmacSha256;
   CipherAlgorithm cipher_algorithm_ = CipherAlgorithm::kNone;
-  NegotiateRequest request_{};
+  std::optional<NegotiateRequest> request_;  // Absent if an SMB1 message selected the dialect.
   PreauthHash preauth_hash_;
 };
 

@@ -1,6 +1,11 @@
 #include "frontend/smb/server.h"
 
 namespace godwit::frontend::smb {
+namespace {
+
+constexpr std::uint32_t kNetBiosKeepalive = 0x85000000;  // RFC 1002, section 4.3.7.
+
+}  // namespace
 
 Server::Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
                platform::ConnectionRegistry& registry, CredentialLookup find_credential,
@@ -24,15 +29,17 @@ void Server::AcceptConnection(platform::UniqueDescriptor socket) {
     if (context_.unauthenticated_ids.empty()) return;
     context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();
   }
-  const auto create_transport = [&](platform::Connection::Handler& handler) {
+  const auto create_socket = [&](platform::Connection::Handler& handler) {
     return platform::Connection::Accept(
         loop_, std::move(socket),
-        {.max_consecutive_frame_count = sessions::kMaxConsecutiveRequestCount,
+        {.can_peer_pause = true,
+         .keepalive_header = kNetBiosKeepalive,
+         .max_consecutive_frame_count = sessions::kMaxConsecutiveRequestCount,
          .registry = &registry_},
         handler);
   };
   const ConnectionId id{++last_connection_id_};
-  context_.connections.emplace(id, new ClientConnection(context_, id, create_transport));
+  context_.connections.emplace(id, new ClientConnection(context_, id, create_socket));
 }
 
 }  // namespace godwit::frontend::smb

@@ -10,8 +10,8 @@
 
 namespace godwit::frontend::smb {
 
-// Serves SMB 2.1 to 3.1.1 on the record loop; see docs/smb.md. It is destroyed after that loop has
-// stopped, and before the SessionManager.
+// Serves SMB 2.0.2 to 3.1.1 on the record loop; see docs/smb.md. It is destroyed after that loop
+// has stopped, and before the SessionManager.
 class Server {
  public:
   Server(platform::EventLoop& loop, sessions::SessionManager& sessions,

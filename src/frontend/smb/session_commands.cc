@@ -1,33 +1,9 @@
 // SESSION_SETUP and LOGOFF.
 
 #include "frontend/smb/commands.h"
-#include "frontend/smb/hashes.h"
 
 namespace godwit::frontend::smb {
 namespace {
-
-// MS-SMB2 3.3.5.5.3.
-void DeriveSessionKeys(SmbSession& session, const Negotiation& negotiation,
-                       const std::string& session_key) {
-  constexpr std::size_t kSigningKeySize = 16;
-  const auto derive_key = [&](std::string_view label, std::size_t size) {
-    return DeriveKey(session_key, AddTerminator(label), session.preauth_hash.GetValue(), size);
-  };
-  std::string signing_key = session_key;
-  if (negotiation.GetDialect() == Dialect::kSmb311) {
-    signing_key = derive_key("SMBSigningKey", kSigningKeySize);
-  } else if (negotiation.GetDialect() >= Dialect::kSmb300) {
-    signing_key = DeriveKey(session_key, AddTerminator("SMB2AESCMAC"), AddTerminator("SmbSign"),
-                            kSigningKeySize);
-  }
-  session.signer.emplace(negotiation.GetSigningAlgorithm(), signing_key);
-
-  if (negotiation.GetCipherAlgorithm() == CipherAlgorithm::kNone) return;
-  const std::size_t size =
-      negotiation.GetCipherAlgorithm() == CipherAlgorithm::kAes256Gcm ? 32 : 16;
-  session.cipher.emplace(session.id, derive_key("SMBS2CCipherKey", size),
-                         derive_key("SMBC2SCipherKey", size));
-}
 
 // An SMB client need not repeat a logon, so it waits for a node that is about to serve. If the
 // address moves away meanwhile, the connection is reset, and the client reconnects.
@@ -40,10 +16,9 @@ Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& conne
   Scheduler& scheduler = server.environment.scheduler;
   const Time deadline = scheduler.GetTime() + kTimeout;
   while (connection.FindSession(session_id)) {
-    if (auto core = server.sessions.CreateSession(user, connection.GetAttachment(),
-                                                  sessions::SessionId{session_id})) {
-      co_return core;
-    }
+    auto core = server.sessions.CreateSession(user, connection.GetAttachment(),
+                                              sessions::SessionId{session_id});
+    if (core != Fail(Status::kRetry)) co_return core;
     if (scheduler.GetTime() >= deadline) co_return Fail(kRequestNotAccepted);
     co_await SleepFor(scheduler, kPollInterval);
   }
@@ -61,8 +36,9 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
                                                             : Status::kAccessDenied;
   }
   const bool is_guest = step.session_key.empty();
-  if (server.options.requires_encryption &&
-      (is_guest || connection.GetNegotiation().GetCipherAlgorithm() == CipherAlgorithm::kNone)) {
+  const Negotiation& negotiation = connection.GetNegotiation();
+  const bool can_encrypt = !is_guest && negotiation.CanEncrypt();
+  if (server.options.encryption_mode == EncryptionMode::kRequired && !can_encrypt) {
     co_return Status::kAccessDenied;
   }
   // A client that has lost a connection names its old session, whose locks would otherwise remain
@@ -73,10 +49,13 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   if (!core) co_return core.error();
   session.core = std::move(*core);
   if (!is_guest) {
-    DeriveSessionKeys(session, connection.GetNegotiation(), step.session_key);
+    connection.AddKeys(
+        session, negotiation.DeriveSessionKeys(session.id, step.session_key, session.preauth_hash));
+    session.requires_encryption =
+        can_encrypt && server.options.encryption_mode != EncryptionMode::kOptional;
     session.requires_signing =
         server.options.requires_signing || (request.security_mode & kSigningRequired) != 0;
-    connection.MarkAuthenticated();
+    connection.MarkAuthenticated(session.core->GetUser());
   }
   co_return Status::kSuccess;
 }
@@ -104,7 +83,7 @@ Task<Status> ContinueLogon(Exchange& exchange, const SessionSetupRequest& reques
   if (step->user) {
     status = co_await EstablishSession(exchange, request, *step);
     if (step->session_key.empty()) response.flags = SessionSetupResponse::kAnonymous;
-    if (server.options.requires_encryption) response.flags = SessionSetupResponse::kEncryptData;
+    if (session.requires_encryption) response.flags = SessionSetupResponse::kEncryptData;
   } else {
     session.authenticator = std::move(authenticator);
     exchange.preauth_hash = &session.preauth_hash;

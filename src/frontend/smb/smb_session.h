@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -34,6 +33,7 @@ struct OpenState final : sessions::HandleExtension {
 enum class TreeKind : std::uint8_t { kShare, kIpc };
 
 // What the protocol adds to a sessions::Session. It exists from the first step of the logon.
+// It outlives a logoff, because the responses to later requests still need its keys.
 struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsafe_counter> {
   explicit SmbSession(Scheduler& scheduler) : enumeration_completion(scheduler) {}
 
@@ -57,9 +57,9 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   sessions::SessionPointer core;                 // Null until the logon is complete.
   std::unique_ptr<Authenticator> authenticator;  // Between two steps of a logon.
   PreauthHash preauth_hash;
-  std::optional<MessageSigner> signer;  // A guest has no keys.
-  std::optional<MessageCipher> cipher;
+  bool has_keys = false;  // The Transport has them. A guest has none.
   bool requires_signing = false;
+  bool requires_encryption = false;
   // Random, because a client can send a lost session's TreeId with the new SessionId.
   std::uint32_t last_tree_id = static_cast<std::uint32_t>(platform::GenerateRandomInteger());
   boost::unordered_flat_map<sessions::TreeId, TreeKind> trees;

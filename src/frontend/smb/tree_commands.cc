@@ -5,6 +5,44 @@
 #include "frontend/smb/commands.h"
 
 namespace godwit::frontend::smb {
+namespace {
+
+// TREE_CONNECT can have no interim response. If a share's storage blocked it until the client's
+// timeout, the client would reset the connection, and lose its locks in the other shares.
+constexpr Duration kTreeConnectTimeout = 20s;
+
+struct TreeConnectAttempt {
+  explicit TreeConnectAttempt(Scheduler& scheduler) : completion(scheduler) {}
+
+  std::optional<Status> status;  // The result, or kRetry after the timeout.
+  WaitQueue completion;
+};
+
+Task<> RunTreeConnect(std::shared_ptr<TreeConnectAttempt> attempt, sessions::SessionPointer session,
+                      sessions::TreeId tree_id, std::string share) {
+  const Status status = co_await session->ConnectTree(tree_id, std::move(share));
+  if (attempt->status) {
+    std::ignore = co_await session->DisconnectTree(tree_id);
+  } else {
+    attempt->status = status;
+    attempt->completion.NotifyAll();
+  }
+}
+
+Task<Status> ConnectTreeWithTimeout(Exchange& exchange, sessions::TreeId tree_id,
+                                    std::string share) {
+  ServerContext& server = exchange.connection.GetServer();
+  const auto attempt = std::make_shared<TreeConnectAttempt>(server.environment.scheduler);
+  Timer timer(server.environment.scheduler);
+  timer.Start(kTreeConnectTimeout, [&attempt] { attempt->completion.NotifyAll(); });
+  server.requests.Spawn(
+      RunTreeConnect(attempt, exchange.chain.session->core, tree_id, std::move(share)));
+  if (!attempt->status) co_await attempt->completion.Wait();
+  if (!attempt->status) attempt->status = Status::kRetry;
+  co_return *attempt->status;
+}
+
+}  // namespace
 
 Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) {
   const auto encoded_path = request.path.ReadFrom(exchange.message);
@@ -19,9 +57,9 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   const sessions::TreeId tree_id = session.AllocateTreeId();
   const bool is_ipc = files::FoldName(share) == "IPC$";
   if (!is_ipc) {
-    const Status status = co_await session.core->ConnectTree(tree_id, share);
+    const Status status = co_await ConnectTreeWithTimeout(exchange, tree_id, share);
     if (status != Status::kSuccess) co_return status;
-    exchange.connection.MarkAuthenticated();
+    exchange.connection.MarkAuthenticated(session.core->GetUser());
   }
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
   exchange.chain.tree_id = tree_id;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "platform/network/connection_registry.h"
+#include "platform/network/output_monitor.h"
 #include "platform/network/segmented_byte_queue.h"
 #include "platform/network/socket.h"
 #include "platform/runtime/byte_queue.h"
@@ -23,6 +24,8 @@ constexpr std::size_t kFrameHeaderSize = 4;
 // transfer from delaying other connections, and its buffers within the processor's cache.
 constexpr std::size_t kChunkSize = std::size_t{256} << 10;
 
+constexpr std::size_t kMinLargeFrameSize = std::size_t{16} << 10;
+
 std::span<char> GetReceiveBuffer() {
   thread_local std::vector<char> buffer(kChunkSize);
   return buffer;
@@ -37,6 +40,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       : loop_(loop),
         handler_(handler),
         has_handshake_priority_(options.has_handshake_priority),
+        keepalive_header_(options.keepalive_header),
         max_consecutive_frame_count_(options.max_consecutive_frame_count),
         max_frame_size_(options.max_frame_size) {
     if (options.tls != nullptr) tls_.emplace(*options.tls, role, wire_output_);
@@ -50,7 +54,12 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   void StartAccepted(UniqueDescriptor socket, const ConnectionOptions& options) {
     socket_ = std::move(socket);
-    ConfigureConnectionSocket(*socket_, options.user_timeout);
+    if (options.can_peer_pause) {
+      output_monitor_.emplace(loop_, *socket_, options.user_timeout,
+                              [this] { ReportSocketError(ETIMEDOUT); });
+    } else {
+      ConfigureConnectionSocket(*socket_, options.user_timeout);
+    }
     local_endpoint_ = Endpoint::GetLocalEndpoint(*socket_);
     remote_endpoint_ = Endpoint::GetRemoteEndpoint(*socket_);
     if (options.registry != nullptr) {
@@ -93,6 +102,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     return state_ == State::kClosed ? 0 : output_.GetSize() + wire_output_.GetSize();
   }
 
+  std::size_t GetBufferedByteCount() const override {
+    return input_.GetCapacity() + GetUnsentByteCount();
+  }
+
   // The event mask changes only if input arrives during the pause, which saves two epoll_ctl calls.
   void PauseReading() override { is_paused_ = true; }
 
@@ -121,7 +134,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   void HandleEvents(std::uint32_t events) override {
     const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
     if (state_ == State::kConnecting) {
-      if (has_failed) return ReportClose(Kind::kConnectFailed, TakeSocketError());
+      if (has_failed) return ReportClose(Kind::kConnectFailed, DescribeErrno(TakeSocketError()));
       state_ = State::kHandshaking;
       ScheduleHandshakeStep();
       UpdateEventMask();
@@ -138,7 +151,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     }
     if ((events & EPOLLIN) == 0 && !has_failed) return;
     if (!is_paused_) return ReceiveInput();
-    if (has_failed) return ReportClose(Kind::kReset, TakeSocketError());
+    if (has_failed) return ReportSocketError(TakeSocketError());
     is_input_masked_ = true;
     UpdateEventMask();
   }
@@ -161,7 +174,8 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       if (!DeliverInput()) return;
     }
     SendOutput();
-    if (send_error_ != 0) return ReportClose(Kind::kReset, DescribeErrno(send_error_));
+    if (send_error_ != 0) return ReportSocketError(send_error_);
+    if (output_monitor_) output_monitor_->HandleOutput();
     if (CanEncryptOutput()) loop_.ScheduleFlush(*this);
     UpdateEventMask();
     if (GetUnsentByteCount() == 0 && std::exchange(is_drain_pending_, false)) {
@@ -207,7 +221,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     const std::span<char> buffer = is_in_place ? reserved : GetReceiveBuffer();
     const ssize_t size = recv(*socket_, buffer.data(), std::min(buffer.size(), kChunkSize), 0);
     if (size < 0) {
-      if (errno != EAGAIN) ReportClose(Kind::kReset, DescribeErrno());
+      if (errno != EAGAIN) ReportSocketError(errno);
       return;
     }
     is_input_finished_ |= size == 0;
@@ -246,6 +260,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       }
       const std::string_view bytes = input_.GetBytes();
       const std::size_t payload_size = boost::endian::load_big_u32(ToUnsigned(bytes));
+      if (payload_size == keepalive_header_) {
+        input_.ConsumeBytes(kFrameHeaderSize);
+        continue;
+      }
       if (payload_size > max_frame_size_) {
         ReportClose(Kind::kProtocolError, fmt::format("frame size={} exceeds max_frame_size={}",
                                                       payload_size, max_frame_size_));
@@ -255,6 +273,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       if (bytes.size() < frame_size) {
         // One allocation holds the rest of a large frame and the later bytes of its last chunk.
         if (frame_size > kChunkSize) input_.ReserveBytes(frame_size - bytes.size() + kChunkSize);
+        if (frame_size > kMinLargeFrameSize &&
+            !CallHandler([&] { handler_.HandleInputGrowth(); })) {
+          return false;
+        }
         break;
       }
       const std::string_view payload = bytes.substr(kFrameHeaderSize, payload_size);
@@ -323,15 +345,16 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     if (std::exchange(event_mask_, mask) != mask) loop_.WatchDescriptor(*socket_, mask, *this);
   }
 
-  std::string TakeSocketError() {
+  int TakeSocketError() {
     int error = 0;
     socklen_t size = sizeof(error);
     getsockopt(*socket_, SOL_SOCKET, SO_ERROR, &error, &size);
-    return DescribeErrno(error == 0 ? ECONNRESET : error);
+    return error == 0 ? ECONNRESET : error;
   }
 
   void CloseSocket() {
     if (usage_ != nullptr) usage_->connections.erase(this);
+    if (output_monitor_) output_monitor_->Stop();
     loop_.UnwatchDescriptor(*socket_);
     socket_ = {};
     state_ = State::kClosed;
@@ -343,11 +366,18 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     handler_.HandleClosed({kind, std::move(message)});
   }
 
+  void ReportSocketError(int error) {
+    const bool is_reset = error == ECONNRESET || error == EPIPE;
+    if (!is_reset) SetSocketOption(*socket_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1});
+    ReportClose(is_reset ? Kind::kReset : Kind::kTimedOut, DescribeErrno(error));
+  }
+
   EventLoop& loop_;
   Handler& handler_;
   UniqueDescriptor socket_;
   State state_ = State::kConnecting;
   const bool has_handshake_priority_;
+  const std::optional<std::uint32_t> keepalive_header_;
   bool is_paused_ = false;
   bool is_input_masked_ = false;
   bool is_input_finished_ = false;
@@ -365,6 +395,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   SegmentedByteQueue output_;
   ByteQueue wire_output_;
   std::optional<TlsSession> tls_;
+  std::optional<OutputMonitor> output_monitor_;
   Endpoint local_endpoint_;
   Endpoint remote_endpoint_;
   ConnectionRegistry::Usage* usage_ = nullptr;

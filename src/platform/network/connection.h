@@ -20,7 +20,8 @@ class ConnectionRegistry;
 struct CloseReason {
   enum class Kind : std::uint8_t {
     kOrderly,        // FIN or TLS close_notify.
-    kReset,          // RST, keepalive timeout or another socket error.
+    kReset,          // RST.
+    kTimedOut,       // The peer's host has been unreachable for `user_timeout`.
     kConnectFailed,  // Refused or unreachable.
     kProtocolError,  // TLS failure, such as an untrusted certificate, or an oversized frame.
   };
@@ -35,6 +36,10 @@ struct ConnectionOptions {
   std::optional<Endpoint> source;                     // Connect only. Port 0 selects any port.
   // The connection is reset when the peer's host has been unreachable for this long.
   std::chrono::seconds user_timeout = 60s;
+  // Accept only. A peer that does not read keeps the connection while its host answers.
+  bool can_peer_pause = false;
+  // Four bytes that the peer may send between frames, as a big-endian number. They are ignored.
+  std::optional<std::uint32_t> keepalive_header;
   bool has_handshake_priority = false;  // Its handshake precedes those that are queued.
   // After this many frames, the loop serves its other connections first.
   std::size_t max_consecutive_frame_count = std::numeric_limits<std::size_t>::max();
@@ -60,6 +65,8 @@ class Connection {
     virtual void HandleConnected() {}
     // `payload` is valid during the call, while the connection exists.
     virtual void HandleFrame(std::string_view payload) = 0;
+    // The input buffer has grown for a large frame that is incomplete.
+    virtual void HandleInputGrowth() {}
     // The unsent byte count has returned to zero.
     virtual void HandleDrained() {}
     // The last call. The socket is already closed.
@@ -81,6 +88,8 @@ class Connection {
   void SendFrame(std::string_view head, std::string_view tail = {});
   // Returns the size of the queued output that the kernel has not accepted yet.
   virtual std::size_t GetUnsentByteCount() const = 0;
+  // Returns the memory of the input and the unsent output.
+  virtual std::size_t GetBufferedByteCount() const = 0;
 
   // While paused, no frame and no orderly close is delivered. A reset is.
   virtual void PauseReading() = 0;

@@ -2,9 +2,30 @@
 
 #include <algorithm>
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 namespace godwit::platform {
+namespace {
+
+constexpr int kUnansweredProbeCount = 3;
+// TCP_RTO_MAX_MS. Before Linux 6.15 it does not exist, and window probes are up to 120 s apart.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
+
+int GetProbeIntervalSeconds(std::chrono::seconds timeout) {
+  return std::max(static_cast<int>(timeout.count()) / (2 * kUnansweredProbeCount), 1);
+}
+
+void ConfigureKeepalive(int socket, std::chrono::seconds timeout) {
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE,
+                  std::max(static_cast<int>(timeout.count()) / 2, 1));
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, GetProbeIntervalSeconds(timeout));
+}
+
+}  // namespace
 
 UniqueDescriptor CreateTcpSocket(const Endpoint& endpoint) {
   return UniqueDescriptor(socket(endpoint.GetSocketAddress()->sa_family,
@@ -12,12 +33,34 @@ UniqueDescriptor CreateTcpSocket(const Endpoint& endpoint) {
 }
 
 void ConfigureConnectionSocket(int socket, std::chrono::seconds user_timeout) {
-  const int timeout_seconds = static_cast<int>(user_timeout.count());
-  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, std::max(timeout_seconds / 2, 1));
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, std::max(timeout_seconds / 6, 1));
-  SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_seconds * 1000);
+  ConfigureKeepalive(socket, user_timeout);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
+                  static_cast<int>(user_timeout.count()) * 1000);
+}
+
+void ConfigurePausableSocket(int socket, std::chrono::seconds timeout) {
+  ConfigureKeepalive(socket, timeout);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kUnansweredProbeCount);
+  SetSocketOption(socket, IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
+                  GetProbeIntervalSeconds(timeout) * 1000);
+}
+
+OutputState GetOutputState(int socket, std::chrono::seconds timeout) {
+  int queued_byte_count = 0;
+  ioctl(socket, SIOCOUTQ, &queued_byte_count);
+  if (queued_byte_count == 0) return OutputState::kAcknowledged;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const bool is_silent = std::chrono::milliseconds(info.tcpi_last_ack_recv) >= timeout &&
+                         std::max(info.tcpi_probes, info.tcpi_retransmits) >= kUnansweredProbeCount;
+  return is_silent ? OutputState::kTimedOut : OutputState::kPending;
+}
+
+bool IsLocalAddress(const Endpoint& endpoint) {
+  const Endpoint any_port = Endpoint::Parse(endpoint.GetAddress(), 0).value();
+  const UniqueDescriptor socket = CreateTcpSocket(any_port);
+  return bind(*socket, any_port.GetSocketAddress(), any_port.GetSocketAddressSize()) == 0;
 }
 
 }  // namespace godwit::platform

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 
 #include <sys/socket.h>
 
@@ -15,6 +16,22 @@ UniqueDescriptor CreateTcpSocket(const Endpoint& endpoint);
 // Sets TCP_NODELAY, and has the kernel reset the connection when the peer's host has not answered
 // a SYN, data or a keepalive probe for `user_timeout`.
 void ConfigureConnectionSocket(int socket, std::chrono::seconds user_timeout);
+
+// The same, but the peer may keep its receive window closed for any time while its host answers.
+// TCP_USER_TIMEOUT would reset such a connection too, so the kernel applies `timeout` only while
+// there is no output. With output, the caller polls GetOutputState.
+void ConfigurePausableSocket(int socket, std::chrono::seconds timeout);
+
+enum class OutputState : std::uint8_t {
+  kAcknowledged,  // The kernel holds no output.
+  kPending,
+  kTimedOut,  // The peer's host has answered no retransmission or window probe for `timeout`.
+};
+
+OutputState GetOutputState(int socket, std::chrono::seconds timeout);
+
+// Returns true if an interface of this host has the address of `endpoint`.
+bool IsLocalAddress(const Endpoint& endpoint);
 
 // For options that cannot fail on an open TCP socket.
 template <typename Value>

@@ -14,6 +14,7 @@ class ByteQueue {
  public:
   bool IsEmpty() const { return begin_ == end_; }
   std::size_t GetSize() const { return end_ - begin_; }
+  std::size_t GetCapacity() const { return storage_.get_deleter().capacity; }
   // Valid until the next modification.
   std::string_view GetBytes() const { return {storage_.get() + begin_, GetSize()}; }
 
@@ -53,8 +54,6 @@ class ByteQueue {
     std::size_t capacity;
   };
   using Buffer = std::unique_ptr<char, Deleter>;
-
-  std::size_t GetCapacity() const { return storage_.get_deleter().capacity; }
 
   void Reallocate(std::size_t capacity) {
     Buffer storage(std::allocator<char>().allocate(capacity), {capacity});

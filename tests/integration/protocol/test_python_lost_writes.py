@@ -13,7 +13,7 @@ import godwit
 def test_close_reports_unflushed_writes_of_a_lost_session(fresh_cluster, has_new_session):
     session = fresh_cluster.connect(1)
     handles = {
-        name: session.open("data", name, "rw", disposition="create", write_through=name == "through")
+        name: session.open("data", name, "rw", "r", "create", write_through=name == "through")
         for name in ("unsaved", "flushed", "closed", "through", "reported")
     }
     for handle in handles.values():

@@ -10,7 +10,8 @@ from collections import namedtuple
 from Cryptodome.Hash import MD4
 
 HEADER = struct.Struct("<4sHHIHHIIQIIQ16s")
-ASYNC, SIGNED = 0x2, 0x8
+ASYNC, RELATED, SIGNED = 0x2, 0x4, 0x8
+BYTES_PER_CREDIT = 1 << 16
 SHARED, EXCLUSIVE, UNLOCK, FAIL_IMMEDIATELY = 0x1, 0x2, 0x4, 0x10
 ACCESS_BITS = {"r": 0x1, "w": 0x2, "d": 0x10000, "m": 0x100, "p": 0x40000, "*": 0x2000000}
 SHARE_BITS = {"r": 0x1, "w": 0x2, "d": 0x4}
@@ -63,6 +64,10 @@ def encode_lock(file_id, offset, length, flags):
     return struct.pack("<HH4x16sQQI4x", 48, 1, file_id, offset, length, flags)
 
 
+def encode_close(file_id):
+    return struct.pack("<H6x16s", 24, file_id)
+
+
 def encode_read(file_id, length):
     return struct.pack("<H2xI8x16s17x", 49, length, file_id)
 
@@ -93,14 +98,32 @@ class RawClient:
         self._input.close()
         self.socket.close()
 
-    def encode_request(self, command, body, next_command=0, message_id=None):
+    def encode_request(self, command, body, next_command=0, message_id=None, credit_charge=1,
+                       flags=0):
         if message_id is None:
             message_id = self.message_id
-            self.message_id += 1
-        flags = SIGNED if self.session_key else 0
-        message = HEADER.pack(b"\xfeSMB", 64, 1, 0, command, 16, flags, next_command, message_id, 0,
-                              self.tree_id, self.session_id, b"") + body
+            self.message_id += credit_charge
+        flags |= SIGNED if self.session_key else 0
+        message = HEADER.pack(b"\xfeSMB", 64, credit_charge, 0, command, 256, flags, next_command,
+                              message_id, 0, self.tree_id, self.session_id, b"") + body
         return self._sign_message(message) if self.session_key else message
+
+    def send_request(self, command, body, payload_size=1):
+        """Returns the message ID."""
+        message_id = self.message_id
+        credit_charge = -(-payload_size // BYTES_PER_CREDIT)
+        self.send_frame(self.encode_request(command, body, credit_charge=credit_charge))
+        return message_id
+
+    def send_compound(self, *requests):
+        """Sends each (command, body) as a related request, and returns the message IDs."""
+        frame = b""
+        for index, (command, body) in enumerate(requests):
+            body += bytes(-len(body) % 8)
+            next_command = HEADER.size + len(body) if index < len(requests) - 1 else 0
+            frame += self.encode_request(command, body, next_command, flags=RELATED * (index > 0))
+        self.send_frame(frame)
+        return list(range(self.message_id - len(requests), self.message_id))
 
     def send_frame(self, payload):
         self.socket.sendall(struct.pack(">I", len(payload)) + payload)
@@ -117,8 +140,12 @@ class RawClient:
                         message[32:40], credit_count)
 
     def execute_request(self, command, body):
-        self.send_frame(self.encode_request(command, body))
-        return self.receive_response()
+        """Returns the final response, or for a LOCK the first."""
+        self.send_request(command, body)
+        response = self.receive_response()
+        while response.status == Status.PENDING and command != Command.LOCK:
+            response = self.receive_response()
+        return response
 
     def negotiate_dialect(self, dialect=0x210):
         return self.execute_request(Command.NEGOTIATE, struct.pack("<HHH30xH", 36, 1, 1, dialect))
@@ -133,9 +160,9 @@ class RawClient:
         self.session_id = response.session_id
         return response.body[32:40]
 
-    def log_on(self, user="", password="", previous_session_id=0):
+    def log_on(self, user="", password="", previous_session_id=0, dialect=0x210):
         """Uses NTLMv2, or logs on anonymously without `user`."""
-        assert self.negotiate_dialect().status == Status.SUCCESS
+        assert self.negotiate_dialect(dialect).status == Status.SUCCESS
         key = hmac.digest(MD4.new(encode_text(password)).digest(), encode_text(user.upper()), "md5")
         client_challenge = b"\1\1" + bytes(14) + os.urandom(8) + bytes(8)
         proof = hmac.digest(key, self.request_challenge() + client_challenge, "md5")
@@ -160,7 +187,7 @@ class RawClient:
         return response.body[64:80]
 
     def close_file(self, file_id):
-        return self.execute_request(Command.CLOSE, struct.pack("<H6x16s", 24, file_id)).status
+        return self.execute_request(Command.CLOSE, encode_close(file_id)).status
 
     def lock_range(self, file_id, offset=0, length=10, flags=EXCLUSIVE | FAIL_IMMEDIATELY):
         body = encode_lock(file_id, offset, length, flags)

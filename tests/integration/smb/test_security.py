@@ -27,8 +27,7 @@ def test_user_name_without_a_response_is_refused(cluster, connect_socket):
     assert client.send_token(encode_ntlm_response("admin", b"")).status == Status.LOGON_FAILURE
 
 
-def test_dialects_before_2_1_are_refused(cluster, connect_socket):
-    assert connect_socket(cluster).negotiate_dialect(0x202).status == Status.NOT_SUPPORTED
+def test_smb_1_is_refused(cluster):
     output = run_smbclient(cluster, "ls", "--option=client min protocol=NT1", "-m", "NT1")
     assert "protocol negotiation failed" in output
 
@@ -71,7 +70,8 @@ def test_signing_can_be_optional(start_cluster, connect_smb):
 def test_required_encryption_excludes_clients_that_cannot_encrypt(start_cluster, connect_socket):
     cluster = start_cluster(1, arguments=["--set", "smb.encryption=required"])
     assert "blocks available" in run_smbclient(cluster, "ls")
-    assert "ACCESS_DENIED" in run_smbclient(cluster, "ls", "-m", "SMB3_02")
+    assert "blocks available" in run_smbclient(cluster, "ls", "-m", "SMB3_02")
+    assert "ACCESS_DENIED" in run_smbclient(cluster, "ls", "-m", "SMB2_10")
     assert connect_socket(cluster).log_on(*get_credentials(cluster)) == Status.ACCESS_DENIED
     assert connect_socket(cluster).log_on() == Status.ACCESS_DENIED
 

@@ -9,12 +9,16 @@ from smb.samba_programs import get_smb_address, run_smbclient
 SIGNING = "--option=client smb3 signing algorithms="
 CIPHER = "--option=client smb3 encryption algorithms="
 PROTOCOL_ARGUMENTS = {
+    "2.0.2": ["-m", "SMB2_02"],
+    "2.0.2 from SMB 1": ["-m", "SMB2_02", "--option=client min protocol=NT1"],
     "2.1": ["-m", "SMB2_10"],
     "3.0": ["-m", "SMB3_00"],
     "3.0.2": ["-m", "SMB3_02"],
     "multi-protocol": ["--option=client min protocol=NT1"],
     "cmac": [SIGNING + "AES-128-CMAC"],
     "hmac": [SIGNING + "HMAC-SHA256"],
+    "aes-128-ccm": [CIPHER + "AES-128-CCM"],
+    "aes-256-ccm": [CIPHER + "AES-256-CCM"],
     "aes-128-gcm": ["--client-protection=encrypt", CIPHER + "AES-128-GCM"],
     "aes-256-gcm": ["--client-protection=encrypt", CIPHER + "AES-256-GCM"],
 }

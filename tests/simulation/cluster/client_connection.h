@@ -44,7 +44,7 @@ class ClientConnection final : sessions::ClientLink {
 
   void SendResponse(std::string_view head, std::string_view tail) override;
   void HandleDetached() override;
-  void HandleQuiescenceChange() override { PostTask(StartCalls()); }
+  void UpdateFlowControl() override { PostTask(StartCalls()); }
   void HandleMoved(const std::string& server_address) override;
 
   void PollLoss();

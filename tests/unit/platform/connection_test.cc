@@ -1,9 +1,11 @@
 #include "platform/network/connection.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <sys/resource.h>
 
 #include "platform/network/listener.h"
+#include "platform/network/socket.h"
 #include "platform/runtime/fork_join_pool.h"
 #include "platform/tls/random.h"
 #include "unit/platform/fixtures.h"
@@ -47,6 +49,14 @@ class ConnectionTest : public testing::TestWithParam<bool> {
   void Connect() {
     StartConnecting();
     ASSERT_TRUE(RunUntil(loop, [&] { return client.is_connected && server.is_connected; }));
+  }
+
+  // Connects without TLS and without a Connection.
+  UniqueDescriptor ConnectSocket() {
+    UniqueDescriptor socket = CreateTcpSocket(endpoint);
+    std::ignore = connect(*socket, endpoint.GetSocketAddress(), endpoint.GetSocketAddressSize());
+    EXPECT_TRUE(RunUntil(loop, [&] { return server.is_connected; }));
+    return socket;
   }
 
   bool WaitForFrames(const Recorder& recorder, std::size_t count) {
@@ -163,6 +173,34 @@ TEST_P(ConnectionTest, ReportsAResetWhilePaused) {
   server.connection->PauseReading();
   client.connection->Abort();
   EXPECT_EQ(WaitForClose(server).kind, Kind::kReset);
+}
+
+TEST_P(ConnectionTest, IgnoresKeepalivesBetweenFrames) {
+  server_options = {.keepalive_header = 0x85000000};
+  const UniqueDescriptor socket = ConnectSocket();
+  const std::string_view bytes("\x85\0\0\0\0\0\0\1a\x85\0\0\0\0\0\0\1b", 18);
+  ASSERT_EQ(send(*socket, bytes.data(), bytes.size(), 0), std::ssize(bytes));
+  ASSERT_TRUE(WaitForFrames(server, 2));
+  EXPECT_THAT(server.frames, ElementsAre("a", "b"));
+}
+
+// The parameter selects whether the server has output that the client does not read.
+using PausedPeerTest = ConnectionTest;
+INSTANTIATE_TEST_SUITE_P(, PausedPeerTest, testing::Bool());
+
+TEST_P(PausedPeerTest, KeepsTheConnectionUntilThePeersHostVanishes) {
+  server_options = {.user_timeout = 1s, .can_peer_pause = true};
+  const UniqueDescriptor socket = ConnectSocket();
+  if (GetParam()) server.connection->SendFrame(std::string(16 << 20, 'x'));
+  const Time end_time = loop.GetTime() + 2500ms;
+  ASSERT_TRUE(RunUntil(loop, [&] { return loop.GetTime() > end_time; }));
+  EXPECT_FALSE(server.close_reason);
+
+  sock_filter drop_every_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  SetSocketOption(*socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &drop_every_packet});
+  // Before Linux 6.15, the interval between window probes doubles without a low limit.
+  ASSERT_TRUE(RunUntil(loop, [&] { return server.close_reason.has_value(); }));
+  EXPECT_EQ(server.close_reason->kind, Kind::kTimedOut);
 }
 
 TEST_P(ConnectionTest, ReportsARefusedConnection) {

@@ -132,7 +132,7 @@ class SessionFixture : public files::FileClusterTest {
                    .max_handle_count = 2000,
                    .max_lock_count = 4,
                    .max_waiter_count = 2,
-                   .max_node_lock_count = 6}};
+                   .max_node_lock_count = 8}};
   FakeRedirectResolver redirect_resolver;
   SessionManager manager{context, MakeDependencies()};
   SessionPointer session;

@@ -166,13 +166,15 @@ TEST_F(SessionTest, DisconnectReleasesAWrittenFileWithoutWaitingForASync) {
 }
 
 TEST_F(SessionTest, HandlesOfAllSessionsCountTowardTheNodesLimit) {
-  Context limited_context = context;
-  limited_context.limits.max_node_handle_count = 1;
-  const SessionPointer other(new Session(limited_context, SessionId{1}, {}, "", 0));
-  ASSERT_EQ(simulation.RunTask(other->ConnectTree(kTree, "share")), Status::kSuccess);
-  OpenHandle();
-  EXPECT_EQ(GetStatus(simulation.RunTask(other->Open(kTree, "file", {}))),
-            Status::kInsufficientResources);
+  // The user may hold three of the four.
+  Context limited_context{environment, lease, first.service, policy, {.max_node_handle_count = 4}};
+  std::vector<SessionPointer> sessions;
+  for (const Status expected :
+       {Status::kSuccess, Status::kSuccess, Status::kSuccess, Status::kInsufficientResources}) {
+    Session& other = *sessions.emplace_back(new Session(limited_context, SessionId{1}, {}, "", 0));
+    ASSERT_EQ(simulation.RunTask(other.ConnectTree(kTree, "share")), Status::kSuccess);
+    EXPECT_EQ(GetStatus(simulation.RunTask(other.Open(kTree, "file", MakeOptions("r")))), expected);
+  }
 }
 
 TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {

@@ -1,0 +1,46 @@
+#include "frontend/smb/response_writer.h"
+
+#include "frontend/smb/status_codes.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+bool HasResponseBody(Status status) {
+  return status == Status::kSuccess || status == kMoreProcessingRequired ||
+         status == kBufferOverflow || status == kBufferTooSmall;
+}
+
+}  // namespace
+
+Buffer& ResponseWriter::StartResponse() {
+  output_.resize(finished_size_ + sizeof(Header));
+  return output_;
+}
+
+std::string_view ResponseWriter::FinishResponse(Header header, bool is_last) {
+  if (!HasResponseBody(Status{header.status.value()})) {
+    AppendStructure(StartResponse(), ErrorResponse{});
+  }
+  if (is_compound_) PadTo8(output_);
+  last_finished_offset_ = std::exchange(finished_size_, output_.size());
+  header.next_command = ToLe32(is_last ? 0 : finished_size_ - last_finished_offset_);
+  StoreStructure(output_, last_finished_offset_, header);
+  return GetBytes(output_).substr(last_finished_offset_);
+}
+
+void ResponseWriter::SendFinishedResponses() {
+  if (unsent_offset_ == finished_size_) return;
+  StoreStructure(output_, last_finished_offset_ + offsetof(Header, next_command), Le32(0));
+  const std::size_t offset = std::exchange(unsent_offset_, finished_size_);
+  connection_.SendResponses({output_.data() + offset, finished_size_ - offset},
+                            encrypting_session_id_);
+}
+
+void ResponseWriter::SendInterimResponse(Header header) {
+  Buffer response;
+  AppendStructure(response, header);
+  AppendStructure(response, ErrorResponse{});
+  connection_.SendResponses({response.data(), response.size()}, encrypting_session_id_);
+}
+
+}  // namespace godwit::frontend::smb

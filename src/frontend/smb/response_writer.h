@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "frontend/smb/client_connection.h"
+
+namespace godwit::frontend::smb {
+
+// Collects the responses to one frame, and sends them in as few frames as interim responses allow.
+class ResponseWriter {
+ public:
+  ResponseWriter(ClientConnection& connection, const RequestFrame& frame)
+      : connection_(connection),
+        encrypting_session_id_(frame.encrypting_session_id),
+        is_compound_(frame.requests.size() > 1) {}
+
+  // Returns the buffer to which the handler appends the body of the next response.
+  Buffer& StartResponse();
+  // Adds `header`, and replaces the body if its status has none. Returns the whole response.
+  std::string_view FinishResponse(Header header, bool is_last);
+
+  // These two leave an unfinished response in place, since a storage job may be writing to it.
+  void SendFinishedResponses();
+  // Sends it in a frame of its own, so that no client has to find it inside a compound.
+  void SendInterimResponse(Header header);
+
+ private:
+  ClientConnection& connection_;
+  const std::uint64_t encrypting_session_id_;
+  const bool is_compound_;
+  Buffer output_;
+  std::size_t unsent_offset_ = 0;
+  std::size_t last_finished_offset_ = 0;
+  std::size_t finished_size_ = 0;
+};
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,94 @@
+"""A file that the storage blocks stops neither its connection nor the client's credits."""
+
+import pytest
+
+from smb.raw_client import (
+    ASYNC, EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_close, encode_create, encode_lock,
+    encode_read, encode_write
+)
+
+MIB = 1 << 20
+RELATED_FILE_ID = b"\xff" * 16
+
+
+@pytest.fixture
+def slow_cluster(start_slow_cluster):
+    cluster, storage = start_slow_cluster(1)
+    for name in ("blocked", "other"):
+        (cluster.share_directory / name).write_bytes(bytes(MIB))
+    return cluster, storage
+
+
+def receive_responses(client, count):
+    return [client.receive_response() for _ in range(count)]
+
+
+@pytest.mark.parametrize("operation, request_count, size",
+                         [("read", 40, MIB), ("write", 40, MIB)])
+def test_other_requests_pass_blocked_transfers(slow_cluster, connect_smb, operation, request_count,
+                                               size):
+    cluster, storage = slow_cluster
+    client, holder = connect_smb(cluster), connect_smb(cluster)
+    blocked_id, other_id = client.open_file("blocked"), client.open_file("other")
+    assert client.lock_range(other_id, 100, 1) == Status.SUCCESS
+    assert holder.lock_range(holder.open_file("other"), 200, 1) == Status.SUCCESS
+    waiter = client.execute_request(Command.LOCK, encode_lock(other_id, 200, 1, EXCLUSIVE))
+    assert waiter.status == Status.PENDING
+    unlock = encode_lock(other_id, 100, 1, UNLOCK)
+    request = ((Command.READ, encode_read(blocked_id, size)) if operation == "read" else
+               (Command.WRITE, encode_write(blocked_id, 0, bytes(size))))
+
+    with storage.add_rule(operation, path="data/blocked", block=True):
+        blocked_ids = {client.send_request(*request, size) for _ in range(request_count)}
+        expected = {
+            client.send_request(Command.ECHO, EMPTY_BODY): Status.SUCCESS,
+            client.send_request(Command.READ, encode_read(other_id, 10)): Status.SUCCESS,
+            client.send_request(Command.LOCK, unlock): Status.SUCCESS,
+            waiter.message_id: Status.CANCELLED,
+        } | dict.fromkeys(blocked_ids, Status.PENDING)
+        client.cancel_request(waiter.async_id)
+        responses = {}
+        while {key: response.status for key, response in responses.items()} != expected:
+            response = client.receive_response()
+            responses[response.message_id] = response
+    assert sum(response.credit_count for response in responses.values()) >= request_count
+
+    final_responses = receive_responses(client, request_count)
+    assert {response.message_id for response in final_responses} == blocked_ids
+    for response in final_responses:
+        assert (response.status, response.credit_count) == (Status.SUCCESS, 0)
+        assert response.flags & ASYNC
+        assert response.async_id == responses[response.message_id].async_id
+
+
+def test_each_unanswered_request_of_a_compound_gets_an_interim_response(slow_cluster, connect_smb):
+    cluster, storage = slow_cluster
+    client = connect_smb(cluster)
+    with storage.add_rule("read", path="data/blocked", block=True):
+        create_id, read_id, close_id = client.send_compound(
+            (Command.CREATE, encode_create("blocked")),
+            (Command.READ, encode_read(RELATED_FILE_ID, 10)),
+            (Command.CLOSE, encode_close(RELATED_FILE_ID)))
+        statuses = {}
+        while statuses != {create_id: Status.SUCCESS, read_id: Status.PENDING,
+                           close_id: Status.PENDING}:
+            response = client.receive_response()
+            statuses[response.message_id] = response.status
+    read_response, close_response = receive_responses(client, 2)
+    assert (read_response.message_id, read_response.body[16:26]) == (read_id, bytes(10))
+    assert (close_response.message_id, close_response.status) == (close_id, Status.SUCCESS)
+
+
+def test_backlog_of_a_blocked_file_is_limited(slow_cluster, connect_smb):
+    cluster, storage = slow_cluster
+    client = connect_smb(cluster)
+    blocked_id, other_id = client.open_file("blocked"), client.open_file("other")
+    for _ in range(32):  # Each response grants 256 credits.
+        client.execute_request(Command.ECHO, EMPTY_BODY)
+    with storage.add_rule("read", path="data/blocked", block=True):
+        for _ in range(400):
+            client.send_request(Command.READ, encode_read(blocked_id, MIB), MIB)
+        statuses = {response.status for response in receive_responses(client, 400)}
+        assert statuses == {Status.PENDING, Status.INSUFFICIENT_RESOURCES}
+        response = client.execute_request(Command.READ, encode_read(other_id, 10))
+        assert response.status == Status.SUCCESS

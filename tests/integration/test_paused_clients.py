@@ -1,0 +1,46 @@
+"""A client that hangs keeps its locks while its host answers."""
+
+import time
+
+import pytest
+
+import godwit
+from administration.helpers import query_cli
+from local_cluster import wait_until
+from protocol.raw_client import RawClient
+from smb import raw_client as smb
+from smb.samba_programs import get_credentials
+
+MIB = 1 << 20
+# Beyond the 60 s after which a silent host's connection ends, and a moved session expired.
+PAUSE_SECONDS = 66
+
+
+def test_paused_clients_keep_their_opens_until_they_disconnect(fresh_cluster, connect):
+    names = ("native reader", "smb reader", "moved")
+    for name in names:
+        (fresh_cluster.share_directory / name).write_bytes(bytes(MIB))
+    native_reader = RawClient(fresh_cluster, 0).log_on()
+    handle_id = native_reader.open_file("native reader", share_access=0).open.handle_id
+    smb_reader = smb.RawClient(fresh_cluster.get_node_status(0)["smb_address"])
+    smb_reader.log_on(*get_credentials(fresh_cluster))
+    smb_reader.connect_tree()
+    file_id = smb_reader.open_file("smb reader", share="")
+    moved_client = RawClient(fresh_cluster, 1).log_on()
+    moved_client.open_file("moved", share_access=0)
+    observer = connect(fresh_cluster, 2)
+
+    for _ in range(32):
+        native_reader.send_request(read={"handle_id": handle_id, "length": MIB})
+        smb_reader.send_request(smb.Command.READ, smb.encode_read(file_id, MIB), MIB)
+    fresh_cluster.run_cli("node", "drain", 1)
+    time.sleep(PAUSE_SECONDS)
+
+    for name in names:
+        with pytest.raises(godwit.SharingViolation):
+            observer.open("data", name)
+    # These responses exceed the sockets' buffers, so the connections are still open.
+    assert all(len(native_reader.receive_response().data) == MIB for _ in range(32))
+    moved_client.reset_connection()
+    wait_until(lambda: not query_cli(fresh_cluster, "who", "data/moved")["handles"],
+               description="the end of the moved session")

@@ -50,10 +50,12 @@ godwit_add_test(fault_checker
 # members of the server's libraries that define the same symbols.
 function(godwit_add_test_daemon name)
   godwit_add_executable(${name}
-    SOURCES daemon/fault_injector.cc daemon/stale_caches.cc $<TARGET_OBJECTS:godwitd> ${ARGN}
+    SOURCES
+      daemon/fault_injector.cc daemon/lost_writes.cc daemon/stale_caches.cc
+      $<TARGET_OBJECTS:godwitd> ${ARGN}
     DEPENDS $<TARGET_PROPERTY:godwitd,LINK_LIBRARIES>)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  foreach(symbol fsync ftruncate linkat openat pread pwrite renameat2 statx unlinkat
+  foreach(symbol close fsync ftruncate linkat openat pread pwrite renameat2 statx unlinkat
                  _ZNSt6chrono3_V212system_clock3nowEv)
     target_link_options(${name} PRIVATE LINKER:--wrap=${symbol})
   endforeach()
@@ -77,4 +79,5 @@ godwit_add_test_daemon(godwitd-defective ${defective_sources})
 
 add_custom_target(fault_tools)
 add_dependencies(fault_tools
-  godwit godwit-check-history godwit-record-history godwitd-instrumented godwitd-defective)
+  godwit godwit-check-history godwit-record-history godwit-slow-storage godwitd-instrumented
+  godwitd-defective)

@@ -5,7 +5,16 @@
 namespace godwit::fault {
 namespace {
 
-bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
+// A handle reports a lost write to each later write, sync and close, and a logoff closes handles.
+Time GetErrorStartTime(const History& history, const Operation& operation) {
+  using enum OperationKind;
+  if (operation.kind == kLogOff) return history.operations[operation.connect_index].send_time;
+  if (operation.open_index == kNoOperation) return operation.send_time;
+  return history.operations[operation.open_index].send_time;
+}
+
+bool IsStatusExpected(const CheckContext& context, const Operation& operation) {
+  const FaultSchedule& faults = context.faults;
   const auto is_concurrent = [&](const Fault& fault) {
     return fault.blocked_files.empty() &&
            fault.AffectsInterval(operation.send_time, operation.receive_time);
@@ -24,7 +33,9 @@ bool IsStatusExpected(const Operation& operation, const FaultSchedule& faults) {
     case Status::kDiskFull:
     case Status::kUnexpectedIoError:
       return std::ranges::any_of(faults, [&](const Fault& fault) {
-        return fault.causes_storage_errors && is_concurrent(fault);
+        return fault.causes_storage_errors &&
+               fault.AffectsInterval(GetErrorStartTime(context.history, operation),
+                                     operation.receive_time);
       });
     default:
       return operation.IsRefused() || ReportsClosedHandle(operation);
@@ -103,7 +114,7 @@ void CheckAnswers(const CheckContext& context) {
     ++report.answer_counts[{operation.protocol, operation.kind, operation.status}];
     if (operation.kind == OperationKind::kUseOldHandle && HasReachedFile(operation)) {
       report.AddViolation("old_handle_accepted", operation);
-    } else if (!IsStatusExpected(operation, context.faults)) {
+    } else if (!IsStatusExpected(context, operation)) {
       report.AddViolation("unexpected_status", operation);
     }
     if (operation.queue_time != kNever) {

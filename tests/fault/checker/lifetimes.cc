@@ -126,7 +126,8 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
 
 bool ProvesSessionExists(const Operation& operation) {
   return operation.kind != OperationKind::kCommit &&
-         (operation.IsSuccessful() || operation.IsRefused());
+         (operation.IsSuccessful() || operation.IsRefused() ||
+          (operation.HasStorageError() && operation.kind != OperationKind::kConnect));
 }
 
 bool MayHaveForcedClose(const Operation& operation, const History& history,

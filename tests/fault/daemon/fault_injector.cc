@@ -14,6 +14,7 @@
 #include "apps/godwitd/instrumentation.h"
 #include "base/check.h"
 #include "fault/daemon/descriptor_path.h"
+#include "fault/daemon/lost_writes.h"
 #include "fault/daemon/stale_caches.h"
 #include "platform/runtime/unique_descriptor.h"
 
@@ -30,6 +31,8 @@ struct Control {
   std::atomic<std::int32_t> is_storage_stalled;
   std::atomic<std::int32_t> are_data_writes_stalled;
   std::atomic<std::int32_t> stalled_data_write_count;
+  std::atomic<std::int32_t> writes_per_lost_write;
+  std::atomic<std::int32_t> is_loss_reported_by_close;
   std::atomic<std::int32_t> wall_clock_offset_s;
   std::atomic<std::int32_t> event_signal;  // Raised once, at the next `event_name`.
   std::array<char, 64> event_name;
@@ -62,6 +65,21 @@ void BlockOnDataWriteStall(int descriptor) {
   if (GetDescriptorPath(descriptor).find("/document-") == std::string::npos) return;
   ++control.stalled_data_write_count;
   BlockWhile(control.are_data_writes_stalled);
+}
+
+bool LoseWrite(int descriptor) {
+  static std::atomic<std::int32_t> write_count = 0;
+  const Control& control = GetControl();
+  const std::int32_t interval = control.writes_per_lost_write;
+  return interval != 0 && ++write_count % interval == 0 &&
+         RecordLostWrite(descriptor, control.is_loss_reported_by_close != 0 ? LossReport::kClose
+                                                                            : LossReport::kSync);
+}
+
+int FailIfWriteWasLost(bool was_lost, int result) {
+  if (!was_lost) return result;
+  errno = ENOSPC;
+  return -1;
 }
 
 // Holds the lock of glibc's heap nearly all the time.
@@ -98,17 +116,14 @@ void godwit::daemon::InstrumentEventLoops(const Environment& control, const Envi
 
 // The linker's --wrap option sends the daemon's calls of `name` to __wrap_name.
 // NOLINTBEGIN(bugprone-macro-parentheses)
-#define WRAP_CALL(Type, name, parameters, arguments, hook) \
-  extern "C" Type __real_##name parameters;                \
-  extern "C" Type __wrap_##name parameters {               \
-    hook;                                                  \
-    return __real_##name arguments;                        \
-  }
 #define WRAP_STORAGE_CALL(Type, name, parameters, arguments) \
-  WRAP_CALL(Type, name, parameters, arguments, godwit::fault::BlockOnStorageStall())
+  extern "C" Type __real_##name parameters;                  \
+  extern "C" Type __wrap_##name parameters {                 \
+    godwit::fault::BlockOnStorageStall();                    \
+    return __real_##name arguments;                          \
+  }
 // NOLINTEND(bugprone-macro-parentheses)
 
-WRAP_STORAGE_CALL(int, fsync, (int file), (file))
 WRAP_STORAGE_CALL(int, ftruncate, (int file, off_t size), (file, size))
 WRAP_STORAGE_CALL(int, linkat,
                   (int from, const char* name, int to, const char* new_name, int flags),
@@ -120,9 +135,29 @@ WRAP_STORAGE_CALL(int, renameat2,
                   (from, name, to, new_name, flags))
 WRAP_STORAGE_CALL(int, unlinkat, (int directory, const char* name, int flags),
                   (directory, name, flags))
-WRAP_CALL(ssize_t, pwrite, (int file, const void* data, size_t size, off_t offset),
-          (file, data, size, offset),
-          (godwit::fault::BlockOnDataWriteStall(file), godwit::fault::BlockOnStorageStall()))
+
+extern "C" ssize_t __real_pwrite(int file, const void* data, size_t size, off_t offset);
+extern "C" ssize_t __wrap_pwrite(int file, const void* data, size_t size, off_t offset) {
+  godwit::fault::BlockOnDataWriteStall(file);
+  godwit::fault::BlockOnStorageStall();
+  if (godwit::fault::LoseWrite(file)) return static_cast<ssize_t>(size);
+  return __real_pwrite(file, data, size, offset);
+}
+
+extern "C" int __real_fsync(int file);
+extern "C" int __wrap_fsync(int file) {
+  using namespace godwit::fault;
+  BlockOnStorageStall();
+  const bool was_lost = TakeLostWrite(file, LossReport::kSync);
+  return FailIfWriteWasLost(was_lost, __real_fsync(file));
+}
+
+extern "C" int __real_close(int file);
+extern "C" int __wrap_close(int file) {
+  using namespace godwit::fault;
+  const bool was_lost = TakeLostWrite(file, LossReport::kClose);
+  return FailIfWriteWasLost(was_lost, __real_close(file));
+}
 
 extern "C" ssize_t __real_pread(int file, void* data, size_t size, off_t offset);
 extern "C" ssize_t __wrap_pread(int file, void* data, size_t size, off_t offset) {

@@ -116,6 +116,9 @@ struct Operation {
   // kOpen: its handle needs the right for a kSetTime.
   bool CanSetTime() const { return object.type == ObjectType::kTree && !NamesDirectory(); }
   bool CanReplace() const { return kind == OperationKind::kReplace || tree.can_replace; }
+  bool HasStorageError() const {
+    return status == Status::kUnexpectedIoError || status == Status::kDiskFull;
+  }
   bool IsCancelled() const { return status == Status::kCancelled; }
   std::uint64_t GetSlotMask() const { return ((std::uint64_t{1} << slot_count) - 1) << slot; }
 

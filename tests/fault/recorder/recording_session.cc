@@ -12,10 +12,10 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
 // An application's user repeats a save that failed. The second answer must not hide lost data.
-bool IsRepeatable(OperationKind kind, Status status) {
+bool IsRepeatable(const Operation& attempt) {
   using enum OperationKind;
-  return (status == Status::kUnexpectedIoError || status == Status::kDiskFull) &&
-         (kind == kWrite || kind == kFlush || kind == kReplace);
+  return attempt.HasStorageError() &&
+         (attempt.kind == kWrite || attempt.kind == kFlush || attempt.kind == kReplace);
 }
 
 }  // namespace
@@ -73,8 +73,7 @@ RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation, Ar
     if (answer.status == Status::kSuccess) {
       co_return Success{index, record.value, answer.handle_id, answer.session_id};
     }
-    if (IsRepeatable(operation.kind, answer.status) && !std::exchange(is_repetition, true))
-      continue;
+    if (IsRepeatable(record) && !std::exchange(is_repetition, true)) continue;
     if (answer.status != Status::kRetry) break;
     co_await SleepFor(scheduler, delay);
   }
@@ -90,6 +89,7 @@ void RecordingSession::RecordAnswer(const Answer& answer, Operation& record) {
   // The status is stored last, so a kill leaves a complete answer or an unknown outcome.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   record.status = answer.status;
+  has_storage_error_ |= record.HasStorageError();
   is_lost_ |= answer.status == Status::kSessionLost;
 }
 

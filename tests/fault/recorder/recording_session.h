@@ -57,6 +57,7 @@ class RecordingSession {
                           const std::optional<Success>& open);
 
   bool IsLost() const { return is_lost_; }
+  bool HasStorageError() const { return has_storage_error_; }
 
  private:
   // The fields of a Request that the history omits.
@@ -74,6 +75,7 @@ class RecordingSession {
   std::unique_ptr<ProtocolSession> session_;
   OperationIndex connect_index_ = kNoOperation;
   bool is_lost_ = false;
+  bool has_storage_error_ = false;
 };
 
 }  // namespace godwit::fault

@@ -20,6 +20,7 @@ constexpr Duration kMaxConflictInterval = 60ms;
 // After a loss a client uses a public address for this many steps. It then returns to its home
 // node, so that a restarted node gets load again.
 constexpr int kFailoverStepCount = 40;
+constexpr int kStepsAfterStorageError = 20;
 constexpr int kStepsPerForcedClose = 100;
 constexpr std::size_t kReadsPerCopy = 32;
 
@@ -43,11 +44,14 @@ WorkloadClient::WorkloadClient(const RecorderContext& context, const WorkloadOpt
 Task<> WorkloadClient::RunSteps(Callback ready_handler, const std::atomic<bool>& should_stop) {
   for (bool is_at_home = true; !should_stop; is_at_home = !session_->IsLost()) {
     co_await StartSession(is_at_home ? std::optional(home_node_) : std::nullopt);
+    if (session_->HasStorageError()) continue;
     co_await AcquireLongLivedHandles();
     if (ready_handler && !session_->IsLost()) std::exchange(ready_handler, nullptr)();
     for (int step = 0; is_at_home || step < kFailoverStepCount; ++step) {
       co_await SleepUpTo(2ms * options_.think_time_ms);
       if (should_stop || session_->IsLost() || !counter_file_) break;
+      // A handle that has lost a write fails for good, so its client starts anew after a while.
+      if (session_->HasStorageError() && GenerateBelow(kStepsAfterStorageError) == 0) break;
       const bool should_force_close =
           options_.is_replacing && GenerateBelow(kStepsPerForcedClose) == 0;
       co_await (should_force_close ? RunStepsUntilForcedClose() : RunStep());

@@ -83,10 +83,10 @@ def main():
         for scenario in selection:
             print(f"{scenario.name:32}{scenario.inject_faults.__doc__.splitlines()[0]}")
         return
-    if not can_create_namespaces():
+    if not can_create_namespaces() or not os.access("/dev/fuse", os.W_OK):
         for scenario in selection:
             if scenario.needs_root:
-                print(f"SKIP {scenario.name}: network and mount namespaces need root", flush=True)
+                print(f"SKIP {scenario.name}: namespaces and FUSE need root", flush=True)
         selection = [scenario for scenario in selection if not scenario.needs_root]
     failure_count = 0
     for is_alone, job_count in ((False, arguments.jobs), (True, 1)):

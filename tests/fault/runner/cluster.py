@@ -21,13 +21,14 @@ MONITORING_PORT = 4459
 class Node:
     """Runs one daemon, and restarts it at once whenever it exits, unless that is suspended."""
 
-    def __init__(self, node_id, directory, command, defect):
+    def __init__(self, node_id, directory, command, storage, defect):
         self.id = node_id
         self.directory = directory
         self.state_directory = directory / "state"
         self.control = create_control(directory / "control")
-        self.crash_codes = []  # Faults and fencing end a daemon only by SIGKILL.
+        self.crash_codes = []
         self._command = [*command, "--config", directory / "godwitd.toml"]
+        self._storage = storage
         self._environment = os.environ | {
             "GODWIT_FAULT_CONTROL": str(directory / "control"),
             "GODWIT_DEFECT": defect or "",
@@ -48,6 +49,9 @@ class Node:
             self._is_stopped = True
         if self._process:
             self._process.kill()
+
+    def wait_until_stopped(self):
+        if self._process:
             self._supervisor.join()
 
     def get_pid(self):
@@ -81,20 +85,22 @@ class Node:
                 with self._restart_lock:
                     if self._is_stopped:
                         return
+                    if self._process:
+                        self._storage.prepare_restart(self.id)
                     self._process = start_process(*self._command, stderr=log, env=self._environment)
                     (self.directory / "pid.new").write_text(str(self._process.pid))
                     (self.directory / "pid.new").rename(self.directory / "pid")
-                if self._process.wait() not in (0, -signal.SIGKILL):
+                if self._process.wait() not in self._storage.expected_exit_codes:
                     self.crash_codes.append(self._process.returncode)
                     time.sleep(0.5)
 
 
 class Cluster:
-    def __init__(self, directory, network, node_count, settings, defect):
+    def __init__(self, directory, network, storage, node_count, settings, defect):
         self.configuration_path = directory / "client.toml"
-        self.storage_directory = directory / "storage"
+        self.storage = storage
         self._network = network
-        arguments = ["--dir", directory, "--storage", self.storage_directory]
+        arguments = ["--dir", directory, "--storage", storage.directory]
         for host in range(node_count):
             arguments += ["--host", network.get_address(host)]
             arguments += ["--public-address", network.get_public_address(host)]
@@ -102,22 +108,21 @@ class Cluster:
             arguments += ["--set", f"{host}:monitoring.address={monitoring_address}"]
         for setting in ("state_directory=state", "cluster.fencing=process", *network.settings):
             arguments += ["--set", setting]
+        settings = [*storage.settings, *settings]
         run_command(GODWIT, "cluster", "create", *arguments, *(f"--set={s}" for s in settings))
         daemon = PROGRAM_DIRECTORY / ("godwitd-defective" if defect else "godwitd-instrumented")
         self.nodes = [
             Node(
                 host,
                 directory / "nodes" / str(host),
-                [*network.get_command_prefix(host), daemon],
+                [*network.get_command_prefix(host), *storage.get_command_prefix(host), daemon],
+                storage,
                 defect,
             )
             for host in range(node_count)
         ]
 
     def start(self):
-        for name in ("cluster", "data"):
-            (self.storage_directory / name).mkdir(parents=True)
-        (self.storage_directory / "data").chmod(0o770)
         self.nodes[0].create_cluster_directory()
         for node in self.nodes:
             node.start()
@@ -126,6 +131,10 @@ class Cluster:
     def stop(self):
         for node in self.nodes:
             node.stop()
+        # A daemon that is blocked in a storage call exits only when its mount ends.
+        self.storage.close()
+        for node in self.nodes:
+            node.wait_until_stopped()
 
     def run_cli(self, node, *arguments, **options):
         global_options = ["--config", self.configuration_path, "--node", node.id]

@@ -12,6 +12,8 @@ class Control(ctypes.Structure):
         ("is_storage_stalled", ctypes.c_int32),
         ("are_data_writes_stalled", ctypes.c_int32),
         ("stalled_data_write_count", ctypes.c_int32),
+        ("writes_per_lost_write", ctypes.c_int32),
+        ("is_loss_reported_by_close", ctypes.c_int32),
         ("wall_clock_offset_s", ctypes.c_int32),
         ("event_signal", ctypes.c_int32),
         ("event_name", ctypes.c_char * 64),

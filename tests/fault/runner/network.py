@@ -40,13 +40,14 @@ class NamespaceNetwork:
     """
 
     settings = ("public_interface=eth0",)
+    bridge_address = "192.0.2.254"
 
     def __init__(self, directory, host_count):
         self._paths = [directory / f"network-{host}" for host in range(host_count)]
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "unshare")
         run_command("mount", "--make-rprivate", "/")
-        self._configure_link([], "bridge0", "192.0.2.254", "link add name bridge0 type bridge")
+        self._configure_link([], "bridge0", self.bridge_address, "link add bridge0 type bridge")
         for host, path in enumerate(self._paths):
             path.touch()
             run_command("unshare", f"--net={path}", "true")

@@ -13,6 +13,7 @@ from .experiment import Experiment
 from .load import Load, LoadSize
 from .network import LoopbackNetwork, NamespaceNetwork
 from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command
+from .storage import LocalStorage
 
 FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
 
@@ -42,7 +43,8 @@ class Scenario:
     is_quick: bool = False  # Part of scripts/test.
     needs_root: bool = False  # Runs in network and mount namespaces.
     needs_whole_host: bool = False  # Runs after the others, alone.
-    # "process", or a behavior of fence_agent.py. With all but the first, the nodes
+    storage: type[LocalStorage] = LocalStorage
+    # "process", "cephfs", or a behavior of fence_agent.py. With all but the first, the nodes
     # behave as if each had its own host, so they cannot prove each other's death.
     fencing: str = "process"
     settings: tuple[str, ...] = ()
@@ -69,6 +71,8 @@ def get_fencing_settings(scenario, directory):
     if scenario.fencing == "process":
         return []
     settings = [f"{host}:testing.host_id=host-{host}" for host in range(scenario.node_count)]
+    if scenario.fencing == "cephfs":
+        return settings
     agent = json.dumps([sys.executable, str(FENCE_AGENT), scenario.fencing, str(directory)])
     return [*settings, "cluster.fencing=command", f"cluster.fence_agent={agent}"]
 
@@ -80,7 +84,8 @@ def record_history(scenario, directory, seed, settings):
     else:
         network = LoopbackNetwork()
     settings = [*get_fencing_settings(scenario, directory), *scenario.settings, *settings]
-    cluster = Cluster(directory, network, scenario.node_count, settings, scenario.defect)
+    storage = scenario.storage(directory, network, scenario.node_count)
+    cluster = Cluster(directory, network, storage, scenario.node_count, settings, scenario.defect)
     load = Load(directory, cluster.configuration_path, scenario.load_size, seed)
     experiment = Experiment(cluster, load, network, directory / "faults.jsonl", seed)
     problems = []
@@ -88,6 +93,7 @@ def record_history(scenario, directory, seed, settings):
         stack.callback(cluster.stop)
         stack.callback(load.stop, timeout=0)
         try:
+            storage.start()
             scenario.prepare_cluster(cluster)
             cluster.start()
             load.start()

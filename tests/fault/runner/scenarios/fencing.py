@@ -1,11 +1,15 @@
 """Nodes that are still alive after their eviction."""
 
 import contextlib
+import os
+import shutil
 import signal
 import time
+import uuid
 
-from ..programs import ScenarioFailure, wait_until
+from ..programs import PROGRAM_DIRECTORY, ScenarioFailure, start_process, wait_until
 from ..scenario import register_scenario
+from .processes import pause_node
 
 NO_KILL_TIMER = ("testing.kill_timer=false",)
 
@@ -69,6 +73,39 @@ def restart_clients(experiment):
     yield
     for client in clients:
         experiment.load.start_client(client.index)
+
+
+@register_scenario("cloned-node", is_quick=True, needs_root=True, fencing="fail")
+def start_clone(experiment):
+    """A copy of a host runs without a network, and the original pauses; no session may end."""
+    for node in experiment.iterate_targets():
+        with run_clone(node, experiment.network.get_address(node.id)):
+            time.sleep(3)
+        time.sleep(1)
+        with experiment.record_fault("pause"):
+            pause_node(node, 2)
+
+
+@contextlib.contextmanager
+def run_clone(node, address):
+    """Runs a daemon with the node's configuration and disk, but another boot ID."""
+    directory = node.directory.with_name(f"{node.id}-clone")
+    node.pause_process()
+    shutil.copytree(node.directory, directory, ignore=shutil.ignore_patterns("*.sock", "*.log"))
+    node.send_signal(signal.SIGCONT)
+    (directory / "boot_id").write_text(f"{uuid.uuid4()}\n")
+    script = """ip link set lo up && ip address add "$1" dev lo && ip link add eth0 type bridge &&
+        mount --bind boot_id /proc/sys/kernel/random/boot_id && exec "$2" --config godwitd.toml"""
+    command = ["unshare", "--mount", "--net", "sh", "-c", script, "sh", address]
+    environment = os.environ | {"GODWIT_FAULT_CONTROL": str(directory / "control")}
+    with (directory / "godwitd.log").open("w") as log:
+        daemon = PROGRAM_DIRECTORY / "godwitd-instrumented"
+        clone = start_process(*command, daemon, cwd=directory, env=environment, stderr=log)
+    yield
+    if clone.poll() is not None:
+        raise ScenarioFailure(f"the clone exited with code {clone.returncode}")
+    clone.terminate()
+    clone.wait()
 
 
 @register_scenario("fence-agent-fails", fencing="fail", settings=NO_KILL_TIMER)

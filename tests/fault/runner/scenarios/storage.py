@@ -8,6 +8,7 @@ import time
 
 from ..programs import run_command
 from ..scenario import register_scenario
+from ..storage import SmallStorage
 
 
 @register_scenario("storage-stall-one", is_quick=True)
@@ -62,10 +63,10 @@ def restart_with_old_disk(experiment):
 
 
 def mount_small_disks(cluster):
-    sizes = {node.state_directory: "16m" for node in cluster.nodes}
-    for directory, size in (sizes | {cluster.storage_directory: "64m"}).items():
-        directory.mkdir()
-        run_command("mount", "-t", "tmpfs", "-o", f"size={size},mode=755", "tmpfs", directory)
+    for node in cluster.nodes:
+        node.state_directory.mkdir()
+        options = "size=16m,mode=755"
+        run_command("mount", "-t", "tmpfs", "-o", options, "tmpfs", node.state_directory)
 
 
 @contextlib.contextmanager
@@ -92,13 +93,13 @@ def fill_local_disk(experiment):
             experiment.wait_until_settled()
 
 
-@register_scenario("full-storage", needs_root=True, prepare_cluster=mount_small_disks)
+@register_scenario("full-storage", needs_root=True, storage=SmallStorage)
 def fill_shared_storage(experiment):
     """The shared storage is full, which costs no session, and a node dies meanwhile."""
     node = experiment.choose_node()
     with experiment.record_fault("full", extends_deadlines=True, causes_storage_errors=True):
         with contextlib.ExitStack() as filler:
-            filler.enter_context(fill_disk(experiment.cluster.storage_directory))
+            filler.enter_context(fill_disk(experiment.cluster.storage.directory))
             time.sleep(6)
             with experiment.fail_nodes("kill", [node]):
                 node.kill_process()

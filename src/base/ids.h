@@ -20,6 +20,9 @@ enum class Generation : std::uint64_t {};
 // A record's sequence number, which increases with every change and migration.
 enum class SequenceNumber : std::uint64_t {};
 
+// Identifies a client's session in the cluster. Random, and neither zero nor all ones.
+enum class SessionId : std::uint64_t {};
+
 // One incarnation of one node.
 struct Member {
   NodeId id{};

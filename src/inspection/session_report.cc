@@ -100,24 +100,25 @@ class SessionSearch {
   bool AddWaiters(const records::HandleClaim& claim, Report::Handle& entry) {
     if (claim.pending_request_count == 0) return true;
     for (auto [next, end] = GetWaiters().equal_range(claim.open.id); next != end; ++next) {
-      const auto& [version, arrival_time] = next->second.ticket;
-      const std::uint64_t ticket[] = {ToInteger(version.generation),
-                                      ToInteger(version.sequence_number),
-                                      static_cast<std::uint64_t>(arrival_time.count())};
-      if (!AddLock(next->second.request.GetEntry(0), ticket, entry)) return false;
+      const auto& [version, arrival_time] = next->second.position;
+      const std::uint64_t position[] = {ToInteger(version.generation),
+                                        ToInteger(version.sequence_number),
+                                        static_cast<std::uint64_t>(arrival_time.count())};
+      if (!AddLock(next->second.request.GetEntry(0), position, entry)) return false;
     }
     return true;
   }
 
   bool AddGrantedLocks(const records::HandleClaim& claim, Report::Handle& entry) {
     std::vector<locking::RangeEntry> ranges;
-    if (claim.ranges) claim.ranges->AppendEntries(ranges);
+    // A lock takes at least two bytes, so a page ends before these do.
+    if (claim.ranges) claim.ranges->AppendEntries(ranges, kPageByteCount / 2 + 1);
     return std::ranges::all_of(ranges, [&](const locking::RangeEntry& range) {
       return IsReservation(range.lock.mode) || AddLock(range, {}, entry);
     });
   }
 
-  bool AddLock(const locking::RangeEntry& range, std::span<const std::uint64_t> ticket,
+  bool AddLock(const locking::RangeEntry& range, std::span<const std::uint64_t> position,
                Report::Handle& entry) {
     if (IsSessionFull()) return false;
     Report::Lock& lock = *entry.add_locks();
@@ -125,7 +126,7 @@ class SessionSearch {
     lock.set_length(range.lock.range.length);
     lock.set_is_exclusive(range.lock.mode == locking::RangeMode::kExclusive);
     lock.set_age_seconds(context_.ages.GetAgeSeconds(range.id));
-    lock.mutable_ticket()->Add(ticket.begin(), ticket.end());
+    lock.mutable_ticket()->Add(position.begin(), position.end());
     session_byte_count_ += lock.ByteSizeLong() + 2;  // With its tag and length.
     return true;
   }

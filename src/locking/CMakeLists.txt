@@ -1,3 +1,11 @@
 godwit_add_library(locking
-  SOURCES delegation_set.cc lock_table.cc open_table.cc range_index.cc range_set.cc range_table.cc
+  SOURCES
+    delegation_set.cc
+    lock_table.cc
+    open_table.cc
+    range_request.cc
+    range_set.cc
+    range_table.cc
+    session_lock_index.cc
+    waiter_queue.cc
   DEPENDS godwit::base absl::btree)

@@ -11,7 +11,7 @@ using enum RangeMode;
 void DelegationSet::Insert(EntryId id, NodeId holder, const DelegationScope& scope) {
   if (const auto* lock = std::get_if<RangeLock>(&scope)) {
     ranges_[id] = {holder, *lock};
-    range_indexes_[ToInteger(lock->mode)].Insert({lock->range, id, EntryId{ToInteger(holder)}});
+    range_indexes_[ToInteger(lock->mode)].Insert({lock->range, id, holder});
   } else {
     opens_[id] = {holder, std::get<OpenScope>(scope)};
   }
@@ -47,14 +47,17 @@ void DelegationSet::AppendConflicts(ShareMode requested, std::vector<EntryId>& i
   }
 }
 
-void DelegationSet::AppendConflicts(RangeLock requested, std::vector<EntryId>& ids) const {
-  for (const RangeMode mode : kRangeModes) {
-    if (!HasModeConflict(requested.mode, mode, /*is_same_owner=*/false)) continue;
-    range_indexes_[ToInteger(mode)].HasOverlapping(requested.range,
-                                                   [&](const RangeIndex::Entry& entry) {
-                                                     ids.push_back(entry.id);
-                                                     return false;
-                                                   });
+void DelegationSet::AppendConflicts(std::span<const RangeLock> requested,
+                                    std::vector<EntryId>& ids) const {
+  if (ranges_.empty()) return;
+  for (const LockQuery& lock : MakeLockQueries(requested)) {
+    for (const RangeMode mode : kRangeModes) {
+      if (!HasModeConflict(lock.mode, mode, /*is_same_owner=*/false)) continue;
+      range_indexes_[ToInteger(mode)].Find(lock.query, [&](const IndexEntry& entry) {
+        ids.push_back(entry.id);
+        return false;
+      });
+    }
   }
 }
 
@@ -80,20 +83,21 @@ std::optional<EntryId> DelegationSet::FindCoveringOpen(NodeId holder,
 }
 
 std::optional<EntryId> DelegationSet::FindCoveringRange(NodeId holder, RangeLock requested) const {
-  std::optional<EntryId> id;
-  const auto is_covering = [&](const RangeIndex::Entry& entry) {
-    if (entry.owner == EntryId{ToInteger(holder)} && entry.range.Contains(requested.range)) {
-      id = entry.id;
-    }
-    return id.has_value();
+  const auto may_match = [&](std::optional<NodeId> only_holder) {
+    return only_holder.value_or(holder) == holder;
+  };
+  const auto is_covering = [&](const IndexEntry& entry) {
+    return entry.holder == holder && entry.range.Contains(requested.range);
   };
   for (const RangeMode mode : kRangeModes) {
-    if ((mode == requested.mode || mode == kExclusive || requested.mode == kRead) &&
-        range_indexes_[ToInteger(mode)].HasOverlapping(requested.range, is_covering)) {
-      break;
+    if (mode != requested.mode && mode != kExclusive && requested.mode != kRead) continue;
+    const auto& index = range_indexes_[ToInteger(mode)];
+    if (!index.HasContaining(requested.range)) continue;
+    if (const IndexEntry* entry = index.Find({requested.range}, may_match, is_covering)) {
+      return entry->id;
     }
   }
-  return id;
+  return std::nullopt;
 }
 
 }  // namespace godwit::locking

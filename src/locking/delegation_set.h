@@ -8,7 +8,7 @@
 
 #include "base/ids.h"
 #include "locking/link.h"
-#include "locking/range_index.h"
+#include "locking/range_request.h"
 #include "locking/share_mode.h"
 
 namespace godwit::locking {
@@ -40,7 +40,7 @@ class DelegationSet {
 
   // These append the delegations under which a conflicting grant may exist.
   void AppendConflicts(ShareMode requested, std::vector<EntryId>& ids) const;
-  void AppendConflicts(RangeLock requested, std::vector<EntryId>& ids) const;
+  void AppendConflicts(std::span<const RangeLock> requested, std::vector<EntryId>& ids) const;
 
   void AppendOpenDelegations(std::vector<EntryId>& ids) const;
   void AppendRangeDelegations(std::vector<EntryId>& ids) const;
@@ -52,12 +52,25 @@ class DelegationSet {
     Scope scope;
   };
 
+  struct IndexEntry {
+    // The summary of a subtree is its only holder, if it has only one.
+    std::optional<NodeId> GetSummary() const { return holder; }
+    static std::optional<NodeId> MergeSummaries(std::optional<NodeId> left,
+                                                std::optional<NodeId> right) {
+      return left == right ? left : std::nullopt;
+    }
+
+    ByteRange range;
+    EntryId id{};
+    NodeId holder{};
+  };
+
   std::optional<EntryId> FindCoveringOpen(NodeId holder, const OpenScope& requested) const;
   std::optional<EntryId> FindCoveringRange(NodeId holder, RangeLock requested) const;
 
   std::map<EntryId, Delegation<OpenScope>> opens_;  // A few per node.
   std::map<EntryId, Delegation<RangeLock>> ranges_;
-  std::array<RangeIndex, 4> range_indexes_;  // By mode. An entry's owner is its holder.
+  std::array<RangeIndex<IndexEntry>, kRangeModes.size()> range_indexes_;  // By mode.
 };
 
 }  // namespace godwit::locking

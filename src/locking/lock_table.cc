@@ -1,7 +1,5 @@
 #include "locking/lock_table.h"
 
-#include "base/check.h"
-
 namespace godwit::locking {
 
 RangeTable& LockTable::GetRanges() {
@@ -17,7 +15,7 @@ TableContents LockTable::ExportContents() const {
   const auto& links = opens_.GetLinkStates();
   TableContents contents{.opens = opens_.GetEntries(), .links = {links.begin(), links.end()}};
   if (ranges_) {
-    ranges_->GetGranted().AppendEntries(contents.ranges);
+    contents.ranges = ranges_->GetGranted();
     contents.waiters = ranges_->GetWaiters();
   }
   return contents;
@@ -26,12 +24,8 @@ TableContents LockTable::ExportContents() const {
 void LockTable::ImportContents(const TableContents& contents) {
   for (const OpenEntry& open : contents.opens) opens_.Restore(open);
   for (const LinkState& link : contents.links) opens_.Restore(link);
-  for (const RangeEntry& range : contents.ranges) GetRanges().Restore(range);
-  for (const RangeRequest& waiter : contents.waiters) {
-    const RangeOutcome outcome = GetRanges().Acquire(waiter);
-    GODWIT_CHECK(outcome == RangeOutcome::kWaiting, "imported waiter id={} has no wait reason",
-                 waiter.id);
-  }
+  if (!contents.ranges.empty()) GetRanges().Restore(contents.ranges);
+  for (const RangeRequest& waiter : contents.waiters) GetRanges().Restore(waiter);
 }
 
 }  // namespace godwit::locking

@@ -25,12 +25,16 @@ class LockTable {
   const OpenTable& GetOpens() const { return opens_; }
   RangeTable& GetRanges();
 
+  // See RangeTable.
+  bool IsComplete() const { return !ranges_ || ranges_->IsComplete(); }
+  bool HasWork() const { return ranges_ && ranges_->HasWork(); }
+
   // Returns the number of opens, ranges and waiters.
   std::size_t GetSize() const;
 
   TableContents ExportContents() const;
 
-  // Adds `contents` to the table. Aborts if an entry conflicts, or if a waiter need not wait.
+  // Adds `contents` to the table, which can leave work for it. Aborts if an entry conflicts.
   void ImportContents(const TableContents& contents);
 
  private:

@@ -1,9 +1,5 @@
 #include "locking/range_set.h"
 
-#include <algorithm>
-
-#include "base/ids.h"
-
 namespace godwit::locking {
 
 using enum RangeMode;
@@ -19,84 +15,82 @@ bool HasModeConflict(RangeMode requested, RangeMode held, bool is_same_owner) {
 }
 
 void RangeSet::Insert(const RangeEntry& entry) {
-  indexes_[ToInteger(entry.lock.mode)].Insert({entry.lock.range, entry.id, entry.owner});
+  indexes_[ToInteger(entry.lock.mode)].Insert(
+      {entry.lock.range, entry.id, entry.owner, entry.session, entry.grant_version});
   ++size_;
 }
 
-bool RangeSet::Erase(const RangeEntry& entry) {
-  if (!indexes_[ToInteger(entry.lock.mode)].Erase(entry.lock.range, entry.id)) return false;
+std::optional<RangeEntry> RangeSet::Erase(const RangeEntry& entry) {
+  const auto erased = indexes_[ToInteger(entry.lock.mode)].Erase(entry.lock.range, entry.id);
+  if (!erased) return std::nullopt;
   --size_;
-  return true;
+  return erased->ToRangeEntry(entry.lock.mode);
 }
 
 bool RangeSet::Contains(const RangeEntry& entry) const {
-  return GetIndex(entry.lock.mode).Contains(entry.lock.range, entry.id);
+  return GetIndex(entry.lock.mode).FindExact(entry.lock.range, entry.id) != nullptr;
 }
 
-void RangeSet::AppendEntries(std::vector<RangeEntry>& entries) const {
+void RangeSet::AppendEntries(std::vector<RangeEntry>& entries, std::size_t max_size) const {
   for (const RangeMode mode : kRangeModes) {
-    GetIndex(mode).VisitEntries([&](const RangeIndex::Entry& entry) {
-      entries.push_back({entry.id, entry.owner, {entry.range, mode}});
+    GetIndex(mode).VisitEntries([&](const IndexEntry& entry) {
+      if (entries.size() >= max_size) return false;
+      entries.push_back(entry.ToRangeEntry(mode));
+      return true;
     });
   }
 }
 
 std::optional<RangeEntry> RangeSet::FindLock(ByteRange range) const {
   for (const RangeMode mode : {kExclusive, kShared}) {
-    if (const RangeIndex::Entry* entry = GetIndex(mode).FindExact(range)) {
-      return RangeEntry{entry->id, entry->owner, {range, mode}};
-    }
+    if (const IndexEntry* entry = GetIndex(mode).FindExact(range)) return entry->ToRangeEntry(mode);
   }
   return std::nullopt;
 }
 
 bool RangeSet::HasCoveringLock(ByteRange range) const {
-  const auto is_covering = [&](const RangeIndex::Entry& entry) {
-    return entry.range.Contains(range);
-  };
-  return GetIndex(kExclusive).HasOverlapping(range, is_covering) ||
-         GetIndex(kShared).HasOverlapping(range, is_covering);
+  return GetIndex(kExclusive).HasContaining(range) || GetIndex(kShared).HasContaining(range);
 }
 
-template <typename Filter>
-bool RangeSet::HasConflict(EntryId owner, RangeLock requested,
-                           std::initializer_list<RangeMode> held_modes,
-                           const Filter& is_included) const {
-  return std::ranges::any_of(held_modes, [&](RangeMode held) {
-    return HasModeConflict(requested.mode, held, /*is_same_owner=*/false) &&
-           GetIndex(held).HasOverlapping(requested.range, [&](const RangeIndex::Entry& entry) {
-             return HasModeConflict(requested.mode, held, entry.owner == owner) &&
-                    is_included(entry);
-           });
-  });
-}
-
-bool RangeSet::HasLockConflict(EntryId owner, RangeLock requested,
-                               std::optional<EntryId> holder) const {
-  return HasConflict(owner, requested, {kExclusive, kShared}, [&](const RangeIndex::Entry& held) {
-    return !holder || held.owner == holder;
-  });
+bool RangeSet::HasCoveringExclusiveLock(EntryId owner, ByteRange range, Version version) const {
+  // Exclusive locks do not overlap each other, so one that contains `range` is the only candidate.
+  const IndexEntry* lock =
+      GetIndex(kExclusive).Find({range}, [](const IndexEntry& /*entry*/) { return true; });
+  return lock != nullptr && lock->owner == owner && lock->range.Contains(range) &&
+         lock->grant_version < version;
 }
 
 std::optional<EntryId> RangeSet::FindConflictingLock(EntryId owner, RangeLock requested) const {
-  std::optional<EntryId> id;
-  HasConflict(owner, requested, {kExclusive, kShared}, [&](const RangeIndex::Entry& held) {
-    id = held.id;
-    return true;
-  });
-  return id;
+  return FindConflict(owner, requested, {kExclusive, kShared}, /*includes_own_ranges=*/true);
 }
 
-bool RangeSet::HasReservationConflict(EntryId owner, RangeLock requested) const {
-  return HasConflict(owner, requested, {kRead, kWrite},
-                     [](const RangeIndex::Entry& /*held*/) { return true; });
+std::optional<EntryId> RangeSet::FindConflictingReservation(EntryId owner,
+                                                            RangeLock requested) const {
+  return FindConflict(owner, requested, {kRead, kWrite}, /*includes_own_ranges=*/true);
 }
 
 bool RangeSet::HasForeignConflict(const RangeEntry& entry) const {
-  return HasConflict(entry.owner, entry.lock, {kShared, kExclusive, kRead, kWrite},
-                     [&](const RangeIndex::Entry& held) { return held.owner != entry.owner; });
+  return FindConflict(entry.owner, entry.lock, {kShared, kExclusive, kRead, kWrite},
+                      /*includes_own_ranges=*/false)
+      .has_value();
 }
 
-const RangeIndex& RangeSet::GetIndex(RangeMode mode) const { return indexes_[ToInteger(mode)]; }
+std::optional<EntryId> RangeSet::FindConflict(EntryId owner, RangeLock requested,
+                                              std::initializer_list<RangeMode> held_modes,
+                                              bool includes_own_ranges) const {
+  for (const RangeMode held : held_modes) {
+    if (!HasModeConflict(requested.mode, held, /*is_same_owner=*/false)) continue;
+    const bool has_own_conflict =
+        includes_own_ranges && HasModeConflict(requested.mode, held, /*is_same_owner=*/true);
+    const IndexEntry* conflict = GetIndex(held).Find(
+        {requested.range},
+        [&](EntryId only_owner) {
+          return has_own_conflict || only_owner != owner || only_owner == EntryId{};
+        },
+        [&](const IndexEntry& entry) { return has_own_conflict || entry.owner != owner; });
+    if (conflict != nullptr) return conflict->id;
+  }
+  return std::nullopt;
+}
 
 }  // namespace godwit::locking

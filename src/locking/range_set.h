@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstddef>
+#include <limits>
 #include <optional>
 #include <vector>
 
+#include "base/ids.h"
 #include "locking/range_index.h"
 
 namespace godwit::locking {
@@ -14,6 +16,9 @@ struct RangeEntry {
   EntryId id{};
   EntryId owner{};  // The handle.
   RangeLock lock;
+  SessionId session{};  // Zero for a reservation or a name lock.
+  // The end of the queue at the grant: exactly the waiters with higher versions were queued later.
+  Version grant_version;
 
   friend bool operator==(const RangeEntry&, const RangeEntry&) = default;
 };
@@ -21,17 +26,19 @@ struct RangeEntry {
 // Returns true if `requested` cannot be granted while an overlapping range is `held`.
 bool HasModeConflict(RangeMode requested, RangeMode held, bool is_same_owner);
 
-// A multiset of granted ranges, which are never merged or split.
+// A multiset of granted ranges, which are never merged or split. A query takes O(log n) time.
 class RangeSet {
  public:
   void Insert(const RangeEntry& entry);
 
-  // Returns false if the set does not contain `entry`.
-  bool Erase(const RangeEntry& entry);
+  // Returns the stored entry that had the ID and lock of `entry`, if there was one.
+  std::optional<RangeEntry> Erase(const RangeEntry& entry);
 
   std::size_t GetSize() const { return size_; }
   bool Contains(const RangeEntry& entry) const;
-  void AppendEntries(std::vector<RangeEntry>& entries) const;
+  // Appends entries until `entries` has `max_size`.
+  void AppendEntries(std::vector<RangeEntry>& entries,
+                     std::size_t max_size = std::numeric_limits<std::size_t>::max()) const;
 
   // Returns a lock on exactly `range`, an exclusive one if there is one.
   std::optional<RangeEntry> FindLock(ByteRange range) const;
@@ -39,23 +46,43 @@ class RangeSet {
   // Returns true if a single lock contains `range`.
   bool HasCoveringLock(ByteRange range) const;
 
-  // If `holder` is given, considers only the locks of that handle.
-  bool HasLockConflict(EntryId owner, RangeLock requested,
-                       std::optional<EntryId> holder = std::nullopt) const;
+  // Returns true if one exclusive lock of `owner`, granted before `version`, contains `range`.
+  bool HasCoveringExclusiveLock(EntryId owner, ByteRange range, Version version) const;
+
   std::optional<EntryId> FindConflictingLock(EntryId owner, RangeLock requested) const;
-  bool HasReservationConflict(EntryId owner, RangeLock requested) const;
+  std::optional<EntryId> FindConflictingReservation(EntryId owner, RangeLock requested) const;
+  bool HasLockConflict(EntryId owner, RangeLock requested) const {
+    return FindConflictingLock(owner, requested).has_value();
+  }
 
   // Returns true if a range of another handle conflicts with `entry`.
   bool HasForeignConflict(const RangeEntry& entry) const;
 
  private:
-  const RangeIndex& GetIndex(RangeMode mode) const;
-  template <typename Filter>
-  bool HasConflict(EntryId owner, RangeLock requested, std::initializer_list<RangeMode> held_modes,
-                   const Filter& is_included) const;
+  struct IndexEntry {
+    // The summary of a subtree is its only owner, or zero.
+    EntryId GetSummary() const { return owner; }
+    static EntryId MergeSummaries(EntryId left, EntryId right) {
+      return left == right ? left : EntryId{};
+    }
+    RangeEntry ToRangeEntry(RangeMode mode) const {
+      return {id, owner, {range, mode}, session, grant_version};
+    }
+
+    ByteRange range;
+    EntryId id{};
+    EntryId owner{};
+    SessionId session{};
+    Version grant_version;
+  };
+
+  const RangeIndex<IndexEntry>& GetIndex(RangeMode mode) const { return indexes_[ToInteger(mode)]; }
+  std::optional<EntryId> FindConflict(EntryId owner, RangeLock requested,
+                                      std::initializer_list<RangeMode> held_modes,
+                                      bool includes_own_ranges) const;
 
   // One index per mode, so that a query never iterates over compatible ranges.
-  std::array<RangeIndex, 4> indexes_;
+  std::array<RangeIndex<IndexEntry>, kRangeModes.size()> indexes_;
   std::size_t size_ = 0;
 };
 

@@ -9,82 +9,90 @@ namespace {
 
 // Bounds the size of a Resolution. One hand-off in this many goes through the data master.
 constexpr std::size_t kMaxSuccessorCount = 16;
+// Restore indexes this many ranges itself, in about 1 ms.
+constexpr std::size_t kMaxImmediateRestoreCount = 1024;
 
-// Symmetric: a shared lock must not overtake its own handle's exclusive request, which it would
-// block.
-bool HasConflict(const RangeRequest& request, const RangeRequest& earlier) {
-  const bool is_same_owner = request.owner == earlier.owner;
-  for (const RangeLock& requested : request.locks) {
-    for (const RangeLock& held : earlier.locks) {
-      if (HasOverlap(requested.range, held.range) &&
-          (HasModeConflict(requested.mode, held.mode, is_same_owner) ||
-           HasModeConflict(held.mode, requested.mode, is_same_owner))) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-bool IsWaitingFor(const RangeRequest& request, const RangeEntry& held) {
-  const RangeLock& lock = request.locks.front();
-  return request.is_blocking && HasOverlap(lock.range, held.lock.range) &&
-         HasModeConflict(lock.mode, held.lock.mode, request.owner == held.owner);
-}
+bool AcceptWaiter(const WaiterQueue::Waiter& /*waiter*/) { return true; }
 
 }  // namespace
 
 RangeOutcome RangeTable::Acquire(RangeRequest request) {
-  Waiter waiter{std::move(request)};
-  const RangeOutcome outcome = TryGrant(waiter, waiters_.end());
-  if (outcome == RangeOutcome::kWaiting) {
-    const auto position = waiters_.insert(waiters_.end(), std::move(waiter));
-    waiters_by_id_.emplace(position->request.id, position);
+  const Decision decision = DecideRequest(request, WaiterQueue::kEndRank);
+  if (decision.outcome == RangeOutcome::kGranted) {
+    GrantRequest(request, request.version);
+  } else if (decision.outcome == RangeOutcome::kWaiting) {
+    StoreDecision(GetQueue().Append(std::move(request)), decision);
   }
-  return outcome;
+  return decision.outcome;
 }
 
-void RangeTable::Release(const RangeEntry& entry, std::vector<Resolution>& resolutions) {
-  if (!granted_.Erase(entry)) {
-    Cancel(entry.id, resolutions);
-  } else if (MayBlockWaiter(entry.id)) {
-    ResolveWaiters(resolutions);
-  }
-}
-
-bool RangeTable::Cancel(EntryId id, std::vector<Resolution>& resolutions) {
-  const auto waiter = FindWaiter(id);
-  if (waiter == waiters_.end()) return false;
-  RemoveWaiter(waiter);
-  if (MayBlockWaiter(id)) ResolveWaiters(resolutions);
-  return true;
-}
-
-void RangeTable::Expire(EntryId id, std::vector<Resolution>& resolutions) {
-  const auto waiter = FindWaiter(id);
-  if (waiter == waiters_.end()) return;
-  if (!MayBlockWaiter(id)) {
-    resolutions.push_back({.id = id, .blocker = FindConflictingLock(waiter->request)});
-    RemoveWaiter(waiter);
+void RangeTable::Release(const RangeEntry& entry) {
+  const std::optional<RangeEntry> released = granted_.Erase(entry);
+  if (!released) {
+    Cancel(entry.id);
     return;
   }
-  waiter->request.is_blocking = false;
-  ResolveWaiters(resolutions);
-}
-
-void RangeTable::CompleteHandOff(EntryId id, std::vector<Resolution>& resolutions) {
-  for (auto waiter = FindWaiter(id); waiter != waiters_.end(); waiter = FindWaiter(id)) {
-    const auto predecessor = granted_.FindLock(waiter->request.locks.front().range);
-    GODWIT_CHECK(predecessor.has_value(), "the successor id={} has no predecessor", id);
-    Release(*predecessor, resolutions);
+  session_locks_.Erase(*released);
+  if (!queue_) return;
+  queue_->WakeDependents(entry.id);
+  for (auto passing = passing_waiters_.lower_bound({released->session, EntryId{}});
+       passing != passing_waiters_.end() && passing->first == released->session;
+       passing = passing_waiters_.erase(passing)) {
+    queue_->Wake(*queue_->Find(passing->second));
   }
 }
 
-void RangeTable::Restore(const RangeEntry& entry) {
-  GODWIT_CHECK(!granted_.HasForeignConflict(entry),
-               "restored range id={} offset={} length={} conflicts", entry.id,
-               entry.lock.range.offset, entry.lock.range.length);
-  granted_.Insert(entry);
+bool RangeTable::Cancel(EntryId id) {
+  const Waiter* waiter = FindWaiter(id);
+  if (waiter != nullptr) RemoveWaiter(*waiter);
+  return waiter != nullptr;
+}
+
+void RangeTable::Expire(EntryId id) {
+  if (const Waiter* waiter = FindWaiter(id)) queue_->MakeNonBlocking(*waiter);
+}
+
+void RangeTable::CompleteHandOff(EntryId id, Version version,
+                                 std::vector<Resolution>& resolutions) {
+  while (const Waiter* successor = FindWaiter(id)) {
+    if (const Waiter* woken = queue_->TakeWokenWaiter(successor->rank)) {
+      ResolveWaiter(*woken, version, resolutions);
+      continue;
+    }
+    const auto predecessor = granted_.FindLock(successor->request.locks.front().range);
+    GODWIT_CHECK(predecessor.has_value(), "the successor id={} has no predecessor", id);
+    Release(*predecessor);
+  }
+}
+
+void RangeTable::Restore(std::span<const RangeEntry> entries) {
+  if (entries.size() > kMaxImmediateRestoreCount) {
+    unindexed_.emplace_back(entries.begin(), entries.end());
+    return;
+  }
+  for (const RangeEntry& entry : entries) InsertRestored(entry);
+}
+
+void RangeTable::Restore(RangeRequest waiter) {
+  const bool is_delayed = !waiter.is_blocking;
+  const Waiter& restored = GetQueue().Append(std::move(waiter));
+  queue_->SetCause(restored, EntryId{}, is_delayed);
+  queue_->Wake(restored);
+}
+
+void RangeTable::ContinueWork(std::size_t step_count, Version version,
+                              std::vector<Resolution>& resolutions) {
+  std::size_t completed_count = 0;
+  for (; completed_count < step_count && !IsComplete(); ++completed_count) {
+    InsertRestored(unindexed_.back().back());
+    unindexed_.back().pop_back();
+    if (unindexed_.back().empty()) unindexed_.pop_back();
+  }
+  while (queue_ && completed_count < step_count) {
+    const Waiter* waiter = queue_->TakeWokenWaiter();
+    if (waiter == nullptr) break;
+    completed_count += ResolveWaiter(*waiter, version, resolutions);
+  }
 }
 
 std::optional<EntryId> RangeTable::FindConflictingLock(const RangeRequest& request) const {
@@ -96,102 +104,157 @@ std::optional<EntryId> RangeTable::FindConflictingLock(const RangeRequest& reque
 
 bool RangeTable::IsUncontended(RangeLock lock) const {
   const RangeRequest request{.locks = {lock}};
-  return !granted_.HasForeignConflict(request.GetEntry(0)) &&
-         std::ranges::none_of(
-             waiters_, [&](const Waiter& waiter) { return HasConflict(request, waiter.request); });
+  if (HasWork() || granted_.HasForeignConflict(request.GetEntry(0))) return false;
+  return !queue_ ||
+         (queue_->FindBlocking(request, WaiterQueue::kEndRank, AcceptWaiter) == nullptr &&
+          queue_->FindDelayed(request, WaiterQueue::kEndRank, AcceptWaiter) == nullptr);
+}
+
+std::size_t RangeTable::GetSize() const {
+  std::size_t size = granted_.GetSize() + (queue_ ? queue_->GetSize() : 0);
+  for (const std::vector<RangeEntry>& entries : unindexed_) size += entries.size();
+  return size;
+}
+
+std::vector<RangeEntry> RangeTable::GetGranted() const {
+  std::vector<RangeEntry> granted;
+  granted_.AppendEntries(granted);
+  for (const std::vector<RangeEntry>& entries : unindexed_) {
+    granted.insert(granted.end(), entries.begin(), entries.end());
+  }
+  return granted;
 }
 
 std::vector<RangeRequest> RangeTable::GetWaiters() const {
   std::vector<RangeRequest> requests;
-  requests.reserve(waiters_.size());
-  for (const Waiter& waiter : waiters_) requests.push_back(waiter.request);
+  if (!queue_) return requests;
+  requests.reserve(queue_->GetSize());
+  for (const Waiter& waiter : queue_->GetWaiters()) requests.push_back(waiter.request);
   return requests;
 }
 
-RangeTable::Queue::iterator RangeTable::FindWaiter(EntryId id) {
-  const auto entry = waiters_by_id_.find(id);
-  return entry == waiters_by_id_.end() ? waiters_.end() : entry->second;
-}
+RangeTable::Decision RangeTable::DecideRequest(const RangeRequest& request,
+                                               WaiterQueue::Rank rank) const {
+  const std::optional<EntryId> lock = FindConflictingLock(request);
+  if (lock && !request.is_blocking) return {RangeOutcome::kRefused};
 
-RangeTable::Queue::iterator RangeTable::RemoveWaiter(Queue::iterator waiter) {
-  waiters_by_id_.erase(waiter->request.id);
-  return waiters_.erase(waiter);
-}
+  // A waiter is a better cause than a lock, whose release would wake the whole queue. With a lock
+  // at hand, only one waiter is tried.
+  Decision decision{.cause = lock.value_or(EntryId{})};
+  bool has_deadlock = false;
+  const bool is_downgrade = queue_ && !lock && IsDowngrade(request);
+  const auto is_final = [&](const Waiter& earlier) {
+    if (!is_downgrade && !session_locks_.HasBlockingLock(request.session, earlier.request,
+                                                         earlier.request.version)) {
+      if (!session_locks_.HasBlockingLock(request.session, earlier.request, request.version)) {
+        decision.cause = earlier.request.id;
+        return true;
+      }
+      has_deadlock = true;
+    }
+    ++decision.skipped_count;
+    return lock || is_downgrade;
+  };
+  if (queue_ && !request.IsReservation()) queue_->FindBlocking(request, rank, is_final);
 
-RangeOutcome RangeTable::TryGrant(Waiter& waiter, Queue::const_iterator position) {
-  const RangeRequest& request = waiter.request;
-  EntryId blocker{};
-  std::tie(waiter.reason, blocker) = FindWaitReason(request, position);
-  if (waiter.reason == WaitReason::kBlocked && !request.is_blocking) return RangeOutcome::kRefused;
-  if (waiter.reason == WaitReason::kBlocked) blockers_.insert(blocker);
-  has_delayed_waiter_ |= waiter.reason == WaitReason::kDelayed;
-  if (waiter.reason != WaitReason::kNone) return RangeOutcome::kWaiting;
-  for (std::size_t index = 0; index < request.locks.size(); ++index) {
-    granted_.Insert(request.GetEntry(index));
+  if (decision.cause != EntryId{}) {
+    decision.outcome = request.is_blocking ? RangeOutcome::kWaiting : RangeOutcome::kRefused;
+  } else if (has_deadlock) {
+    decision.outcome = RangeOutcome::kRefused;
+  } else if (const auto cause = FindDelayCause(request, rank)) {
+    decision = {RangeOutcome::kWaiting, *cause, /*is_delayed=*/true, decision.skipped_count};
   }
-  return RangeOutcome::kGranted;
+  return decision;
 }
 
-std::pair<RangeTable::WaitReason, EntryId> RangeTable::FindWaitReason(
-    const RangeRequest& request, Queue::const_iterator position) const {
-  if (const auto lock = FindConflictingLock(request)) return {WaitReason::kBlocked, *lock};
-  bool is_delayed = std::ranges::any_of(request.locks, [&](RangeLock lock) {
-    return granted_.HasReservationConflict(request.owner, lock);
+bool RangeTable::IsDowngrade(const RangeRequest& request) const {
+  return std::ranges::all_of(request.locks, [&](RangeLock lock) {
+    return lock.mode == RangeMode::kShared &&
+           granted_.HasCoveringExclusiveLock(request.owner, lock.range, request.version);
   });
-  for (auto earlier = waiters_.begin(); earlier != position; ++earlier) {
-    if (!HasConflict(request, earlier->request)) continue;
-    if (request.IsReservation() || !earlier->request.is_blocking) {
-      is_delayed |= earlier->reason == WaitReason::kDelayed;
-    } else if (!HasLockConflict(earlier->request, request.owner)) {
-      return {WaitReason::kBlocked, earlier->request.id};
+}
+
+std::optional<EntryId> RangeTable::FindDelayCause(const RangeRequest& request,
+                                                  WaiterQueue::Rank rank) const {
+  if (const Waiter* earlier = queue_ ? queue_->FindDelayed(request, rank, AcceptWaiter) : nullptr) {
+    return earlier->request.id;
+  }
+  for (const RangeLock& lock : request.locks) {
+    if (const auto id = granted_.FindConflictingReservation(request.owner, lock)) return id;
+  }
+  return std::nullopt;
+}
+
+std::size_t RangeTable::ResolveWaiter(const Waiter& waiter, Version version,
+                                      std::vector<Resolution>& resolutions) {
+  const Decision decision = DecideRequest(waiter.request, waiter.rank);
+  const std::size_t step_count = waiter.request.locks.size() + decision.skipped_count;
+  if (decision.outcome == RangeOutcome::kWaiting) {
+    StoreDecision(waiter, decision);
+    return step_count;
+  }
+  const RangeRequest request = RemoveWaiter(waiter);
+  if (decision.outcome == RangeOutcome::kRefused) {
+    resolutions.push_back({.id = request.id, .blocker = FindConflictingLock(request)});
+  } else {
+    GrantRequest(request, version);
+    resolutions.push_back({.id = request.id, .is_granted = true});
+    if (request.locks.size() == 1) {
+      resolutions.back().successors = FindSuccessors(request.locks.front());
     }
   }
-  return {is_delayed ? WaitReason::kDelayed : WaitReason::kNone, {}};
+  return step_count;
 }
 
-bool RangeTable::HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const {
-  return std::ranges::any_of(request.locks, [&](RangeLock lock) {
-    return granted_.HasLockConflict(request.owner, lock, holder);
+void RangeTable::StoreDecision(const Waiter& waiter, const Decision& decision) {
+  queue_->SetCause(waiter, decision.cause, decision.is_delayed);
+  if (decision.is_delayed && decision.skipped_count > 0) {
+    passing_waiters_.emplace(waiter.request.session, waiter.request.id);
+  }
+}
+
+RangeRequest RangeTable::RemoveWaiter(const Waiter& waiter) {
+  passing_waiters_.erase({waiter.request.session, waiter.request.id});
+  return queue_->Extract(waiter);
+}
+
+WaiterQueue& RangeTable::GetQueue() {
+  if (!queue_) queue_ = std::make_unique<WaiterQueue>();
+  return *queue_;
+}
+
+void RangeTable::GrantRequest(const RangeRequest& request, Version version) {
+  for (std::size_t index = 0; index < request.locks.size(); ++index) {
+    const RangeEntry entry = request.GetEntry(index, version);
+    granted_.Insert(entry);
+    session_locks_.Insert(entry);
+  }
+  if (!queue_ || request.IsReservation()) return;
+  // The waiters that conflict with the new locks are now blocked, whatever delayed them.
+  queue_->FindDelayed(request, WaiterQueue::kEndRank, [this](const Waiter& delayed) {
+    queue_->Wake(delayed);
+    return false;
   });
 }
 
-std::vector<EntryId> RangeTable::FindSuccessors(const RangeEntry& held) const {
+void RangeTable::InsertRestored(const RangeEntry& entry) {
+  GODWIT_CHECK(!granted_.HasForeignConflict(entry),
+               "restored range id={} offset={} length={} conflicts", entry.id,
+               entry.lock.range.offset, entry.lock.range.length);
+  granted_.Insert(entry);
+  session_locks_.Insert(entry);
+}
+
+std::vector<EntryId> RangeTable::FindSuccessors(RangeLock held) const {
   std::vector<EntryId> ids;
-  for (const auto& [request, reason] : waiters_) {
-    const bool is_same_lock = request.locks.size() == 1 && request.locks.front() == held.lock;
-    if (!is_same_lock || !IsWaitingFor(request, held) || ids.size() == kMaxSuccessorCount) break;
+  if (held.mode != RangeMode::kExclusive || held.range.length == 0) return ids;
+  for (const Waiter& waiter : queue_->GetWaiters()) {
+    const RangeRequest& request = waiter.request;
+    if (!request.is_blocking || request.locks.front() != held) break;
     ids.push_back(request.id);
+    if (ids.size() == kMaxSuccessorCount) break;
   }
   return ids;
-}
-
-// One pass suffices, because a grant never changes the wait reason of an earlier waiter.
-void RangeTable::ResolveWaiters(std::vector<Resolution>& resolutions) {
-  std::optional<RangeEntry> last_grant;  // In a long queue it usually blocks all later waiters.
-  blockers_.clear();
-  has_delayed_waiter_ = false;
-  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-    if (last_grant && IsWaitingFor(waiter->request, *last_grant)) {
-      waiter++->reason = WaitReason::kBlocked;
-      continue;
-    }
-    const RangeOutcome outcome = TryGrant(*waiter, waiter);
-    if (outcome == RangeOutcome::kWaiting) {
-      ++waiter;
-    } else {
-      const bool is_granted = outcome == RangeOutcome::kGranted;
-      if (is_granted && !waiter->request.IsReservation()) {
-        last_grant = waiter->request.GetEntry(0);
-        blockers_.insert(last_grant->id);
-      }
-      resolutions.push_back({waiter->request.id, is_granted,
-                             is_granted ? std::nullopt : FindConflictingLock(waiter->request)});
-      waiter = RemoveWaiter(waiter);
-    }
-  }
-  if (last_grant && resolutions.back().id == last_grant->id) {
-    resolutions.back().successors = FindSuccessors(*last_grant);
-  }
 }
 
 }  // namespace godwit::locking

@@ -1,31 +1,15 @@
 #pragma once
 
-#include <list>
+#include <memory>
+#include <span>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <boost/container/small_vector.hpp>
 
-#include "base/ids.h"
-#include "locking/range_set.h"
+#include "locking/session_lock_index.h"
+#include "locking/waiter_queue.h"
 
 namespace godwit::locking {
-
-// Asks for several locks atomically, or for one reservation.
-struct RangeRequest {
-  EntryId id{};  // That of the first range; the others follow consecutively.
-  EntryId owner{};
-  boost::container::small_vector<RangeLock, 1> locks;
-  bool is_blocking = false;
-
-  bool IsReservation() const { return locking::IsReservation(locks.front().mode); }
-  RangeEntry GetEntry(std::size_t index) const {
-    return {EntryId{ToInteger(id) + index}, owner, locks[index]};
-  }
-
-  friend bool operator==(const RangeRequest&, const RangeRequest&) = default;
-};
 
 enum class RangeOutcome : std::uint8_t { kGranted, kRefused, kWaiting };
 
@@ -45,70 +29,90 @@ struct Resolution {
 
 // One file's byte-range locks, I/O reservations and FIFO queue.
 //
-// A lock request is *blocked* by a conflicting lock, or by an earlier conflicting blocking request
-// that the requester's own locks do not block. It then waits if it is blocking, and is refused
-// otherwise. Any request can also be *delayed*, which is brief and never a reason to refuse it: a
-// lock by a conflicting reservation, held or waiting, and a reservation by a delayed lock, so that
-// I/O cannot starve locks. A delayed non-blocking lock has no ticket and may never be granted, so
-// it too only delays later locks.
+// A lock request is *blocked* by a conflicting lock, or by an earlier conflicting blocking request.
+// It then waits if it is blocking, and is refused otherwise. Two rules keep a session from
+// deadlocking with a waiter that its own lock blocks:
+// - The request passes that waiter if the lock was granted before the waiter was queued. Only
+//   finitely many locks were, so the waiter cannot starve.
+// - Otherwise, if the lock was granted before the request arrived, and nothing but such waiters
+//   blocks the request, it is refused even if it is blocking.
+// A *downgrade*, which is a shared request within its handle's exclusive lock, passes all waiters.
+//
+// Any request can also be *delayed*, which is brief and never a reason to refuse it: a lock by a
+// conflicting reservation, held or waiting, and a reservation by a delayed lock, so that I/O cannot
+// starve locks. A delayed non-blocking lock has no queue position and may never be granted, so it
+// too only delays later locks.
+//
+// A change only wakes the waiters that it may affect. ContinueWork decides on them, in queue order
+// and in portions; any other method can be called between those.
 class RangeTable {
  public:
-  RangeTable() = default;
-  RangeTable(RangeTable&&) = default;
-  RangeTable& operator=(RangeTable&&) = default;
-
+  // Requires: IsComplete, and `request.version` exceeds every version in the table.
   RangeOutcome Acquire(RangeRequest request);
 
-  // Removes a granted range, or the waiter that asked for it, if present.
-  void Release(const RangeEntry& entry, std::vector<Resolution>& resolutions);
+  // Removes a granted range, or the waiter that asked for it, if present. Requires: IsComplete.
+  void Release(const RangeEntry& entry);
 
   // Removes a waiter. Returns false if `id` is not waiting.
-  bool Cancel(EntryId id, std::vector<Resolution>& resolutions);
+  bool Cancel(EntryId id);
 
   // Makes the waiter `id`, if present, non-blocking: it is refused unless it is only delayed.
-  void Expire(EntryId id, std::vector<Resolution>& resolutions);
+  void Expire(EntryId id);
 
   // Releases the lock of the successor `id` for each of its predecessors, if it is still waiting.
-  void CompleteHandOff(EntryId id, std::vector<Resolution>& resolutions);
+  void CompleteHandOff(EntryId id, Version version, std::vector<Resolution>& resolutions);
 
-  // Adds a range that was granted elsewhere. Aborts if it conflicts with another handle's.
-  void Restore(const RangeEntry& entry);
+  // Adds ranges that were granted elsewhere. Beyond the first few, ContinueWork indexes them. That
+  // aborts if one conflicts with another handle's.
+  void Restore(std::span<const RangeEntry> entries);
+  // Appends a request that was queued elsewhere, and wakes it.
+  void Restore(RangeRequest waiter);
+
+  // Returns false while restored ranges are not yet indexed.
+  bool IsComplete() const { return unindexed_.empty(); }
+  bool HasWork() const { return !IsComplete() || (queue_ && queue_->HasWokenWaiter()); }
+  // Performs about `step_count` steps of O(log n) time. `version` is the record's.
+  void ContinueWork(std::size_t step_count, Version version, std::vector<Resolution>& resolutions);
 
   std::optional<EntryId> FindConflictingLock(const RangeRequest& request) const;
   // Returns true if a handle without locks could have `lock` without affecting any range or waiter.
   bool IsUncontended(RangeLock lock) const;
-  std::size_t GetSize() const { return granted_.GetSize() + waiters_.size(); }
-  const RangeSet& GetGranted() const { return granted_; }
+  bool Contains(const RangeEntry& entry) const { return granted_.Contains(entry); }
+  std::size_t GetSize() const;
+  std::vector<RangeEntry> GetGranted() const;
   std::vector<RangeRequest> GetWaiters() const;
 
  private:
-  enum class WaitReason : std::uint8_t { kNone, kDelayed, kBlocked };
+  using Waiter = WaiterQueue::Waiter;
 
-  struct Waiter {
-    RangeRequest request;
-    WaitReason reason = WaitReason::kNone;
+  struct Decision {
+    RangeOutcome outcome = RangeOutcome::kGranted;
+    EntryId cause{};  // Of a wait.
+    bool is_delayed = false;
+    std::size_t skipped_count = 0;  // Of the conflicting waiters that its own session blocks.
   };
-  using Queue = std::list<Waiter>;
 
-  Queue::iterator FindWaiter(EntryId id);
-  Queue::iterator RemoveWaiter(Queue::iterator waiter);  // Returns the next one.
-  // Returns false if every other waiter would still be blocked without the range or waiter `id`.
-  bool MayBlockWaiter(EntryId id) const { return has_delayed_waiter_ || blockers_.contains(id); }
-  // Grants the request if it can, given the waiters before `position`.
-  RangeOutcome TryGrant(Waiter& waiter, Queue::const_iterator position);
-  // Also returns the lock or waiter that blocks the request.
-  std::pair<WaitReason, EntryId> FindWaitReason(const RangeRequest& request,
-                                                Queue::const_iterator position) const;
-  bool HasLockConflict(const RangeRequest& request, std::optional<EntryId> holder) const;
-  std::vector<EntryId> FindSuccessors(const RangeEntry& held) const;
-  void ResolveWaiters(std::vector<Resolution>& resolutions);
+  // Considers the waiters before `rank`.
+  Decision DecideRequest(const RangeRequest& request, WaiterQueue::Rank rank) const;
+  bool IsDowngrade(const RangeRequest& request) const;
+  std::optional<EntryId> FindDelayCause(const RangeRequest& request, WaiterQueue::Rank rank) const;
+  // Returns the number of steps that it took.
+  std::size_t ResolveWaiter(const Waiter& waiter, Version version,
+                            std::vector<Resolution>& resolutions);
+  void StoreDecision(const Waiter& waiter, const Decision& decision);
+  RangeRequest RemoveWaiter(const Waiter& waiter);
+  const Waiter* FindWaiter(EntryId id) const { return queue_ ? queue_->Find(id) : nullptr; }
+  WaiterQueue& GetQueue();
+  void GrantRequest(const RangeRequest& request, Version version);
+  void InsertRestored(const RangeEntry& entry);
+  std::vector<EntryId> FindSuccessors(RangeLock held) const;
 
   RangeSet granted_;
-  Queue waiters_;
-  absl::btree_map<EntryId, Queue::iterator> waiters_by_id_;
-  // With these, most removals need no pass over the queue, so removing n waiters is not quadratic.
-  absl::btree_set<EntryId> blockers_;  // Includes one for each blocked waiter.
-  bool has_delayed_waiter_ = false;
+  SessionLockIndex session_locks_;
+  std::vector<std::vector<RangeEntry>> unindexed_;  // No element is empty.
+  std::unique_ptr<WaiterQueue> queue_;              // Null until a request waits.
+  // The delayed waiters that have passed another. The release of a lock can block them again.
+  absl::btree_set<std::pair<SessionId, EntryId>> passing_waiters_;
 };
 
 }  // namespace godwit::locking

@@ -14,6 +14,7 @@ godwit_add_library(records
     lock_service.cc
     migration_policy.cc
     outbox.cc
+    pause_detector.cc
     range_requests.cc
     record.cc
     record_key.cc

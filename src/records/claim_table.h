@@ -19,6 +19,7 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   FileClaims* file = nullptr;
   locking::OpenEntry open;
   std::unique_ptr<locking::RangeSet> ranges;  // Null while it would be empty.
+  SessionId session{};                        // Zero for a name lock.
   std::uint32_t pending_request_count = 0;
   bool is_open_granted = false;  // False for a pending open and for a name lock.
   bool needs_versions = false;   // See OpenRequest.

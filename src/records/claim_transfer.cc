@@ -15,18 +15,22 @@ void LockService::ExportClaim(const HandleClaim& handle, proto::handover::Claim&
   Encode(handle.file->highest_version, *state.mutable_highest_version());
   Encode(handle.open, *state.mutable_open());
   state.set_needs_versions(handle.needs_versions);
+  state.set_session(ToInteger(handle.session));
   if (const locking::LinkState* link = FindLinkState(handle)) Encode(*link, *state.mutable_link());
   if (!handle.ranges) return;
   std::vector<locking::RangeEntry> ranges;
   handle.ranges->AppendEntries(ranges);
-  EncodeAll(ranges, *state.mutable_ranges());
+  for (const locking::RangeEntry& range : ranges) {
+    auto& lock = *state.add_ranges();
+    Encode({.lock = range.lock}, *lock.mutable_range());
+    Encode(range.grant_version, *lock.mutable_version());
+  }
 }
 
 void LockService::ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const {
   const WaiterClaim waiter = ranges_.GetWaiterClaim(wait);
   Encode(waiter.request.GetEntry(0), *state.mutable_range());
-  Encode(waiter.ticket.version, *state.mutable_ticket_version());
-  state.set_ticket_time(waiter.ticket.arrival_time.count());
+  Encode(waiter.position, *state.mutable_position());
   if (const auto time = ranges_.GetRemainingTime(wait)) state.set_remaining_time(time->count());
 }
 
@@ -47,8 +51,10 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
   handle.open = open;
   handle.is_open_granted = true;
   handle.needs_versions = state.needs_versions();
-  for (const wire::RangeEntry& range : state.ranges()) {
-    handle.AddRange({claims_.AllocateIds(1), open.id, Decode(range).lock});
+  handle.session = SessionId{state.session()};
+  for (const auto& lock : state.ranges()) {
+    handle.AddRange({claims_.AllocateIds(1), open.id, Decode(lock.range()).lock, handle.session,
+                     Decode(lock.version())});
   }
   return handle;
 }
@@ -56,7 +62,7 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
 Task<Result<Version>> LockService::ImportWaiter(HandleClaim& handle,
                                                 const proto::handover::QueuedLock& state,
                                                 LockWait& wait) {
-  wait.imported_ticket_ = {Decode(state.ticket_version()), Duration(state.ticket_time())};
+  wait.imported_position_ = Decode(state.position());
   if (state.has_remaining_time()) wait.timeout_ = Duration(state.remaining_time());
   const locking::RangeLock lock = Decode(state.range()).lock;
   co_return co_await Lock(handle, {&lock, 1}, &wait);

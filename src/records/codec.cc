@@ -75,17 +75,60 @@ locking::RangeEntry Decode(const wire::RangeEntry& message) {
                    static_cast<locking::RangeMode>(message.mode())}};
 }
 
+void Encode(std::span<const locking::RangeEntry> entries, wire::RangeList& message) {
+  for (const locking::RangeEntry& entry : entries) {
+    message.add_ids(ToInteger(entry.id));
+    message.add_owners(ToInteger(entry.owner));
+    message.add_offsets(entry.lock.range.offset);
+    message.add_lengths(entry.lock.range.length);
+    message.add_modes(ToInteger(entry.lock.mode));
+    message.add_sessions(ToInteger(entry.session));
+    message.add_grant_generations(ToInteger(entry.grant_version.generation));
+    message.add_grant_sequence_numbers(ToInteger(entry.grant_version.sequence_number));
+  }
+}
+
+std::vector<locking::RangeEntry> Decode(const wire::RangeList& message) {
+  std::vector<locking::RangeEntry> entries;
+  entries.reserve(message.ids_size());
+  for (int index = 0; index < message.ids_size(); ++index) {
+    entries.push_back({.id = locking::EntryId{message.ids(index)},
+                       .owner = locking::EntryId{message.owners(index)},
+                       .lock = {{message.offsets(index), message.lengths(index)},
+                                static_cast<locking::RangeMode>(message.modes(index))},
+                       .session = SessionId{message.sessions(index)},
+                       .grant_version = {Generation{message.grant_generations(index)},
+                                         SequenceNumber{message.grant_sequence_numbers(index)}}});
+  }
+  return entries;
+}
+
+void Encode(const QueuePosition& position, wire::QueuePosition& message) {
+  Encode(position.version, *message.mutable_version());
+  message.set_arrival_time(position.arrival_time.count());
+}
+
+QueuePosition Decode(const wire::QueuePosition& message) {
+  return {Decode(message.version()), Duration(message.arrival_time())};
+}
+
 void Encode(const locking::RangeRequest& request, wire::RangeRequest& message) {
   for (std::size_t index = 0; index < request.locks.size(); ++index) {
     Encode(request.GetEntry(index), *message.add_entries());
   }
   message.set_is_blocking(request.is_blocking);
+  message.set_session(ToInteger(request.session));
+  if (request.version != Version{}) Encode(request.version, *message.mutable_version());
 }
 
 locking::RangeRequest Decode(const wire::RangeRequest& message) {
   const locking::RangeEntry first = Decode(message.entries(0));
-  locking::RangeRequest request{
-      .id = first.id, .owner = first.owner, .is_blocking = message.is_blocking()};
+  locking::RangeRequest request{.id = first.id,
+                                .owner = first.owner,
+                                .is_blocking = message.is_blocking(),
+                                .session = SessionId{message.session()},
+                                .version = Decode(message.version())};
+  request.locks.reserve(message.entries_size());
   for (const wire::RangeEntry& entry : message.entries()) {
     request.locks.push_back(Decode(entry).lock);
   }
@@ -95,14 +138,14 @@ locking::RangeRequest Decode(const wire::RangeRequest& message) {
 void Encode(const locking::TableContents& contents, wire::TableContents& message) {
   EncodeAll(contents.opens, *message.mutable_opens());
   EncodeAll(contents.links, *message.mutable_links());
-  EncodeAll(contents.ranges, *message.mutable_ranges());
+  if (!contents.ranges.empty()) Encode(contents.ranges, *message.mutable_ranges());
   EncodeAll(contents.waiters, *message.mutable_waiters());
 }
 
 locking::TableContents Decode(const wire::TableContents& message) {
   return {.opens = DecodeAll(message.opens()),
           .links = DecodeAll(message.links()),
-          .ranges = DecodeAll(message.ranges()),
+          .ranges = Decode(message.ranges()),
           .waiters = DecodeAll(message.waiters())};
 }
 

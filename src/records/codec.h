@@ -1,10 +1,12 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "godwit/proto/records.pb.h"
 #include "locking/delegation_set.h"
 #include "locking/lock_table.h"
+#include "records/queue_position.h"
 #include "records/record_key.h"
 
 // Conversions between lock state and its peer messages. Peers are trusted, so nothing is validated.
@@ -18,6 +20,8 @@ void Encode(const locking::LinkName& name, wire::LinkName& message);
 void Encode(const locking::LinkState& link, wire::LinkState& message);
 void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message);
 void Encode(const locking::RangeEntry& entry, wire::RangeEntry& message);
+void Encode(std::span<const locking::RangeEntry> entries, wire::RangeList& message);
+void Encode(const QueuePosition& position, wire::QueuePosition& message);
 void Encode(const locking::RangeRequest& request, wire::RangeRequest& message);
 void Encode(const locking::TableContents& contents, wire::TableContents& message);
 void Encode(const locking::Resolution& resolution, wire::Resolution& message);
@@ -29,6 +33,8 @@ locking::LinkName Decode(const wire::LinkName& message);
 locking::LinkState Decode(const wire::LinkState& message);
 locking::OpenEntry Decode(const wire::OpenEntry& message);
 locking::RangeEntry Decode(const wire::RangeEntry& message);
+std::vector<locking::RangeEntry> Decode(const wire::RangeList& message);
+QueuePosition Decode(const wire::QueuePosition& message);
 locking::RangeRequest Decode(const wire::RangeRequest& message);
 locking::TableContents Decode(const wire::TableContents& message);
 locking::Resolution Decode(const wire::Resolution& message);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "records/delegator.h"
@@ -18,10 +19,13 @@ class DataMaster {
  public:
   // Receives each request that a pindown has deferred, when that ends.
   using RequestHandler = Function<void(const wire::BatchRequest&)>;
+  // Receives the key of a record whose table has become complete.
+  using CompletionHandler = Function<void(const RecordKey&)>;
 
   DataMaster(Environment environment, const Options& options, const ClaimTable& claims,
              Outbox& outbox, MigrationPolicy& policy, RecordLocator& locator,
-             ResolutionHandler resolution_handler, RequestHandler deferred_request_handler);
+             ResolutionHandler resolution_handler, RequestHandler deferred_request_handler,
+             CompletionHandler completion_handler);
 
   // The records are invalid until the recovery has rebuilt the store.
   void StartGeneration(Generation generation);
@@ -33,7 +37,7 @@ class DataMaster {
   // A recovery calls this last, in queue order.
   void RestoreWaiter(const RecordKey& key, locking::RangeRequest request);
 
-  // These fail if delegations must be returned first; repeat them when Record::HasRecalls is false.
+  // These fail if they must be deferred; repeat them when Record::IsReady is true.
   std::optional<wire::OperationResult> TryLocalOperation(const RecordKey& key, Record& record,
                                                          const wire::Operation& operation);
   // Answers another node with the results or with the record.
@@ -53,7 +57,16 @@ class DataMaster {
   void ExecuteBatch(const RecordKey& key, Record& record, const wire::BatchRequest& request);
   void MigrateRecord(const RecordKey& key, Record& record, const wire::BatchRequest& request);
   void StartPindown(const RecordKey& key);
-  wire::OperationResult ExecuteOperation(Record& record, const wire::Operation& operation);
+  wire::OperationResult ExecuteOperation(const RecordKey& key, Record& record,
+                                         const wire::Operation& operation);
+  // Returns Record::IsReady, after it has started what `operation` must wait for.
+  bool PrepareOperation(const RecordKey& key, Record& record, const wire::Operation& operation);
+  // Does a portion of the table's work, sends `resolutions` with the new ones, and schedules the
+  // rest.
+  void ContinueWork(const RecordKey& key, Record& record, std::size_t step_count,
+                    std::vector<locking::Resolution> resolutions = {});
+  void ScheduleWork(const RecordKey& key);
+  void RunScheduledWork();
   void SendResolution(const locking::Resolution& resolution, SequenceNumber sequence_number);
   void VacuumRecords();
 
@@ -64,11 +77,15 @@ class DataMaster {
   RecordLocator& locator_;
   ResolutionHandler resolution_handler_;
   RequestHandler deferred_request_handler_;
+  CompletionHandler completion_handler_;
 
   Generation generation_{};
   RecordStore store_;
   Delegator delegator_;
   Timer vacuum_timer_;
+  std::set<RecordKey> keys_with_work_;
+  RecordKey last_work_key_;
+  Timer work_timer_;
   std::map<RecordKey, Pindown> pindowns_;
 };
 

@@ -10,6 +10,9 @@ using locking::EntryId;
 // Long enough to batch the returns of idle delegations, and short enough to keep a batch small.
 constexpr Duration kMinIdleCheckInterval = 100ms;
 
+// Bounds the time that a recall takes. Further requests go to the data master.
+constexpr std::size_t kMaxGrantCount = 1024;
+
 }  // namespace
 
 Delegate::Delegate(Environment environment, const Options& options, Outbox& outbox)
@@ -29,7 +32,7 @@ std::optional<Version> Delegate::TryOpen(const HandleClaim& handle, locking::Nam
   if (handle.needs_versions || handle.open.state != locking::OpenState::kOpen) return std::nullopt;
   Delegation* delegation =
       FindCovering(handle.file->key, locking::OpenScope{name, handle.open.mode});
-  if (delegation == nullptr) return std::nullopt;
+  if (delegation == nullptr || delegation->opens.size() == kMaxGrantCount) return std::nullopt;
   delegation->opens.emplace(handle.open.id, &handle);
   AddGrant(*delegation, handle.open.id);
   return delegation->version;
@@ -42,8 +45,9 @@ bool Delegate::TryAcquire(const HandleClaim& handle, const locking::RangeEntry& 
     return false;
   }
   Delegation* delegation = FindCovering(handle.file->key, entry.lock);
-  if (delegation == nullptr || delegation->ranges.HasLockConflict(entry.owner, entry.lock) ||
-      delegation->ranges.HasReservationConflict(entry.owner, entry.lock)) {
+  if (delegation == nullptr || delegation->ranges.GetSize() == kMaxGrantCount ||
+      delegation->ranges.HasLockConflict(entry.owner, entry.lock) ||
+      delegation->ranges.FindConflictingReservation(entry.owner, entry.lock)) {
     return false;
   }
   delegation->ranges.Insert(entry);
@@ -58,7 +62,7 @@ bool Delegate::TryClose(EntryId id) {
 
 bool Delegate::TryRelease(const locking::RangeEntry& entry) {
   Delegation* delegation = RemoveGrant(entry.id);
-  return delegation != nullptr && delegation->ranges.Erase(entry);
+  return delegation != nullptr && delegation->ranges.Erase(entry).has_value();
 }
 
 void Delegate::HandleMessage(NodeId sender, const wire::RecordMessage& message) {

@@ -7,6 +7,9 @@ namespace {
 
 using locking::EntryId;
 
+// Of one record. Bounds the recalls that one operation can cause.
+constexpr std::size_t kMaxDelegationCount = 4096;
+
 // Returns the delegations on whose grants the result of `operation` can depend.
 std::vector<EntryId> FindConflicts(Record& record, const wire::Operation& operation) {
   const locking::DelegationSet& delegations = record.delegations->scopes;
@@ -16,7 +19,7 @@ std::vector<EntryId> FindConflicts(Record& record, const wire::Operation& operat
     if (!record.table.GetOpens().Contains(EntryId{id})) delegations.AppendOpenDelegations(ids);
   };
   const auto require_range = [&](const locking::RangeEntry& entry) {
-    if (record.table.GetRanges().GetGranted().Contains(entry)) return;
+    if (record.table.GetRanges().Contains(entry)) return;
     if (const auto id = delegations.FindCovering(GetOrigin(entry.id), entry.lock)) {
       ids.push_back(*id);
     }
@@ -41,11 +44,11 @@ std::vector<EntryId> FindConflicts(Record& record, const wire::Operation& operat
     case wire::Operation::kClose:
       require_open(operation.close());
       break;
-    case wire::Operation::kAcquire:
-      for (const wire::RangeEntry& entry : operation.acquire().entries()) {
-        delegations.AppendConflicts(Decode(entry).lock, ids);
-      }
+    case wire::Operation::kAcquire: {
+      const locking::RangeRequest request = Decode(operation.acquire());
+      delegations.AppendConflicts({request.locks.data(), request.locks.size()}, ids);
       break;
+    }
     case wire::Operation::kRelease:
       require_range(Decode(operation.release()));
       break;
@@ -65,10 +68,11 @@ bool CanDelegate(Record& record, NodeId node, const locking::DelegationScope& sc
   const auto* lock = std::get_if<locking::RangeLock>(&scope);
   if (record.delegations) {
     const locking::DelegationSet& delegations = record.delegations->scopes;
-    if (delegations.FindCovering(node, scope)) return false;
+    if (delegations.GetSize() == kMaxDelegationCount || delegations.FindCovering(node, scope))
+      return false;
     std::vector<EntryId> conflicts;
     if (open != nullptr) delegations.AppendConflicts(open->mode, conflicts);
-    if (lock != nullptr) delegations.AppendConflicts(*lock, conflicts);
+    if (lock != nullptr) delegations.AppendConflicts({lock, 1}, conflicts);
     if (!conflicts.empty()) return false;
   }
   if (open == nullptr) return record.table.GetRanges().IsUncontended(*lock);

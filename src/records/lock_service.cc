@@ -56,6 +56,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   OpenGrant grant{.claim = &claims_.AddHandle(key)};
   HandleClaim& handle = *grant.claim;
   handle.needs_versions = request.needs_versions;
+  handle.session = request.session.value_or(SessionId{ToInteger(handle.open.id)});
   handle.open.mode = request.mode;
   handle.open.state = request.is_replacing ? OpenState::kReplacing : OpenState::kOpen;
   if (const auto version = delegate_.TryOpen(handle, request.name)) {
@@ -123,6 +124,7 @@ Task<Status> LockService::Close(HandleClaim& handle,
                                 Function<Task<Status>(const locking::LinkState&)> unlink) {
   const RecordKey key = handle.file->key;
   const auto id = ToInteger(handle.open.id);
+  if (RangeRequests::HasManyRanges(handle)) co_await ranges_.ReleaseInPortions(handle);
   if (ranges_.ReleaseAll(handle) && delegate_.HasGrant(handle.open.id)) {
     std::ignore = co_await ProbeOpen(key, {});  // Its answer follows those of the releases.
   }
@@ -175,8 +177,9 @@ Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range) 
   const auto entry = FindLock(handle, range);
   if (!entry) co_return Status::kRangeNotLocked;
   std::optional<wire::Operation> release = ranges_.PrepareRelease(handle, *entry);
-  if (!release) co_return Status::kSuccess;
-  co_return co_await router_.Execute(handle.file->key, *std::move(release));
+  if (release) std::ignore = co_await router_.Execute(handle.file->key, *std::move(release));
+  if (ranges_.IsYieldDue()) co_await ranges_.YieldToEventLoop();
+  co_return Status::kSuccess;
 }
 
 Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,

@@ -40,6 +40,9 @@ struct OpenRequest {
   // fencing tokens. Off because only the data master assigns versions, so such a handle gains
   // nothing from delegations and hand-offs. See journal/delegations.md.
   bool needs_versions = false;
+  // The handles of one session pass a waiter that one of them blocks; see locking::RangeTable.
+  // Without it, the handle is a session of its own.
+  std::optional<SessionId> session;
 };
 
 struct OpenGrant {
@@ -99,8 +102,9 @@ class LockService {
   Task<Status> Close(HandleClaim& handle, Function<Task<Status>(const locking::LinkState&)> unlink);
 
   // Acquires all of `locks` or none. Without `wait`, a conflict fails with kLockNotGranted. With
-  // it, the request queues, and can fail with kLockNotGranted (timeout), kCancelled,
-  // kRangeNotLocked (handle closed) or kRetry (a recovery interrupted the timeout).
+  // it, the request queues, and can fail with kLockNotGranted (timeout, or a deadlock with its own
+  // session), kCancelled, kRangeNotLocked (handle closed) or kRetry (a recovery interrupted the
+  // timeout).
   // Requires: at least one lock, exactly one with `wait`; valid ranges; no reservation modes.
   Task<Result<Version>> Lock(HandleClaim& handle, std::span<const locking::RangeLock> locks,
                              LockWait* wait = nullptr);
@@ -140,7 +144,8 @@ class LockService {
   // Requires: the request has no outcome.
   void ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const;
   HandleClaim& ImportClaim(const proto::handover::Claim& state);
-  // Continues the request with its ticket and timeout. Uses `state` until its first suspension.
+  // Continues the request with its queue position and timeout. Uses `state` until its first
+  // suspension.
   Task<Result<Version>> ImportWaiter(HandleClaim& handle, const proto::handover::QueuedLock& state,
                                      LockWait& wait);
   // Forgets a claim that another node has imported. Its requests end with kRangeNotLocked.

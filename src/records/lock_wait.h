@@ -8,18 +8,9 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "locking/entry_id.h"
+#include "records/queue_position.h"
 
 namespace godwit::records {
-
-// A waiter's position in its queue. Its origin keeps it, so the order survives any failure.
-struct Ticket {
-  // The record's version when the request was queued. A request that reached no data master
-  // follows all those of the last generation in which a member thawed.
-  Version version;
-  Duration arrival_time{};  // Orders such requests, by the ClusterClock.
-
-  friend auto operator<=>(const Ticket&, const Ticket&) = default;
-};
 
 // Makes one lock request blocking, and lets its creator cancel it. Outlives the request.
 class LockWait {
@@ -52,7 +43,7 @@ class LockWait {
   Callback on_queued_;
   Callback on_cancel_;
   locking::EntryId request_id_{};
-  std::optional<Ticket> imported_ticket_;
+  std::optional<QueuePosition> imported_position_;
   std::optional<Result<Version>> outcome_;
   bool is_cancelled_ = false;
 };

@@ -28,9 +28,9 @@ std::size_t GetMigrationCost(const Record& record) {
          (record.delegations ? 3 * record.delegations->scopes.GetSize() : 0);
 }
 
-// A record is one peer message, whose encoding occupies both event loops.
+// A record is one peer message. At this limit it occupies each event loop for a few milliseconds.
 bool IsTooLargeToSend(const Record& record) {
-  constexpr std::size_t kMaxEntryCount = std::size_t{1} << 18;
+  constexpr std::size_t kMaxEntryCount = 4096;
   constexpr std::size_t kEntriesPerLinkState = 256;  // It can have three paths.
   return record.table.GetSize() +
              kEntriesPerLinkState * std::ranges::distance(record.table.GetOpens().GetLinkStates()) >

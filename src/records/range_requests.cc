@@ -7,6 +7,9 @@ namespace {
 
 using locking::EntryId;
 
+// The ranges that one iteration of the event loop releases for one handle.
+constexpr std::size_t kPortionSize = 512;
+
 wire::Operation MakeRelease(const locking::RangeEntry& entry) {
   wire::Operation operation;
   Encode(entry, *operation.mutable_release());
@@ -21,7 +24,9 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   const bool is_blocking = wait != nullptr;
   if (is_blocking && wait->is_cancelled_) co_return Fail(Status::kCancelled);
   const EntryId id = claims_.AllocateIds(locks.size());
-  if (const locking::RangeEntry entry{id, handle.open.id, locks.front()};
+  const SessionId session = IsReservation(locks.front().mode) ? SessionId{} : handle.session;
+  // A delegation conflicts with no waiter, so a grant under it precedes all: its version is zero.
+  if (const locking::RangeEntry entry{id, handle.open.id, locks.front(), session};
       locks.size() == 1 && delegate_.TryAcquire(handle, entry)) {
     handle.AddRange(entry);
     if (is_blocking) wait->outcome_ = Version{};
@@ -29,17 +34,19 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   }
   hand_offs_.ReportHandOff(handle);
   Scheduler& scheduler = environment_.scheduler;
-  Request request{.handle = handle,
-                  .ranges = {id, handle.open.id, {locks.begin(), locks.end()}, is_blocking},
-                  .wait = wait,
-                  .completion = WaitQueue(scheduler),
-                  .timeout = Timer(scheduler)};
+  Request request{
+      .handle = handle,
+      .ranges = {id, handle.open.id, {locks.begin(), locks.end()}, is_blocking, session},
+      .wait = wait,
+      .completion = WaitQueue(scheduler),
+      .timeout = Timer(scheduler)};
   requests_.emplace(request.ranges.id, &request);
   ++handle.pending_request_count;
   // During a freeze, SealWaiters delivers the blocking requests.
   if (!is_blocking || !router_.IsFrozen()) Submit(request);
   if (request.result) co_return *request.result;
 
+  request_ids_by_handle_.emplace(handle.open.id, id);
   verifier_.AddPendingRequest(request.ranges.id, locks.size());
   if (is_blocking) StartWait(request);
   // At shutdown this task is destroyed while it waits, and destroying another can release a lock.
@@ -57,20 +64,7 @@ std::optional<wire::Operation> RangeRequests::PrepareRelease(HandleClaim& handle
 }
 
 bool RangeRequests::ReleaseAll(HandleClaim& handle) {
-  std::vector<locking::RangeEntry> entries;
-  std::vector<Request*> pending;
-  auto next = handle.pending_request_count > 0 ? requests_.begin() : requests_.end();
-  for (; pending.size() < handle.pending_request_count; ++next) {
-    if (&next->second->handle == &handle) pending.push_back(next->second);
-  }
-  for (Request* request : pending) {
-    if (request->result) continue;  // The end of an earlier one has confirmed its refusal.
-    // A release removes the waiter, or the grant that is already on its way here.
-    for (std::size_t index = 0; index < request->ranges.locks.size(); ++index) {
-      entries.push_back(request->ranges.GetEntry(index));
-    }
-    Complete(*request, Fail(Status::kRangeNotLocked));
-  }
+  std::vector<locking::RangeEntry> entries = EndRequests(handle);
   if (const auto ranges = std::move(handle.ranges)) ranges->AppendEntries(entries);
   hand_offs_.ReportHandOff(handle);
   hand_offs_.RemoveHandle(handle);
@@ -81,6 +75,51 @@ bool RangeRequests::ReleaseAll(HandleClaim& handle) {
   return !entries.empty();
 }
 
+bool RangeRequests::HasManyRanges(const HandleClaim& handle) {
+  return handle.pending_request_count + (handle.ranges ? handle.ranges->GetSize() : 0) >
+         kPortionSize;
+}
+
+Task<> RangeRequests::ReleaseInPortions(HandleClaim& handle) {
+  const RecordKey key = handle.file->key;
+  hand_offs_.ReportHandOff(handle);
+  hand_offs_.RemoveHandle(handle);
+  for (const locking::RangeEntry& entry : EndRequests(handle)) {
+    router_.Submit(key, MakeRelease(entry));
+  }
+  do {
+    std::vector<locking::RangeEntry> entries;
+    if (handle.ranges) handle.ranges->AppendEntries(entries, kPortionSize);
+    for (const locking::RangeEntry& entry : entries) {
+      if (auto release = PrepareRelease(handle, entry)) router_.Submit(key, *std::move(release));
+    }
+    wire::Operation probe;  // Its answer follows those of the releases.
+    probe.mutable_probe();
+    std::ignore = co_await router_.Execute(key, std::move(probe));
+    co_await YieldToEventLoop();
+  } while (handle.ranges);
+}
+
+bool RangeRequests::IsYieldDue() { return ++unlock_count_ % kPortionSize == 0; }
+
+Task<> RangeRequests::YieldToEventLoop() { return SleepFor(environment_.scheduler, 1us); }
+
+// The latest request comes first, because the removal of a waiter can grant those behind it.
+std::vector<locking::RangeEntry> RangeRequests::EndRequests(HandleClaim& handle) {
+  std::vector<locking::RangeEntry> entries;
+  while (handle.pending_request_count > 0) {
+    const auto next_handle = std::pair(EntryId{ToInteger(handle.open.id) + 1}, EntryId{});
+    Request& request =
+        *FindRequest(std::prev(request_ids_by_handle_.lower_bound(next_handle))->second);
+    // A release removes the waiter, or the grant that is already on its way here.
+    for (std::size_t index = 0; index < request.ranges.locks.size(); ++index) {
+      entries.push_back(request.ranges.GetEntry(index));
+    }
+    Complete(request, Fail(Status::kRangeNotLocked));
+  }
+  return entries;
+}
+
 void RangeRequests::HandleResolution(locking::Resolution resolution, Version version) {
   Request* request = FindRequest(resolution.id);
   if (request == nullptr) {
@@ -88,42 +127,49 @@ void RangeRequests::HandleResolution(locking::Resolution resolution, Version ver
     return;
   }
   if (!resolution.is_granted) return HandleRefusal(*request, resolution.blocker);
-  for (std::size_t index = 0; index < request->ranges.locks.size(); ++index) {
-    request->handle.AddRange(request->ranges.GetEntry(index));
-  }
   if (!resolution.successors.empty()) {
     hand_offs_.AddLock(request->handle,
                        {resolution.id, std::move(resolution.successors), /*is_in_record=*/true});
   }
-  request->handle.file->ObserveVersion(version);
-  Complete(*request, Grant{resolution.id, request->handle.needs_versions ? version : Version{}});
+  HandleGrant(*request, version);
+}
+
+void RangeRequests::HandleGrant(Request& request, Version grant_version) {
+  HandleClaim& handle = request.handle;
+  for (std::size_t index = 0; index < request.ranges.locks.size(); ++index) {
+    handle.AddRange(request.ranges.GetEntry(index, grant_version));
+  }
+  handle.file->ObserveVersion(grant_version);
+  Complete(request, Grant{request.ranges.id, handle.needs_versions ? grant_version : Version{}});
 }
 
 void RangeRequests::HandleHandOff(const wire::HandOff& message) {
   std::vector<EntryId> successors = DecodeSuccessors(message);
   const EntryId id = successors.front();
   successors.erase(successors.begin());
-  const Request* request = FindRequest(id);
+  Request* request = FindRequest(id);
   // After a cancel or a timeout, the data master may have given the lock to another waiter.
   if (request == nullptr || request->cancel_status || request->handle.needs_versions ||
       !hand_offs_.AddLock(request->handle, {id, std::move(successors)})) {
     environment_.counters.Increment("records.hand_off_ignored");
     return;
   }
-  HandleResolution({.id = id, .is_granted = true}, {});
+  // Only the data master knows the version of this grant. The request's own is a lower bound, with
+  // which the lock precedes only the waiters that were behind it.
+  HandleGrant(*request, request->position.value_or(QueuePosition{}).version);
   environment_.counters.Increment("records.hand_offs");
 }
 
 void RangeRequests::StartWait(Request& request) {
   LockWait& wait = *request.wait;
   request.arrival_time = environment_.scheduler.GetTime();
-  if (wait.imported_ticket_) {
-    request.ticket = wait.imported_ticket_;
-    ObserveThawedGeneration(request.ticket->version.generation);
+  if (wait.imported_position_) {
+    request.position = wait.imported_position_;
+    ObserveThawedGeneration(request.position->version.generation);
   }
   if (late_waiter_handler_) {
-    late_waiter_handler_(
-        {request.handle.file->key, MakeArrivalTicket(request, thawed_generation_), request.ranges});
+    late_waiter_handler_({request.handle.file->key,
+                          MakeArrivalPosition(request, thawed_generation_), request.ranges});
   }
   wait.request_id_ = request.ranges.id;
   wait.on_cancel_ = [this, &request] { StartCancel(request, Status::kCancelled); };
@@ -148,7 +194,7 @@ void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result
   if (status != Status::kPending) {
     HandleResolution({id, status == Status::kSuccess, DecodeBlocker(result)}, version);
   } else if (Request* request = FindRequest(id)) {
-    if (request->wait != nullptr) request->ticket = {version};
+    if (request->wait != nullptr) request->position = {version};
     request->handle.file->ObserveVersion(version);
     HandleQueued(*request);
   }
@@ -205,6 +251,7 @@ void RangeRequests::SubmitCancel(const Request& request) {
 
 void RangeRequests::Complete(Request& request, Result<Grant> result) {
   requests_.erase(request.ranges.id);
+  request_ids_by_handle_.erase({request.ranges.owner, request.ranges.id});
   --request.handle.pending_request_count;
   request.timeout.Cancel();
   if (request.wait != nullptr) {

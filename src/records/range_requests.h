@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include <absl/container/btree_set.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "effects/wait_queue.h"
@@ -19,7 +20,7 @@ namespace godwit::records {
 
 struct WaiterClaim {
   RecordKey key;
-  Ticket ticket;
+  QueuePosition position;
   locking::RangeRequest request;
 };
 
@@ -56,6 +57,15 @@ class RangeRequests {
   // submitted an operation.
   bool ReleaseAll(HandleClaim& handle);
 
+  // Does the same for a handle of which one ReleaseAll would occupy the event loop for too long.
+  static bool HasManyRanges(const HandleClaim& handle);
+  Task<> ReleaseInPortions(HandleClaim& handle);
+
+  // Counts one unlock. Those that take no message never suspend, so a caller that makes thousands
+  // must yield when this returns true.
+  bool IsYieldDue();
+  Task<> YieldToEventLoop();
+
   void HandleResolution(locking::Resolution resolution, Version version);
   void HandleHandOff(const wire::HandOff& message);
 
@@ -64,18 +74,19 @@ class RangeRequests {
 
   void HandleFreeze();
 
-  // The latest generation in which any member is known to have thawed. No ticket has a later one.
+  // The latest generation in which any member is known to have thawed. No queue position has a
+  // later one.
   Generation GetThawedGeneration() const { return thawed_generation_; }
   void ObserveThawedGeneration(Generation generation);
 
-  // Gives every blocking request a ticket and returns them all. Each one that arrives afterwards,
-  // before the thaw or another freeze, is a *late waiter*. `late_waiter_handler` must send it to
-  // its data master at once, because a node that thaws earlier could otherwise overtake it.
-  // Requires: every member's thawed generation was observed.
+  // Gives every blocking request a queue position and returns them all. Each one that arrives
+  // afterwards, before the thaw or another freeze, is a *late waiter*. `late_waiter_handler` must
+  // send it to its data master at once, because a node that thaws earlier could otherwise overtake
+  // it. Requires: every member's thawed generation was observed.
   using LateWaiterHandler = Function<void(const WaiterClaim&)>;
   std::vector<WaiterClaim> SealWaiters(LateWaiterHandler late_waiter_handler);
 
-  // The data master was still frozen, so the ticket is valid.
+  // The data master was still frozen, so the queue position is valid.
   void AcceptLateWaiter(const WaiterClaim& waiter);
   // The data master had thawed. Requires: this node has too.
   void ResubmitLateWaiter(const WaiterClaim& waiter);
@@ -95,13 +106,16 @@ class RangeRequests {
     WaitQueue completion;
     Timer timeout;
     Time arrival_time;
-    std::optional<Ticket> ticket;
+    std::optional<QueuePosition> position;
     bool is_queued = false;               // The data master has it, and will send a resolution.
     std::optional<Status> cancel_status;  // The outcome if the cancel takes effect.
     std::optional<Result<Grant>> result;
   };
 
-  Ticket MakeArrivalTicket(const Request& request, Generation generation) const;
+  QueuePosition MakeArrivalPosition(const Request& request, Generation generation) const;
+  // Ends the handle's requests with kRangeNotLocked, and returns their ranges.
+  std::vector<locking::RangeEntry> EndRequests(HandleClaim& handle);
+  void HandleGrant(Request& request, Version grant_version);
   void StartWait(Request& request);
   void Submit(Request& request);
   void HandleResult(locking::EntryId id, const wire::OperationResult& result);
@@ -121,6 +135,8 @@ class RangeRequests {
   const ClusterClock& clock_;
   HandOffs hand_offs_;
   boost::unordered_flat_map<locking::EntryId, Request*> requests_;  // Owned by their tasks.
+  absl::btree_set<std::pair<locking::EntryId, locking::EntryId>> request_ids_by_handle_;
+  std::size_t unlock_count_ = 0;
   Generation thawed_generation_{};
   LateWaiterHandler late_waiter_handler_;
   WaitQueue thaw_;

@@ -60,13 +60,15 @@ Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::U
   return status;
 }
 
-Status ApplyAcquire(Record& record, const wire::RangeRequest& request,
+Status ApplyAcquire(Record& record, Version version, const wire::RangeRequest& message,
                     wire::OperationResult& result) {
   locking::RangeTable& ranges = record.table.GetRanges();
-  const locking::RangeOutcome outcome = ranges.Acquire(Decode(request));
+  locking::RangeRequest request = Decode(message);
+  request.version = version;
+  const locking::RangeOutcome outcome = ranges.Acquire(std::move(request));
   if (outcome == locking::RangeOutcome::kGranted) return Status::kSuccess;
   if (outcome == locking::RangeOutcome::kWaiting) return Status::kPending;
-  EncodeBlocker(ranges.FindConflictingLock(Decode(request)), result);
+  EncodeBlocker(ranges.FindConflictingLock(Decode(message)), result);
   return Status::kLockNotGranted;
 }
 
@@ -104,21 +106,21 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
       opens.Remove(EntryId{operation.remove()});
       break;
     case wire::Operation::kAcquire:
-      status = ApplyAcquire(record, operation.acquire(), result);
+      status = ApplyAcquire(record, version, operation.acquire(), result);
       break;
     case wire::Operation::kRelease:
-      record.table.GetRanges().Release(Decode(operation.release()), resolutions);
+      record.table.GetRanges().Release(Decode(operation.release()));
       break;
     case wire::Operation::kCancel:
-      if (record.table.GetRanges().Cancel(EntryId{operation.cancel()}, resolutions)) {
+      if (record.table.GetRanges().Cancel(EntryId{operation.cancel()})) {
         status = Status::kCancelled;
       }
       break;
     case wire::Operation::kExpire:
-      record.table.GetRanges().Expire(EntryId{operation.expire()}, resolutions);
+      record.table.GetRanges().Expire(EntryId{operation.expire()});
       break;
     case wire::Operation::kHandOff:
-      record.table.GetRanges().CompleteHandOff(EntryId{operation.hand_off()}, resolutions);
+      record.table.GetRanges().CompleteHandOff(EntryId{operation.hand_off()}, version, resolutions);
       break;
     case wire::Operation::KIND_NOT_SET:
       GODWIT_CHECK(false, "the operation has no known kind");

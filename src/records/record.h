@@ -36,12 +36,14 @@ struct Record {
   bool is_recent = false;                          // Awaits a visit by RecordStore::Vacuum.
 
   bool HasRecalls() const { return delegations && !delegations->recalled_ids.empty(); }
+  // Returns false while operations must be deferred.
+  bool IsReady() const { return !HasRecalls() && table.IsComplete(); }
   void IncrementSequenceNumber() {
     sequence_number = SequenceNumber{ToInteger(sequence_number) + 1};
   }
 };
 
-// Appends the waiters that `operation` resolves to `resolutions`.
+// Appends the waiters that `operation` resolves to `resolutions`. It can leave work for the table.
 wire::OperationResult ApplyOperation(Record& record, Generation generation,
                                      const wire::Operation& operation,
                                      std::vector<locking::Resolution>& resolutions);

@@ -15,7 +15,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       policy_(environment, options),
       claims_(environment.self.id),
       delegate_(environment, options, outbox_),
-      router_(environment, options, claims_, outbox_, policy_,
+      router_(environment, options, claims_, clock_, outbox_, policy_,
               std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
       verifier_(environment, claims_, outbox_),
       ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, clock_),

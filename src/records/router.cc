@@ -2,30 +2,51 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "effects/wait_queue.h"
 
 namespace godwit::records {
+namespace {
+
+// Bounds the time for which one batch occupies its data master.
+constexpr std::size_t kMaxBatchSize = 1024;
+
+// Returns true for a client's blocking lock request, whose order across nodes is promised.
+bool IsWaiter(const wire::Operation& operation) {
+  return operation.acquire().is_blocking() && operation.acquire().session() != 0;
+}
+
+}  // namespace
 
 Router::Router(Environment environment, const Options& options, const ClaimTable& claims,
-               Outbox& outbox, MigrationPolicy& policy, ResolutionHandler resolution_handler)
+               const ClusterClock& clock, Outbox& outbox, MigrationPolicy& policy,
+               ResolutionHandler resolution_handler)
     : environment_(environment),
       pipeline_depth_(options.migration_mode == MigrationMode::kAdaptive ? options.pipeline_depth
                                                                          : 1),
+      clock_(clock),
       outbox_(outbox),
       locator_(environment, claims, outbox, options.location_cache_capacity),
       data_master_(environment, options, claims, outbox, policy, locator_,
-                   std::move(resolution_handler), std::bind_front(&Router::HandleRequest, this)) {}
+                   std::move(resolution_handler), std::bind_front(&Router::HandleRequest, this),
+                   std::bind_front(&Router::ResumeWork, this)),
+      pause_detector_(environment.scheduler, [this] { ResumeAllWork(); }) {}
 
 void Router::Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler) {
-  PendingOperation pending{std::move(operation), std::move(handler)};
+  SubmitPending(key, {std::move(operation), std::move(handler)});
+}
+
+void Router::SubmitPending(const RecordKey& key, PendingOperation pending) {
   if (Record* record = is_frozen_ ? nullptr : GetStore().Find(key)) {
     ExecuteLocally(key, *record, pending);
     return;
   }
+  if (pending.arrival_time == Time()) pending.arrival_time = environment_.scheduler.GetTime();
+  const bool is_waiter = IsWaiter(pending.operation);
   OperationQueue& queue = queues_[key];
   queue.operations.push_back(std::move(pending));
-  if (!is_frozen_ && queue.GetUnsentOperations().size() == 1) ScheduleBatch(key);
+  if (!is_frozen_ && (is_waiter || queue.GetUnsentOperations().size() == 1)) ScheduleBatch(key);
 }
 
 Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHandler handler) {
@@ -44,6 +65,7 @@ Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHan
 }
 
 void Router::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
+  pause_detector_.ObserveMessageAge(clock_.GetTime() - Duration(message.clock()));
   locator_.HandleAnnouncements(message);
   for (const wire::BatchReply& reply : message.replies()) {
     if (reply.has_record()) {
@@ -73,6 +95,7 @@ void Router::Freeze(Generation generation, std::span<const Member> members) {
   boost::unordered::erase_if(queues_, [](auto& entry) {
     OperationQueue& queue = entry.second;
     queue.batches.clear();
+    queue.sent_count = 0;
     queue.early_requests.clear();
     std::erase_if(queue.operations, [](const PendingOperation& pending) {
       return pending.operation.acquire().is_blocking();
@@ -84,9 +107,7 @@ void Router::Freeze(Generation generation, std::span<const Member> members) {
 void Router::Thaw() {
   is_frozen_ = false;
   for (auto& [key, queue] : std::exchange(queues_, {})) {
-    for (PendingOperation& pending : queue.operations) {
-      Submit(key, std::move(pending.operation), std::move(pending.handler));
-    }
+    for (PendingOperation& pending : queue.operations) SubmitPending(key, std::move(pending));
   }
 }
 
@@ -107,27 +128,29 @@ void Router::ScheduleBatch(const RecordKey& key) {
   });
 }
 
-std::span<const Router::PendingOperation> Router::OperationQueue::GetUnsentOperations() const {
-  std::span unsent(operations);
-  for (const Batch& batch : batches) unsent = unsent.subspan(batch.operation_count);
-  return unsent;
-}
-
 void Router::SendBatch(const RecordKey& key) {
   const auto entry = queues_.find(key);
   if (entry == queues_.end()) return;
   OperationQueue& queue = entry->second;
-  const std::span unsent = queue.GetUnsentOperations();
   const bool is_pipelined = !queue.batches.empty();
-  if (unsent.empty() || queue.batches.size() == pipeline_depth_ ||
-      (is_pipelined && !queue.pipeline_recipient))
+  std::span unsent = queue.GetUnsentOperations();
+  if (unsent.empty() || (is_pipelined && !queue.pipeline_recipient)) return;
+  if (is_pipelined && (pipeline_depth_ == 1 || queue.sent_count >= kMaxBatchSize * pipeline_depth_))
     return;
+  unsent = unsent.first(std::min(unsent.size(), kMaxBatchSize));
+  // A waiter does not wait for a free pipeline stage: if its data master is paused, it must be
+  // among the requests that this sorts when it resumes.
+  const auto first_waiter = std::ranges::find_if(unsent, IsWaiter, &PendingOperation::operation);
+  if (queue.batches.size() >= pipeline_depth_ && first_waiter == unsent.end()) return;
+  const Time arrival_time =
+      (first_waiter != unsent.end() ? *first_waiter : unsent.back()).arrival_time;
 
   last_batch_id_ = std::max(last_batch_id_ + 1, 1U);
   wire::BatchRequest request;
   Encode(key, *request.mutable_key());
   request.set_requester(ToInteger(environment_.self.id));
   request.set_batch_id(last_batch_id_);
+  request.set_arrival_time(clock_.ConvertTime(arrival_time).count());
   for (const PendingOperation& pending : unsent) *request.add_operations() = pending.operation;
   if (is_pipelined) {
     request.set_previous_batch_id(queue.batches.back().id);
@@ -135,6 +158,7 @@ void Router::SendBatch(const RecordKey& key) {
     queue.pipeline_recipient = locator_.FindCachedDataMaster(key);
   }
   queue.batches.push_back({last_batch_id_, unsent.size()});
+  queue.sent_count += unsent.size();
 
   const NodeId recipient =
       queue.pipeline_recipient ? *queue.pipeline_recipient : locator_.GetLocationMaster(key);
@@ -155,6 +179,7 @@ void Router::HandleResults(NodeId data_master, const wire::BatchReply& reply) {
   }
   OperationQueue& queue = queues_.at(key);
   queue.batches.erase(queue.batches.begin());
+  queue.sent_count -= reply.results_size();
   queue.operations.erase(queue.operations.begin(), queue.operations.begin() + reply.results_size());
   if (queue.operations.empty()) {
     queues_.erase(key);
@@ -171,6 +196,9 @@ void Router::HandleRejection(const wire::BatchRejection& rejection) {
   auto& [key, queue] = *entry;
   const auto batch = queue.FindBatch(rejection.batch_id());
   if (batch == queue.batches.end()) return;
+  for (const Batch& rejected : std::ranges::subrange(batch, queue.batches.end())) {
+    queue.sent_count -= rejected.operation_count;
+  }
   queue.batches.erase(batch, queue.batches.end());
   queue.pipeline_recipient.reset();
   ScheduleBatch(key);
@@ -190,23 +218,51 @@ void Router::HandleRecord(const wire::BatchReply& reply) {
 
 void Router::HandleReturn(const wire::DelegationReturn& message) {
   const RecordKey key = Decode(message.key());
-  Record& record = *GetStore().Find(key);
-  Delegator::HandleReturn(record, message);
-  if (record.HasRecalls()) return;
-  auto deferred = deferred_work_.extract(key);
-  if (!deferred) return;
-  for (DeferredWork& work : deferred.mapped()) {
+  Delegator::HandleReturn(*GetStore().Find(key), message);
+  ResumeWork(key);
+}
+
+bool Router::MustDefer(const RecordKey& key, bool has_waiter) const {
+  return deferred_work_.contains(key) || (has_waiter && pause_detector_.IsInReorderWindow());
+}
+
+void Router::ResumeWork(const RecordKey& key) {
+  if (!deferred_work_.contains(key) || pause_detector_.IsInReorderWindow()) return;
+  // A record that was empty can have been vacuumed meanwhile.
+  if (const Record* record = GetStore().Find(key); record != nullptr && !record->IsReady()) return;
+  std::list<DeferredWork> items = std::move(deferred_work_.extract(key).mapped());
+  const auto get_arrival_time = [this](const DeferredWork& work) {
+    const auto* pending = std::get_if<PendingOperation>(&work);
+    return pending != nullptr ? clock_.ConvertTime(pending->arrival_time)
+                              : Duration(std::get<wire::BatchRequest>(work).arrival_time());
+  };
+  items.sort([&](const DeferredWork& left, const DeferredWork& right) {
+    return get_arrival_time(left) < get_arrival_time(right);
+  });
+  for (DeferredWork& work : items) {
     if (auto* pending = std::get_if<PendingOperation>(&work)) {
-      Submit(key, std::move(pending->operation), std::move(pending->handler));
+      SubmitPending(key, std::move(*pending));
     } else {
       HandleRequest(std::get<wire::BatchRequest>(work));
     }
   }
 }
 
+void Router::ResumeAllWork() {
+  const auto keys = std::views::keys(deferred_work_);
+  for (const RecordKey& key : std::vector(keys.begin(), keys.end())) {
+    environment_.counters.Increment("records.sorted_after_pause");
+    ResumeWork(key);
+  }
+}
+
 void Router::ExecuteLocally(const RecordKey& key, Record& record, PendingOperation& pending) {
-  const auto result = data_master_.TryLocalOperation(key, record, pending.operation);
+  std::optional<wire::OperationResult> result;
+  if (!MustDefer(key, IsWaiter(pending.operation))) {
+    result = data_master_.TryLocalOperation(key, record, pending.operation);
+  }
   if (!result) {
+    if (pending.arrival_time == Time()) pending.arrival_time = environment_.scheduler.GetTime();
     deferred_work_[key].emplace_back(std::move(pending));
   } else if (pending.handler) {
     pending.handler(*result);
@@ -216,6 +272,10 @@ void Router::ExecuteLocally(const RecordKey& key, Record& record, PendingOperati
 void Router::HandleRequest(const wire::BatchRequest& request) {
   const RecordKey key = Decode(request.key());
   Record* record = GetStore().Find(key);
+  if (record != nullptr && MustDefer(key, std::ranges::any_of(request.operations(), IsWaiter))) {
+    deferred_work_[key].emplace_back(request);
+    return;
+  }
   if (request.previous_batch_id() != 0 && (record == nullptr || !IsNextBatch(*record, request))) {
     auto& rejection =
         *outbox_.GetMessage(static_cast<NodeId>(request.requester())).add_rejections();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <optional>
 #include <span>
@@ -10,7 +11,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/task.h"
+#include "records/cluster_clock.h"
 #include "records/data_master.h"
+#include "records/pause_detector.h"
 #include "records/record_locator.h"
 
 namespace godwit::records {
@@ -27,8 +30,9 @@ class Router {
   // Runs when the result is known and before any other event, possibly inside Submit.
   using ResultHandler = Function<void(const wire::OperationResult&)>;
 
-  Router(Environment environment, const Options& options, const ClaimTable& claims, Outbox& outbox,
-         MigrationPolicy& policy, ResolutionHandler resolution_handler);
+  Router(Environment environment, const Options& options, const ClaimTable& claims,
+         const ClusterClock& clock, Outbox& outbox, MigrationPolicy& policy,
+         ResolutionHandler resolution_handler);
 
   // Operations on one key are applied in submission order. `handler` can be null.
   void Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler = nullptr);
@@ -40,7 +44,7 @@ class Router {
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
   // Invalidates all records and locations. Unanswered operations run again after Thaw, except for
-  // blocking acquires, which the recovery queues by ticket.
+  // blocking acquires, which the recovery queues by queue position.
   void Freeze(Generation generation, std::span<const Member> members);
   void Thaw();
 
@@ -62,6 +66,7 @@ class Router {
   struct PendingOperation {
     wire::Operation operation;
     ResultHandler handler;
+    Time arrival_time;  // Set once it has to wait.
   };
 
   struct Batch {
@@ -72,37 +77,49 @@ class Router {
   // This node's unanswered operations on a record that is elsewhere.
   struct OperationQueue {
     auto FindBatch(std::uint32_t id) { return std::ranges::find(batches, id, &Batch::id); }
-    std::span<const PendingOperation> GetUnsentOperations() const;
+    std::span<const PendingOperation> GetUnsentOperations() const {
+      return std::span(operations).subspan(sent_count);
+    }
 
     std::vector<PendingOperation> operations;
     boost::container::small_vector<Batch, 1> batches;  // In flight; a prefix of `operations`.
+    std::size_t sent_count = 0;                        // The length of that prefix.
     std::optional<NodeId> pipeline_recipient;
     std::vector<wire::BatchRequest> early_requests;  // Arrived before the record that they follow.
   };
 
   using DeferredWork = std::variant<PendingOperation, wire::BatchRequest>;
 
+  void SubmitPending(const RecordKey& key, PendingOperation pending);
   void ScheduleBatch(const RecordKey& key);
   void SendBatch(const RecordKey& key);
   void HandleResults(NodeId data_master, const wire::BatchReply& reply);
   void HandleRejection(const wire::BatchRejection& rejection);
   void HandleRecord(const wire::BatchReply& reply);
   void HandleReturn(const wire::DelegationReturn& message);
+  // Returns true if work on the record `key` must join that which is deferred.
+  bool MustDefer(const RecordKey& key, bool has_waiter) const;
+  // Executes the record's deferred work in order of arrival, unless it must wait longer.
+  void ResumeWork(const RecordKey& key);
+  void ResumeAllWork();
   void ExecuteLocally(const RecordKey& key, Record& record, PendingOperation& pending);
   void HandleRequest(const wire::BatchRequest& request);
   void RouteRequest(const RecordKey& key, const wire::BatchRequest& request);
 
   Environment environment_;
   std::size_t pipeline_depth_;
+  const ClusterClock& clock_;
   Outbox& outbox_;
   RecordLocator locator_;
   DataMaster data_master_;
+  PauseDetector pause_detector_;
   bool is_frozen_ = true;
 
   // While the router is thawed, no key is in both the store and `queues_`.
   boost::unordered_flat_map<RecordKey, OperationQueue> queues_;
   std::vector<RecordKey> unsent_keys_;
-  std::map<RecordKey, std::vector<DeferredWork>> deferred_work_;  // Of the records with recalls.
+  // Of the records that are not ready, or that received a waiter in the reorder window.
+  std::map<RecordKey, std::list<DeferredWork>> deferred_work_;
   std::uint32_t last_batch_id_ = 0;
 };
 

@@ -11,7 +11,8 @@ namespace {
 using locking::EntryId;
 
 constexpr SequenceNumber kAfterAllSequenceNumbers{std::numeric_limits<std::uint64_t>::max()};
-// In a ticket that a handover exports before the members have agreed on the thawed generation.
+// In a queue position that a handover exports before the members have agreed on the thawed
+// generation.
 constexpr Generation kUndecidedGeneration{};
 
 }  // namespace
@@ -19,8 +20,8 @@ constexpr Generation kUndecidedGeneration{};
 std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
   std::vector<WaiterClaim> waiters;
   for (const auto& [id, request] : requests_) {
-    if (!request->ticket) continue;
-    waiters.push_back({request->handle.file->key, *request->ticket, request->ranges});
+    if (!request->position) continue;
+    waiters.push_back({request->handle.file->key, *request->position, request->ranges});
   }
   return waiters;
 }
@@ -32,7 +33,7 @@ void RangeRequests::HandleFreeze() {
     Request& request = *FindRequest(id);
     if (!request.is_queued) continue;
     if (request.wait == nullptr) {
-      // A non-blocking request that was only delayed has no ticket, and starts again.
+      // A non-blocking request that was only delayed has no queue position, and starts again.
       request.is_queued = false;
       Submit(request);
     } else if (request.cancel_status) {
@@ -52,10 +53,10 @@ std::vector<WaiterClaim> RangeRequests::SealWaiters(LateWaiterHandler late_waite
   late_waiter_handler_ = std::move(late_waiter_handler);
   for (const auto& [id, request] : requests_) {
     if (request->wait == nullptr) continue;
-    if (!request->ticket) request->ticket = MakeArrivalTicket(*request, kUndecidedGeneration);
-    if (request->ticket->version.generation != kUndecidedGeneration) continue;
-    request->ticket->version.generation = thawed_generation_;
-    environment_.counters.Increment("records.ticket_from_recovery");
+    if (!request->position) request->position = MakeArrivalPosition(*request, kUndecidedGeneration);
+    if (request->position->version.generation != kUndecidedGeneration) continue;
+    request->position->version.generation = thawed_generation_;
+    environment_.counters.Increment("records.position_from_recovery");
   }
   return ListWaiters();
 }
@@ -63,7 +64,7 @@ std::vector<WaiterClaim> RangeRequests::SealWaiters(LateWaiterHandler late_waite
 void RangeRequests::AcceptLateWaiter(const WaiterClaim& waiter) {
   Request* request = FindRequest(waiter.request.id);
   if (request == nullptr) return;
-  request->ticket = waiter.ticket;
+  request->position = waiter.position;
   if (!router_.IsFrozen()) HandleQueued(*request);
 }
 
@@ -74,7 +75,7 @@ void RangeRequests::ResubmitLateWaiter(const WaiterClaim& waiter) {
 WaiterClaim RangeRequests::GetWaiterClaim(const LockWait& wait) const {
   const Request& request = *requests_.at(wait.request_id_);
   return {request.handle.file->key,
-          request.ticket.value_or(MakeArrivalTicket(request, kUndecidedGeneration)),
+          request.position.value_or(MakeArrivalPosition(request, kUndecidedGeneration)),
           request.ranges};
 }
 
@@ -91,7 +92,7 @@ void RangeRequests::HandleThaw() {
   for (const EntryId id : GetSortedIds()) {
     // The cancel of an earlier request can complete this one.
     Request* request = FindRequest(id);
-    if (request == nullptr || !request->ticket) continue;
+    if (request == nullptr || !request->position) continue;
     if (!request->is_queued || request->cancel_status) HandleQueued(*request);
   }
 }
@@ -100,7 +101,8 @@ Task<> RangeRequests::WaitUntilThawed() {
   while (router_.IsFrozen()) co_await thaw_.Wait();
 }
 
-Ticket RangeRequests::MakeArrivalTicket(const Request& request, Generation generation) const {
+QueuePosition RangeRequests::MakeArrivalPosition(const Request& request,
+                                                 Generation generation) const {
   return {{generation, kAfterAllSequenceNumbers}, clock_.ConvertTime(request.arrival_time)};
 }
 

@@ -10,6 +10,9 @@ using records::Decode;
 using records::Encode;
 using records::RecordKey;
 
+// A file with more is sent in several items, so that no message is large.
+constexpr std::size_t kMaxRangeCountPerItem = 16384;
+
 void AddKey(const RecordKey& key, wire::KeyList& keys) {
   keys.add_inodes(key.inode);
   keys.add_file_system_ids(key.file_system_id);
@@ -39,14 +42,13 @@ wire::Waiter EncodeWaiter(const records::WaiterClaim& claim) {
   wire::Waiter waiter;
   Encode(claim.key, *waiter.mutable_key());
   Encode(claim.request, *waiter.mutable_request());
-  Encode(claim.ticket.version, *waiter.mutable_ticket_version());
-  waiter.set_ticket_time(claim.ticket.arrival_time.count());
+  Encode(claim.position, *waiter.mutable_position());
   return waiter;
 }
 
 records::WaiterClaim DecodeWaiter(const wire::Waiter& waiter) {
   return {.key = Decode(waiter.key()),
-          .ticket = {Decode(waiter.ticket_version()), Duration(waiter.ticket_time())},
+          .position = Decode(waiter.position()),
           .request = Decode(waiter.request())};
 }
 
@@ -133,10 +135,19 @@ void Rebuild::HandleAssignment(const RecordKey& key, NodeId data_master) {
   remote_data_masters_.emplace(key, data_master);
   locator_.GetCache().Store(key, data_master);
   file->ExportContents(exported_claims_);
-  const std::size_t entry_count = exported_claims_.opens.size() + exported_claims_.ranges.size();
-  wire::FileClaims& claims = *exchange_.AddItems(data_master, entry_count).add_claims();
-  Encode(key, *claims.mutable_key());
-  Encode(exported_claims_, *claims.mutable_contents());
+  const std::vector<locking::RangeEntry> ranges = std::exchange(exported_claims_.ranges, {});
+  std::span unsent_ranges(ranges);
+  do {
+    const auto chunk = unsent_ranges.first(std::min(unsent_ranges.size(), kMaxRangeCountPerItem));
+    wire::FileClaims& claims =
+        *exchange_.AddItems(data_master, exported_claims_.opens.size() + chunk.size()).add_claims();
+    Encode(key, *claims.mutable_key());
+    Encode(exported_claims_, *claims.mutable_contents());
+    if (!chunk.empty()) Encode(chunk, *claims.mutable_contents()->mutable_ranges());
+    exported_claims_.opens.clear();
+    exported_claims_.links.clear();
+    unsent_ranges = unsent_ranges.subspan(chunk.size());
+  } while (!unsent_ranges.empty());
 }
 
 // Another node's claims can arrive before this node's own assignment.
@@ -171,10 +182,12 @@ void Rebuild::SendWaitersAndLinks(records::RangeRequests::LateWaiterHandler late
 
 void Rebuild::RestoreWaiters() {
   std::ranges::sort(waiters_, {}, [](const records::WaiterClaim& waiter) {
-    return std::tie(waiter.ticket, waiter.request.id);
+    return std::tie(waiter.position, waiter.request.id);
   });
-  for (records::WaiterClaim& waiter : waiters_)
+  for (records::WaiterClaim& waiter : waiters_) {
+    waiter.request.version = waiter.position.version;
     records_.GetRouter().GetDataMaster().RestoreWaiter(waiter.key, std::move(waiter.request));
+  }
 }
 
 }  // namespace godwit::recovery

@@ -2,14 +2,15 @@
 
 #include <cstdint>
 
+#include "base/ids.h"
+
 namespace godwit::sessions {
 
 // Clients keep these two across reconnections and can send them to any node, so they must not
 // repeat in another session, node or incarnation. Sessions and handles move between nodes, so the
 // IDs name no node either. See journal/client-ids.md.
 
-// Random, and neither zero nor all ones.
-enum class SessionId : std::uint64_t {};
+using godwit::SessionId;
 // Nonzero. The IDs of one session count up from a random value.
 enum class HandleId : std::uint64_t {};
 

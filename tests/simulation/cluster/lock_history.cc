@@ -113,11 +113,27 @@ bool IsEarlierWaiter(const Acquisition& waiter, const Acquisition& request) {
          waiter.request_time + kArrivalOrderTolerance < request.request_time;
 }
 
-// A request ignores the waiters that its own handle's locks block.
-bool MayOvertake(const Acquisition& request, const Acquisition& waiter, FileHistory history) {
+// Returns true if the session of `request` may hold a lock that blocks `waiter`, and that was
+// requested before `time`.
+bool MayBlockWaiter(const Acquisition& request, const Acquisition& waiter, Duration time,
+                    FileHistory history) {
   return std::ranges::any_of(history, [&](const Acquisition* own) {
-    return own != &request && HasSameHandle(*own, request) && IsBlockedBy(waiter, *own) &&
-           IsPossiblyPresent(*own, request);
+    return own != &request && own->session == request.session && own->request_time <= time &&
+           IsBlockedBy(waiter, *own) && IsPossiblyPresent(*own, request);
+  });
+}
+
+// A request passes the waiters that its session has blocked since before they were queued.
+bool MayOvertake(const Acquisition& request, const Acquisition& waiter, FileHistory history) {
+  return MayBlockWaiter(request, waiter, waiter.queued_time, history);
+}
+
+// It is refused instead of waiting for other waiters that its session blocks.
+bool MayDeadlock(const Acquisition& request, FileHistory history) {
+  return std::ranges::any_of(history, [&](const Acquisition* waiter) {
+    return waiter->timeout != Duration::zero() && IsBlockedBy(request, *waiter) &&
+           IsPossiblyPresent(*waiter, request) &&
+           MayBlockWaiter(request, *waiter, request.answer_time, history);
   });
 }
 
@@ -165,7 +181,8 @@ void CheckFileHistory(FileHistory history, std::vector<std::string>& violations)
     if (IsRefused(*request) && !HasRefusalCause(*request, history)) {
       violations.push_back("refusal without a cause: " + FormatAcquisition(*request));
     }
-    if (IsRefused(*request) && request->answer_time - request->request_time < request->timeout) {
+    if (IsRefused(*request) && request->answer_time - request->request_time < request->timeout &&
+        !MayDeadlock(*request, history)) {
       violations.push_back("refusal before the timeout: " + FormatAcquisition(*request));
     }
     if (request->status != Status::kSuccess) continue;

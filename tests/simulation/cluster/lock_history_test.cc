@@ -101,6 +101,18 @@ TEST_F(LockHistoryTest, DetectsOvertakenWaiter) {
   ExpectViolation("overtook a waiter");
 }
 
+TEST_F(LockHistoryTest, DetectsWaiterOvertakenThroughALaterLock) {
+  Acquisition& first = AddRequest(kSharedLock, 0s);
+  Acquisition& waiter = AddRequest(kExclusiveLock, 2s, Status::kPending);
+  waiter.timeout = waiter.answer_time = kNever;
+  waiter.queued_time = 3s;
+  AddRequest(kSharedLock, 4s).session = first.session;
+  AddRequest(kSharedLock, 8s).session = first.session;
+  ExpectValid();
+  first.release_request_time = first.release_answer_time = 6s;
+  ExpectViolation("overtook a waiter");
+}
+
 TEST_F(LockHistoryTest, DetectsRepeatedFencingToken) {
   Acquisition& first = AddRequest(kExclusiveLock, 0s);
   first.release_request_time = 2s;

@@ -58,7 +58,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "records.request_overtook_record",
     "records.resolution_after_end",
     "records.stale_message_dropped",
-    "records.ticket_from_recovery",
+    "records.position_from_recovery",
     "records.vacuumed",
     "recovery.abandoned",
     "recovery.late_waiter_accepted",

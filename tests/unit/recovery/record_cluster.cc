@@ -61,7 +61,9 @@ void RecordCluster::ReleaseLink(int sender, int recipient) {
 Handle RecordCluster::Open(int node, locking::ShareMode mode) {
   records::LockService& service = GetRecords(node).GetLockService();
   const records::OpenGrant grant =
-      simulation.RunTask(service.Open(key, {.mode = mode, .needs_versions = needs_versions}))
+      simulation
+          .RunTask(service.Open(
+              key, {.mode = mode, .needs_versions = needs_versions, .session = session}))
           .value();
   RunUntilIdle();
   return {service, *grant.claim, grant.version};

@@ -76,7 +76,8 @@ class RecordCluster : public testing::Test {
 
   simulation::Simulation simulation;
   records::RecordKey key;
-  bool needs_versions = true;  // For the next Open.
+  bool needs_versions = true;        // For the next Open.
+  std::optional<SessionId> session;  // For the next Open.
   int record_message_count = 0;
   int unlink_count = 0;
   int view_request_count = 0;

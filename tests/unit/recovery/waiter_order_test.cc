@@ -179,7 +179,7 @@ TEST_P(WaiterOrderTest, GrantForAClosedHandleIsNotClaimed) {
   EXPECT_FALSE(TryLock(handles[3]));
 }
 
-TEST_P(WaiterOrderTest, CancelBeforeTheTicketTakesEffectAfterRecovery) {
+TEST_P(WaiterOrderTest, CancelBeforeTheQueuePositionTakesEffectAfterRecovery) {
   HoldLink(1, 0);
   Waiter& waiter = StartWaiter(handles[1]);
   waiter.wait.Cancel();

@@ -15,6 +15,7 @@ godwit_add_library(bench
   SOURCES
     driver/workers.cc
     history/report.cc
+    workloads/directory_tree.cc
     workloads/roofline.cc
     workloads/trace.cc
     workloads/trace_line.cc
@@ -23,12 +24,16 @@ godwit_add_library(bench
 godwit_add_executable(godwit-bench
   SOURCES
     command_line.cc
+    driver/acl_writer.cc
     driver/client.cc
     driver/cluster_control.cc
     driver/connect.cc
     driver/data_set_builder.cc
     driver/run_workload.cc
     main.cc
+    sessions/native_session.cc
+    sessions/smb_connector.cc
+    sessions/smb_session.cc
     workloads/data_transfer.cc
     workloads/failure.cc
     workloads/failure_results.cc
@@ -37,13 +42,14 @@ godwit_add_executable(godwit-bench
     workloads/office_peak.cc
     workloads/persistent.cc
     workloads/replay.cc
-  DEPENDS godwit::allocation_cache godwit::bench godwit::client)
+    workloads/save_storm.cc
+    workloads/shared_database.cc
+  DEPENDS godwit::access godwit::allocation_cache godwit::bench godwit::client godwit::smb_channel)
 
 godwit_add_library(smb_channel
   SOURCES smb/ntlm_client.cc smb/smb_channel.cc smb/smb_compound.cc
   DEPENDS godwit::openssl_cryptography godwit::smb_frontend)
 target_include_directories(godwit_smb_channel PUBLIC ${PROJECT_SOURCE_DIR})
-set_target_properties(godwit_smb_channel PROPERTIES EXCLUDE_FROM_ALL ON)
 
 # scripts/compare-samba builds it; the default target does not.
 godwit_add_executable(godwit-smb-load

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/driver/workers.h"
+#include "bench/workloads/directory_tree.h"
 #include "bench/workloads/workloads.h"
 #include "platform/runtime/core_count.h"
 
@@ -41,6 +42,12 @@ constexpr Parameter kQueueDepth{"--queue-depth", &Options::queue_depth, 1, 64,
                                 "Outstanding requests per client"};
 constexpr Parameter kRecords{"--records", &Options::record_count, 0, kMaxCount,
                              "Files that are held deny-all, in total"};
+constexpr Parameter kSaveRate{"--rate", &Options::requests_per_second, 0, kMaxCount,
+                              "Saves per second, in total; 0 saves as fast as possible"};
+constexpr Parameter kReaders{"--readers", &Options::reader_count, 0, 1'000'000,
+                             "Further clients, which stat, list and read"};
+constexpr Parameter kWriters{"--writers", &Options::writer_count, 0, kMaxCount,
+                             "Clients whose transactions write"};
 
 using Defaults = std::vector<std::pair<Parameter, std::uint32_t>>;
 
@@ -76,6 +83,11 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
        {{kClients, 800}, {kFiles, 100'000}}},
       {"assembly-storm", "Clients arrive during --duration and load the same files",
        MakeAssemblyStorm, {{kClients, 800}, {kFiles, 300}, {kFileSize, 16 * 1024}}, 5s},
+      {"save-storm", "Clients save documents as Word, Excel and AutoCAD do", MakeSaveStorm,
+       {{kClients, 800}, {kSaveRate, 10'000}, {kReaders, 200}, {kFiles, 100'000},
+        {kFileSize, 64 * 1024}}},
+      {"shared-database", "Clients run SQLite's lock protocol on one file", MakeSharedDatabase,
+       {{kClients, 800}, {kRate, 100'000}, {kWriters, 4}, {kFileSize, 16 * kMebibyte}}},
       {"bulk-io", "Sequential writes, then reads", MakeBulkIo,
        {{kClients, 1}, {kFileSize, 256 * kMebibyte}, {kRequestSize, kMebibyte}, {kQueueDepth, 4}}},
       {"persistent", "Clients commit small transactions", MakePersistent, {{kClients, 256}}},
@@ -118,6 +130,30 @@ void AddFailureOptions(CLI::App& command, CommandLine& result) {
       "ID of the node that fails [the recovery master]");
 }
 
+bool IsWorkload(const Command& command, WorkloadFactory factory) {
+  const auto* actual_factory = std::get_if<WorkloadFactory>(&command);
+  return actual_factory != nullptr && *actual_factory == factory;
+}
+
+void AddTreeOption(CLI::App& command, CommandLine& result, bool is_always_deep) {
+  std::map<std::string, TreeShape> shapes;
+  for (const TreeShape shape : {TreeShape::kFlat, TreeShape::kDeep, TreeShape::kSingle}) {
+    shapes.emplace(GetShapeName(shape), shape);
+  }
+  const CLI::Option* option =
+      command.add_option("--tree", "How the files are divided among directories")
+          ->type_name("TEXT")
+          ->check(CLI::IsMember(shapes))
+          ->default_str(is_always_deep ? "deep" : "flat, or deep over SMB");
+  // It runs when the common options have been parsed too.
+  command.final_callback([&result, option, shapes, is_always_deep] {
+    const bool is_deep = is_always_deep || result.protocol == Protocol::kSmb;
+    const TreeShape default_shape = is_deep ? TreeShape::kDeep : TreeShape::kFlat;
+    result.options.tree_shape =
+        option->empty() ? default_shape : shapes.at(option->as<std::string>());
+  });
+}
+
 void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, CommandLine& result) {
   CLI::App& command = *run.add_subcommand(workload.name, workload.description);
   command.footer("`godwit-bench --help` lists the common options, such as --json.");
@@ -139,7 +175,16 @@ void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, Comma
                    result.options.warmup_duration, 0, "Seconds of load before the measurement");
   command.add_option("--seed", result.options.seed, "Seed of the workload's random choices")
       ->capture_default_str();
-  if (std::holds_alternative<FailureCommand>(workload.command)) AddFailureOptions(command, result);
+  const bool is_failure = std::holds_alternative<FailureCommand>(workload.command);
+  const bool is_save_storm = IsWorkload(workload.command, MakeSaveStorm);
+  if (is_failure) AddFailureOptions(command, result);
+  if (is_failure || is_save_storm || IsWorkload(workload.command, MakeOfficePeak)) {
+    AddTreeOption(command, result, /*is_always_deep=*/is_save_storm);
+  }
+  if (IsWorkload(workload.command, MakeSharedDatabase)) {
+    command.add_flag("--one-node", result.options.uses_one_node,
+                     "Connect all of the database's clients to the first node");
+  }
 }
 
 }  // namespace
@@ -151,6 +196,16 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   app.add_option("--config", result.config_path, "The cluster's client.toml")
       ->envname("GODWIT_CONFIG");
   app.add_flag("--json", result.has_json_output, "Print the results as one JSON object");
+  const std::map<std::string, Protocol> protocols = {{"native", Protocol::kNative},
+                                                     {"smb", Protocol::kSmb}};
+  app.add_option_function<std::string>(
+         "--protocol", [&](const std::string& name) { result.protocol = protocols.at(name); },
+         "What the clients speak")
+      ->check(CLI::IsMember(protocols))
+      ->default_str("native");
+  app.add_option("--users", result.user_count, "Ordinary users as which the SMB clients log on")
+      ->check(CLI::Range(1, 1000).description(""))
+      ->capture_default_str();
   app.add_option("--timeline-ms", result.timeline_period_ms,
                  "Also report the latency in each period of this length");
   app.add_option("--history", result.history_path,
@@ -186,6 +241,9 @@ CommandLine ParseCommandLine(int argc, char** argv) {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     std::exit(app.exit(error) == 0 ? 0 : kErrorExitCode);
+  }
+  if (result.protocol == Protocol::kSmb && IsWorkload(result.command, MakePersistent)) {
+    ExitWithError("--protocol smb is invalid for `persistent`; SMB has no transactions");
   }
   return result;
 }

@@ -30,9 +30,13 @@ struct FailureCommand {
 using Command =
     std::variant<WorkloadFactory, RooflineProtocol, ReplayCommand, HoldCommand, FailureCommand>;
 
+enum class Protocol : std::uint8_t { kNative, kSmb };
+
 struct CommandLine {
   Command command;
   WorkloadOptions options;
+  Protocol protocol = Protocol::kNative;
+  std::uint32_t user_count = 100;  // Of the SMB clients.
   std::string config_path;
   std::string history_path;
   std::optional<std::string> share_directory;

@@ -58,15 +58,35 @@ client::Configuration LoadConfiguration(const CommandLine& command_line) {
   return std::move(*configuration);
 }
 
-void PrintFindings(std::span<const Operation> history, const DataSet& data_set,
-                   const CheckResult& result) {
-  for (const Operation& operation :
-       history | std::views::filter(&Operation::IsError) | std::views::take(kMaxPrintedCount)) {
-    PrintDiagnostic("error: " + DescribeOperation(operation, data_set));
+Target PrepareTarget(const CommandLine& command_line, const client::Configuration& configuration,
+                     const Workload& workload) {
+  Target target{configuration};
+  if (command_line.protocol == Protocol::kSmb) {
+    const std::uint32_t user_count =
+        std::clamp(workload.GetClientCount(), 1U, command_line.user_count);
+    target.smb = PrepareSmbAccess(target.configuration, user_count);
+  }
+  return target;
+}
+
+// Returns false if the run has failed.
+bool PrintFindings(std::span<const Operation> history, const Workload& workload,
+                   const RunResult& run, const CheckResult& result) {
+  const auto is_unexpected_error = [&](const Operation& operation) {
+    return operation.IsError() &&
+           !(operation.status == Status::kSessionLost && workload.WillReconnect(operation.client));
+  };
+  auto errors = history | std::views::filter(is_unexpected_error);
+  for (const Operation& operation : errors | std::views::take(kMaxPrintedCount)) {
+    PrintDiagnostic("error: " + DescribeOperation(operation, workload));
+  }
+  if (run.unexpected_loss_count > 0) {
+    PrintDiagnostic(fmt::format("error: {} sessions were lost", run.unexpected_loss_count));
   }
   for (const Violation& violation : result.violations | std::views::take(kMaxPrintedCount)) {
-    PrintDiagnostic("violation: " + DescribeViolation(violation, history, data_set));
+    PrintDiagnostic("violation: " + DescribeViolation(violation, history, workload));
   }
+  return errors.empty() && run.unexpected_loss_count == 0 && result.violations.empty();
 }
 
 void WriteHistory(const std::string& path, std::span<const Operation> history,
@@ -90,24 +110,26 @@ void PrintReport(const CommandLine& command_line, const Measurement& measurement
 
 int MeasureWorkload(const CommandLine& command_line, const client::Configuration& configuration,
                     Workload& workload) {
+  const Target target = PrepareTarget(command_line, configuration, workload);
   std::vector<DataSetBuilder> builders;
   for (const DataSet* data_set : workload.GetDataSets()) {
-    builders.emplace_back(*data_set, configuration, ChooseShareDirectory(command_line)).Build();
+    builders.emplace_back(*data_set, target, ChooseShareDirectory(command_line)).Build();
   }
 
   const std::uint32_t client_count = workload.GetClientCount();
   PrintDiagnostic(fmt::format("preparing {} clients", client_count));
   History history;
   const RunResult run =
-      RunWorkload(workload, configuration, ChooseWorkerCount(command_line, client_count), history);
+      RunWorkload(workload, target, ChooseWorkerCount(command_line, client_count), history);
   const Measurement measurement{history.GetOperations(), run.measured_interval};
 
   PrintDiagnostic("checking the answers");
   CheckResult result = CheckHistory(measurement.history, workload);
   workload.AddViolations(measurement, result.violations);
-  PrintFindings(measurement.history, workload, result);
+  const bool has_succeeded = PrintFindings(measurement.history, workload, run, result);
 
   boost::json::object report = SummarizeRequests(measurement);
+  report["open_latency_ms"] = SummarizeOpens(measurement);
   report["violation_count"] = result.violations.size();
   report["unchecked_count"] = result.unchecked_count;
   report["client_count"] = client_count;
@@ -119,7 +141,7 @@ int MeasureWorkload(const CommandLine& command_line, const client::Configuration
     WriteHistory(command_line.history_path, measurement.history, workload);
   }
 
-  if (!result.violations.empty()) return kViolationExitCode;
+  if (!has_succeeded) return kFailureExitCode;
   builders.front().Restore(measurement.history);
   return 0;
 }
@@ -171,10 +193,11 @@ int RunCommand(const CommandLine& command_line, HoldCommand hold) {
   const client::Configuration configuration = LoadConfiguration(command_line);
   const auto node_count = static_cast<std::uint32_t>(configuration.node_addresses.size());
   const auto workload = MakeHold(hold.record_count, std::max(node_count, 1U));
-  DataSetBuilder(*workload, configuration, ChooseShareDirectory(command_line)).Build();
+  const Target target = PrepareTarget(command_line, configuration, *workload);
+  DataSetBuilder(*workload, target, ChooseShareDirectory(command_line)).Build();
   StopHoldOnSignals();
   History history;
-  RunWorkload(*workload, configuration, ChooseWorkerCount(command_line, workload->GetClientCount()),
+  RunWorkload(*workload, target, ChooseWorkerCount(command_line, workload->GetClientCount()),
               history);
   return 0;
 }
@@ -193,7 +216,7 @@ int RunCommand(const CommandLine& command_line, RooflineProtocol protocol) {
   report["mib_per_second"] = GetMebibytesPerSecond(
       measurement, protocol.has_replies ? OperationKind::kEcho : OperationKind::kWrite);
   PrintReport(command_line, measurement, std::move(report));
-  return violation_count > 0 ? kViolationExitCode : 0;
+  return violation_count > 0 ? kFailureExitCode : 0;
 }
 
 }  // namespace

@@ -1,11 +1,11 @@
 #include "bench/driver/client.h"
 
 #include <algorithm>
-#include <array>
 
-#include "base/ids.h"
+#include <absl/strings/ascii.h>
+
 #include "bench/driver/workers.h"
-#include "godwit/proto/client.pb.h"
+#include "client/session.h"
 #include "platform/tls/random.h"
 
 namespace godwit::bench {
@@ -16,14 +16,9 @@ constexpr PathId kNoPath = UINT32_MAX;
 // Limits the history that a file with arbitrary content can cause.
 constexpr std::size_t kMaxExtentCount = 64;
 
-void EncodeOpenMode(OpenMode mode, proto::OpenRequest& request) {
-  constexpr std::array kDispositions = {proto::OpenRequest::OPEN, proto::OpenRequest::CREATE,
-                                        proto::OpenRequest::OPEN_IF,
-                                        proto::OpenRequest::OVERWRITE_IF};
-  request.set_access((mode.access & kReadWriteAccess) |
-                     ((mode.access & kDeleteAccess) != 0 ? proto::ACCESS_RIGHT_DELETE : 0));
-  request.set_share_access(mode.share);
-  request.set_disposition(kDispositions[ToInteger(mode.disposition)]);
+template <typename Value>
+Status GetStatus(const Result<Value>& result) {
+  return result ? Status::kSuccess : result.error();
 }
 
 // Removes and returns the part of `range` that one request transfers.
@@ -48,30 +43,37 @@ Task<> Client::ScheduleRequest(Timestamp time) {
   return SleepUntil(time);
 }
 
+void Client::RecordUnsentRequest(OperationKind kind, Timestamp scheduled_time) {
+  Operation entry = MakeFinishedEntry(OperationKind::kUnsent, scheduled_time);
+  entry.unsent_kind = kind;
+  context_.history.Append(entry);
+}
+
+void Client::RecordSave(Timestamp scheduled_time, Status status) {
+  Operation entry = MakeFinishedEntry(OperationKind::kSave, scheduled_time);
+  entry.status = status;
+  context_.history.Append(entry);
+}
+
 Task<Handle> Client::Open(Path path, OpenMode mode) {
   Operation operation = StartOperation(OperationKind::kOpen, path.id);
   operation.mode = mode;
-  proto::Request request;
-  request.mutable_open()->set_tree_id(session_->GetTreeId(kShareName));
-  request.mutable_open()->set_path(GetSpelling(path));
-  EncodeOpenMode(mode, *request.mutable_open());
-  const proto::Response response = co_await client::Call(*session_, std::move(request));
+  const OpenAnswer answer = co_await session_->Open(GetSpelling(path), mode);
   const std::uint32_t first_session = operation.session;
-  EndOperation(operation, response);
+  EndOperation(operation, answer.status);
   if (operation.session != first_session && mode.disposition == Disposition::kOpenIf) {
     // The attempt in the lost session may have created the file.
     context_.history[context_.history.Append(operation)].status = Status::kSessionLost;
   }
-  operation.was_created = response.open().action() == proto::OpenResponse::CREATED;
-  const OperationIndex index = context_.history.Append(operation);
-  co_return Handle{{response.open().handle_id(), session_->GetEpoch()}, index, path.id};
+  operation.was_created = answer.was_created;
+  co_return Handle{answer.handle, context_.history.Append(operation), path.id};
 }
 
 Task<Handle> Client::OpenOrExit(PathId path, OpenMode mode) {
   const Handle handle = co_await Open(path, mode);
   if (!IsOpen(handle)) {
     ExitWithError(fmt::format("cannot open {:?}: {}", GetSpelling(path),
-                              GetStatusName(context_.history[handle.open].status)));
+                              GetStatusName(GetOpenStatus(handle))));
   }
   co_return handle;
 }
@@ -79,10 +81,7 @@ Task<Handle> Client::OpenOrExit(PathId path, OpenMode mode) {
 Task<> Client::Close(Handle handle) {
   if (!IsOpen(handle)) co_return;
   Operation operation = StartOperation(OperationKind::kClose, handle);
-  proto::Request request;
-  request.mutable_close()->set_handle_id(handle.remote.id);
-  EndOperation(operation, co_await client::Call(*session_, std::move(request), {handle.remote}));
-  context_.history.Append(operation);
+  RecordOperation(operation, co_await session_->Close(handle.remote));
 }
 
 Task<bool> Client::Lock(Handle handle, Range range, bool is_exclusive, std::uint32_t timeout_ms) {
@@ -90,48 +89,28 @@ Task<bool> Client::Lock(Handle handle, Range range, bool is_exclusive, std::uint
   Operation operation = StartOperation(OperationKind::kLock, handle, range);
   operation.is_exclusive = is_exclusive;
   operation.timeout_ms = timeout_ms;
-  proto::Request request;
-  request.mutable_lock()->set_handle_id(handle.remote.id);
-  request.mutable_lock()->set_timeout_ms(timeout_ms);
-  proto::LockRequest::Range& lock = *request.mutable_lock()->add_ranges();
-  lock.set_offset(range.offset);
-  lock.set_length(range.length);
-  lock.set_is_exclusive(is_exclusive);
   const auto handle_queued = [&operation] {
     operation.answer_time = Clock::now();
     operation.was_queued = true;
   };
-  EndOperation(operation,
-               co_await client::Call(*session_, std::move(request),
-                                     {.handle = handle.remote, .queued_handler = handle_queued}));
+  RecordOperation(operation, co_await session_->Lock(
+                                 handle.remote, {range, is_exclusive, timeout_ms, handle_queued}));
   if (operation.was_queued) wait_end_time_ = operation.end_time;
-  context_.history.Append(operation);
   co_return operation.IsSuccess();
 }
 
 Task<> Client::Unlock(Handle handle, Range range) {
   if (!IsOpen(handle)) co_return;
   Operation operation = StartOperation(OperationKind::kUnlock, handle, range);
-  proto::Request request;
-  request.mutable_unlock()->set_handle_id(handle.remote.id);
-  proto::UnlockRequest::Range& lock = *request.mutable_unlock()->add_ranges();
-  lock.set_offset(range.offset);
-  lock.set_length(range.length);
-  EndOperation(operation, co_await client::Call(*session_, std::move(request), {handle.remote}));
-  context_.history.Append(operation);
+  RecordOperation(operation, co_await session_->Unlock(handle.remote, range));
 }
 
 Task<> Client::Read(Handle handle, Range range) {
   while (IsOpen(handle)) {
     Operation operation = StartOperation(OperationKind::kRead, handle, TakeChunk(range));
-    proto::Request request;
-    request.mutable_read()->set_handle_id(handle.remote.id);
-    request.mutable_read()->set_offset(operation.range.offset);
-    request.mutable_read()->set_length(static_cast<std::uint32_t>(operation.range.length));
-    const proto::Response response =
-        co_await client::Call(*session_, std::move(request), {handle.remote});
-    EndOperation(operation, response);
-    RecordRead(operation, response.data());
+    const Result<std::string> data = co_await session_->Read(handle.remote, operation.range);
+    EndOperation(operation, GetStatus(data));
+    RecordRead(operation, data ? *data : std::string_view());
     if (range.length == 0 || !operation.IsSuccess()) break;
   }
 }
@@ -140,82 +119,54 @@ Task<> Client::Write(Handle handle, Range range) {
   while (IsOpen(handle)) {
     Operation operation = StartOperation(OperationKind::kWrite, handle, TakeChunk(range));
     operation.fill_byte = MakeFillByte(index_ * 101 + ++write_count_);
-    proto::Request request;
-    request.mutable_write()->set_handle_id(handle.remote.id);
-    request.mutable_write()->set_offset(operation.range.offset);
     const std::string data(operation.range.length, static_cast<char>(operation.fill_byte));
-    EndOperation(operation,
-                 co_await client::Call(*session_, std::move(request), {handle.remote, data}));
-    if (operation.IsSuccess()) {
-      operation.byte_count = static_cast<std::uint32_t>(operation.range.length);
-    }
-    context_.history.Append(operation);
+    const Status status = co_await session_->Write(handle.remote, operation.range.offset, data);
+    if (status == Status::kSuccess) operation.byte_count = static_cast<std::uint32_t>(data.size());
+    RecordOperation(operation, status);
     if (range.length == 0 || !operation.IsSuccess()) break;
   }
 }
 
+Task<> Client::Flush(Handle handle) {
+  if (!IsOpen(handle)) co_return;
+  Operation operation = StartOperation(OperationKind::kFlush, handle);
+  RecordOperation(operation, co_await session_->Flush(handle.remote));
+}
+
 Task<> Client::Stat(Path path, std::optional<std::uint64_t> expected_size) {
   Operation operation = StartOperation(OperationKind::kStat, path.id);
-  proto::Request request;
-  request.mutable_stat()->set_tree_id(session_->GetTreeId(kShareName));
-  request.mutable_stat()->set_path(GetSpelling(path));
-  const proto::Response response = co_await client::Call(*session_, std::move(request));
-  EndOperation(operation, response);
-  operation.has_wrong_content =
-      operation.IsSuccess() && expected_size && response.stat().size() != *expected_size;
-  context_.history.Append(operation);
+  const Result<std::uint64_t> size = co_await session_->GetSize(GetSpelling(path));
+  operation.has_wrong_content = size && expected_size && *size != *expected_size;
+  RecordOperation(operation, GetStatus(size));
 }
 
 Task<> Client::List(Path path, std::optional<ExpectedNames> expected_names) {
   Operation operation = StartOperation(OperationKind::kList, path.id);
-  std::size_t match_count = 0;
-  proto::Response response;
-  do {
-    proto::Request request;
-    request.mutable_list()->set_tree_id(session_->GetTreeId(kShareName));
-    request.mutable_list()->set_path(GetSpelling(path));
-    request.mutable_list()->set_cursor(response.list().next_cursor());
-    response = co_await client::Call(*session_, std::move(request));
-    match_count += std::ranges::count_if(response.list().entries(), [&](const auto& entry) {
-      return expected_names && entry.name().ends_with(expected_names->suffix);
-    });
-  } while (!response.list().next_cursor().empty());
-  EndOperation(operation, response);
-  operation.has_wrong_content =
-      operation.IsSuccess() && expected_names && match_count != expected_names->count;
-  context_.history.Append(operation);
+  const Result<std::size_t> count = co_await session_->CountNames(
+      GetSpelling(path), expected_names.value_or(ExpectedNames{}).suffix);
+  operation.has_wrong_content = count && expected_names && *count != expected_names->count;
+  RecordOperation(operation, GetStatus(count));
 }
 
 Task<> Client::Delete(Path path) {
   Operation operation = StartOperation(OperationKind::kDelete, path.id);
-  proto::Request request;
-  request.mutable_remove()->set_tree_id(session_->GetTreeId(kShareName));
-  request.mutable_remove()->set_path(GetSpelling(path));
-  EndOperation(operation, co_await client::Call(*session_, std::move(request)));
-  context_.history.Append(operation);
+  RecordOperation(operation, co_await session_->Delete(GetSpelling(path)));
 }
 
-Task<> Client::Rename(Path path, Path new_path, bool is_replacing) {
+Task<Status> Client::Rename(Path path, Path new_path, bool is_replacing) {
   Operation operation = StartOperation(OperationKind::kRename, path.id);
   operation.new_path = new_path.id;
   operation.is_replacing = is_replacing;
-  proto::Request request;
-  request.mutable_rename()->set_tree_id(session_->GetTreeId(kShareName));
-  request.mutable_rename()->set_path(GetSpelling(path));
-  request.mutable_rename()->set_new_path(GetSpelling(new_path));
-  request.mutable_rename()->set_replace(is_replacing);
-  EndOperation(operation, co_await client::Call(*session_, std::move(request)));
-  context_.history.Append(operation);
+  RecordOperation(
+      operation, co_await session_->Rename(GetSpelling(path), GetSpelling(new_path), is_replacing));
+  co_return operation.status;
 }
 
 Task<> Client::Echo() {
   const auto scheduled_time = std::exchange(scheduled_time_, std::nullopt);
   Operation operation = StartOperation(OperationKind::kEcho, kNoPath);
   scheduled_time_ = scheduled_time;
-  proto::Request request;
-  request.mutable_echo();
-  EndOperation(operation, co_await client::Call(*session_, std::move(request)));
-  context_.history.Append(operation);
+  RecordOperation(operation, co_await session_->Echo());
 }
 
 Task<bool> Client::Commit(std::string key, std::optional<std::string> expected_value,
@@ -233,7 +184,9 @@ Task<bool> Client::Commit(std::string key, std::optional<std::string> expected_v
   proto::DatabaseEntry& put = *commit.add_puts();
   put.set_key(std::move(key));
   put.set_value(std::move(value));
-  EndOperation(operation, co_await client::Call(*session_, std::move(request)));
+  const proto::Response response =
+      co_await client::Call(*session_->GetNativeSession(), std::move(request));
+  EndOperation(operation, static_cast<Status>(response.status()));
   operation.has_wrong_content = operation.status == Status::kCompareFailed;
   context_.history.Append(operation);
   co_return operation.IsSuccess();
@@ -245,8 +198,9 @@ Task<> Client::Get(std::string key, absl::FunctionRef<bool(const std::string&)> 
   proto::DatabaseGetRequest& get = *request.mutable_admin()->mutable_database_get();
   get.set_database(kDatabase);
   get.set_key(std::move(key));
-  const proto::Response response = co_await client::Call(*session_, std::move(request));
-  EndOperation(operation, response);
+  const proto::Response response =
+      co_await client::Call(*session_->GetNativeSession(), std::move(request));
+  EndOperation(operation, static_cast<Status>(response.status()));
   operation.has_wrong_content =
       operation.IsSuccess() && !is_expected_value(response.admin().database_get().value());
   context_.history.Append(operation);
@@ -269,12 +223,29 @@ Operation Client::StartOperation(OperationKind kind, Handle handle, Range range)
   return operation;
 }
 
-void Client::EndOperation(Operation& operation, const proto::Response& response) {
+void Client::EndOperation(Operation& operation, Status status) {
   operation.end_time = Clock::now();
   if (!operation.was_queued) operation.answer_time = operation.end_time;
-  operation.status = static_cast<Status>(response.status());
-  // The library may have repeated the request in a new session.
-  if (!operation.IsError()) operation.session = GetSession();
+  operation.status = status;
+  // The native client may have repeated the request in a new session. SMB's never does.
+  if (!operation.IsError() && session_->GetNativeSession()) operation.session = GetSession();
+}
+
+void Client::RecordOperation(Operation& operation, Status status) {
+  EndOperation(operation, status);
+  context_.history.Append(operation);
+}
+
+Operation Client::MakeFinishedEntry(OperationKind kind, Timestamp scheduled_time) const {
+  const Timestamp now = Clock::now();
+  return {.scheduled_time = scheduled_time,
+          .send_time = now,
+          .answer_time = now,
+          .end_time = now,
+          .client = index_,
+          .session = GetSession(),
+          .path = kNoPath,
+          .kind = kind};
 }
 
 void Client::RecordRead(Operation operation, std::string_view data) {
@@ -295,7 +266,10 @@ void Client::RecordRead(Operation operation, std::string_view data) {
 }
 
 std::string Client::GetSpelling(Path path) const {
-  return path.spelling.empty() ? context_.data_set.GetPath(path.id) : std::string(path.spelling);
+  std::string spelling =
+      path.spelling.empty() ? context_.data_set.GetPath(path.id) : std::string(path.spelling);
+  if (path.is_upper_case) absl::AsciiStrToUpper(&spelling);
+  return spelling;
 }
 
 }  // namespace godwit::bench

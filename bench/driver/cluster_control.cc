@@ -3,15 +3,17 @@
 #include <cstring>
 #include <fstream>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/json/value.hpp>
 #include <fmt/format.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "bench/driver/connect.h"
+#include "bench/driver/tasks.h"
 #include "bench/driver/workers.h"
 #include "client/run_task.h"
 #include "platform/runtime/unique_descriptor.h"
+#include "platform/tls/random.h"
 
 namespace godwit::bench {
 namespace {
@@ -26,6 +28,49 @@ Result<proto::AdminResponse, std::string> SendAdminRequest(
                             GetStatusName(response.error().status), response.error().message));
   }
   return *response;
+}
+
+// Each node's own address, with the port of its SMB address, which may be a public one.
+std::vector<platform::Endpoint> FindSmbServers(const client::Configuration& configuration) {
+  std::vector<platform::Endpoint> servers;
+  const proto::ClusterStatusResponse status = QueryClusterStatus(configuration);
+  for (const auto& node : status.nodes()) {
+    const auto address = configuration.node_addresses.find(static_cast<NodeId>(node.id()));
+    if (address == configuration.node_addresses.end()) continue;
+    const auto smb_address = platform::Endpoint::Parse(node.smb_address());
+    if (!smb_address) ExitWithError(fmt::format("node {} does not serve SMB", node.id()));
+    servers.push_back(
+        *platform::Endpoint::Parse(address->second.GetAddress(), smb_address->GetPort()));
+  }
+  if (servers.empty()) ExitWithError("--protocol smb needs a --config that lists the nodes");
+  return servers;
+}
+
+[[noreturn]] void ExitWithUserError(std::string_view user, const client::Error& error) {
+  ExitWithError(fmt::format("cannot prepare user={}: {} {}", user, GetStatusName(error.status),
+                            error.message));
+}
+
+Task<> PrepareUser(client::Session& session, std::string user, std::string password) {
+  proto::AdminRequest request;
+  request.mutable_user_set()->set_name(user);
+  request.mutable_user_set()->set_password(std::move(password));
+  request.mutable_user_set()->set_create(true);
+  auto response = co_await session.SendAdminRequest(request);
+  if (!response && response.error().status == Status::kObjectNameCollision) {
+    request.mutable_user_set()->set_create(false);
+    response = co_await session.SendAdminRequest(request);
+  }
+  if (!response) ExitWithUserError(user, response.error());
+}
+
+Task<> GrantWriteAccess(client::Session& session, std::string user) {
+  proto::AdminRequest request;
+  request.mutable_share_access()->set_share(std::string(kShareName));
+  request.mutable_share_access()->set_user(user);
+  request.mutable_share_access()->set_access(proto::ShareAccessRequest::WRITE);
+  const auto response = co_await session.SendAdminRequest(request);
+  if (!response) ExitWithUserError(user, response.error());
 }
 
 }  // namespace
@@ -77,6 +122,30 @@ Callback MakeSignalSender(const client::Configuration& configuration,
       ExitWithError(fmt::format("cannot signal the node: {}", std::strerror(errno)));
     }
   };
+}
+
+SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count) {
+  constexpr std::size_t kPasswordByteCount = 16;
+  SmbAccess access{
+      .servers = FindSmbServers(configuration),
+      .password = boost::algorithm::hex(platform::GenerateRandomBytes(kPasswordByteCount))};
+  for (std::uint32_t index = 0; index < user_count; ++index) {
+    access.users.push_back(fmt::format("godwit-bench-{}", index));
+  }
+  // A node hashes two passwords at a time.
+  platform::EventLoop loop;
+  const auto prepare_user = [&](std::size_t index) -> Task<> {
+    const auto session = co_await ConnectSession(loop, configuration, index);
+    co_await PrepareUser(*session, access.users[index], access.password);
+  };
+  RunTasks(loop, user_count, prepare_user, 2 * access.servers.size());
+  // Concurrent changes of one share would conflict.
+  const auto session = client::RunTask(loop, ConnectSession(loop, configuration));
+  const auto grant_access = [&](std::size_t index) {
+    return GrantWriteAccess(*session, access.users[index]);
+  };
+  RunTasks(loop, user_count, grant_access, 1);
+  return access;
 }
 
 }  // namespace godwit::bench

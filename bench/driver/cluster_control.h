@@ -5,6 +5,7 @@
 #include <boost/json/array.hpp>
 
 #include "base/function.h"
+#include "bench/driver/connect.h"
 #include "client/configuration.h"
 #include "godwit/proto/admin.pb.h"
 
@@ -22,5 +23,9 @@ boost::json::array QueryRecoveries(const client::Configuration& configuration,
 // host.
 Callback MakeSignalSender(const client::Configuration& configuration,
                           const proto::ClusterStatusResponse::Node& node, int signal_number);
+
+// Gives `user_count` ordinary users a new random password and write access to the share. Creates
+// those that do not exist.
+SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count);
 
 }  // namespace godwit::bench

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "bench/driver/workers.h"
+#include "bench/sessions/native_session.h"
+#include "bench/sessions/smb_session.h"
 
 namespace godwit::bench {
 
@@ -19,6 +21,25 @@ Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
                               result.error().message));
   }
   co_return session;
+}
+
+Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
+                                                     const Target& target,
+                                                     std::uint32_t client_id) {
+  if (!target.smb) {
+    co_return MakeNativeSession(co_await ConnectSession(loop, target.configuration, client_id));
+  }
+  const auto& [servers, users, password] = *target.smb;
+  // The sum spreads each user's clients over the servers even if the counts have a common factor.
+  const std::string& user = users[(client_id + client_id / users.size()) % users.size()];
+  auto connector =
+      std::make_unique<SmbConnector>(loop, servers, client_id, SmbCredentials{user, password});
+  if (const Status status = co_await connector->Connect(); status != Status::kSuccess) {
+    ExitWithError(fmt::format("cannot start an SMB session of user={} on {}: {}", user,
+                              servers[client_id % servers.size()].ToString(),
+                              GetStatusName(status)));
+  }
+  co_return MakeSmbSession(loop, std::move(connector));
 }
 
 }  // namespace godwit::bench

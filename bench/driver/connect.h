@@ -3,18 +3,33 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <string_view>
+#include <string>
+#include <vector>
 
+#include "bench/sessions/protocol_session.h"
 #include "client/session.h"
 
 namespace godwit::bench {
 
-inline constexpr std::string_view kShareName = "data";
+// What SMB clients need to log on.
+struct SmbAccess {
+  std::vector<platform::Endpoint> servers;  // In the order of the configuration's nodes.
+  std::vector<std::string> users;
+  std::string password;  // Of every user.
+};
 
-// Starts a session on node `client_id` modulo the node count, or on any node if either is
-// absent. Exits the program on failure.
+// The cluster under load.
+struct Target {
+  client::Configuration configuration;  // The set-up always uses it, and the native protocol.
+  std::optional<SmbAccess> smb;         // If present, the workload's clients use it.
+};
+
+// Both start a session on node `client_id` modulo the node count, and exit the program on failure.
+// The first uses any node without `client_id`, or if the configuration lists none.
 Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
                                                       const client::Configuration& configuration,
                                                       std::optional<std::uint32_t> client_id = {});
+Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
+                                                     const Target& target, std::uint32_t client_id);
 
 }  // namespace godwit::bench

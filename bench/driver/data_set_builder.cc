@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "bench/driver/acl_writer.h"
 #include "bench/driver/tasks.h"
 #include "bench/driver/workers.h"
 #include "platform/runtime/core_count.h"
@@ -128,8 +129,15 @@ class RemoteWriter {
 
 }  // namespace
 
+DataSetBuilder::DataSetBuilder(const DataSet& data_set, const Target& target,
+                               std::filesystem::path share_directory)
+    : data_set_(data_set),
+      configuration_(target.configuration),
+      share_directory_(std::move(share_directory)),
+      stores_acls_(target.smb && !share_directory_.empty() && geteuid() == 0) {}
+
 void DataSetBuilder::Build() const {
-  if (data_set_.GetMarkerPath().empty() || !DeleteMarker()) {
+  if (data_set_.GetMarkerPath().empty() || !DeleteMarkers()) {
     std::vector<PathId> ids;
     for (PathId id = 0; id < data_set_.GetPathCount(); ++id) {
       if (data_set_.GetInitialState(id).type == PathType::kFile) ids.push_back(id);
@@ -187,14 +195,17 @@ bool DataSetBuilder::CanCreateDirectly(std::span<const PathId> ids) const {
 void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {
   // Inherits the share's permissions, as files that the cluster creates do.
   umask(~static_cast<mode_t>(std::filesystem::status(share_directory_).permissions()));
+  AclWriter acl_writer(share_directory_);
   for (const PathId id : ids) {
     const std::filesystem::path path = share_directory_ / data_set_.GetPath(id);
     const PathState state = data_set_.GetInitialState(id);
-    if (WriteFile(path, state)) continue;
-    std::error_code error;
-    std::filesystem::create_directories(path.parent_path(), error);
-    if (error) ExitWithCreationError(path.native(), error.message());
-    if (!WriteFile(path, state)) ExitWithCreationError(path.native(), std::strerror(errno));
+    if (!WriteFile(path, state)) {
+      std::error_code error;
+      std::filesystem::create_directories(path.parent_path(), error);
+      if (error) ExitWithCreationError(path.native(), error.message());
+      if (!WriteFile(path, state)) ExitWithCreationError(path.native(), std::strerror(errno));
+    }
+    if (stores_acls_) acl_writer.StoreAcls(data_set_.GetPath(id));
   }
 }
 
@@ -205,18 +216,23 @@ void DataSetBuilder::CreateFilesThroughCluster(std::span<const PathId> ids) cons
   });
 }
 
-bool DataSetBuilder::DeleteMarker() const {
+std::string DataSetBuilder::GetMarkerPath(bool has_acls) const {
+  return data_set_.GetMarkerPath() + (has_acls ? "-with-acls" : "");
+}
+
+bool DataSetBuilder::DeleteMarkers() const {
   bool is_deleted = false;
   RemoteWriter writer(configuration_);
   writer.Run(1, [&](std::size_t) -> Task<> {
-    is_deleted = co_await writer.DeleteFile(data_set_.GetMarkerPath());
+    co_await writer.DeleteFile(GetMarkerPath(!stores_acls_));
+    is_deleted = co_await writer.DeleteFile(GetMarkerPath(stores_acls_));
   });
   return is_deleted;
 }
 
 void DataSetBuilder::CreateMarker() const {
   RemoteWriter writer(configuration_);
-  writer.Run(1, [&](std::size_t) { return writer.CreateFile(data_set_.GetMarkerPath(), {}); });
+  writer.Run(1, [&](std::size_t) { return writer.CreateFile(GetMarkerPath(stores_acls_), {}); });
 }
 
 }  // namespace godwit::bench

@@ -14,12 +14,9 @@ namespace godwit::bench {
 class DataSetBuilder {
  public:
   // Files are written directly into `share_directory` if it is set and that is safe, and otherwise
-  // through the cluster.
-  DataSetBuilder(const DataSet& data_set, const client::Configuration& configuration,
-                 std::filesystem::path share_directory)
-      : data_set_(data_set),
-        configuration_(configuration),
-        share_directory_(std::move(share_directory)) {}
+  // through the cluster. For SMB clients, root gives those that it writes directly an ACL.
+  DataSetBuilder(const DataSet& data_set, const Target& target,
+                 std::filesystem::path share_directory);
 
   // Creates the files unless the data set's marker exists.
   void Build() const;
@@ -32,12 +29,15 @@ class DataSetBuilder {
   bool CanCreateDirectly(std::span<const PathId> ids) const;
   void CreateFilesDirectly(std::span<const PathId> ids) const;
   void CreateFilesThroughCluster(std::span<const PathId> ids) const;
-  bool DeleteMarker() const;
+  std::string GetMarkerPath(bool has_acls) const;
+  // Returns true if the marker for stores_acls_ existed.
+  bool DeleteMarkers() const;
   void CreateMarker() const;
 
   const DataSet& data_set_;
   const client::Configuration& configuration_;
   std::filesystem::path share_directory_;
+  bool stores_acls_;
 };
 
 }  // namespace godwit::bench

@@ -39,16 +39,14 @@ std::vector<ClientIndexes> AssignClients(const Workload& workload, std::size_t w
   return workers;
 }
 
-std::vector<std::optional<Client>> ConnectClients(const Workload& workload,
-                                                  const client::Configuration& configuration,
+std::vector<std::optional<Client>> ConnectClients(const Workload& workload, const Target& target,
                                                   const ClientContext& context,
                                                   const ClientIndexes& indexes) {
   std::vector<std::optional<Client>> clients(indexes.size());
   const auto connect = [&](std::size_t position) -> Task<> {
     const std::uint32_t index = indexes[position];
     clients[position].emplace(
-        context, index,
-        co_await ConnectSession(context.loop, configuration, workload.GetClientId(index)));
+        context, index, co_await ConnectClient(context.loop, target, workload.GetClientId(index)));
   };
   RunTasks(context.loop, clients.size(), connect, kMaxConcurrentLogons);
   return clients;
@@ -56,8 +54,8 @@ std::vector<std::optional<Client>> ConnectClients(const Workload& workload,
 
 }  // namespace
 
-RunResult RunWorkload(Workload& workload, const client::Configuration& configuration,
-                      std::size_t worker_count, History& history) {
+RunResult RunWorkload(Workload& workload, const Target& target, std::size_t worker_count,
+                      History& history) {
   const std::vector<ClientIndexes> workers = AssignClients(workload, worker_count);
   Barrier start_barrier(workers.size());
   Barrier end_barrier(workers.size());
@@ -65,7 +63,7 @@ RunResult RunWorkload(Workload& workload, const client::Configuration& configura
   RunWorkers(workers.size(), [&](std::size_t worker_index) {
     platform::EventLoop loop;
     const ClientContext context{loop, workload, history, workload.GetClientCount()};
-    auto clients = ConnectClients(workload, configuration, context, workers[worker_index]);
+    auto clients = ConnectClients(workload, target, context, workers[worker_index]);
     const std::size_t task_count = clients.size() * workload.GetQueueDepth();
     const auto get_client = [&](std::size_t index) -> Client& {
       return *clients[index % clients.size()];
@@ -75,6 +73,11 @@ RunResult RunWorkload(Workload& workload, const client::Configuration& configura
     RunTasks(loop, task_count, prepare, kMaxConcurrentSetUpTasks);
     if (start_barrier.Arrive()) workload.HandlePrepared();
     const Timestamp start_time = WaitForRelease(loop, start_barrier);
+    Timer warmup_timer(loop);
+    if (worker_index == 0) {
+      warmup_timer.Start(workload.GetMeasuredInterval(start_time).start - Clock::now(),
+                         [] { PrintDiagnostic("measuring"); });
+    }
 
     const std::clock_t start_cpu_time = std::clock();
     RunTasks(loop, task_count, [&](std::size_t index) -> Task<> {
@@ -84,8 +87,12 @@ RunResult RunWorkload(Workload& workload, const client::Configuration& configura
     const double cpu_seconds = static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
     RunResult& result = worker_results[worker_index];
     result.max_worker_cpu_percent = 100 * cpu_seconds * 1s / (Clock::now() - start_time);
-    for (const auto& client : clients) result.lost_session_count += client->GetLostSessionCount();
-    end_barrier.Arrive();
+    for (const auto& client : clients) {
+      result.lost_session_count += client->GetLostSessionCount();
+      if (workload.WillReconnect(client->GetIndex())) continue;
+      result.unexpected_loss_count += client->GetLostSessionCount();
+    }
+    if (end_barrier.Arrive()) PrintDiagnostic("finished");
     WaitForRelease(loop, end_barrier);
 
     const auto clean_up = [&](std::size_t index) -> Task<> {
@@ -98,6 +105,7 @@ RunResult RunWorkload(Workload& workload, const client::Configuration& configura
   RunResult total{workload.GetMeasuredInterval(*start_barrier.GetReleaseTime())};
   for (const RunResult& result : worker_results.GetElements()) {
     total.lost_session_count += result.lost_session_count;
+    total.unexpected_loss_count += result.unexpected_loss_count;
     total.max_worker_cpu_percent =
         std::max(total.max_worker_cpu_percent, result.max_worker_cpu_percent);
   }

@@ -11,12 +11,14 @@ namespace godwit::bench {
 struct RunResult {
   Interval measured_interval;
   std::size_t lost_session_count = 0;
-  double max_worker_cpu_percent = 0;  // Of one core, while the clients ran.
+  std::size_t unexpected_loss_count = 0;  // See Workload::WillReconnect.
+  double max_worker_cpu_percent = 0;      // Of one core, while the clients ran.
 };
 
-// Connects, prepares and runs the workload's clients in worker processes.
+// Connects, prepares and runs the workload's clients in worker processes. Prints the diagnostics
+// `measuring` when the warm-up ends, and `finished` when the last client has ended.
 // Requires: the workload's files exist.
-RunResult RunWorkload(Workload& workload, const client::Configuration& configuration,
-                      std::size_t worker_count, History& history);
+RunResult RunWorkload(Workload& workload, const Target& target, std::size_t worker_count,
+                      History& history);
 
 }  // namespace godwit::bench

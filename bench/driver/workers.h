@@ -13,7 +13,7 @@
 namespace godwit::bench {
 
 // Exit codes of the program.
-inline constexpr int kViolationExitCode = 1;
+inline constexpr int kFailureExitCode = 1;  // After a violation, an error or a lost session.
 inline constexpr int kErrorExitCode = 2;
 
 // Writes a line to standard error.

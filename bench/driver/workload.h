@@ -26,6 +26,7 @@ class Workload : public DataSet {
 
   // A client that will lose its node runs in a separate set of workers. Its TLS handshake would
   // otherwise delay the clients that share its process, as it cannot between real desktops.
+  // Any other client fails the run if it loses its session.
   virtual bool WillReconnect(std::uint32_t /*client_index*/) const { return false; }
 
   // The number of concurrent calls of Prepare, and then of Run, for each client.

@@ -30,10 +30,10 @@ bool Operation::IsError() const {
 }
 
 std::string_view GetKindName(OperationKind kind) {
-  static constexpr std::array kNames = {"none",   "open",   "close", "lock", "unlock",
-                                        "read",   "write",  "stat",  "list", "delete",
-                                        "rename", "commit", "get",   "echo", "read_extent"};
-  static_assert(kNames.size() == ToInteger(OperationKind::kReadExtent) + 1);
+  static constexpr std::array kNames = {"none",   "open", "close", "lock",        "unlock", "read",
+                                        "write",  "stat", "list",  "delete",      "rename", "flush",
+                                        "commit", "get",  "echo",  "read_extent", "unsent", "save"};
+  static_assert(kNames.size() == ToInteger(OperationKind::kSave) + 1);
   return kNames[ToInteger(kind)];
 }
 

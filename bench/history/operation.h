@@ -36,10 +36,14 @@ enum class OperationKind : std::uint8_t {
   kList,
   kDelete,
   kRename,
+  kFlush,
   kCommit,
   kGet,
   kEcho,
-  kReadExtent,  // Not a request: a run of equal bytes that a read with `has_extents` returned.
+  // These are no requests.
+  kReadExtent,  // A run of equal bytes that a read with `has_extents` returned.
+  kUnsent,      // A request of `unsent_kind` that an overloaded run gave up at its `end_time`.
+  kSave,        // All requests of one save, with kCancelled if one of them ended it.
 };
 
 enum class Disposition : std::uint8_t { kOpen, kCreate, kOpenIf, kOverwriteIf };
@@ -81,6 +85,7 @@ struct Operation {
   std::uint32_t byte_count = 0;  // Transferred.
   Status status = Status::kSuccess;
   OperationKind kind = OperationKind::kNone;
+  OperationKind unsent_kind = OperationKind::kNone;
   OpenMode mode;
   std::uint8_t fill_byte = 0;  // The value of every byte transferred, unless `has_extents`.
   bool has_extents : 1 = false;
@@ -93,8 +98,10 @@ struct Operation {
   // The request took effect within this interval, provided that it was answered.
   Interval GetInterval() const { return {send_time, end_time}; }
 
+  Duration GetLatency() const { return answer_time - scheduled_time; }
+
   bool IsRequest() const {
-    return kind != OperationKind::kNone && kind != OperationKind::kReadExtent;
+    return kind != OperationKind::kNone && kind < OperationKind::kReadExtent;
   }
   bool IsSuccess() const { return status == Status::kSuccess; }
 

@@ -5,16 +5,13 @@
 
 #include <boost/json/array.hpp>
 #include <boost/json/serialize.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <fmt/format.h>
 
 namespace godwit::bench {
 namespace {
 
 double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
-Duration GetLatency(const Operation& request) {
-  return request.answer_time - request.scheduled_time;
-}
 
 bool HasNestedStructure(const boost::json::object& object) {
   return std::ranges::any_of(object, [](auto& field) { return field.value().is_structured(); });
@@ -57,7 +54,7 @@ boost::json::object SummarizeRequests(const Measurement& measurement) {
   Timestamp end_time =
       is_timed ? measurement.interval.end : measurement.interval.start + Duration(1);
   for (const Operation& request : measurement.GetRequests()) {
-    latencies_by_kind[request.kind].push_back(GetLatency(request));
+    latencies_by_kind[request.kind].push_back(request.GetLatency());
     send_delays.push_back(request.send_time - request.scheduled_time);
     ++counts_by_status[request.status];
     error_count += request.IsError();
@@ -65,11 +62,18 @@ boost::json::object SummarizeRequests(const Measurement& measurement) {
   }
 
   const std::size_t request_count = send_delays.size();
-  boost::json::object latencies;
   boost::json::object mix;
-  for (auto& [kind, durations] : latencies_by_kind) {
+  for (const auto& [kind, durations] : latencies_by_kind) {
     mix[GetKindName(kind)] =
         100 * static_cast<double>(durations.size()) / static_cast<double>(request_count);
+  }
+  for (const Operation& request : measurement.GetOperations(OperationKind::kUnsent)) {
+    latencies_by_kind[request.unsent_kind].push_back(request.GetLatency());
+    send_delays.push_back(request.GetLatency());
+  }
+  const std::size_t unsent_count = send_delays.size() - request_count;
+  boost::json::object latencies;
+  for (auto& [kind, durations] : latencies_by_kind) {
     latencies[GetKindName(kind)] = SummarizeDurations(std::move(durations));
   }
   boost::json::object status_counts;
@@ -79,27 +83,53 @@ boost::json::object SummarizeRequests(const Measurement& measurement) {
           {"requests_per_second", static_cast<double>(request_count) / seconds},
           {"duration_s", seconds},
           {"error_count", error_count},
+          {"unsent_count", unsent_count},
           {"latency_ms", latencies},
           {"send_delay_ms", SummarizeDurations(std::move(send_delays))},
           {"mix_percent", mix},
           {"status_counts", status_counts}};
 }
 
+boost::json::object SummarizeOpens(const Measurement& measurement) {
+  boost::unordered_flat_map<PathId, Timestamp> first_send_times;
+  for (const Operation& open : measurement.history) {
+    if (open.kind != OperationKind::kOpen) continue;
+    Timestamp& time = first_send_times.try_emplace(open.path, open.send_time).first->second;
+    time = std::min(time, open.send_time);
+  }
+  const auto classify_open = [&](const Operation& open) -> std::string_view {
+    if (open.was_created) return "created";
+    if (open.status == Status::kObjectNameNotFound) return "absent";
+    return open.send_time == first_send_times.at(open.path) ? "first" : "repeated";
+  };
+  std::map<std::string_view, std::vector<Duration>> latencies_by_class;
+  for (const Operation& open : measurement.GetOperations(OperationKind::kOpen)) {
+    latencies_by_class[classify_open(open)].push_back(open.GetLatency());
+  }
+  boost::json::object summary;
+  for (auto& [name, latencies] : latencies_by_class) {
+    summary[name] = SummarizeDurations(std::move(latencies));
+  }
+  return summary;
+}
+
 boost::json::array MakeTimeline(const Measurement& measurement, Duration period) {
   struct Period {
     std::vector<Duration> latencies;
+    std::size_t request_count = 0;
     std::size_t error_count = 0;
   };
   std::map<std::int64_t, Period> periods;
-  for (const Operation& request : measurement.GetRequests()) {
+  for (const Operation& request : measurement.GetScheduledRequests()) {
     Period& entry = periods[(request.scheduled_time - measurement.interval.start) / period];
-    entry.latencies.push_back(GetLatency(request));
+    entry.latencies.push_back(request.GetLatency());
+    entry.request_count += request.IsRequest();
     entry.error_count += request.IsError();
   }
   boost::json::array timeline;
   for (auto& [index, entry] : periods) {
     timeline.push_back({{"start_ms", ToMilliseconds(index * period)},
-                        {"request_count", entry.latencies.size()},
+                        {"request_count", entry.request_count},
                         {"error_count", entry.error_count},
                         {"latency_ms", SummarizeDurations(entry.latencies)}});
   }
@@ -140,7 +170,7 @@ std::string FormatAsText(const boost::json::object& report) {
       for (const auto& element : value.get_array()) text += "\n  " + FormatInline(element);
     } else if (value.is_object() && HasNestedStructure(value.get_object())) {
       for (const auto& [name, field] : value.get_object()) {
-        text += fmt::format("\n  {:8}{}", std::string_view(name), FormatInline(field));
+        text += fmt::format("\n  {:9}{}", std::string_view(name), FormatInline(field));
       }
     } else {
       text += ' ' + FormatInline(value);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <ranges>
 #include <span>
 #include <string>
@@ -16,12 +17,22 @@ struct Measurement {
   std::span<const Operation> history;  // Includes the set-up and the warm-up.
   Interval interval;
 
-  // Returns the requests that were scheduled during `interval`, however late they ended.
-  auto GetRequests() const {
-    return history | std::views::filter([this](const Operation& operation) {
-             return operation.IsRequest() && operation.scheduled_time >= interval.start &&
+  // These return what was scheduled during `interval`, however late it ended.
+  auto SelectOperations(auto predicate) const {
+    return history | std::views::filter([this, predicate](const Operation& operation) {
+             return predicate(operation) && operation.scheduled_time >= interval.start &&
                     operation.scheduled_time < interval.end;
            });
+  }
+  auto GetOperations(OperationKind kind) const {
+    return SelectOperations([kind](const Operation& operation) { return operation.kind == kind; });
+  }
+  auto GetRequests() const { return SelectOperations(std::mem_fn(&Operation::IsRequest)); }
+  // Includes the unsent requests, which every latency must count.
+  auto GetScheduledRequests() const {
+    return SelectOperations([](const Operation& operation) {
+      return operation.IsRequest() || operation.kind == OperationKind::kUnsent;
+    });
   }
 };
 
@@ -30,6 +41,10 @@ boost::json::object SummarizeDurations(std::vector<Duration> durations);
 
 // Returns request_count, requests_per_second, error_count, latency_ms and related fields.
 boost::json::object SummarizeRequests(const Measurement& measurement);
+
+// Summarizes the latency of the opens that `created` a file, found it `absent`, were the `first` of
+// its path in the history, or `repeated` an earlier one.
+boost::json::object SummarizeOpens(const Measurement& measurement);
 
 // Summarizes the requests that were scheduled in each `period` of the measurement.
 boost::json::array MakeTimeline(const Measurement& measurement, Duration period);

@@ -70,8 +70,9 @@ def wait_until_listeners_close() -> None:
 def run_godwit(directory: Path, share_directory: Path, node_count: int) -> Iterator[list[str]]:
     program = PROGRAM_DIRECTORY / "godwit"
     client = [program, "--config", directory / "client.toml"]
+    # As with Samba, only a client that asks for it is encrypted; a signed one would be too.
     run_command(program, "cluster", "start", "--dir", directory, "--nodes", node_count,
-                "--no-restart")
+                "--no-restart", "--set", "smb.encryption=optional")
     try:
         run_command(*client, "user", "add", USER, standard_input=PASSWORD)
         run_command(*client, "share", "add", SHARE, share_directory, "--guests", "yes")

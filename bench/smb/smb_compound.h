@@ -57,6 +57,8 @@ class SmbCompound {
 
 // The final response to one request.
 struct SmbResponse {
+  // Requires: `message` is not empty.
+  smb::Header GetHeader() const { return smb::ReadStructure<smb::Header>(message).value(); }
   // Requires: `status` is one with a body.
   template <smb::WireStructure Body>
   Body GetBody() const {

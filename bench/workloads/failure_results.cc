@@ -37,8 +37,9 @@ std::vector<Timestamp> GetReconnectionTimes(const Measurement& measurement,
                                             const FailureLayout& layout) {
   std::vector<Timestamp> times(layout.lock_holder, Timestamp::max());
   for (const Operation& operation : measurement.history) {
-    if (operation.client < times.size() && operation.session != operation.client &&
-        operation.IsSuccess() && layout.IsOnFailedNode(operation.client)) {
+    if (operation.IsRequest() && operation.client < times.size() &&
+        operation.session != operation.client && operation.IsSuccess() &&
+        layout.IsOnFailedNode(operation.client)) {
       times[operation.client] = std::min(times[operation.client], operation.end_time);
     }
   }
@@ -50,12 +51,12 @@ void AddSurvivorResults(const Measurement& measurement, const FailureLayout& lay
                         Interval outage, boost::json::object& report) {
   std::array<std::vector<Duration>, 3> latencies_by_phase;
   Duration max_stall{};
-  for (const Operation& request : measurement.GetRequests()) {
+  for (const Operation& request : measurement.GetScheduledRequests()) {
     if (layout.GetRole(request.client) != Role::kOffice || layout.IsOnFailedNode(request.client)) {
       continue;
     }
     const int phase = (request.answer_time >= outage.start) + (request.scheduled_time > outage.end);
-    latencies_by_phase[phase].push_back(request.answer_time - request.scheduled_time);
+    latencies_by_phase[phase].push_back(request.GetLatency());
     if (phase > 0) max_stall = std::max(max_stall, request.answer_time - request.send_time);
   }
   report["max_survivor_stall_ms"] = ToMilliseconds(max_stall);

@@ -3,19 +3,21 @@
 #include <cmath>
 #include <numeric>
 #include <random>
+#include <tuple>
 
 #include <boost/random/discrete_distribution.hpp>
 #include <fmt/format.h>
 
+#include "bench/workloads/directory_tree.h"
+#include "bench/workloads/poisson_schedule.h"
 #include "bench/workloads/workloads.h"
 
 namespace godwit::bench {
 namespace {
 
 constexpr double kZipfExponent = 0.99;
-constexpr std::uint32_t kFilesPerDirectory = 50;
-constexpr std::uint32_t kDirectoriesPerParent = 200;
-constexpr std::string_view kDocumentSuffix = ".doc";
+// Of the opens, stats and listings in a tree whose names have mixed case.
+constexpr double kUpperCaseProbability = 0.1;
 
 // A document has one editor at a time. This probability makes enough opens fail for the closes to
 // come to 18% of the requests, at the default sizes.
@@ -28,9 +30,6 @@ constexpr Range kDocumentLockRange{0x7FFFFF00, 256};
 constexpr std::uint64_t kHotBlockSize = 4096;
 constexpr std::uint64_t kHotBlockCount = 1024;
 constexpr std::uint32_t kHotLockTimeoutMs = 1000;
-
-// In an overloaded cluster, requests that are still unsent this long after the end are dropped.
-constexpr Duration kMaxOverrun = 5s;
 
 enum Action {
   kOpen,
@@ -50,6 +49,10 @@ enum Action {
 // In percent of all requests. The rest are closes.
 constexpr std::array<double, kActionCount> kActionWeights = {
     18.75, 6.25, 18, 2, 16, 4, 7.5, 7.5, 2 / 3.0, 2 / 3.0, 2 / 3.0};
+constexpr std::array<OperationKind, kActionCount> kActionKinds = {
+    OperationKind::kOpen, OperationKind::kOpen,   OperationKind::kStat,  OperationKind::kList,
+    OperationKind::kRead, OperationKind::kWrite,  OperationKind::kLock,  OperationKind::kUnlock,
+    OperationKind::kOpen, OperationKind::kRename, OperationKind::kDelete};
 constexpr double kTotalWeight = std::accumulate(kActionWeights.begin(), kActionWeights.end(), 0.0);
 
 struct OpenFile {
@@ -80,17 +83,15 @@ class OfficePeak : public TimedWorkload {
   PathId GetPathCount() const override { return hot_path_ + 1; }
 
   std::string GetPath(PathId id) const override {
-    if (id < first_absent_path_) {
-      return fmt::format("{}/{}{}", GetDirectoryPath(id / kFilesPerDirectory), id, kDocumentSuffix);
-    }
+    if (id < first_absent_path_) return tree_.GetFilePath(id);
     if (id < first_directory_path_) {
       id -= first_absent_path_;
-      return fmt::format("{}/~${}", GetDirectoryPath(id / kFilesPerDirectory), id);
+      return fmt::format("{}/~${}", tree_.GetDirectoryPath(tree_.FindDirectory(id)), id);
     }
-    if (id < first_temporary_path_) return GetDirectoryPath(id - first_directory_path_);
+    if (id < first_temporary_path_) return tree_.GetDirectoryPath(id - first_directory_path_);
     if (id == hot_path_) return root_path_ + "/assembly";
     id -= first_temporary_path_;
-    return fmt::format("{}/{}.tmp", GetDirectoryPath(id / 2 % directory_count_), id);
+    return fmt::format("{}/{}.tmp", tree_.GetDirectoryPath(id / 2 % tree_.GetDirectoryCount()), id);
   }
 
   PathState GetInitialState(PathId id) const override {
@@ -118,13 +119,14 @@ class OfficePeak : public TimedWorkload {
 
   Task<> Run(Client& client, Timestamp start_time) override {
     ClientState& state = states_[client.GetIndex()];
-    std::exponential_distribution<> gap_seconds(static_cast<double>(options_.requests_per_second) /
-                                                options_.client_count);
-    const Timestamp end_time = GetEndTime(start_time);
-    for (Timestamp time = start_time; Clock::now() < end_time + kMaxOverrun;) {
-      time += std::chrono::round<Duration>(gap_seconds(state.random) * 1s);
-      if (time >= end_time) break;
-      co_await client.ScheduleRequest(time);
+    PoissonSchedule schedule({start_time, GetEndTime(start_time)}, GetRatePerClient(),
+                             state.random);
+    while (schedule.Advance()) {
+      if (schedule.IsAbandoned()) {
+        client.RecordUnsentRequest(kActionKinds[ChooseAction(state)], schedule.GetTime());
+        continue;
+      }
+      co_await client.ScheduleRequest(schedule.GetTime());
       surplus_handle_count_ -= static_cast<std::int64_t>(std::erase_if(
           state.files, [&](const OpenFile& file) { return !client.IsOpen(file.handle); }));
       if (const Handle handle = TakeHandleToClose(client); client.IsOpen(handle)) {
@@ -158,8 +160,9 @@ class OfficePeak : public TimedWorkload {
   }
 
  private:
-  std::string GetDirectoryPath(std::uint32_t index) const {
-    return fmt::format("{}/{}/{}", root_path_, index / kDirectoriesPerParent, index);
+  static std::string MakeRootPath(const WorkloadOptions& options) {
+    return fmt::format("godwit-bench/office-{}-{}-{}", GetShapeName(options.tree_shape),
+                       options.file_count, options.file_size);
   }
 
   // The client creates this path and renames it to the next.
@@ -167,9 +170,15 @@ class OfficePeak : public TimedWorkload {
     return first_temporary_path_ + 2 * client.GetIndex();
   }
 
-  // Multiplying by a prime permutes the ranks, which spreads popular files over the directories.
+  // Popular files are spread over the directories.
   PathId ChooseDocument(ClientState& state) const {
-    return static_cast<PathId>(zipf_(state.random) * 2'654'435'761ULL % options_.file_count);
+    return ScatterIndex(zipf_(state.random), options_.file_count);
+  }
+
+  Path ChooseSpelling(ClientState& state, Path path) const {
+    path.is_upper_case = options_.tree_shape != TreeShape::kFlat &&
+                         std::bernoulli_distribution(kUpperCaseProbability)(state.random);
+    return path;
   }
 
   static bool ChooseIsEditor(ClientState& state) {
@@ -233,9 +242,9 @@ class OfficePeak : public TimedWorkload {
     ClientState& state = states_[client.GetIndex()];
     const bool is_hot = client.GetIndex() < options_.hot_client_count &&
                         std::ranges::none_of(state.files, &OpenFile::is_hot);
-    const Handle handle =
-        co_await (is_hot ? client.Open(hot_path_, {kReadWriteAccess, kReadWriteAccess})
-                         : client.Open(path, is_editor ? kEditorMode : kReaderMode));
+    const Handle handle = co_await (
+        is_hot ? client.Open(hot_path_, {kReadWriteAccess, kReadWriteAccess})
+               : client.Open(ChooseSpelling(state, path), is_editor ? kEditorMode : kReaderMode));
     if (!client.IsOpen(handle)) co_return false;
     state.files.push_back({handle, is_editor || is_hot, is_hot});
     ++surplus_handle_count_;
@@ -251,11 +260,12 @@ class OfficePeak : public TimedWorkload {
     return {kDocumentLockRange.offset + state.random() % kDocumentLockRange.length, 1};
   }
 
-  Task<> ListDirectory(Client& client, std::uint32_t index) const {
-    const std::uint32_t document_count =
-        std::min(kFilesPerDirectory, options_.file_count - index * kFilesPerDirectory);
-    return client.List(first_directory_path_ + index,
-                       ExpectedNames{kDocumentSuffix, document_count});
+  // A directory's popularity does not depend on its size.
+  Task<> ListDirectory(Client& client, ClientState& state) const {
+    const auto index = static_cast<std::uint32_t>(std::uint64_t{ChooseDocument(state)} *
+                                                  tree_.GetDirectoryCount() / options_.file_count);
+    return client.List(ChooseSpelling(state, first_directory_path_ + index),
+                       ExpectedNames{DirectoryTree::kFileSuffix, tree_.GetFileCount(index)});
   }
 
   Task<> RunAction(Client& client, Action action) {
@@ -267,13 +277,14 @@ class OfficePeak : public TimedWorkload {
         break;
       }
       case kOpenAbsent:
-        co_await client.Open(first_absent_path_ + ChooseDocument(state), kReaderMode);
+        co_await client.Open(ChooseSpelling(state, first_absent_path_ + ChooseDocument(state)),
+                             kReaderMode);
         break;
       case kStat:
-        co_await client.Stat(ChooseDocument(state), options_.file_size);
+        co_await client.Stat(ChooseSpelling(state, ChooseDocument(state)), options_.file_size);
         break;
       case kList:
-        co_await ListDirectory(client, ChooseDocument(state) / kFilesPerDirectory);
+        co_await ListDirectory(client, state);
         break;
       case kCreate:
         state.next_name_action = kRename;
@@ -282,8 +293,8 @@ class OfficePeak : public TimedWorkload {
         break;
       case kRename:
         state.next_name_action = kDelete;
-        co_await client.Rename(GetTemporaryPath(client), GetTemporaryPath(client) + 1,
-                               /*is_replacing=*/true);
+        std::ignore = co_await client.Rename(GetTemporaryPath(client), GetTemporaryPath(client) + 1,
+                                             /*is_replacing=*/true);
         break;
       case kDelete:
         state.next_name_action = kCreate;
@@ -329,15 +340,14 @@ class OfficePeak : public TimedWorkload {
     return std::reduce(counts.begin(), counts.end());
   }
 
+  const std::string root_path_ = MakeRootPath(options_);
+  const DirectoryTree tree_{options_.tree_shape, root_path_, options_.file_count};
   // Path IDs: the documents, an absent name per document, the directories, two temporary names per
   // client, and the hot file.
-  const std::uint32_t directory_count_ = (options_.file_count - 1) / kFilesPerDirectory + 1;
   const PathId first_absent_path_ = options_.file_count;
   const PathId first_directory_path_ = first_absent_path_ + options_.file_count;
-  const PathId first_temporary_path_ = first_directory_path_ + directory_count_;
+  const PathId first_temporary_path_ = first_directory_path_ + tree_.GetDirectoryCount();
   const PathId hot_path_ = first_temporary_path_ + 2 * options_.client_count;
-  const std::string root_path_ =
-      fmt::format("godwit-bench/office-{}-{}", options_.file_count, options_.file_size);
 
   boost::random::discrete_distribution<std::uint32_t> zipf_;  // An alias table: O(1) per sample.
   std::vector<ClientState> states_;

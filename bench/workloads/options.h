@@ -6,6 +6,9 @@
 
 namespace godwit::bench {
 
+// See DirectoryTree.
+enum class TreeShape : std::uint8_t { kFlat, kDeep, kSingle };
+
 // The command line's parameters of a workload. Each workload has its own defaults.
 struct WorkloadOptions {
   std::uint32_t client_count = 800;
@@ -20,7 +23,11 @@ struct WorkloadOptions {
   std::uint32_t server_count = 0;
   std::uint32_t queue_depth = 0;
   std::uint32_t record_count = 0;
+  std::uint32_t reader_count = 0;
+  std::uint32_t writer_count = 0;
   std::uint32_t seed = 1;
+  TreeShape tree_shape = TreeShape::kFlat;
+  bool uses_one_node = false;
   Duration warmup_duration = 1s;
   Duration duration{};
 };

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <tuple>
 
 #include "bench/workloads/workloads.h"
 
@@ -93,7 +94,8 @@ class Replay : public Workload {
         co_await client.Delete(path);
         break;
       default:
-        co_await client.Rename(path, GetStepPath(step.new_path_index), step.is_replacing);
+        std::ignore =
+            co_await client.Rename(path, GetStepPath(step.new_path_index), step.is_replacing);
         break;
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <numeric>
+#include <random>
 
 #include "bench/driver/workload.h"
 #include "bench/workloads/options.h"
@@ -17,6 +18,8 @@ std::unique_ptr<Workload> MakeHotOpen(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeHotQueue(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakePrivateFiles(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeAssemblyStorm(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeSaveStorm(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeSharedDatabase(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeBulkIo(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakePersistent(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeReplay(Trace trace);
@@ -24,6 +27,11 @@ std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t nod
 
 // Makes SIGTERM and SIGINT end the workload of MakeHold, which otherwise runs forever.
 void StopHoldOnSignals();
+
+// Permutes the indexes below `count`, by a multiplication with a prime.
+inline std::uint32_t ScatterIndex(std::uint32_t index, std::uint32_t count) {
+  return static_cast<std::uint32_t>(index * 2'654'435'761ULL % count);
+}
 
 // A workload that runs for the warm-up and the duration of its options.
 class TimedWorkload : public Workload {
@@ -39,6 +47,15 @@ class TimedWorkload : public Workload {
  protected:
   Timestamp GetEndTime(Timestamp start_time) const {
     return start_time + options_.warmup_duration + options_.duration;
+  }
+
+  double GetRatePerClient() const {
+    return static_cast<double>(options_.requests_per_second) / options_.client_count;
+  }
+
+  std::minstd_rand MakeRandomGenerator(const Client& client) const {
+    std::seed_seq seeds{options_.seed, client.GetIndex()};
+    return std::minstd_rand(seeds);
   }
 
   // Returns the client's part when `total_count` items are divided evenly among the clients.

@@ -1,14 +1,17 @@
 """Runs godwit-bench, at small sizes, against real clusters."""
 
+import errno
 import json
+import os
 import random
 import subprocess
+import sys
 import time
 
 import pytest
 
 import godwit
-from local_cluster import get_program_path, run_program, wait_until
+from local_cluster import REPOSITORY_DIRECTORY, get_program_path, run_program, wait_until
 
 OFFICE_SIZES = "--clients 30 --handles 120 --hot-clients 9 --files 1010 --rate 1000"
 SMALL_OFFICE = f"office-peak {OFFICE_SIZES}"
@@ -23,6 +26,23 @@ def get_report(cluster, *arguments):
     report = json.loads(result.stdout)
     assert (report["violation_count"], report["error_count"]) == (0, 0), result.stderr
     return report
+
+
+@pytest.fixture
+def cluster(fresh_cluster):
+    """A run over SMB adds users, which the cluster that all tests share must not get."""
+    return fresh_cluster
+
+
+@pytest.fixture
+def test_directory(cluster):
+    cluster.run_cli("mkdir", "data/test")
+    return "test"
+
+
+@pytest.fixture(params=["native", "smb"])
+def protocol(request):
+    return ["--protocol", request.param, "--users", "3"]
 
 
 @pytest.fixture
@@ -55,6 +75,10 @@ WORKLOADS = {
     "private-files": ("--clients 6 --files 30", "open close lock unlock", "requests_per_client"),
     "assembly-storm": ("--clients 6 --files 20", "open read", "load_time_ms"),
     "bulk-io": ("--file-size 8388608", "open read write", "mib_per_second"),
+    "save-storm": ("--clients 6 --readers 6 --files 300 --rate 100",
+                   "open close read write flush stat list delete rename", "saves_per_second"),
+    "shared-database": ("--clients 6 --writers 2 --rate 3000 --file-size 65536",
+                        "open close lock unlock read write", "unrelated_latency_ms"),
     "persistent": ("--clients 6", "commit get", "commits_per_second"),
     "echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),
     "open-loop-echo": ("--clients 6 --servers 2 --rate 2000", "echo", "requests_per_second"),
@@ -64,14 +88,22 @@ WORKLOADS = {
 }
 
 
-@pytest.mark.parametrize("workload", WORKLOADS)
-def test_workload_runs_without_violation(cluster, workload):
+SMB_WORKLOADS = list(WORKLOADS)[:list(WORKLOADS).index("persistent")]
+FURTHER_CLIENT_COUNTS = {"save-storm": 6, "shared-database": 24}
+
+
+@pytest.mark.parametrize("workload, protocol_name", [
+    *((name, "native") for name in WORKLOADS), *((name, "smb") for name in SMB_WORKLOADS)])
+def test_workload_runs_without_violation(cluster, workload, protocol_name):
     sizes, operations, result_field = WORKLOADS[workload]
-    report = get_report(cluster, "run", workload, *sizes.split(), "--warmup", 0, "--duration", 1)
+    report = get_report(cluster, "run", workload, *sizes.split(), "--warmup", 0, "--duration", 1,
+                        "--protocol", protocol_name, "--users", 3)
     assert report["request_count"] > 0
-    assert report["client_count"] == (6 if "--clients" in sizes else 1)
+    client_count = 6 if "--clients" in sizes else 1
+    assert report["client_count"] == client_count + FURTHER_CLIENT_COUNTS.get(workload, 0)
     assert set(report["latency_ms"]) <= set(operations.split())
-    assert not report.get("unchecked_count")
+    # A reader that races with a save can have opened either version.
+    assert not report.get("unchecked_count") or workload == "save-storm"
     assert report[result_field]
 
 
@@ -80,8 +112,8 @@ def test_tls_echo_waits_for_the_handshake_of_a_slow_server(cluster, faulty_envir
     run_bench(cluster, *arguments, env=faulty_environment | {"READ_DELAY_MS": "150"})
 
 
-def test_office_peak_follows_its_mix_and_reuses_its_data_set(cluster):
-    arguments = ["run", *SMALL_OFFICE.split(), "--warmup", 0.5, "--duration", 2]
+def test_office_peak_follows_its_mix_and_reuses_its_data_set(cluster, protocol):
+    arguments = ["run", *SMALL_OFFICE.split(), *protocol, "--warmup", 0.5, "--duration", 2]
     get_report(cluster, *arguments, "--share-directory", "")
     report = get_report(cluster, *arguments, "--seed", 2)
     mix = report["mix_percent"]
@@ -91,36 +123,96 @@ def test_office_peak_follows_its_mix_and_reuses_its_data_set(cluster):
     assert mix == pytest.approx(expected_mix, abs=1.5)
     assert report["open_not_found_percent"] == pytest.approx(25, abs=2)
     assert report["handle_count"]["end"] == pytest.approx(120, abs=20)
+    assert set(report["open_latency_ms"]) == {"absent", "created", "first", "repeated"}
+
+
+def test_smb_clients_are_ordinary_users_in_a_deep_tree(cluster):
+    get_report(cluster, "run", *SMALL_OFFICE.split(), "--protocol", "smb", "--users", 2,
+               "--warmup", 0, "--duration", 0.2)
+    users = json.loads(cluster.run_cli("user", "list", "--json").stdout)
+    assert {user["name"]: user["is_administrator"] for user in users} == {
+        "admin": True, "godwit-bench-0": False, "godwit-bench-1": False}
+    paths = list(cluster.share_directory.rglob("*.doc"))
+    assert len(paths) == 1010
+    assert max(len(path.relative_to(cluster.share_directory).parts) for path in paths) >= 7
+    if os.geteuid() == 0:
+        assert all("security.NTACL" in os.listxattr(path) for path in (paths[0], paths[0].parent))
+
+
+def test_saves_in_one_directory_leave_only_documents_and_backups(cluster, protocol):
+    arguments = "--clients 3 --readers 20 --files 1 --tree single --rate 0 --warmup 0 --duration 1"
+    get_report(cluster, "run", "save-storm", *arguments.split(), *protocol)
+    names = {path.name for path in cluster.share_directory.glob("godwit-bench/saves-*/[!r]*")}
+    assert names == {"Report 0.doc", "Tender 0.docx", "Budget 1.xlsx", "Plan 2.dwg", "Plan 2.bak"}
+
+
+def test_an_error_fails_the_run(start_slow_cluster, protocol):
+    cluster, storage = start_slow_cluster(1)
+    storage.add_rule("read", path="*.prt", error=errno.EIO)
+    arguments = "run assembly-storm --clients 1 --files 1 --duration 0.1 --json".split()
+    result = run_bench(cluster, *arguments, *protocol, check=False)
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["error_count"], report["violation_count"]) == (1, 1, 0)
+    assert "error: read client=0" in result.stderr
+
+
+def test_a_request_that_was_never_sent_counts_as_slow(start_slow_cluster, start_bench):
+    cluster, storage = start_slow_cluster(1)
+    arguments = "--clients 1 --handles 0 --hot-clients 0 --files 1 --rate 1000 --warmup 0"
+    with storage.add_rule("lookup", "open", path="*.doc", block=True) as rule:
+        process = start_bench(cluster, "run", "office-peak", *arguments.split(), "--duration", "1",
+                              "--json", "--share-directory", storage.backing_directory / "data")
+        rule.wait_until_blocked()
+        time.sleep(6.1)  # The run's duration, and the 5 s after which it gives up.
+    report = json.loads(process.communicate()[0])
+    assert report["unsent_count"] > 800 > 10 > report["request_count"]
+    assert report["latency_ms"]["stat"]["p50"] > 5000
+
+
+@pytest.mark.parametrize("storage", ["tmpfs", "slow", "cephfs"])
+def test_the_benchmark_script_reports_costs(request, storage):
+    if storage != "tmpfs":
+        request.getfixturevalue("fuse_support")
+    workload = "private-files --clients 4 --files 8 --duration 1 --protocol smb"
+    output = subprocess.check_output(
+        [sys.executable, REPOSITORY_DIRECTORY / "scripts/benchmark.py", "--storage", storage,
+         "--nodes", "2", workload], text=True)
+    fields = dict(field.split("=") for field in output.removeprefix(f"{workload}: ").split())
+    assert {"open", "node_cpu_us_per_request", "stolen_percent"} <= set(fields)
+    assert ("storage_calls_per_request" in fields) == (storage == "slow")
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
 @pytest.mark.parametrize(
     "workload", [SMALL_OFFICE, "hot-queue --clients 9"], ids=["office-peak", "hot-queue"]
 )
-def test_node_failure_under_load_causes_no_violation(fresh_cluster, start_bench, workload, fault):
+def test_node_failure_under_load_causes_no_violation(
+    fresh_cluster, start_bench, workload, fault, protocol
+):
     master_id = fresh_cluster.get_status()["recovery_master"]
     arguments = f"run {workload} --warmup 0 --duration 7 --timeline-ms 500 --json".split()
-    process = start_bench(fresh_cluster, *arguments)
+    process = start_bench(fresh_cluster, *arguments, *protocol)
     assert any("running" in line for line in process.stderr)
     time.sleep(1)
 
     getattr(fresh_cluster, fault)(master_id)
 
     output, diagnostics = process.communicate()
-    assert process.returncode == 0, diagnostics
+    assert process.returncode == 1 and "sessions were lost" in diagnostics, diagnostics
     report = json.loads(output)
-    assert report["violation_count"] == 0
+    assert report["violation_count"] == 0, diagnostics
     assert report["lost_session_count"] == report["client_count"] / 3
     assert report["error_count"] == report["status_counts"].get("USER_SESSION_DELETED", 0)
     assert sum(period["request_count"] for period in report["timeline"]) == report["request_count"]
 
 
 @pytest.mark.parametrize("fault, duration", [("kill", 3), ("pause", 8)])
-def test_recovery_verifies_every_record(fresh_cluster, fault, duration):
+def test_recovery_verifies_every_record(fresh_cluster, fault, duration, protocol):
     arguments = (
         f"--records 300 --failed-node 1 --fault {fault} --warmup 0 --duration {duration} --json"
     )
-    result = run_bench(fresh_cluster, "run", "recovery", *f"{OFFICE_SIZES} {arguments}".split())
+    result = run_bench(fresh_cluster, "run", "recovery", *f"{OFFICE_SIZES} {arguments}".split(),
+                       *protocol)
     report = json.loads(result.stdout)
     assert report["record_counts"] == {"enforced": 200, "released": 100}
     assert report["waiter_counts"]["granted"] == report["waiter_counts"]["sent"]
@@ -143,7 +235,9 @@ def test_failover_accepts_an_external_failure_of_the_failed_node_only(
     assert ("fault_to_first_grant_ms" in json.loads(output)) == (killed_id == 1)
 
 
-def test_replay_skips_lines_of_refused_handles_and_locks(cluster, test_directory, write_trace):
+def test_replay_skips_lines_of_refused_handles_and_locks(
+    cluster, test_directory, write_trace, protocol
+):
     path = f"{test_directory}-absent/a/b.dat"
     open_line = {"op": "open", "path": path, "access": "rw", "share": "r", "disposition": "open"}
     lock_line = {"op": "lock", "handle": 1, "offset": 2**63, "exclusive": True, "timeout_ms": 0}
@@ -164,7 +258,7 @@ def test_replay_skips_lines_of_refused_handles_and_locks(cluster, test_directory
         [{"op": "file", "path": path, "size": 4096}]
         + [{"client": 4, **line} for line in client_lines]
     )
-    report = get_report(cluster, "replay", trace)
+    report = get_report(cluster, "replay", trace, *protocol)
     assert report["status_counts"] == {
         "SUCCESS": 6, "SHARING_VIOLATION": 1, "LOCK_NOT_GRANTED": 1, "OBJECT_NAME_NOT_FOUND": 1
     }
@@ -212,20 +306,22 @@ def generate_client_lines(generator, paths, temporary_path):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_random_contention_causes_no_violation(cluster, test_directory, write_trace, seed):
+def test_random_contention_causes_no_violation(
+    cluster, test_directory, write_trace, seed, protocol
+):
     generator = random.Random(seed)
     paths = [f"{test_directory}/file{index}" for index in range(4)]
     lines = [{"op": "file", "path": path, "size": 30} for path in paths]
     for client in range(9):
         client_lines = generate_client_lines(generator, paths, f"{test_directory}/{client}.tmp")
         lines += [{"client": client, **line} for line in client_lines]
-    report = get_report(cluster, "replay", write_trace(lines))
+    report = get_report(cluster, "replay", write_trace(lines), *protocol)
     assert {"SHARING_VIOLATION", "LOCK_NOT_GRANTED"} <= set(report["status_counts"])
     assert report["unchecked_count"] < report["request_count"] / 2
 
 
 def test_data_changed_behind_the_cluster_is_a_violation(
-    cluster, test_directory, write_trace, start_bench
+    cluster, test_directory, write_trace, start_bench, protocol
 ):
     path = f"{test_directory}/file"
     trace = write_trace([
@@ -234,7 +330,7 @@ def test_data_changed_behind_the_cluster_is_a_violation(
         {"client": 0, "op": "write", "handle": 0, "offset": 0, "length": 2},
         {"client": 0, "op": "read", "handle": 0, "offset": 0, "length": 2, "delay_ms": 2000},
     ])
-    process = start_bench(cluster, "replay", trace, "--json")
+    process = start_bench(cluster, "replay", trace, "--json", *protocol)
     stored_path = cluster.share_directory / path
     wait_until(lambda: stored_path.exists() and stored_path.read_bytes(), description="the write")
     stored_path.write_bytes(b"\0\0")

@@ -1,0 +1,295 @@
+#include "bench/sessions/smb_session.h"
+
+#include <algorithm>
+#include <array>
+
+#include "access/access_mask.h"
+#include "files/types.h"
+#include "frontend/smb/information_classes.h"
+
+namespace godwit::bench {
+namespace {
+
+using Rights = access::AccessMask;
+using files::LockElement;
+using smb::Command;
+using smb::GetBytes;
+using smb::kPayloadOffset;
+using smb::Le16;
+using smb::Le32;
+using smb::ToLe16;
+using smb::ToLe32;
+
+constexpr std::uint32_t kCreatedAction = 2;
+
+// FileIdBothDirectoryInformation (MS-FSCC 2.4.17), in the buffer size that Windows uses.
+constexpr std::uint8_t kListingClass = 37;
+constexpr std::uint32_t kListingSize = 64 << 10;
+struct DirectoryEntry {
+  Le32 next_offset;
+  std::array<char, 56> attributes;
+  Le32 name_size;
+  std::array<char, 40> short_name_and_file_id;
+};
+
+// A create context without data (MS-SMB2 2.2.13.2).
+struct CreateContext {
+  Le32 next_offset;
+  Le16 name_offset = 16;
+  Le16 name_size = 4;
+  Le16 reserved;
+  Le16 data_offset;
+  Le32 data_size;
+  std::array<char, 8> padded_name;
+};
+
+// Windows asks for the maximal access and the file's ID in every open.
+struct CreateContexts {
+  CreateContext maximal_access{.next_offset = sizeof(CreateContext), .padded_name = {"MxAc"}};
+  CreateContext file_id{.padded_name = {"QFid"}};
+};
+
+smb::FileId ConvertHandle(RemoteHandle handle) { return {handle.persistent_id, handle.id}; }
+
+std::string EncodePath(std::string path) {
+  std::ranges::replace(path, '/', '\\');
+  return smb::EncodeUtf16(path);
+}
+
+Rights ConvertAccess(AccessMask access) {
+  Rights rights = Rights::kReadAttributes;
+  if ((access & kReadAccess) != 0) rights |= Rights::kFileRead;
+  if ((access & kWriteAccess) != 0) rights |= Rights::kFileWrite;
+  if ((access & kDeleteAccess) != 0) rights |= Rights::kDelete;
+  return rights;
+}
+
+SmbCompound MakeCreate(std::string path, OpenMode mode, std::uint32_t options = 0) {
+  static constexpr std::array kDispositions = {
+      files::Disposition::kOpen, files::Disposition::kCreate, files::Disposition::kOpenIf,
+      files::Disposition::kOverwriteIf};
+  constexpr std::uint32_t kImpersonation = 2;
+  constexpr std::uint16_t kPathOffset = kPayloadOffset<smb::CreateRequest>;
+  std::string payload = EncodePath(std::move(path));
+  const smb::CreateRequest request{
+      .impersonation_level = kImpersonation,
+      .access = ToInteger(ConvertAccess(mode.access)),
+      .share_access = mode.share,
+      .disposition = ToInteger(kDispositions[ToInteger(mode.disposition)]),
+      .options = options,
+      .path = {kPathOffset, ToLe16(payload.size())},
+      .contexts = {ToLe32(kPathOffset + smb::AlignTo8(payload.size())), sizeof(CreateContexts)}};
+  smb::PadTo8(payload);
+  smb::AppendStructure(payload, CreateContexts{});
+  return {Command::kCreate, request, payload};
+}
+
+SmbCompound MakeLock(RemoteHandle handle, Range range, std::uint32_t flags) {
+  return {Command::kLock, smb::LockRequest{.element_count = 1, .file_id = ConvertHandle(handle)},
+          GetBytes(smb::LockRequestElement{range.offset, range.length, flags})};
+}
+
+void AddListingRequest(SmbCompound& compound, smb::FileId file_id) {
+  const std::string pattern = smb::EncodeUtf16("*");
+  const smb::QueryDirectoryRequest request{
+      .info_class = kListingClass,
+      .file_id = file_id,
+      .pattern = {kPayloadOffset<smb::QueryDirectoryRequest>, ToLe16(pattern.size())},
+      .max_output_size = kListingSize};
+  compound.AddRequest(Command::kQueryDirectory, request, pattern);
+}
+
+std::string_view GetQueryOutput(const SmbResponse& response) {
+  return response.GetBody<smb::QueryResponse>().output.ReadFrom(response.message).value();
+}
+
+std::size_t CountEntries(std::string_view entries, std::string_view encoded_suffix) {
+  for (std::size_t count = 0;;) {
+    const DirectoryEntry entry = smb::ReadStructure<DirectoryEntry>(entries).value();
+    count += entries.substr(sizeof(entry), entry.name_size).ends_with(encoded_suffix) ? 1 : 0;
+    if (entry.next_offset == 0) return count;
+    entries = entries.substr(entry.next_offset);
+  }
+}
+
+Status FindFirstFailure(const SmbResponses& responses) {
+  for (const SmbResponse& response : responses) {
+    if (response.status != Status::kSuccess) return response.status;
+  }
+  return Status::kSuccess;
+}
+
+class SmbSession final : public ProtocolSession {
+ public:
+  SmbSession(platform::EventLoop& loop, std::unique_ptr<SmbConnector> connector)
+      : loop_(loop), connector_(std::move(connector)) {}
+
+  std::uint32_t GetEpoch() const override { return GetLossCount(); }
+  std::uint32_t GetLossCount() const override { return connector_->GetLossCount(); }
+
+  Task<OpenAnswer> Open(std::string path, OpenMode mode) override {
+    // The connection can be lost between the response and the continuation of this task.
+    const std::uint32_t epoch = GetEpoch();
+    const SmbResponses responses =
+        co_await connector_->ExecuteCompound(MakeCreate(std::move(path), mode));
+    if (responses[0].status != Status::kSuccess) co_return OpenAnswer{responses[0].status};
+    const auto body = responses[0].GetBody<smb::CreateResponse>();
+    co_return OpenAnswer{Status::kSuccess,
+                         {body.file_id.volatile_id, body.file_id.persistent_id, epoch},
+                         body.action == kCreatedAction};
+  }
+
+  Task<Status> Close(RemoteHandle handle) override {
+    return Execute({Command::kClose, smb::CloseRequest{.flags = smb::CloseRequest::kQueryAttributes,
+                                                       .file_id = ConvertHandle(handle)}});
+  }
+
+  // SMB has no lock timeout, so the client cancels a request that waits for too long.
+  Task<Status> Lock(RemoteHandle handle, LockOptions options) override {
+    const std::uint32_t flags =
+        (options.is_exclusive ? LockElement::kExclusive : LockElement::kShared) |
+        (options.timeout_ms == 0 ? LockElement::kFailImmediately : 0);
+    const Time deadline = loop_.GetTime() + options.timeout_ms * 1ms;
+    Timer timer(loop_);
+    const auto handle_interim = [&](const smb::Header& header) {
+      if (options.timeout_ms == 0) return;  // The request is only slow.
+      options.queued_handler();
+      timer.Start(deadline - loop_.GetTime(), [this, handle, header] {
+        if (handle.epoch == GetEpoch()) connector_->CancelRequest(header);
+      });
+    };
+    const Status status = FindFirstFailure(co_await connector_->ExecuteCompound(
+        MakeLock(handle, options.range, flags), handle_interim));
+    co_return status == Status::kCancelled ? Status::kLockNotGranted : status;
+  }
+
+  Task<Status> Unlock(RemoteHandle handle, Range range) override {
+    return Execute(MakeLock(handle, range, LockElement::kUnlock));
+  }
+
+  Task<Result<std::string>> Read(RemoteHandle handle, Range range) override {
+    const smb::ReadRequest request{
+        .length = ToLe32(range.length), .offset = range.offset, .file_id = ConvertHandle(handle)};
+    // The request's structure_size includes one byte of payload.
+    const SmbResponses responses =
+        co_await connector_->ExecuteCompound({Command::kRead, request, {"", 1}, range.length});
+    const SmbResponse& response = responses[0];
+    if (response.status != Status::kSuccess) co_return Fail(response.status);
+    co_return std::string(
+        response.GetBody<smb::ReadResponse>().data.ReadFrom(response.message).value());
+  }
+
+  Task<Status> Write(RemoteHandle handle, std::uint64_t offset, std::string_view data) override {
+    const smb::WriteRequest request{
+        .data = {kPayloadOffset<smb::WriteRequest>, ToLe32(data.size())},
+        .offset = offset,
+        .file_id = ConvertHandle(handle)};
+    const SmbResponses responses =
+        co_await connector_->ExecuteCompound({Command::kWrite, request, data});
+    if (responses[0].status != Status::kSuccess) co_return responses[0].status;
+    const bool is_complete = responses[0].GetBody<smb::WriteResponse>().byte_count == data.size();
+    co_return is_complete ? Status::kSuccess : Status::kUnexpectedIoError;
+  }
+
+  Task<Status> Flush(RemoteHandle handle) override {
+    return Execute({Command::kFlush, smb::FlushRequest{.file_id = ConvertHandle(handle)}});
+  }
+
+  Task<Result<std::uint64_t>> GetSize(std::string path) override {
+    SmbCompound compound = MakeCreate(std::move(path), {.share = kAllAccess});
+    compound.AddRequest(
+        Command::kQueryInfo,
+        smb::QueryInfoRequest{.info_type = smb::InfoType::kFile,
+                              .info_class = ToInteger(smb::FileClass::kNetworkOpen),
+                              .max_output_size = sizeof(smb::NetworkOpenInformation),
+                              .file_id = kRelatedFileId});
+    compound.AddRequest(Command::kClose, smb::CloseRequest{.file_id = kRelatedFileId});
+    const SmbResponses responses = co_await connector_->ExecuteCompound(std::move(compound));
+    if (const Status status = FindFirstFailure(responses); status != Status::kSuccess) {
+      co_return Fail(status);
+    }
+    co_return smb::ReadStructure<smb::FileSummary>(GetQueryOutput(responses[1]))
+        .value()
+        .size.value();
+  }
+
+  // The first frame opens the directory and asks twice, so that a small one needs no further query.
+  Task<Result<std::size_t>> CountNames(std::string path, std::string_view suffix) override {
+    const std::uint32_t epoch = GetEpoch();
+    SmbCompound compound =
+        MakeCreate(std::move(path), {kReadAccess, kAllAccess}, smb::CreateRequest::kDirectory);
+    for (int index = 0; index < 2; ++index) AddListingRequest(compound, kRelatedFileId);
+    SmbResponses responses = co_await connector_->ExecuteCompound(std::move(compound));
+    if (responses[0].status != Status::kSuccess) co_return Fail(responses[0].status);
+    const smb::FileId file_id = responses[0].GetBody<smb::CreateResponse>().file_id;
+    responses.erase(responses.begin());
+
+    const std::string encoded_suffix = smb::EncodeUtf16(suffix);
+    std::size_t count = 0;
+    while (true) {
+      for (const SmbResponse& response : responses) {
+        if (response.status != Status::kSuccess) continue;
+        count += CountEntries(GetQueryOutput(response), encoded_suffix);
+      }
+      if (epoch != GetEpoch()) co_return Fail(Status::kSessionLost);
+      if (FindFirstFailure(responses) != Status::kSuccess) break;
+      SmbCompound next_query;
+      AddListingRequest(next_query, file_id);
+      responses = co_await connector_->ExecuteCompound(std::move(next_query));
+    }
+    const Status close_status =
+        co_await Execute({Command::kClose, smb::CloseRequest{.file_id = file_id}});
+    const Status last_status = FindFirstFailure(responses);
+    const Status status = last_status == Status::kNoMoreFiles ? close_status : last_status;
+    if (status != Status::kSuccess) co_return Fail(status);
+    co_return count;
+  }
+
+  Task<Status> Delete(std::string path) override {
+    return ChangeName(std::move(path), smb::FileClass::kDisposition, "\1");
+  }
+
+  Task<Status> Rename(std::string path, std::string new_path, bool is_replacing) override {
+    const std::string name = EncodePath(std::move(new_path));
+    const smb::RenameInformation information{.can_replace = is_replacing,
+                                             .name_size = ToLe32(name.size())};
+    return ChangeName(std::move(path), smb::FileClass::kRename,
+                      std::string(GetBytes(information)) + name);
+  }
+
+  Task<Status> Echo() override { return Execute({Command::kEcho, smb::EmptyBody{}}); }
+
+  Task<> LogOff() override {
+    if (!connector_->IsLost())
+      co_await connector_->ExecuteCompound({Command::kLogoff, smb::EmptyBody{}});
+  }
+
+ private:
+  Task<Status> Execute(SmbCompound compound) {
+    co_return FindFirstFailure(co_await connector_->ExecuteCompound(std::move(compound)));
+  }
+
+  Task<Status> ChangeName(std::string path, smb::FileClass info_class, std::string_view input) {
+    SmbCompound compound = MakeCreate(std::move(path), {kDeleteAccess, kAllAccess});
+    const smb::SetInfoRequest request{.info_type = smb::InfoType::kFile,
+                                      .info_class = ToInteger(info_class),
+                                      .input_size = ToLe32(input.size()),
+                                      .input_offset = kPayloadOffset<smb::SetInfoRequest>,
+                                      .file_id = kRelatedFileId};
+    compound.AddRequest(Command::kSetInfo, request, input);
+    compound.AddRequest(Command::kClose, smb::CloseRequest{.file_id = kRelatedFileId});
+    return Execute(std::move(compound));
+  }
+
+  platform::EventLoop& loop_;
+  std::unique_ptr<SmbConnector> connector_;
+};
+
+}  // namespace
+
+std::unique_ptr<ProtocolSession> MakeSmbSession(platform::EventLoop& loop,
+                                                std::unique_ptr<SmbConnector> connector) {
+  return std::make_unique<SmbSession>(loop, std::move(connector));
+}
+
+}  // namespace godwit::bench

@@ -171,8 +171,8 @@ class SmbSession final : public ProtocolSession {
     const smb::ReadRequest request{
         .length = ToLe32(range.length), .offset = range.offset, .file_id = ConvertHandle(handle)};
     // The request's structure_size includes one byte of payload.
-    const SmbResponses responses =
-        co_await connector_->ExecuteCompound({Command::kRead, request, {"", 1}, range.length});
+    const SmbResponses responses = co_await connector_->ExecuteCompound(
+        {Command::kRead, request, GetBytes(std::uint8_t{0}), range.length});
     const SmbResponse& response = responses[0];
     if (response.status != Status::kSuccess) co_return Fail(response.status);
     co_return std::string(

@@ -1,9 +1,7 @@
 #include "access/inheritance.h"
 
 namespace godwit::access {
-namespace {
 
-// Returns the entries that `file` inherits from `parent`.
 Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file) {
   Acl entries;
   if (!parent.dacl) return entries;
@@ -32,8 +30,6 @@ Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file) {
   }
   return entries;
 }
-
-}  // namespace
 
 SecurityDescriptor InheritDescriptor(const SecurityDescriptor& parent, const NewFile& file) {
   SecurityDescriptor descriptor{.control = static_cast<std::uint16_t>(

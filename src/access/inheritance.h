@@ -14,6 +14,9 @@ struct NewFile {
   Sid group;
 };
 
+// Returns the entries that `file` inherits from `parent`.
+Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file);
+
 // Returns the descriptor of a file that is created in the directory with the descriptor `parent`.
 // If that has no entry to inherit, the owner and SYSTEM get full control.
 SecurityDescriptor InheritDescriptor(const SecurityDescriptor& parent, const NewFile& file);

@@ -169,7 +169,7 @@ std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid)
 
 PosixPermissions ProjectDescriptor(const SecurityDescriptor& descriptor,
                                    const IdentityMap* identities, PosixPermissions current) {
-  const Acl dacl = descriptor.dacl.value_or(Acl{{.access = kFileAll, .sid = kEveryoneSid}});
+  const Acl dacl = GetEffectiveDacl(descriptor);
   DaclProjection projection(identities, current.is_directory);
   for (const Ace& ace : dacl) {
     if (ace.HasAnyFlag(Ace::kInheritOnly)) continue;

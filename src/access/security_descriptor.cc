@@ -125,6 +125,10 @@ void AppendAcl(std::string& output, const Acl& acl) {
 
 }  // namespace
 
+Acl GetEffectiveDacl(const SecurityDescriptor& descriptor) {
+  return descriptor.dacl.value_or(Acl{{.access = AccessMask::kFileAll, .sid = kEveryoneSid}});
+}
+
 std::optional<DescriptorUpdate> DecodeDescriptor(std::string_view bytes, std::size_t offset) {
   const auto header = ReadStructure<DescriptorHeader>(bytes, offset);
   if (!header || header->revision != 1) return std::nullopt;

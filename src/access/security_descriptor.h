@@ -66,6 +66,9 @@ struct SecurityDescriptor {
   friend bool operator==(const SecurityDescriptor&, const SecurityDescriptor&) = default;
 };
 
+// Returns the DACL, or for the null DACL an equivalent one.
+Acl GetEffectiveDacl(const SecurityDescriptor& descriptor);
+
 using DescriptorPointer = std::shared_ptr<const SecurityDescriptor>;
 
 // The parts of a descriptor that a request concerns. The values are those of SECURITY_INFORMATION.

@@ -1,5 +1,6 @@
 godwit_add_library(files
   SOURCES
+    access_rules.cc
     activity_profiler.cc
     attempt_sequence.cc
     attributes.cc
@@ -11,6 +12,7 @@ godwit_add_library(files
     durability.cc
     entry_jobs.cc
     exact_lookup.cc
+    extended_attributes.cc
     file_service.cc
     handle_table.cc
     handle_transfer.cc
@@ -23,15 +25,19 @@ godwit_add_library(files
     name_change_log.cc
     names.cc
     naming_job.cc
+    naming_rules.cc
     open.cc
     open_jobs.cc
     open_rules.cc
     owned_descriptor.cc
     path_resolver.cc
+    permissions.cc
     range_locks.cc
     rename.cc
     rename_barriers.cc
     share_roots.cc
     stored_attributes.cc
+    stored_permissions.cc
     transfer_monitor.cc
-  DEPENDS godwit::effects godwit::files_proto godwit::records PkgConfig::utf8proc PkgConfig::xxhash)
+  DEPENDS godwit::access godwit::effects godwit::files_proto godwit::records
+          PkgConfig::utf8proc PkgConfig::xxhash)

@@ -8,12 +8,12 @@ namespace godwit::files {
 namespace {
 
 Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_directory) {
-  if (is_directory) {
-    const auto entries = file_system.ListDirectory(file);
-    return entries && !entries->empty() ? Status::kDirectoryNotEmpty : ToStatus(entries);
-  }
-  const auto metadata = file_system.GetMetadata(file);
-  return metadata && IsReadOnly(*metadata) ? Status::kCannotDelete : ToStatus(metadata);
+  const auto info = ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
+  if (!info) return ToStatus(info);
+  if (info->is_read_only) return Status::kCannotDelete;
+  if (!is_directory) return Status::kSuccess;
+  const auto entries = file_system.ListDirectory(file);
+  return entries && !entries->empty() ? Status::kDirectoryNotEmpty : ToStatus(entries);
 }
 
 // Removes the handle's link, if one of `paths` still refers to its file. It opens no descriptor of

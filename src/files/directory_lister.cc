@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "files/access_rules.h"
 #include "files/case_variant_search.h"
 #include "files/context.h"
-#include "files/stored_attributes.h"
 
 namespace godwit::files {
 namespace {
@@ -98,15 +98,15 @@ SystemResult<std::vector<DirectoryLister::StoredEntry>> DirectoryLister::ReadEnt
 
 SystemResult<> DirectoryLister::ReadEntry(FileSystem& file_system, StoredEntry& entry) {
   if (entry.name.size() > kMaxNameSize) return {};  // A pattern with escapes.
-  file_system.SetCredentials(tree_.options.credentials);
   const auto metadata = file_system.GetMetadataAt(*directory_.descriptor, entry.name);
-  if (!metadata && metadata.error() == std::errc::no_such_file_or_directory) return {};
-  if (!metadata) return Fail(metadata.error());
+  const auto info = metadata.and_then([&](const FileMetadata& file) {
+    return ExtendedAttributes::List(file_system, *directory_.descriptor, entry.name, file)
+        .and_then(ReadFileInfo);
+  });
+  if (!info && info.error() == std::errc::no_such_file_or_directory) return {};
+  if (!info) return Fail(info.error());
   entry.is_symbolic_link = metadata->type == FileType::kSymbolicLink;
-  entry.info = ToFileInfo(*metadata);
-  if (reads_stored_attributes_) {
-    entry.info = AddStoredAttributes(file_system, *directory_.descriptor, entry.name, *entry.info);
-  }
+  entry.info = *info;
   return {};
 }
 
@@ -155,9 +155,9 @@ Task<Status> DirectoryLister::FindOtherSpelling(StoredEntry& entry) {
 Task<Status> DirectoryLister::FollowSymbolicLink(StoredEntry& entry) {
   const std::string path = JoinPath(path_, entry.name);
   if (!IsBelow(path, tree_.root->path)) co_return Status::kSuccess;
-  const auto target =
-      co_await context_.resolver.ResolvePath(tree_, path.substr(tree_.root->path.size()), {});
-  if (target && target->metadata) entry.info = ToFileInfo(*target->metadata);
+  const auto target = co_await context_.resolver.ResolvePath(
+      tree_, path.substr(tree_.root->path.size()), {.needs_permissions = true});
+  if (target && target->metadata) entry.info = GetVisibleInfo(tree_, *target).value_or(*entry.info);
   co_return target || IsUnreachable(target) ? Status::kSuccess : target.error();
 }
 

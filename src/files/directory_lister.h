@@ -21,12 +21,8 @@ class DirectoryLister {
   // `path` is that of `directory`, and absolute.
   // Requires: a permit for Location::kDescriptorCount descriptors.
   DirectoryLister(Context& context, const Tree& tree, const Directory& directory,
-                  std::string_view path, bool reads_stored_attributes)
-      : context_(context),
-        tree_(tree),
-        directory_(directory),
-        path_(path),
-        reads_stored_attributes_(reads_stored_attributes) {}
+                  std::string_view path)
+      : context_(context), tree_(tree), directory_(directory), path_(path) {}
 
   // Fails with kRetry if the directory has been removed.
   Task<Result<ListPage>> ReadPage(ListOptions options);
@@ -55,7 +51,6 @@ class DirectoryLister {
   const Tree& tree_;
   const Directory& directory_;
   std::string_view path_;
-  bool reads_stored_attributes_;
 };
 
 }  // namespace godwit::files

@@ -1,5 +1,6 @@
 #include "files/exact_lookup.h"
 
+#include "files/access_rules.h"
 #include "files/share_roots.h"
 
 namespace godwit::files {
@@ -9,9 +10,10 @@ using std::errc;
 using Outcome = ExactLookup::Outcome;
 
 // For a descriptor, no_such_file_or_directory does not show that its name is absent now.
+errc MapRemovalError(errc error) { return IsRemovalError(error) ? kStaleFileError : error; }
+
 SystemResult<FileMetadata> ReadMetadata(FileSystem& file_system, Descriptor file) {
-  return file_system.GetMetadata(file).map_error(
-      [](errc error) { return IsRemovalError(error) ? kStaleFileError : error; });
+  return file_system.GetMetadata(file).map_error(MapRemovalError);
 }
 
 SystemResult<Outcome> ToOutcome(errc error, std::string_view path) {
@@ -57,7 +59,11 @@ ExactLookup::ExactLookup(DescriptorCloser& closer, const Tree& tree, std::string
 SystemResult<Outcome> ExactLookup::RunJob(FileSystem& file_system) {
   const std::string& root_path = tree_.root->path;
   if (root_path.size() + path_.size() > kMaxPathSize) return Fail(errc::filename_too_long);
-  file_system.SetCredentials(tree_.options.credentials);
+  // The kernel cannot tell the users of an unprivileged daemon apart, nor a guest from
+  // Authenticated Users.
+  checks_traversal_ = options_.uses_daemon_credentials || file_system.GetUserId() != 0 ||
+                      tree_.token->GetOptions().is_guest;
+  if (!options_.uses_daemon_credentials) file_system.SetCredentials(tree_.options.credentials);
   auto outcome = OpenParent(file_system);
   if (!outcome) return outcome;
   if (!IsServed(location_.parent.metadata)) return Fail(errc::permission_denied);
@@ -67,7 +73,14 @@ SystemResult<Outcome> ExactLookup::RunJob(FileSystem& file_system) {
   location_.path.reserve(root_path.size() + path.size());
   location_.path.append(root_path).append(path);
   if (*outcome == Outcome::kFound) outcome = OpenLastName(file_system, name);
-  if (outcome != Outcome::kSymbolicLink) return outcome;
+  if (!outcome) return outcome;
+  if (outcome != Outcome::kSymbolicLink) {
+    if (!IsAtLastName()) return outcome;
+    return ReadEntryPermissions(file_system, name)
+        .and_then([&] { return ReadParentPermissions(file_system); })
+        .map_error(MapRemovalError)
+        .map([&] { return *outcome; });
+  }
 
   auto target = file_system.ReadSymbolicLink(*location_.parent.descriptor, name);
   if (!target) {
@@ -86,14 +99,32 @@ std::string_view ExactLookup::GetName() const {
 SystemResult<Outcome> ExactLookup::OpenParent(FileSystem& file_system) {
   const bool starts_at_root = !start_.descriptor.IsOpen();
   if (starts_at_root) start_.descriptor = tree_.root->descriptor.Borrow();
+  if (starts_at_root && checks_traversal_) {
+    const auto metadata = ReadMetadata(file_system, *start_.descriptor);
+    if (!metadata) return Fail(metadata.error());
+    start_.metadata = *metadata;
+  }
+  if (checks_traversal_ && !location_.is_root) {
+    const auto checked = CheckTraversal(file_system, *start_.descriptor, start_.metadata);
+    if (!checked) return Fail(checked.error());
+  }
   std::optional<OpenedDirectory> deepest;
   Outcome outcome = Outcome::kFound;
   // The first call opens all remaining directories. If it fails, each later one opens the next.
-  for (bool is_first_call = true; !IsAtLastName(); is_first_call = false) {
+  for (bool is_first_call = !checks_traversal_; !IsAtLastName(); is_first_call = false) {
     const std::string_view step =
         is_first_call ? GetParentPath(path_).substr(parent_size_ + 1) : GetName();
     auto child =
         OpenDirectory(file_system, deepest ? *deepest->descriptor : *start_.descriptor, step);
+    if (child && checks_traversal_) {
+      if (IsIncomplete(child->metadata)) {
+        const std::uint64_t inode = (deepest ? deepest->metadata : start_.metadata).inode;
+        incomplete_directory_key_ = records::MakeNameKey(tree_.options.file_system_id, inode,
+                                                         locking::NameHash{HashName(step, inode)});
+      }
+      const auto checked = CheckTraversal(file_system, *child->descriptor, child->metadata);
+      if (!checked) return Fail(checked.error());
+    }
     if (child) {
       deepest.emplace(*std::move(child));
       parent_size_ += 1 + step.size();
@@ -112,8 +143,9 @@ SystemResult<Outcome> ExactLookup::OpenParent(FileSystem& file_system) {
     return outcome;
   }
   parent.descriptor = std::move(start_.descriptor);
-  const auto metadata =
-      starts_at_root ? ReadMetadata(file_system, *parent.descriptor) : start_.metadata;
+  const auto metadata = starts_at_root && !checks_traversal_
+                            ? ReadMetadata(file_system, *parent.descriptor)
+                            : start_.metadata;
   if (!metadata) return Fail(metadata.error());
   parent.metadata = *metadata;
   return outcome;
@@ -131,8 +163,7 @@ SystemResult<Outcome> ExactLookup::OpenLastName(FileSystem& file_system, const s
   }
   if (!IsServed(*metadata)) return Fail(errc::permission_denied);
   location_.metadata = *metadata;
-  if (!options_.needs_permissions) return Outcome::kFound;
-  return ReadPermissions(file_system).map([] { return Outcome::kFound; });
+  return Outcome::kFound;
 }
 
 SystemResult<FileMetadata> ExactLookup::OpenEntry(FileSystem& file_system,
@@ -148,15 +179,49 @@ SystemResult<FileMetadata> ExactLookup::OpenEntry(FileSystem& file_system,
   return ReadMetadata(file_system, *opened);
 }
 
-SystemResult<> ExactLookup::ReadPermissions(FileSystem& file_system) {
-  const auto writable = file_system.CheckWriteAccess(*location_.parent.descriptor);
-  if (!writable && ToStatus(writable) != Status::kAccessDenied) return writable;
-  const FileMetadata& parent = location_.parent.metadata;
-  const std::uint32_t user = file_system.GetUserId();
-  location_.can_write_parent = writable.has_value();
-  location_.can_remove = writable && ((parent.mode & kStickyBit) == 0 || user == 0 ||
-                                      user == parent.uid || user == location_.metadata->uid);
-  return {};
+SystemResult<> ExactLookup::CheckTraversal(FileSystem& file_system, Descriptor directory,
+                                           const FileMetadata& metadata) {
+  const auto permissions =
+      ExtendedAttributes::List(file_system, directory, "", metadata).and_then(ReadPermissions);
+  if (!permissions) return Fail(MapRemovalError(permissions.error()));
+  has_met_descriptor_ |= permissions->is_stored;
+  if (HasAny(GetOwnAccess(tree_, *permissions), AccessMask::kExecute)) return {};
+  return Fail(errc::permission_denied);
+}
+
+SystemResult<> ExactLookup::ReadEntryPermissions(FileSystem& file_system, const std::string& name) {
+  if (!options_.needs_permissions || !location_.metadata) return {};
+  file_system.SetCredentials(std::nullopt);
+  const auto file =
+      location_.descriptor.IsOpen()
+          ? ExtendedAttributes::List(file_system, *location_.descriptor, "", *location_.metadata)
+          : ExtendedAttributes::List(file_system, *location_.parent.descriptor, name,
+                                     *location_.metadata);
+  auto permissions = file.and_then(ReadPermissions);
+  if (!permissions) return Fail(permissions.error());
+  has_met_descriptor_ |= permissions->is_stored || IsIncomplete(*location_.metadata);
+  location_.permissions = *std::move(permissions);
+  return ReadStoredAttributes(*file).map(
+      [&](const StoredAttributes& attributes) { location_.attributes = attributes; });
+}
+
+SystemResult<> ExactLookup::ReadParentPermissions(FileSystem& file_system) {
+  const bool is_hidden =
+      location_.permissions &&
+      !HasAny(GetOwnAccess(tree_, *location_.permissions), AccessMask::kReadAttributes);
+  if (!options_.needs_parent_permissions && !is_hidden) return {};
+  Directory& parent = location_.parent;
+  file_system.SetCredentials(std::nullopt);
+  auto permissions = ExtendedAttributes::List(file_system, *parent.descriptor, "", parent.metadata)
+                         .and_then(ReadPermissions);
+  if (!permissions) return Fail(permissions.error());
+  parent.permissions = *std::move(permissions);
+  if (parent.permissions->is_stored) return {};
+  // The storage can have ACLs of its own kind, as NFS has.
+  file_system.SetCredentials(tree_.options.credentials);
+  const auto writable = file_system.CheckWriteAccess(*parent.descriptor);
+  parent.is_write_refused = ToStatus(writable) == Status::kAccessDenied;
+  return parent.is_write_refused ? SystemResult<>() : writable;
 }
 
 // Another mounted file system has its own inode numbers, which would collide in record keys.

@@ -15,6 +15,15 @@ std::string NormalizeRootPath(std::string path) {
   return path;
 }
 
+access::TokenPointer SelectToken(const TreeOptions& options) {
+  const Credentials user = options.credentials.value_or(Credentials());
+  return std::make_shared<access::Token>(
+      access::TokenOptions{.user_sid = access::MakeUnixSid({access::UnixIdType::kUser, user.uid}),
+                           .uid = user.uid,
+                           .gid = user.gid,
+                           .supplementary_gids = user.supplementary_gids});
+}
+
 // Opens `path`, awaits `apply`, if any, and closes the handle. Returns the first failure.
 Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_view path,
                          OpenOptions options, Function<Task<Status>(Handle&)> apply) {
@@ -68,6 +77,8 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
     co_return Fail(Status::kBadNetworkName);
   }
   auto tree = std::make_unique<Tree>();
+  tree->token = SelectToken(options);
+  tree->identities = context_->options.identities;
   tree->options = std::move(options);
   tree->root = std::move(*root);
   TreePointer connected(tree.release());

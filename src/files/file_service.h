@@ -29,6 +29,8 @@ struct FileServiceOptions {
   std::size_t max_directory_cache_bytes = std::size_t{64} << 20;
   // From this size on, asking every member for a directory's changes replaces scanning it again.
   std::size_t large_directory_entry_count = 4096;
+  const access::IdentityMap* identities =
+      nullptr;  // If null, only the SIDs of Unix IDs are mapped.
 };
 
 // Files with Windows semantics, consistent across the cluster; see docs/file-semantics.md.
@@ -81,9 +83,10 @@ class FileService {
   Task<Status> SetSize(Handle& handle, std::uint64_t size);               // Needs kWriteData.
   Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);  // Needs kDelete.
 
-  // Sets the permission bits of the group and of others. A change needs kWritePermissions, and that
-  // the user owns the file.
-  Task<Status> SetPermissions(Handle& handle, std::uint32_t mode);
+  Task<Result<access::DescriptorPointer>> QueryDescriptor(
+      Handle& handle);  // Needs kReadPermissions.
+  // Needs kWritePermissions for the DACL, and kWriteOwner for the owner or the group.
+  Task<Status> SetDescriptor(Handle& handle, access::DescriptorUpdate update);
 
   // Truncates a longer file, and reserves no space. Needs kWriteData.
   Task<Status> SetAllocationSize(Handle& handle, std::uint64_t size);
@@ -97,6 +100,8 @@ class FileService {
   // These use no record: share modes do not apply, and a delete-pending name is still visible.
   Task<Result<FileInfo>> StatPath(const Tree& tree, std::string_view path);
   Task<Result<ListPage>> ListPath(const Tree& tree, std::string_view path, ListOptions options);
+  Task<Result<access::DescriptorPointer>> QueryPathDescriptor(const Tree& tree,
+                                                              std::string_view path);
   Task<Result<SpaceUsage>> GetSpaceUsage(const Tree& tree);
 
   // Each of these opens `path`, sharing everything, applies one operation and closes it.
@@ -106,6 +111,10 @@ class FileService {
                           bool can_replace);
   Task<Status> LinkPath(const Tree& tree, std::string_view path, std::string_view new_path,
                         bool can_replace);
+  // If `inherits`, the DACL's inherited entries are replaced with those that the parent passes on.
+  // Fails with kInvalidDeviceRequest for a symbolic link or a special file.
+  Task<Status> SetPathDescriptor(const Tree& tree, std::string_view path,
+                                 access::DescriptorUpdate update, bool inherits);
 
   std::size_t GetHandleCount() const;
   ActivityProfiler& GetProfiler();

@@ -1,5 +1,6 @@
 // FileService::List and FileService::ListPath.
 
+#include "files/access_rules.h"
 #include "files/case_variant_search.h"
 #include "files/context.h"
 #include "files/directory_lister.h"
@@ -22,9 +23,7 @@ Task<Result<ListPage>> FileService::List(Handle& directory, ListOptions options)
   const Tree& tree = *directory.tree;
   const auto paths = GetCandidatePaths(directory, context_->locks.FindLinkState(*directory.claim));
   const Directory opened{tree.options.file_system_id, (*pin)->descriptor.Borrow(), *metadata};
-  auto page = co_await DirectoryLister(*context_, tree, opened, paths.front(),
-                                       directory.reads_stored_attributes)
-                  .ReadPage(options);
+  auto page = co_await DirectoryLister(*context_, tree, opened, paths.front()).ReadPage(options);
   // No client can remove an open directory.
   if (!page && page.error() == Status::kRetry) co_return Fail(Status::kUnexpectedIoError);
   co_return page;
@@ -39,15 +38,15 @@ Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view 
   co_await permit.Acquire();
   for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
     const auto location = co_await context_->resolver.ResolvePath(
-        tree, *normalized_path, {.mode = OpenMode::kRead, .revocable_permit = &permit});
+        tree, *normalized_path,
+        {.mode = OpenMode::kRead, .needs_permissions = true, .revocable_permit = &permit});
     if (!location) co_return Fail(location.error());
     if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
     if (!IsDirectory(*location->metadata)) co_return Fail(Status::kNotADirectory);
+    if (!GrantAccess(tree, *location, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
     const Directory opened{tree.options.file_system_id, location->descriptor.Borrow(),
                            *location->metadata};
-    auto page = co_await DirectoryLister(*context_, tree, opened, location->path,
-                                         /*reads_stored_attributes=*/false)
-                    .ReadPage(options);
+    auto page = co_await DirectoryLister(*context_, tree, opened, location->path).ReadPage(options);
     if (page || page.error() != Status::kRetry) co_return page;
   }
   co_return Fail(Status::kUnexpectedIoError);

@@ -7,6 +7,8 @@
 #include "files/metadata.h"
 #include "files/names.h"
 #include "files/owned_descriptor.h"
+#include "files/stored_attributes.h"
+#include "files/stored_permissions.h"
 #include "records/record_key.h"
 
 namespace godwit::files {
@@ -29,6 +31,10 @@ struct Directory {
   std::uint32_t file_system_id = 0;
   OwnedDescriptor descriptor;  // In any mode.
   FileMetadata metadata;
+  // These are set if ResolveOptions requests them.
+  std::optional<FilePermissions> permissions;
+  // The storage does not let the user change it, and it has no descriptor that overrides that.
+  bool is_write_refused = false;
 };
 
 // A directory has one link. A constant hash lets a node address it without knowing its parent.
@@ -41,6 +47,10 @@ struct Location {
   void CloseDescriptors() {
     parent.descriptor = {};
     descriptor = {};
+  }
+
+  bool IsReadOnly() const {
+    return attributes && ToFileInfo(metadata.value(), *attributes).is_read_only;
   }
 
   std::string GetName() const { return std::string(GetLastName(path)); }
@@ -71,9 +81,9 @@ struct Location {
   bool is_symbolic_link_target = false;  // The requested path's last name is a symbolic link.
   bool is_parent_empty = false;          // Set with a proof of absence.
 
-  // The caller's permissions, if they were requested and the entry exists.
-  bool can_write_parent = false;
-  bool can_remove = false;
+  // These are set if ResolveOptions requests them, and the entry exists.
+  std::optional<FilePermissions> permissions;
+  std::optional<StoredAttributes> attributes;
 };
 
 // Makes the names in `directory` durable. The descriptor can have any mode.

@@ -8,11 +8,7 @@ namespace godwit::files {
 FileInfo ToFileInfo(const FileMetadata& file) {
   const bool is_directory = IsDirectory(file);
   return {.is_directory = is_directory,
-          .is_read_only = IsReadOnly(file),
           .dos_attributes = is_directory ? DosAttributes::kNone : DosAttributes::kArchive,
-          .mode = file.mode & 0777,
-          .uid = file.uid,
-          .gid = file.gid,
           .link_count = is_directory ? 1 : file.link_count,
           .inode = file.inode,
           .size = is_directory ? 0 : file.size,

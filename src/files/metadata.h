@@ -7,15 +7,21 @@
 
 namespace godwit::files {
 
-// The read-only attribute is the absence of this mode bit. It applies to every user.
+// Its absence can be the read-only attribute; see StoredAttributes.
 inline constexpr std::uint32_t kOwnerWriteBit = 0200;
 
 inline constexpr std::uint32_t kStickyBit = 01000;
+inline constexpr std::uint32_t kSetGroupIdBit = 02000;
 inline constexpr std::uint32_t kSetIdBits = 06000;
 
 // A new regular file has this mode bit until its creator's open is granted. Linux ignores the bit
 // on such a file, so one that a crash has left, or that is set for another reason, costs time only.
 inline constexpr std::uint32_t kCreationMarker = kStickyBit;
+
+// The permission bits of a new entry until its security descriptor is stored. Nobody can enter such
+// a directory. A daemon that does not run as root recognizes such a file by its execute bit.
+inline constexpr std::uint32_t kIncompleteMode = 0600;
+inline constexpr std::uint32_t kUnprivilegedIncompleteFileMode = 0700;
 
 // Distinguishes the files that have had one inode number, if the storage records birth times.
 struct FileIdentity {
@@ -33,10 +39,12 @@ inline bool HasCreationMarker(const FileMetadata& file) {
 // A modification by root keeps these bits, so such a file is modified with the user's credentials.
 // Other files are not, because changing credentials takes microseconds.
 inline bool HasSetIdBit(const FileMetadata& file) { return (file.mode & kSetIdBits) != 0; }
-inline bool IsReadOnly(const FileMetadata& file) {
-  return !IsDirectory(file) && (file.mode & kOwnerWriteBit) == 0;
+// Returns true if the entry's creator may still hold its name lock, and change its permissions.
+inline bool IsIncomplete(const FileMetadata& file) {
+  return IsDirectory(file) ? (file.mode & 0777) == kIncompleteMode : HasCreationMarker(file);
 }
 
+// Gives the default attributes; stored_attributes.h has the complete function.
 FileInfo ToFileInfo(const FileMetadata& file);
 
 Status ToStatus(std::errc error);

@@ -9,20 +9,21 @@ namespace {
 
 using std::errc;
 
-// The checks that the kernel would make if the user made the calls: Linux permits a link to a file
-// that the user owns, or can read and write.
-SystemResult<> CheckLinkPermissions(FileSystem& file_system, const NamingJob& job) {
-  if (!job.target.can_remove) return Fail(errc::permission_denied);
-  if (file_system.GetUserId() == job.source.metadata->uid) return {};
-  return file_system
-      .OpenFile(*job.source.parent.descriptor, job.source.GetName(), OpenMode::kReadWrite)
-      .and_then([&](Descriptor file) { return file_system.CloseFile(file); });
+SystemResult<> WriteSourcePermissions(FileSystem& file_system, const NamingJob& job) {
+  const auto opened =
+      file_system.OpenFile(*job.source.parent.descriptor, job.source.GetName(), OpenMode::kPath);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor file(file_system, *opened);
+  return ExtendedAttributes::List(file_system, *file)
+      .and_then([&](const ExtendedAttributes& attributes) {
+        const bool is_source = IsSameFile(attributes.GetMetadata(), *job.source.metadata);
+        return is_source ? WritePermissions(attributes, job.source_permissions.value())
+                         : Fail(errc::no_such_file_or_directory);
+      });
 }
 
 // link() cannot replace a name, so this renames a hidden link.
 SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
-  if (auto permitted = CheckLinkPermissions(file_system, job); !permitted) return permitted;
-  file_system.SetCredentials(std::nullopt);
   const FileIdentity file = GetIdentity(*job.source.metadata);
   const std::string path = GetHiddenLinkPath(
       job.tree, file, fmt::format("new-{:x}", ToInteger(job.target.GetNameHash())));
@@ -38,6 +39,9 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
 
 SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
   if (job.is_hard_link) return ReplaceWithLink(file_system, job);
+  if (job.source_permissions) {
+    if (auto written = WriteSourcePermissions(file_system, job); !written) return written;
+  }
   return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
                      GetIdentity(*job.source.metadata), RenameMode::kReplace);
 }
@@ -54,7 +58,6 @@ SystemResult<> NamingJob::Run(FileSystem& file_system) {
   const FileIdentity file = GetIdentity(*source.metadata);
   const EntryName new_entry{*target.parent.descriptor, new_name};
   if (!is_replacing) {
-    file_system.SetCredentials(tree.options.credentials);
     if (is_hard_link) return LinkEntry(file_system, GetEntryName(source), new_entry, file);
     return RenameEntry(file_system, GetEntryName(source), new_entry, file, RenameMode::kNoReplace);
   }
@@ -68,9 +71,7 @@ SystemResult<> NamingJob::Run(FileSystem& file_system) {
       return Fail(linked.error());
     }
   }
-  file_system.SetCredentials(tree.options.credentials);
   if (const auto replaced = ReplaceTarget(file_system, *this); !replaced) {
-    file_system.SetCredentials(std::nullopt);
     if (hidden_path && RefersToFile(file_system, old_entry, old_file) == true) {
       std::ignore = RemoveHiddenLink(file_system, *hidden_path, old_file);  // Or the last close.
     }

@@ -8,7 +8,8 @@
 
 namespace godwit::files {
 
-// The storage calls of a rename or hard link. The caller holds both name locks.
+// The storage calls of a rename or hard link. The caller holds both name locks, and has checked
+// the user's permissions.
 struct NamingJob {
   // Fails with file_exists or a removal error only if nothing has changed. That happens if a
   // program that bypasses the cluster has changed either entry.
@@ -16,12 +17,13 @@ struct NamingJob {
 
   const Tree& tree;
   const Location& source;
-  const Location& target;  // With its permissions, if it is replaced by a hard link.
-  std::string new_name;    // Equivalent to the target's.
+  const Location& target;
+  std::string new_name;  // Equivalent to the target's.
   bool is_hard_link = false;
   bool is_replacing = false;
   // Where the target's handles will find its content, if it has any.
   std::optional<std::string> hidden_path;
+  std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.
 
   // Set by Run if it changed nothing because the storage cannot give the target that path.
   bool is_hidden_link_refused = false;

@@ -1,5 +1,6 @@
 // FileService::Open.
 
+#include "files/access_rules.h"
 #include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
@@ -61,15 +62,16 @@ class OpenAttempt {
   bool NeedsLookupUnderLock(const Location& location) const {
     if (location.is_root) return false;
     if (!location.metadata) return CanCreate(options_.disposition);
-    return HasCreationMarker(*location.metadata) || !attempts_.IsFirstAttempt();
+    return IsIncomplete(*location.metadata) || !attempts_.IsFirstAttempt();
   }
 
   Task<Result<Location>> ResolvePath(ResolveOptions options) {
     const Access access =
         options_.disposition == Disposition::kCreate ? Access::kNone : GetInitialAccess(options_);
-    const bool denies_read = access != Access::kNone && !HasAny(options_.share, Access::kRead);
     options.mode = GetOpenMode(access);
-    options.needs_permissions = denies_read || HasAny(access, Access::kDelete);
+    options.needs_permissions = options_.disposition != Disposition::kCreate;
+    options.needs_parent_permissions |=
+        options.needs_permissions && NeedsParentPermissions(options_);
     options.follows_last_link = !OpensLinkItself(options_);
     return context_.resolver.ResolvePath(tree_, path_, options);
   }
@@ -94,7 +96,8 @@ class OpenAttempt {
 
   Task<Result<Location>> ResolveLockedName(records::RecordKey name_key) {
     co_await permit_.Acquire();
-    auto location = co_await ResolvePath({});
+    auto location =
+        co_await ResolvePath({.needs_parent_permissions = CanCreate(options_.disposition)});
     if (location && location->GetNameKey() != name_key) co_return Fail(Status::kRetry);
     co_return location;
   }
@@ -114,14 +117,18 @@ class OpenAttempt {
       co_return Fail(co_await VerifyRefusal(
           request, status == Status::kSuccess ? Status::kObjectNameCollision : status));
     }
-    if (const Status status = CheckExistingFile(location_, options_); status != Status::kSuccess) {
-      co_return Fail(status);
-    }
+    const auto access = CheckExistingFile(tree_, location_, options_);
+    if (!access) co_return Fail(access.error());
+    const OpenMode requested_mode = GetOpenMode(GetInitialAccess(options_));
+    options_.access = *access;
+    if (GetOpenMode(GetInitialAccess(options_)) != requested_mode) location_.CloseDescriptors();
+    if (options_.needs_maximal_access) maximal_access_ = GetMaximalAccess(tree_, location_);
 
     request.mode = {GetInitialAccess(options_), options_.share};
     // A caller who can write neither the directory nor the file must not exclude other readers.
     if (!HasAny(request.mode.access, Access::kWrite) &&
-        (!location_.can_write_parent || tree_.options.is_read_only)) {
+        !(location_.parent.permissions &&
+          CanAddEntry(tree_, location_.parent, /*is_directory=*/false))) {
       request.mode.share = request.mode.share | Access::kRead;
     }
     // A directory has no creation marker, so any open that can conflict waits for its creator.
@@ -159,14 +166,22 @@ class OpenAttempt {
   }
 
   Task<Result<OpenResult>> OpenNewFile() {
-    Status status = CheckNewFile(tree_, location_, options_);
-    if (status == Status::kSuccess) status = co_await CreateFile();
-    if (status != Status::kSuccess) co_return Fail(status);
+    const auto access = CheckNewFile(tree_, location_, options_);
+    if (!access) co_return Fail(access.error());
+    options_.access = *access;
+    auto permissions =
+        PlanNewPermissions(tree_, location_.parent.permissions.value(),
+                           options_.kind == FileKind::kDirectory, options_.descriptor);
+    if (!permissions) co_return Fail(permissions.error());
+    location_.permissions = *std::move(permissions);
+    if (const Status status = co_await CreateFile(); status != Status::kSuccess)
+      co_return Fail(status);
+    maximal_access_ =
+        location_.permissions ? GetMaximalAccess(tree_, location_) : AccessMask::kFileAll;
     context_.environment.counters.Increment("files.creations");
     context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
                                    location_.path);
-    // A read-only file could not be opened for writing again.
-    if (!options_.is_created_read_only) permit_.AllowRevocation();
+    permit_.AllowRevocation();
 
     const records::OpenRequest request{.mode = {GetAccessClasses(options_.access), options_.share},
                                        .name = location_.GetLinkHash(*location_.metadata),
@@ -214,9 +229,11 @@ class OpenAttempt {
     handle.is_opening = true;
     const OpenMode mode =
         action == CreateAction::kCreated ? OpenMode::kReadWrite : GetOpenMode(granted_access);
+    records::ScopedLock attribute_lock;
+    if (action != CreateAction::kOpened) attribute_lock = co_await LockAttributes(action);
     const Status status = co_await RestoreDescriptors(mode);
     // A file keeps the lock until its marker is cleared, which would undo another handle's change
-    // of the read-only attribute. A directory has no such attribute, and is synced first.
+    // of the mode. A directory has no marker, and is synced first.
     if (IsDirectory(*location_.metadata)) name_lock_ = {};
     // A truncation frees blocks, and a new directory is synced.
     const bool is_short = action == CreateAction::kOpened ||
@@ -249,13 +266,22 @@ class OpenAttempt {
     handle.share = options_.share;
     handle.is_delete_on_close = options_.is_delete_on_close;
     handle.is_write_through = options_.is_write_through;
-    handle.reads_stored_attributes = options_.dos_attributes.has_value();
     const DescriptorCache::Pin pin = context_.descriptors.AddDescriptor(handle, location_);
     if (action != CreateAction::kOpened && !handle.is_directory) MarkWritten(*pin);
     if (const Access access = GetAccessClasses(options_.access); access != granted_access) {
       co_await context_.locks.ReduceAccess(*grant.claim, access);
     }
-    co_return OpenResult{&handle, action, grant.version, *info};
+    co_return OpenResult{&handle, action, grant.version, *info, maximal_access_};
+  }
+
+  // Returns the attribute lock if the open is going to change attributes that others can change
+  // too.
+  Task<records::ScopedLock> LockAttributes(CreateAction action) {
+    if (action == CreateAction::kCreated && !IsDirectory(*location_.metadata)) co_return {};
+    const FileInfo info =
+        ToFileInfo(*location_.metadata, location_.attributes.value_or(StoredAttributes()));
+    if (!GetAttributeUpdate(options_, info)) co_return {};
+    co_return co_await context_.locks.LockName(GetAttributeLockKey(location_.GetFileKey()));
   }
 
   // An open that was granted before a rename follows the file, because its share mode may already
@@ -277,11 +303,12 @@ class OpenAttempt {
   AttemptSequence& attempts_;
   const Tree& tree_;
   const std::string& path_;
-  const OpenOptions& options_;
+  OpenOptions options_;  // Its access becomes the granted one.
   RenameBarriers::Operation operation_;
   DescriptorBudget::Permit permit_;
   Location location_;
   records::ScopedLock name_lock_;
+  AccessMask maximal_access_ = AccessMask::kNone;
   bool is_name_locked_ = false;
   bool has_abandoned_handle_ = false;  // The file had one before this attempt's record operation.
   bool follows_rename_ = false;

@@ -1,7 +1,9 @@
 #include "files/open_jobs.h"
 
+#include "files/access_rules.h"
+#include "files/entry_jobs.h"
+#include "files/handle.h"
 #include "files/open_rules.h"
-#include "files/stored_attributes.h"
 
 namespace godwit::files {
 namespace {
@@ -10,44 +12,35 @@ Result<FileMetadata> ReadMetadata(FileSystem& file_system, Descriptor file) {
   return file_system.GetMetadata(file).map_error([](std::errc error) { return ToStatus(error); });
 }
 
-// Returns the information that the next query will. `metadata` was read after the grant, or for a
-// new file at its creation.
-Result<FileInfo> ApplyDosAttributes(FileSystem& file_system, const OpenOptions& options,
-                                    Descriptor file, CreateAction action,
-                                    const FileMetadata& metadata) {
-  Result<FileInfo> info = ToFileInfo(metadata);
-  const DosAttributes attributes =
-      options.dos_attributes.value_or(DosAttributes::kNone) | info->dos_attributes;
-  const bool has_defaults = !options.dos_attributes || (action == CreateAction::kCreated &&
-                                                        attributes == info->dos_attributes);
-  const bool needs_update = !has_defaults && action != CreateAction::kOpened;
-  if (needs_update) {
-    const auto updated = UpdateStoredAttributes(file_system, file, {.dos_attributes = attributes});
-    if (!updated) return Fail(ToStatus(updated));
+// Storage without extended attributes ignores the attributes, as the returned information shows.
+Result<FileInfo> ApplyAttributes(FileSystem& file_system, Descriptor file,
+                                 const AttributeUpdate& update) {
+  auto attributes = ExtendedAttributes::List(file_system, file);
+  if (!attributes) return Fail(ToStatus(attributes));
+  SystemResult<> updated = UpdateStoredAttributes(*attributes, update);
+  if (updated == Fail(std::errc::operation_not_supported) &&
+      !IsDirectory(attributes->GetMetadata())) {
+    updated = UpdateStoredAttributes(*attributes, {.is_read_only = update.is_read_only});
   }
-  // That update, and the removal of the creation marker, have advanced the change time.
-  if (needs_update || action == CreateAction::kCreated) {
-    info = ReadMetadata(file_system, file).map(ToFileInfo);
-  }
-  if (!info || has_defaults) return info;
-  return AddStoredAttributes(file_system, file, "", *info);
+  if (!updated && updated.error() != std::errc::operation_not_supported)
+    return Fail(ToStatus(updated));
+  const auto info = attributes->ListAgain().and_then(ReadFileInfo);
+  if (!info) return Fail(ToStatus(info));
+  return *info;
 }
 
 Result<FileMetadata> OverwriteFile(FileSystem& file_system, const Tree& tree,
                                    const OpenOptions& options, Descriptor file,
-                                   const FileMetadata& metadata) {
-  if (options.dos_attributes) {
-    // Overwriting must not remove these attributes (MS-FSA 2.1.5.1.2).
-    const DosAttributes required = AddStoredAttributes(file_system, file, "", {}).dos_attributes &
-                                   (DosAttributes::kHidden | DosAttributes::kSystem);
-    if ((*options.dos_attributes & required) != required) return Fail(Status::kAccessDenied);
-  }
+                                   const FileMetadata& metadata,
+                                   const StoredAttributes& attributes) {
+  // Overwriting must not remove these attributes (MS-FSA 2.1.5.1.2).
+  const DosAttributes required = ToFileInfo(metadata, attributes).dos_attributes &
+                                 (DosAttributes::kHidden | DosAttributes::kSystem);
+  if ((options.dos_attributes.value_or(required) & required) != required)
+    return Fail(Status::kAccessDenied);
   if (HasSetIdBit(metadata)) file_system.SetCredentials(tree.options.credentials);
-  SystemResult<> truncated = file_system.TruncateFile(file, 0);
+  const SystemResult<> truncated = file_system.TruncateFile(file, 0);
   file_system.SetCredentials(std::nullopt);
-  if (truncated && options.is_created_read_only) {
-    truncated = file_system.SetMode(file, metadata.mode & ~(kOwnerWriteBit | kSetIdBits));
-  }
   if (!truncated) return Fail(ToStatus(truncated));
   return ReadMetadata(file_system, file);
 }
@@ -82,6 +75,42 @@ SystemResult<Descriptor> OpenIfCreated(FileSystem& file_system, Descriptor paren
   return descriptor.Release();
 }
 
+SystemResult<Descriptor> CreateAndOpen(FileSystem& file_system, const Location& location,
+                                       bool is_directory, std::uint32_t mode) {
+  const Descriptor parent = *location.parent.descriptor;
+  const std::string name = location.GetName();
+  // The creator may lack the permission to open the directory.
+  const auto created =
+      is_directory
+          ? file_system.CreateDirectory(parent, name, mode).map([] { return Descriptor(); })
+          : file_system.CreateFile(parent, name, mode | kCreationMarker);
+  if (!created) return OpenIfCreated(file_system, parent, name, is_directory, created.error());
+  file_system.SetCredentials(std::nullopt);
+  if (!is_directory) return created;
+  const auto opened = file_system.OpenFile(parent, name, OpenMode::kRead);
+  return opened ? opened
+                : Fail(std::errc::io_error);  // Any other error denies that the entry exists.
+}
+
+// Stores the permissions of the new entry, or else removes it.
+SystemResult<> CompleteEntry(FileSystem& file_system, Location& location) {
+  const Descriptor file = *location.descriptor;
+  const FileMetadata created = location.metadata.value();
+  const auto metadata = ExtendedAttributes::List(file_system, file, "", created)
+                            .and_then([&](const ExtendedAttributes& attributes) {
+                              return WritePermissions(attributes, location.permissions.value());
+                            })
+                            .and_then([&] { return file_system.GetMetadata(file); });
+  if (metadata) {
+    location.metadata = *metadata;
+    return {};
+  }
+  location.descriptor = {};
+  const auto removed =
+      RemoveEntry(file_system, GetEntryName(location), GetIdentity(created), IsDirectory(created));
+  return Fail(removed ? metadata.error() : std::errc::io_error);
+}
+
 }  // namespace
 
 Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& location) {
@@ -94,24 +123,27 @@ Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& locatio
 
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
                            const OpenOptions& options, Location& location) {
-  file_system.SetCredentials(tree.options.credentials);
-  const Descriptor parent = *location.parent.descriptor;
-  const std::string name = location.GetName();
   const bool is_directory = options.kind == FileKind::kDirectory;
-  const std::uint32_t mode = (location.parent.metadata.mode & 0777) | 0700;
-  const std::uint32_t file_mask = 0111 | (options.is_created_read_only ? kOwnerWriteBit : 0);
-  auto opened = is_directory
-                    ? file_system.CreateDirectory(parent, name, mode).and_then([&] {
-                        return file_system.OpenFile(parent, name, OpenMode::kRead);
-                      })
-                    : file_system.CreateFile(parent, name, (mode & ~file_mask) | kCreationMarker);
-  if (!opened) opened = OpenIfCreated(file_system, parent, name, is_directory, opened.error());
+  const FilePermissions& parent = location.parent.permissions.value();
+  std::uint32_t mode = GetInheritedMode(parent, is_directory);
+  if (location.permissions) {
+    mode =
+        is_directory || parent.enforces_posix ? kIncompleteMode : kUnprivilegedIncompleteFileMode;
+  }
+  file_system.SetCredentials(tree.options.credentials);
+  auto opened = CreateAndOpen(file_system, location, is_directory, mode);
+  // The parent's descriptor can allow more than its POSIX permissions. CompleteEntry sets the
+  // owner.
+  if (opened == Fail(std::errc::permission_denied) && parent.is_stored) {
+    file_system.SetCredentials(std::nullopt);
+    opened = CreateAndOpen(file_system, location, is_directory, mode);
+  }
   if (!opened) return Fail(opened.error());
   location.descriptor = OwnedDescriptor(closer, *opened);
   const auto metadata = file_system.GetMetadata(*opened);
   if (!metadata) return Fail(std::errc::io_error);  // Any other error denies that the entry exists.
   location.metadata = *metadata;
-  return {};
+  return location.permissions ? CompleteEntry(file_system, location) : SystemResult<>();
 }
 
 Result<FileInfo> PrepareNewFile(FileSystem& file_system, const OpenOptions& options,
@@ -122,7 +154,13 @@ Result<FileInfo> PrepareNewFile(FileSystem& file_system, const OpenOptions& opti
           ? SyncDirectory(file_system, *location.parent.descriptor)
           : file_system.SetMode(file, location.metadata->mode & ~kCreationMarker);
   if (!completed) return Fail(ToStatus(completed));
-  return ApplyDosAttributes(file_system, options, file, CreateAction::kCreated, *location.metadata);
+  if (const auto update = GetAttributeUpdate(options, ToFileInfo(*location.metadata))) {
+    return ApplyAttributes(file_system, file, *update);
+  }
+  // The removal of the creation marker has advanced the change time.
+  return ReadMetadata(file_system, file).map([](const FileMetadata& metadata) {
+    return ToFileInfo(metadata);
+  });
 }
 
 Result<FileInfo> PrepareExistingFile(FileSystem& file_system, const Tree& tree,
@@ -131,12 +169,30 @@ Result<FileInfo> PrepareExistingFile(FileSystem& file_system, const Tree& tree,
   const Descriptor file = *location.descriptor;
   auto metadata =
       follows_rename ? ReadMetadata(file_system, file) : VerifyName(file_system, location);
-  if (metadata && IsTruncating(options.disposition)) {
-    metadata = OverwriteFile(file_system, tree, options, file, *metadata);
-  }
   if (!metadata) return Fail(metadata.error());
-  return ApplyDosAttributes(file_system, options, file,
-                            GetActionOnExistingFile(options.disposition), *metadata);
+  const bool is_unchanged =
+      location.attributes && metadata->change_time == location.metadata->change_time;
+  const SystemResult<StoredAttributes> attributes =
+      is_unchanged ? *location.attributes
+                   : ExtendedAttributes::List(file_system, file, "", *metadata)
+                         .and_then(ReadStoredAttributes);
+  if (!attributes)
+    return Fail(IsRemovalError(attributes.error()) ? Status::kRetry : ToStatus(attributes));
+  if (!IsTruncating(options.disposition)) {
+    const bool can_write = HasAny(GetInitialAccess(options), locking::Access::kWrite);
+    // On full storage the open succeeds, so that the user can shorten the file.
+    if (can_write && TrackModifications(file_system, file, *metadata, *attributes) == true) {
+      metadata = ReadMetadata(file_system, file);
+    }
+    return metadata.map(
+        [&](const FileMetadata& current) { return ToFileInfo(current, *attributes); });
+  }
+
+  metadata = OverwriteFile(file_system, tree, options, file, *metadata, *attributes);
+  if (!metadata) return Fail(metadata.error());
+  const FileInfo info = ToFileInfo(*metadata, *attributes);
+  const auto update = GetAttributeUpdate(options, info);
+  return update ? ApplyAttributes(file_system, file, *update) : info;
 }
 
 }  // namespace godwit::files

@@ -12,8 +12,7 @@ namespace godwit::files {
 Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& location);
 
 // Creates the entry, a file with the creation marker, and stores its descriptor and metadata in
-// `location`. It inherits its parent's permissions, so that those who share a directory share its
-// files.
+// `location`. It gets `location.permissions` if they are present, and otherwise GetInheritedMode.
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
                            const OpenOptions& options, Location& location);
 

@@ -1,5 +1,6 @@
 #include "files/open_rules.h"
 
+#include "files/access_rules.h"
 #include "files/handle.h"
 
 namespace godwit::files {
@@ -43,35 +44,58 @@ Status CheckOptions(const Tree& tree, const OpenOptions& options) {
   return tree.options.is_read_only && is_modifying ? Status::kAccessDenied : Status::kSuccess;
 }
 
-Status CheckExistingFile(const Location& location, const OpenOptions& options) {
+bool NeedsParentPermissions(const OpenOptions& options) {
+  const Access access = GetInitialAccess(options);
+  const bool is_exclusive_reader = access != Access::kNone && !HasAny(access, Access::kWrite) &&
+                                   !HasAny(options.share, Access::kRead);
+  return is_exclusive_reader || options.needs_maximal_access ||
+         HasAny(options.access, AccessMask::kDelete | AccessMask::kMaximumAllowed);
+}
+
+Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
+                                     const OpenOptions& options) {
   const FileMetadata& file = *location.metadata;
   // A client that deletes a symbolic link has seen the type of its target.
   if (!IsDirectory(file) && options.kind == FileKind::kDirectory &&
       !(file.type == FileType::kSymbolicLink && OpensLinkItself(options))) {
-    return Status::kNotADirectory;
+    return Fail(Status::kNotADirectory);
   }
   if (IsDirectory(file) &&
       (options.kind == FileKind::kRegular || IsTruncating(options.disposition))) {
-    return Status::kFileIsADirectory;
+    return Fail(Status::kFileIsADirectory);
   }
-  if (IsReadOnly(file) && HasAny(GetInitialAccess(options), Access::kWrite)) {
-    return Status::kAccessDenied;
+  const auto access = GrantAccess(tree, location, options.access);
+  if (!access ||
+      (IsTruncating(options.disposition) && !GrantAccess(tree, location, AccessMask::kWriteData)) ||
+      (options.is_delete_on_close && location.is_root)) {
+    return Fail(Status::kAccessDenied);
   }
-  // Through a symbolic link, a deletion or rename would apply to a name that the client never gave.
-  if (HasAny(options.access, AccessMask::kDelete) &&
-      (!location.can_remove || location.is_symbolic_link_target)) {
-    return Status::kAccessDenied;
-  }
-  if (options.is_delete_on_close && location.is_root) return Status::kAccessDenied;
-  if (options.is_delete_on_close && IsReadOnly(file)) return Status::kCannotDelete;
-  return Status::kSuccess;
+  if (options.is_delete_on_close && location.IsReadOnly()) return Fail(Status::kCannotDelete);
+  return access;
 }
 
-Status CheckNewFile(const Tree& tree, const Location& location, const OpenOptions& options) {
-  if (!CanCreate(options.disposition) || location.is_root) return Status::kObjectNameNotFound;
-  if (tree.options.is_read_only) return Status::kAccessDenied;
-  if (options.is_delete_on_close && options.is_created_read_only) return Status::kCannotDelete;
-  return Status::kSuccess;
+Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
+                                const OpenOptions& options) {
+  if (!CanCreate(options.disposition) || location.is_root) return Fail(Status::kObjectNameNotFound);
+  if (!CanAddEntry(tree, location.parent, options.kind == FileKind::kDirectory))
+    return Fail(Status::kAccessDenied);
+  if (options.is_delete_on_close && options.is_created_read_only)
+    return Fail(Status::kCannotDelete);
+  // As in Windows, a creator gets what it requests, whatever the new file's descriptor says.
+  return HasAny(options.access, AccessMask::kMaximumAllowed)
+             ? AccessMask::kFileAll
+             : options.access & AccessMask::kFileAll;
+}
+
+std::optional<AttributeUpdate> GetAttributeUpdate(const OpenOptions& options,
+                                                  const FileInfo& info) {
+  const DosAttributes attributes =
+      options.dos_attributes.value_or(info.dos_attributes) |
+      (info.is_directory ? DosAttributes::kNone : DosAttributes::kArchive);
+  if (attributes == info.dos_attributes && options.is_created_read_only == info.is_read_only)
+    return std::nullopt;
+  return AttributeUpdate{.is_read_only = options.is_created_read_only,
+                         .dos_attributes = attributes};
 }
 
 }  // namespace godwit::files

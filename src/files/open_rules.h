@@ -20,7 +20,17 @@ locking::Access GetInitialAccess(const OpenOptions& options);
 bool OpensLinkItself(const OpenOptions& options);
 
 Status CheckOptions(const Tree& tree, const OpenOptions& options);
-Status CheckExistingFile(const Location& location, const OpenOptions& options);
-Status CheckNewFile(const Tree& tree, const Location& location, const OpenOptions& options);
+
+// Returns true if the open of an existing file needs the permissions of its parent.
+bool NeedsParentPermissions(const OpenOptions& options);
+
+// These return the access that the handle gets.
+Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
+                                     const OpenOptions& options);
+Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
+                                const OpenOptions& options);
+
+// Returns the change of attributes that an open makes by creating or overwriting the file `info`.
+std::optional<AttributeUpdate> GetAttributeUpdate(const OpenOptions& options, const FileInfo& info);
 
 }  // namespace godwit::files

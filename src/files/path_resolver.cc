@@ -27,15 +27,47 @@ class PathResolver::Walk {
   Walk(PathResolver& resolver, const Tree& tree, std::string path, ResolveOptions options)
       : resolver_(resolver), tree_(tree), path_(std::move(path)), options_(options) {}
 
+  // The kernel checks a lookup with the user's credentials at no cost, but it knows only the POSIX
+  // permissions. These can be narrower than a stored descriptor, so a refusal counts only if a
+  // second lookup, with the daemon's credentials, meets none.
   Task<Result<Location>> Run() {
+    for (bool has_waited = false;; has_waited = true) {
+      is_refused_ = false;
+      auto location = co_await RunLookups();
+      if (location || location.error() != Status::kAccessDenied) co_return location;
+      is_refused_ = true;
+      location = co_await RunLookups();
+      if (location || !incomplete_directory_key_ || options_.revocable_permit == nullptr ||
+          has_waited) {
+        const bool is_answer = location || IsUnreachable(location);
+        if (is_answer && !has_met_descriptor_) co_return Fail(Status::kAccessDenied);
+        co_return location;
+      }
+      name_lock_.reset();
+      options_.revocable_permit->AllowRevocation();
+      std::ignore = co_await resolver_.locks_.LockName(*incomplete_directory_key_,
+                                                       locking::RangeMode::kShared);
+      co_await options_.revocable_permit->Acquire();
+    }
+  }
+
+  // Returns the path of the symbolic link in the requested path's last name, if it has one.
+  const std::optional<std::string>& GetLastLinkPath() const { return last_link_path_; }
+
+ private:
+  Task<Result<Location>> RunLookups() {
     Status failure = Status::kRetry;
     while (race_count_ < kMaxLookupRaceCount) {
       while (resolver_.closer_.IsCongested()) co_await resolver_.closer_.WaitForBatch();
-      ExactLookup lookup(resolver_.closer_, tree_, path_,
-                         {options_.mode, options_.needs_permissions, options_.follows_last_link},
-                         std::exchange(directory_, {}), directory_size_);
+      ExactLookup lookup(
+          resolver_.closer_, tree_, path_,
+          {options_.mode, options_.needs_permissions, options_.needs_parent_permissions,
+           options_.follows_last_link, is_refused_},
+          std::exchange(directory_, {}), directory_size_);
       const auto outcome = co_await resolver_.storage_.Run(
           JobLength::kShort, [&](FileSystem& file_system) { return lookup.RunJob(file_system); });
+      has_met_descriptor_ |= lookup.HasMetDescriptor();
+      incomplete_directory_key_ = lookup.GetIncompleteDirectoryKey();
       if (!outcome && outcome.error() != kStaleFileError) co_return Fail(ToStatus(outcome));
 
       Status status = Status::kRetry;
@@ -61,10 +93,6 @@ class PathResolver::Walk {
     co_return Fail(failure);
   }
 
-  // Returns the path of the symbolic link in the requested path's last name, if it has one.
-  const std::optional<std::string>& GetLastLinkPath() const { return last_link_path_; }
-
- private:
   Location TakeLocation(ExactLookup& lookup) const {
     lookup.GetLocation().is_symbolic_link_target = last_link_path_.has_value();
     return std::move(lookup.GetLocation());
@@ -140,6 +168,9 @@ class PathResolver::Walk {
   std::optional<CaseVariantSearch> search_;  // For the name after those bytes.
   std::optional<records::ScopedLock> name_lock_;
   std::optional<std::string> last_link_path_;
+  std::optional<records::RecordKey> incomplete_directory_key_;
+  bool is_refused_ = false;
+  bool has_met_descriptor_ = false;
   int link_count_ = 0;
   int race_count_ = 0;
 };
@@ -159,9 +190,11 @@ Task<Result<Location>> PathResolver::ResolvePath(const Tree& tree, std::string p
 
 Task<Status> PathResolver::ReopenLocation(const Tree& tree, Location& location,
                                           std::optional<OpenMode> mode) {
-  auto current = co_await ResolvePath(
-      tree, location.path.substr(tree.root->path.size()),
-      {.mode = mode, .follows_last_link = AccessesData(mode), .needs_proof_of_absence = false});
+  auto current = co_await ResolvePath(tree, location.path.substr(tree.root->path.size()),
+                                      {.mode = mode,
+                                       .needs_permissions = AccessesData(mode),
+                                       .follows_last_link = AccessesData(mode),
+                                       .needs_proof_of_absence = false});
   if (!current) co_return current.error();
   if (current->path != location.path ||
       GetIdentity(current->parent.metadata) != GetIdentity(location.parent.metadata) ||

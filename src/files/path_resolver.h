@@ -13,7 +13,10 @@ namespace godwit::files {
 struct ResolveOptions {
   // The mode of Location::descriptor; a directory is never writable. nullopt opens nothing.
   std::optional<OpenMode> mode;
+  // Location gets the entry's permissions and attributes. It also gets those of the parent if only
+  // they can let the user see the entry. The caller checks them.
   bool needs_permissions = false;
+  bool needs_parent_permissions = false;
   // If false, a symbolic link in the last name is the result. It also is if its target cannot be
   // reached, unless `mode` accesses data. Such a mode refuses links and special files.
   bool follows_last_link = true;
@@ -27,9 +30,9 @@ struct ResolveOptions {
 // Returns true if a path names nothing that the client can reach, and false after a storage error.
 bool IsUnreachable(const Result<Location>& location);
 
-// Finds the directory entry that a client's path names, with the client's credentials. It ignores
-// case, and follows symbolic links that stay inside the share. A path in the stored case and
-// without symbolic links takes one storage job, and any other calls in proportion to its depth.
+// Finds the directory entry that a client's path names, if it may traverse each directory. It
+// ignores case, and follows symbolic links that stay inside the share. A path in the stored case
+// and without symbolic links takes one storage job, and any other calls in proportion to its depth.
 class PathResolver {
  public:
   PathResolver(Storage& storage, DescriptorCloser& closer, DirectoryCache& directories,

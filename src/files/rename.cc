@@ -9,6 +9,7 @@
 #include "files/durability.h"
 #include "files/hidden_links.h"
 #include "files/naming_job.h"
+#include "files/naming_rules.h"
 
 namespace godwit::files {
 namespace {
@@ -140,7 +141,7 @@ class NamingAttempt {
     co_return Status::kSuccess;
   }
 
-  // Reads both entries again, now that their names are locked.
+  // Reads both entries again, now that their names are locked, and checks their permissions.
   Task<Status> RefreshLocations() {
     const auto get_locked_names = [this] {
       return std::tuple(source_.path, source_.GetNameKey(),
@@ -151,17 +152,23 @@ class NamingAttempt {
     auto source = co_await context_.locator.LocateLink(handle_, std::nullopt);
     if (!source) co_return source.error();
     source_ = std::move(*source);
-    const Status status = co_await ResolveTarget({.needs_permissions = request_.is_hard_link});
+    const Status status = co_await ResolveTarget(
+        {.needs_permissions = request_.can_replace, .needs_parent_permissions = true});
     if (status != Status::kSuccess) co_return status;
-    co_return get_locked_names() == locked_names ? Status::kSuccess : Status::kRetry;
+    if (get_locked_names() != locked_names) co_return Status::kRetry;
+    auto permissions =
+        co_await AuthorizeNaming(context_.storage, tree_, source_, target_, request_.is_hard_link,
+                                 IsReplacing() && request_.can_replace);
+    if (!permissions) co_return permissions.error();
+    source_permissions_ = *std::move(permissions);
+    co_return Status::kSuccess;
   }
 
   Task<Status> CheckTarget() {
     if (IsDeletePending()) co_return Status::kAccessDenied;
     if (IsReplacing()) {
       if (!request_.can_replace) co_return Status::kObjectNameCollision;
-      const FileMetadata& target = *target_.metadata;
-      if (IsDirectory(target) || IsReadOnly(target) || IsTargetSameFile()) {
+      if (IsDirectory(*target_.metadata) || target_.IsReadOnly() || IsTargetSameFile()) {
         co_return Status::kAccessDenied;
       }
     }
@@ -267,7 +274,8 @@ class NamingAttempt {
                   .target = target_,
                   .new_name = std::string(GetLastName(GetNewPath())),
                   .is_hard_link = request_.is_hard_link,
-                  .is_replacing = IsReplacing()};
+                  .is_replacing = IsReplacing(),
+                  .source_permissions = source_permissions_};
     if (hidden_name_) job.hidden_path = hidden_name_->path;
     std::vector<NameChangeLog::Change> changes{{&target_.parent, job.new_name}};
     if (!HasOneParent()) changes.push_back({.directory = &source_.parent});
@@ -321,6 +329,7 @@ class NamingAttempt {
   Location target_;
   Handle* target_handle_ = nullptr;  // Delays the opens of a target that is being replaced.
   std::optional<locking::LinkName> hidden_name_;
+  std::optional<FilePermissions> source_permissions_;
 };
 
 Task<Status> AddName(FileService& service, Context& context, Handle& handle,

@@ -1,58 +1,160 @@
 #include "files/stored_attributes.h"
 
+#include "base/file_time.h"
+#include "base/wire_structure.h"
+#include "files/names.h"
 #include "godwit/proto/files.pb.h"
 
 namespace godwit::files {
 namespace {
 
-constexpr char kAttributeKey[] = "user.godwit.attributes";
+constexpr char kDosAttributeKey[] = "user.DOSATTRIB";
+constexpr char kArchivedTimeKey[] = "user.godwit.archived_time";
+// Version 0.1.0 wrote this one. It takes precedence until the next change removes it.
+constexpr char kFirstFormatKey[] = "user.godwit.attributes";
 
-std::int64_t ToNanoseconds(WallTime time) { return time.time_since_epoch().count(); }
+constexpr std::uint32_t kReadOnlyBit = 0x1;
+constexpr std::uint32_t kDirectoryBit = 0x10;
+constexpr std::uint32_t kNormalBit = 0x80;  // Means that no other is set.
 
-SystemResult<> WriteValue(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
-                          std::string_view value) {
-  const auto write_value = [&] {
-    return file_system.WriteExtendedAttribute(file, "", kAttributeKey, value);
-  };
-  SystemResult<> result = write_value();
-  // A daemon that does not run as root needs the write permission.
-  if (result == Fail(std::errc::permission_denied) && IsReadOnly(metadata)) {
-    result = file_system.SetMode(file, metadata.mode | kOwnerWriteBit).and_then(write_value);
-    if (auto restored = file_system.SetMode(file, metadata.mode); !restored) return restored;
-  }
-  return result == Fail(std::errc::operation_not_supported) ? SystemResult<>() : result;
+// A daemon that does not run as root cannot read the attributes of a file that it cannot read, but
+// must list it.
+SystemResult<std::optional<std::string>> ReadIfPermitted(const ExtendedAttributes& file,
+                                                         const char* key) {
+  auto value = file.ReadValue(key);
+  if (value == Fail(std::errc::permission_denied)) return std::nullopt;
+  return value;
+}
+
+void AddFirstFormat(const std::string& value, StoredAttributes& attributes) {
+  proto::StoredAttributes message;
+  if (!message.ParseFromString(value)) return;
+  const std::uint32_t read_only_bit =
+      attributes.value ? attributes.value->attributes & kReadOnlyBit : 0;
+  attributes.value = {message.dos_attributes() | read_only_bit,
+                      ToWindowsTime(WallTime(Duration(message.creation_time())))};
+  attributes.archived_time = ToWindowsTime(WallTime(Duration(message.modification_time())));
+}
+
+bool IsArchived(const FileInfo& info) {
+  return !info.is_directory &&
+         (info.dos_attributes & DosAttributes::kArchive) == DosAttributes::kNone;
+}
+
+// Keeps the bits of `previous` that FileInfo does not have.
+SystemResult<> WriteAttributes(const ExtendedAttributes& file, const StoredAttributes& previous,
+                               const FileInfo& info) {
+  constexpr std::uint32_t kKnownBits = ToInteger(DosAttributes::kAll) | kReadOnlyBit | kNormalBit;
+  const access::DosAttribute value{
+      .attributes = (previous.value ? previous.value->attributes & ~kKnownBits : 0) |
+                    ToInteger(info.dos_attributes) | (info.is_read_only ? kReadOnlyBit : 0) |
+                    (info.is_directory ? kDirectoryBit : 0),
+      .creation_time = ToWindowsTime(info.creation_time)};
+  const Le64 modification_time = ToWindowsTime(info.modification_time);
+  return file.WriteValue(kDosAttributeKey, access::EncodeDosAttribute(value))
+      .and_then([&] {
+        return IsArchived(info) ? file.WriteValue(kArchivedTimeKey, GetBytes(modification_time))
+                                : file.RemoveValue(kArchivedTimeKey);
+      })
+      .and_then([&] { return file.RemoveValue(kFirstFormatKey); });
 }
 
 }  // namespace
 
-FileInfo AddStoredAttributes(FileSystem& file_system, Descriptor directory, const std::string& name,
-                             FileInfo info) {
-  const auto value = file_system.ReadExtendedAttribute(directory, name, kAttributeKey);
-  proto::StoredAttributes stored;
-  if (!value || !stored.ParseFromString(*value)) return info;
-  info.creation_time = WallTime(Duration(stored.creation_time()));
-  info.dos_attributes = ToDosAttributes(stored.dos_attributes());
-  if (!info.is_directory && ToNanoseconds(info.modification_time) != stored.modification_time()) {
+SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& file) {
+  const auto value = ReadIfPermitted(file, kDosAttributeKey);
+  if (!value) return Fail(value.error());
+  const auto archived_time = ReadIfPermitted(file, kArchivedTimeKey);
+  if (!archived_time) return Fail(archived_time.error());
+  const auto first_format = ReadIfPermitted(file, kFirstFormatKey);
+  if (!first_format) return Fail(first_format.error());
+
+  const FileMetadata& metadata = file.GetMetadata();
+  StoredAttributes attributes{.has_read_only_mode = !IsDirectory(metadata) &&
+                                                    (metadata.mode & kOwnerWriteBit) == 0 &&
+                                                    !file.HasDescriptor()};
+  if (*value) attributes.value = access::DecodeDosAttribute(**value);
+  if (*archived_time) attributes.archived_time = ReadStructure<Le64>(**archived_time);
+  if (*first_format) AddFirstFormat(**first_format, attributes);
+  return attributes;
+}
+
+FileInfo ToFileInfo(const FileMetadata& metadata, const StoredAttributes& attributes) {
+  FileInfo info = ToFileInfo(metadata);
+  info.is_read_only = attributes.has_read_only_mode;
+  if (!attributes.value) return info;
+  info.is_read_only |= (attributes.value->attributes & kReadOnlyBit) != 0;
+  info.dos_attributes = ToDosAttributes(attributes.value->attributes);
+  if (attributes.value->creation_time != 0) {
+    info.creation_time = std::clamp<FileTime>(FromWindowsTime(attributes.value->creation_time),
+                                              WallTime::min(), WallTime::max());
+  }
+  if (!info.is_directory && attributes.archived_time &&
+      attributes.archived_time != ToWindowsTime(info.modification_time)) {
     info.dos_attributes = info.dos_attributes | DosAttributes::kArchive;
   }
   return info;
 }
 
-SystemResult<> UpdateStoredAttributes(FileSystem& file_system, Descriptor file,
-                                      const AttributeUpdate& update) {
-  if (!update.creation_time && !update.dos_attributes) return {};
-  const auto metadata = file_system.GetMetadata(file);
-  if (!metadata) return Fail(metadata.error());
-  const FileInfo current = AddStoredAttributes(file_system, file, "", ToFileInfo(*metadata));
-  const WallTime creation_time = update.creation_time.value_or(current.creation_time);
-  const DosAttributes attributes = update.dos_attributes.value_or(current.dos_attributes);
-  if (creation_time == current.creation_time && attributes == current.dos_attributes) return {};
+SystemResult<FileInfo> ReadFileInfo(const ExtendedAttributes& file) {
+  return ReadStoredAttributes(file).map(
+      [&](const StoredAttributes& stored) { return ToFileInfo(file.GetMetadata(), stored); });
+}
 
-  proto::StoredAttributes stored;
-  stored.set_dos_attributes(ToInteger(attributes));
-  stored.set_creation_time(ToNanoseconds(creation_time));
-  stored.set_modification_time(ToNanoseconds(current.modification_time));
-  return WriteValue(file_system, file, *metadata, stored.SerializeAsString());
+records::RecordKey GetAttributeLockKey(records::RecordKey file_key) {
+  // No directory has this name.
+  const locking::NameHash hash{HashName("/", file_key.inode)};
+  return records::MakeNameKey(file_key.file_system_id, file_key.inode, hash);
+}
+
+bool ChangesStoredAttributes(const AttributeUpdate& update) {
+  return update.is_read_only.has_value() || update.creation_time || update.dos_attributes;
+}
+
+SystemResult<> UpdateStoredAttributes(const ExtendedAttributes& file,
+                                      const AttributeUpdate& update) {
+  const auto stored = ReadStoredAttributes(file);
+  if (!stored) return Fail(stored.error());
+  const FileMetadata& metadata = file.GetMetadata();
+  const FileInfo current = ToFileInfo(metadata, *stored);
+  FileInfo info = current;
+  info.is_read_only = update.is_read_only.value_or(current.is_read_only);
+  info.creation_time = update.creation_time.value_or(current.creation_time);
+  info.dos_attributes = update.dos_attributes.value_or(current.dos_attributes);
+  const bool is_mode_sufficient =
+      info.dos_attributes == current.dos_attributes &&
+      ToWindowsTime(info.creation_time) == ToWindowsTime(current.creation_time);
+  // A creation time that is not stored can follow the modification time, so an equal one is stored.
+  if (is_mode_sufficient && info.is_read_only == current.is_read_only &&
+      (stored->value || !update.creation_time)) {
+    return {};
+  }
+
+  SystemResult<> result = WriteAttributes(file, *stored, info);
+  bool needs_read_only_mode = stored->has_read_only_mode && info.is_read_only;
+  if (result == Fail(std::errc::operation_not_supported) && is_mode_sufficient &&
+      !(info.is_directory && info.is_read_only)) {
+    needs_read_only_mode = info.is_read_only;
+    result = {};
+  }
+  if (!result || needs_read_only_mode == stored->has_read_only_mode) return result;
+  return file.GetFileSystem().SetMode(file.GetFile(), metadata.mode ^ kOwnerWriteBit);
+}
+
+SystemResult<> PreserveReadOnlyAttribute(const ExtendedAttributes& file) {
+  return ReadStoredAttributes(file).and_then([&](const StoredAttributes& stored) {
+    if (!stored.has_read_only_mode) return SystemResult<>();
+    return WriteAttributes(file, stored, ToFileInfo(file.GetMetadata(), stored));
+  });
+}
+
+SystemResult<bool> TrackModifications(FileSystem& file_system, Descriptor file,
+                                      const FileMetadata& metadata,
+                                      const StoredAttributes& attributes) {
+  if (attributes.archived_time || !IsArchived(ToFileInfo(metadata, attributes))) return false;
+  const Le64 modification_time = ToWindowsTime(metadata.modification_time);
+  return file_system.WriteExtendedAttribute(file, "", kArchivedTimeKey, GetBytes(modification_time))
+      .map([] { return true; });
 }
 
 }  // namespace godwit::files

@@ -1,20 +1,50 @@
 #pragma once
 
-// The DOS attributes and a changed creation time, which POSIX metadata cannot hold. One extended
-// attribute stores them, if they differ from the defaults. Storage that has no extended attributes
-// always gives the defaults. Both functions run inside a Storage job.
+// The DOS attributes and the creation time, which POSIX metadata cannot hold. They are stored in
+// Samba's format, if they differ from the defaults; docs/permissions.md has the details. The
+// functions with an ExtendedAttributes run inside a Storage job, with the daemon's credentials.
 
+#include <optional>
+
+#include "access/dos_attribute.h"
+#include "files/extended_attributes.h"
 #include "files/metadata.h"
+#include "records/record_key.h"
 
 namespace godwit::files {
 
-// Completes `info`, which describes `name` in `directory`, or `directory` itself if `name` is
-// empty.
-FileInfo AddStoredAttributes(FileSystem& file_system, Descriptor directory, const std::string& name,
-                             FileInfo info);
+struct StoredAttributes {
+  std::optional<access::DosAttribute> value;
+  // The modification time, as a FILETIME, at which the archive attribute was absent. Any other one
+  // implies that attribute, so that a write need not set it.
+  std::optional<std::uint64_t> archived_time;
+  bool has_read_only_mode = false;  // It lacks the owner's write bit, and has no descriptor.
+};
 
-// Applies the `creation_time` and `dos_attributes` of `update`.
-SystemResult<> UpdateStoredAttributes(FileSystem& file_system, Descriptor file,
+SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& file);
+
+FileInfo ToFileInfo(const FileMetadata& metadata, const StoredAttributes& attributes);
+SystemResult<FileInfo> ReadFileInfo(const ExtendedAttributes& file);
+
+// Every change of a file's stored attributes or permissions reads the previous ones, so it holds
+// the name lock with this key.
+records::RecordKey GetAttributeLockKey(records::RecordKey file_key);
+
+// Returns true if `update` concerns UpdateStoredAttributes.
+bool ChangesStoredAttributes(const AttributeUpdate& update);
+
+// Storage without extended attributes keeps the read-only attribute in the mode, and refuses any
+// other change with operation_not_supported.
+SystemResult<> UpdateStoredAttributes(const ExtendedAttributes& file,
                                       const AttributeUpdate& update);
+
+// Precedes a change of the mode: moves a read-only attribute from there to the stored attributes.
+SystemResult<> PreserveReadOnlyAttribute(const ExtendedAttributes& file);
+
+// Precedes writes to a file whose archive attribute Samba has cleared, so that they set it again.
+// Returns true if it has changed the file.
+SystemResult<bool> TrackModifications(FileSystem& file_system, Descriptor file,
+                                      const FileMetadata& metadata,
+                                      const StoredAttributes& attributes);
 
 }  // namespace godwit::files

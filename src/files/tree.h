@@ -8,6 +8,8 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
+#include "access/identity_map.h"
+#include "access/token.h"
 #include "effects/file_system.h"
 
 namespace godwit::files {
@@ -29,6 +31,8 @@ struct ShareRoot;
 struct Tree : boost::intrusive_ref_counter<Tree, boost::thread_unsafe_counter> {
   TreeOptions options;
   std::shared_ptr<const ShareRoot> root;
+  access::TokenPointer token;  // Never null.
+  const access::IdentityMap* identities = nullptr;
 };
 
 using TreePointer = boost::intrusive_ptr<const Tree>;

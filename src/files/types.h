@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "access/security_descriptor.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "locking/byte_range.h"
@@ -19,26 +20,7 @@ namespace godwit::files {
 // An open file or directory. Owned by the FileService; valid until Close completes.
 struct Handle;
 
-// A Windows access mask, with generic rights already mapped. Other bits are stored and ignored.
-enum class AccessMask : std::uint32_t {
-  kNone = 0,
-  kReadData = 0x1,  // On a directory: list it.
-  kWriteData = 0x2,
-  kAppendData = 0x4,
-  kExecute = 0x20,
-  kReadAttributes = 0x80,  // Every handle can read attributes.
-  kWriteAttributes = 0x100,
-  kDelete = 0x10000,
-  kWritePermissions = 0x40000,
-};
-
-constexpr AccessMask operator|(AccessMask left, AccessMask right) {
-  return static_cast<AccessMask>(ToInteger(left) | ToInteger(right));
-}
-
-constexpr bool HasAny(AccessMask mask, AccessMask rights) {
-  return (ToInteger(mask) & ToInteger(rights)) != 0;
-}
+using access::AccessMask;
 
 // The values are those of the SMB2 CreateDisposition field.
 enum class Disposition : std::uint8_t {
@@ -86,11 +68,8 @@ constexpr bool IsTemporary(std::optional<DosAttributes> attributes) {
 
 struct FileInfo {
   bool is_directory = false;
-  bool is_read_only = false;  // Always false for a directory.
+  bool is_read_only = false;  // For a directory, it prevents only the deletion.
   DosAttributes dos_attributes = DosAttributes::kNone;
-  std::uint32_t mode = 0;  // The permission bits.
-  std::uint32_t uid = 0;
-  std::uint32_t gid = 0;
   std::uint32_t link_count = 0;
   std::uint64_t inode = 0;
   std::uint64_t size = 0;  // Zero for a directory, like `allocated_size`.
@@ -102,7 +81,7 @@ struct FileInfo {
 };
 
 struct OpenOptions {
-  AccessMask access = AccessMask::kNone;
+  AccessMask access = AccessMask::kNone;  // Without generic rights.
   locking::Access share = locking::Access::kAll;
   Disposition disposition = Disposition::kOpen;
   FileKind kind = FileKind::kAny;
@@ -110,16 +89,18 @@ struct OpenOptions {
   bool is_write_through = false;
   bool needs_versions = false;        // See records::OpenRequest.
   bool is_created_read_only = false;  // The attribute of a file that the open creates or truncates.
-  // If present, likewise. It also makes each FileInfo of the handle include the stored DOS
-  // attributes and creation time, instead of their defaults, for one more system call.
-  std::optional<DosAttributes> dos_attributes;
+  std::optional<DosAttributes> dos_attributes;  // If present, likewise.
+  // For a file that the open creates. If null, it inherits. The caller keeps it alive.
+  const access::DescriptorUpdate* descriptor = nullptr;
+  bool needs_maximal_access = false;
 };
 
 struct OpenResult {
   Handle* handle = nullptr;
   CreateAction action = CreateAction::kOpened;
-  Version version;  // The fencing token.
-  FileInfo info;    // Read after the grant.
+  Version version;                                // The fencing token.
+  FileInfo info;                                  // Read after the grant.
+  AccessMask maximal_access = AccessMask::kNone;  // If OpenOptions requests it.
 };
 
 // What this node knows of a handle without accessing the storage.
@@ -138,7 +119,7 @@ struct HandleInfo {
 struct AttributeUpdate {
   std::optional<WallTime> access_time;
   std::optional<WallTime> modification_time;
-  std::optional<bool> is_read_only;  // Ignored for a directory.
+  std::optional<bool> is_read_only;
   std::optional<WallTime> creation_time;
   std::optional<DosAttributes> dos_attributes;
 };

@@ -2,9 +2,9 @@
 // their outer layers.
 
 #include "base/check.h"
+#include "base/ids.h"
 #include "frontend/smb/negotiation.h"
 #include "frontend/smb/ntlm.h"
-#include "frontend/smb/security_descriptor.h"
 #include "frontend/smb/spnego.h"
 
 namespace godwit::frontend::smb {
@@ -33,17 +33,6 @@ void FuzzNegotiateContexts(std::string_view input) {
   std::ignore = Negotiation({}).AcceptRequest(request, message.append(input.substr(1)), {});
 }
 
-void FuzzSecurityDescriptor(std::string_view input) {
-  constexpr std::uint32_t kDaclPart = 0x4;
-  files::FileInfo file{.is_directory = true};
-  const auto mode = DecodeSecurityDescriptor(input, file, kDaclPart);
-  if (!mode) return;
-  file.mode = *mode;
-  GODWIT_CHECK(
-      DecodeSecurityDescriptor(EncodeSecurityDescriptor(file, kDaclPart), file, kDaclPart) == mode,
-      "mode={:o} does not survive encoding", *mode);
-}
-
 }  // namespace
 }  // namespace godwit::frontend::smb
 
@@ -54,6 +43,5 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   smb::FuzzNtlm(input);
   smb::FuzzNegotiateContexts(input);
   smb::Negotiation({}).ValidateRequest(input);
-  smb::FuzzSecurityDescriptor(input);
   return 0;
 }

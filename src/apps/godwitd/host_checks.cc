@@ -111,7 +111,7 @@ proto::NodeDiagnosis HostChecks::DiagnoseHost(std::size_t connection_count) cons
 // The agent is not run: one that ignores its `action` would power a node off.
 void HostChecks::CheckFencing(proto::NodeDiagnosis& diagnosis) const {
   const platform::HostOptions& host = configuration_.host;
-  if (!host.fence_agent.empty() && access(host.fence_agent.front().c_str(), X_OK) != 0) {
+  if (!host.fence_agent.empty() && ::access(host.fence_agent.front().c_str(), X_OK) != 0) {
     *diagnosis.add_problems() =
         MakeProblem(Problem::FENCING, configuration_.node_id,
                     fmt::format("cannot run the fence agent {:?}: {}", host.fence_agent.front(),

@@ -1,37 +1,59 @@
 // CREATE and CLOSE.
 
-#include "frontend/smb/access_rights.h"
 #include "frontend/smb/commands.h"
 #include "frontend/smb/file_summary.h"
+#include "frontend/smb/security_descriptor.h"
 
 namespace godwit::frontend::smb {
 namespace {
 
 constexpr std::uint32_t kMaxImpersonationLevel = 3;
+constexpr std::uint32_t kSystemSecurityAccess = 0x01000000;
+constexpr std::uint32_t kReservedAccess = 0x0CE0FE00;
 constexpr std::uint32_t kReservedOptions = 0xFF000000;
 
-struct CreateContext {
+struct ContextHeader {
   Le32 next_offset;
   Extent<Le16, Le16> name;
   Le16 reserved;
   Extent<Le16, Le32> data;
 };
 
-// Refuses the contexts that would change the open's result. Omitting the response to any other one
-// declines its feature.
-Status CheckContexts(std::string_view contexts) {
-  while (!contexts.empty()) {
-    const auto context = ReadStructure<CreateContext>(contexts);
-    const auto name = context ? context->name.ReadFrom(contexts) : std::nullopt;
-    if (!name || name->size() < 4 || !context->data.ReadFrom(contexts) ||
-        context->next_offset % 8 != 0 || context->next_offset > contexts.size()) {
+struct CreateContexts {
+  std::optional<access::DescriptorUpdate> descriptor;  // For a file that the request creates.
+  bool queries_maximal_access = false;
+};
+
+// Refuses the unsupported contexts that would change the open's result. Omitting the response to
+// any other one declines its feature.
+Status AddContext(std::string_view name, std::string_view data, CreateContexts& contexts) {
+  if (name == "ExtA") return kEasNotSupported;
+  if (name == "TWrp" || name == "DHnC" || name == "DH2C") return Status::kObjectNameNotFound;
+  if (name == "MxAc") contexts.queries_maximal_access = true;
+  if (name == "SecD") {
+    contexts.descriptor = access::DecodeDescriptor(data);
+    if (!contexts.descriptor) return Status::kInvalidParameter;
+    if (HasSystemEntries(contexts.descriptor->values)) return kPrivilegeNotHeld;
+  }
+  return Status::kSuccess;
+}
+
+Status ParseCreateContexts(std::string_view bytes, CreateContexts& contexts) {
+  while (!bytes.empty()) {
+    const auto header = ReadStructure<ContextHeader>(bytes);
+    const auto name = header ? header->name.ReadFrom(bytes) : std::nullopt;
+    const auto data = header ? header->data.ReadFrom(bytes) : std::nullopt;
+    if (!name || name->size() < 4 || !data || header->next_offset % 8 != 0 ||
+        header->next_offset > bytes.size()) {
       return Status::kInvalidParameter;
     }
-    if (name == "ExtA") return kEasNotSupported;
-    if (name == "SecD") return Status::kNotSupported;
-    if (name == "TWrp" || name == "DHnC" || name == "DH2C") return Status::kObjectNameNotFound;
-    if (context->next_offset == 0) break;
-    contexts.remove_prefix(context->next_offset);
+    // Contexts can overlap, so decoding every descriptor would take quadratic time.
+    if (name == "SecD" && contexts.descriptor) return Status::kInvalidParameter;
+    if (const Status status = AddContext(*name, *data, contexts); status != Status::kSuccess) {
+      return status;
+    }
+    if (header->next_offset == 0) break;
+    bytes.remove_prefix(header->next_offset);
   }
   return Status::kSuccess;
 }
@@ -49,11 +71,11 @@ Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
   if (has_option(CreateRequest::kOpenByFileId | CreateRequest::kReserveOpfilter)) {
     return Fail(Status::kNotSupported);
   }
-  if ((request.access & rights::kReserved) != 0) return Fail(Status::kAccessDenied);
-  if ((request.access & rights::kSystemSecurity) != 0) return Fail(kPrivilegeNotHeld);
+  if ((request.access & kReservedAccess) != 0) return Fail(Status::kAccessDenied);
+  if ((request.access & kSystemSecurityAccess) != 0) return Fail(kPrivilegeNotHeld);
 
   files::OpenOptions options{
-      .access = rights::MapGenericRights(request.access),
+      .access = MapGenericRights(files::AccessMask{request.access.value()}),
       .share = static_cast<locking::Access>(request.share_access.value()),
       .disposition = static_cast<files::Disposition>(request.disposition.value()),
       .is_delete_on_close = has_option(CreateRequest::kDeleteOnClose),
@@ -62,37 +84,23 @@ Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
       .dos_attributes = files::ToDosAttributes(request.attributes)};
   if (is_directory) options.kind = files::FileKind::kDirectory;
   if (is_regular) options.kind = files::FileKind::kRegular;
+  if (options.is_delete_on_close && HasAny(options.access, files::AccessMask::kMaximumAllowed)) {
+    options.access |= files::AccessMask::kDelete;
+  }
   return options;
 }
 
-// A denied open has no effect, so the first access that is not denied is the maximum.
-Task<Result<sessions::OpenedFile>> OpenWithMaximumAccess(Exchange& exchange, std::string_view path,
-                                                         files::OpenOptions options) {
-  constexpr std::uint32_t kDelete = ToInteger(files::AccessMask::kDelete);
-  constexpr std::uint32_t kWriteData =
-      ToInteger(files::AccessMask::kWriteData | files::AccessMask::kAppendData);
-  constexpr std::uint32_t kCandidates[] = {
-      rights::kFileAll, rights::kFileAll & ~kDelete, rights::kFileAll & ~kWriteData,
-      rights::kFileRead | rights::kFileExecute, ToInteger(files::AccessMask::kReadAttributes)};
-  const files::AccessMask required_access = options.access;
-  for (const std::uint32_t candidate : kCandidates) {
-    options.access =
-        required_access | files::AccessMask{candidate | (options.is_delete_on_close ? kDelete : 0)};
-    const auto opened =
-        co_await exchange.GetCoreSession().Open(exchange.chain.tree_id, path, options);
-    if (opened || opened.error() != Status::kAccessDenied) co_return opened;
-  }
-  co_return Fail(Status::kAccessDenied);
-}
-
-Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request) {
+Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request,
+                                            CreateContexts& contexts) {
   const auto encoded_path = request.path.ReadFrom(exchange.message);
-  const auto contexts = request.contexts.ReadFrom(exchange.message);
-  if (!encoded_path || !contexts) co_return Fail(Status::kInvalidParameter);
-  const auto options = ParseOptions(request);
+  const auto encoded_contexts = request.contexts.ReadFrom(exchange.message);
+  if (!encoded_path || !encoded_contexts) co_return Fail(Status::kInvalidParameter);
+  auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
-  if (const Status status = CheckContexts(*contexts); status != Status::kSuccess)
-    co_return Fail(status);
+  const Status status = ParseCreateContexts(*encoded_contexts, contexts);
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
+  options->needs_maximal_access = contexts.queries_maximal_access;
   const auto path = DecodeUtf16(*encoded_path);
   if (!path) co_return Fail(Status::kObjectNameInvalid);
   if (exchange.chain.session->trees.at(exchange.chain.tree_id) == TreeKind::kIpc) {
@@ -101,16 +109,14 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
 
   std::string_view file_path = *path;
   if (file_path.ends_with(kDefaultStreamName)) file_path.remove_suffix(kDefaultStreamName.size());
-  co_return co_await (
-      (request.access & rights::kMaximumAllowed) != 0
-          ? OpenWithMaximumAccess(exchange, file_path, *options)
-          : exchange.GetCoreSession().Open(exchange.chain.tree_id, file_path, *options));
+  co_return co_await exchange.GetCoreSession().Open(exchange.chain.tree_id, file_path, *options);
 }
 
 }  // namespace
 
 Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
-  const auto opened = co_await OpenFile(exchange, request);
+  CreateContexts contexts;
+  const auto opened = co_await OpenFile(exchange, request, contexts);
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();

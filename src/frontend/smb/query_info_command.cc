@@ -148,9 +148,9 @@ void AppendResponse(Buffer& output, std::string_view bytes) {
 }
 
 Task<Status> QuerySecurity(Exchange& exchange, const QueryInfoRequest& request) {
-  const auto file = co_await exchange.CallOnHandle(&FileService::QueryInfo);
-  if (!file) co_return file.error();
-  const std::string descriptor = EncodeSecurityDescriptor(*file, request.additional_information);
+  const auto encoded = co_await QuerySecurityInformation(exchange, request.additional_information);
+  if (!encoded) co_return encoded.error();
+  const std::string& descriptor = *encoded;
   if (descriptor.size() > request.max_output_size) {
     AppendStructure(exchange.output,
                     BufferTooSmallResponse{.required_size = ToLe32(descriptor.size())});

@@ -1,24 +1,23 @@
 #pragma once
 
-// A file's POSIX permissions as a self-relative security descriptor (MS-DTYP 2.4.6). Its only
-// principals are the file's owner, its group and Everyone.
+// QUERY_INFO and SET_INFO of a security descriptor. `information` has the SECURITY_INFORMATION bits
+// (MS-DTYP 2.4.7). SACLs, which hold audit entries and integrity labels, are not supported.
 
 #include <cstdint>
 #include <string>
 #include <string_view>
 
-#include "base/status.h"
-#include "files/types.h"
+#include "access/security_descriptor.h"
+#include "frontend/smb/exchange.h"
 
 namespace godwit::frontend::smb {
 
-// `parts` is a SECURITY_INFORMATION mask.
-std::string EncodeSecurityDescriptor(const files::FileInfo& file, std::uint32_t parts);
+bool HasSystemEntries(const access::SecurityDescriptor& descriptor);
 
-// Returns the permission bits that `descriptor` gives the group and others. Fails with
-// kNotSupported if it changes the owner or the group, denies, audits, or has another principal.
-// Entries for the owner are ignored, because an owner can always change them.
-Result<std::uint32_t> DecodeSecurityDescriptor(std::string_view descriptor,
-                                               const files::FileInfo& file, std::uint32_t parts);
+// Returns the encoded descriptor.
+Task<Result<std::string>> QuerySecurityInformation(Exchange& exchange, std::uint32_t information);
+
+Task<Status> SetSecurityInformation(Exchange& exchange, std::uint32_t information,
+                                    std::string_view descriptor);
 
 }  // namespace godwit::frontend::smb

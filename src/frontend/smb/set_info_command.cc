@@ -81,14 +81,6 @@ Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::s
   }
 }
 
-Task<Status> SetSecurity(Exchange& exchange, std::uint32_t parts, std::string_view descriptor) {
-  const auto file = co_await exchange.CallOnHandle(&FileService::QueryInfo);
-  if (!file) co_return file.error();
-  const auto mode = DecodeSecurityDescriptor(descriptor, *file, parts);
-  if (!mode) co_return mode.error();
-  co_return co_await exchange.CallOnHandle(&FileService::SetPermissions, *mode);
-}
-
 }  // namespace
 
 Task<Status> ExecuteSetInfo(Exchange& exchange, SetInfoRequest request) {
@@ -96,7 +88,7 @@ Task<Status> ExecuteSetInfo(Exchange& exchange, SetInfoRequest request) {
   if (!input || !exchange.IsPayloadSizeValid(input->size())) co_return Status::kInvalidParameter;
   AppendStructure(exchange.output, SetInfoResponse{});
   if (request.info_type == InfoType::kSecurity) {
-    co_return co_await SetSecurity(exchange, request.additional_information, *input);
+    co_return co_await SetSecurityInformation(exchange, request.additional_information, *input);
   }
   if (request.info_type != InfoType::kFile) co_return Status::kNotSupported;
   co_return co_await SetFileInformation(exchange, FileClass{request.info_class}, *input);

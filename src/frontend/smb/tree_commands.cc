@@ -1,7 +1,6 @@
 // TREE_CONNECT and TREE_DISCONNECT.
 
 #include "files/names.h"
-#include "frontend/smb/access_rights.h"
 #include "frontend/smb/commands.h"
 
 namespace godwit::frontend::smb {
@@ -63,10 +62,11 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   }
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
   exchange.chain.tree_id = tree_id;
+  using enum files::AccessMask;
   const bool is_writable = session.core->IsTreeWritable(tree_id);
   const TreeConnectResponse response{
       .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
-      .maximal_access = is_writable ? rights::kFileAll : rights::kFileRead | rights::kFileExecute};
+      .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);
   co_return Status::kSuccess;
 }

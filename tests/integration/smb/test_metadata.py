@@ -69,21 +69,21 @@ def test_overwrite_must_keep_the_hidden_attribute(cluster, connect_smb, path, ex
     assert client.try_open(path, disposition=5, attributes=HIDDEN) == Status.SUCCESS
 
 
-def test_descriptor_sets_the_permission_bits_or_is_refused(cluster, connect_smb, path):
+def test_descriptor_is_stored_and_sets_the_permission_bits(cluster, connect_smb, path):
     client = connect_smb(cluster)
-    file_id = client.open_file(path, "p")
+    file_id = client.open_file(path, "*")
     stored_path = cluster.share_directory / path
-    stored_path.chmod(0o660)
-    original = client.query_info(file_id, **DACL)
+    stored_path.chmod(0o666)
     readable = encode_descriptor(EVERYONE_SID, 0x1)
     assert client.set_info(client.open_file(path), value=readable, **DACL) == Status.ACCESS_DENIED
-    for descriptor, expected_status, expected_mode in [
-        (encode_descriptor(SYSTEM_SID, 0x1), Status.NOT_SUPPORTED, 0o660),
-        (encode_descriptor(EVERYONE_SID, 0x1, ace_type=1), Status.NOT_SUPPORTED, 0o660),
-        (readable, Status.SUCCESS, 0o644),
-        (original, Status.SUCCESS, 0o660),
+    assert client.set_info(file_id, value=readable[:-1], **DACL) == Status.INVALID_PARAMETER
+    for descriptor, expected_mode in [
+        (readable, 0o644),
+        (encode_descriptor(SYSTEM_SID, 0x1), 0o600),
+        (encode_descriptor(EVERYONE_SID, 0x1, ace_type=1), 0o600),
     ]:
-        assert client.set_info(file_id, value=descriptor, **DACL) == expected_status
+        assert client.set_info(file_id, value=descriptor, **DACL) == Status.SUCCESS
+        assert client.query_info(file_id, **DACL) == descriptor
         assert stored_path.stat().st_mode & 0o7777 == expected_mode
 
 

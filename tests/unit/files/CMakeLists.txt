@@ -11,6 +11,7 @@ godwit_add_test(files
     name_errors_test.cc
     names_test.cc
     open_test.cc
+    permissions_test.cc
     rename_test.cc
     replacement_test.cc
   DEPENDS godwit::files godwit::recovery godwit::simulation)

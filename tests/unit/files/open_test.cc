@@ -124,9 +124,8 @@ TEST_F(FileClusterTest, AccessesStorageWithTheCallersCredentials) {
   EXPECT_EQ(owner.TryOpen("file", MakeOptions("w")), kAccessDenied);
   EXPECT_EQ(owner.Delete("file"), kAccessDenied);
   EXPECT_EQ(owner.Create("new"), kAccessDenied);
-  OpenFile file = owner.Open("file", "rt", "");
-  EXPECT_EQ(simulation.RunTask(file.service.SetAttributes(file.handle, {.is_read_only = true})),
-            kAccessDenied);
+  EXPECT_EQ(owner.TryOpen("file", MakeOptions("t")), kAccessDenied);
+  owner.Open("file", "r", "");
   EXPECT_EQ(other.TryOpen("file", MakeOptions("r")), kSuccess);
 
   EXPECT_EQ(owner.Create("directory/new"), kSuccess);

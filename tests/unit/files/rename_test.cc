@@ -193,7 +193,7 @@ TEST_F(FileClusterTest, DirectoryRenameWaitsUntilAnEvictedNodeIsDeclaredDead) {
 // An open of "file" on node 0 that denies write access, and that a rename overtakes.
 class OvertakenOpenTest : public FileClusterTest {
  protected:
-  // An open reads the file's metadata once before its grant and once after it.
+  // An open reads the file's metadata and attribute keys before its grant, and its metadata after.
   auto StallMetadataCalls(int unstalled_count) {
     return simulation.StallStorage([=, count = 0](const FileCall& call) mutable {
       return call.caller.id == NodeId{0} && call.operation == FileOperation::kGetMetadata &&
@@ -209,7 +209,7 @@ class OvertakenOpenTest : public FileClusterTest {
 };
 
 TEST_F(OvertakenOpenTest, OpenThatHasCausedRefusalFollowsTheFile) {
-  const auto stall = StallMetadataCalls(1);
+  const auto stall = StallMetadataCalls(2);
   Future open(StartOpen());
   RunUntilIdle();
   EXPECT_EQ(second.TryOpen("file", MakeOptions("w")), kSharingViolation);

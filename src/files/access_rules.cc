@@ -1,0 +1,207 @@
+#include "files/access_rules.h"
+
+#include "access/access_check.h"
+#include "access/inheritance.h"
+#include "access/posix_mapping.h"
+
+namespace godwit::files {
+namespace {
+
+using enum AccessMask;
+using access::PosixAcl;
+using access::SecurityDescriptor;
+using access::UnixIdType;
+
+AccessMask GetShareAccess(const Tree& tree) {
+  return tree.options.is_read_only ? kFileAll & ~kModifyingRights : kFileAll;
+}
+
+AccessMask GetDirectoryAccess(const Tree& tree, const Directory& directory) {
+  const AccessMask access = GetOwnAccess(tree, directory.permissions.value());
+  return directory.is_write_refused ? access & ~kModifyingRights : access;
+}
+
+// POSIX leaves deletion to the directory, so without a stored descriptor that has the last word.
+// Otherwise a file's owner could grant itself the removal of a name from any directory.
+bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access) {
+  const FilePermissions& file = location.permissions.value();
+  const bool is_parent_stored = location.parent.permissions.value().is_stored;
+  const AccessMask parent_access = GetDirectoryAccess(tree, location.parent);
+  if (HasAny(parent_access, kDeleteChild)) return true;
+  if (is_parent_stored && file.is_stored) return HasAny(own_access, kDelete);
+  return HasAny(parent_access, kWriteData) &&
+         (file.posix.uid == tree.token->GetOptions().uid || !file.enforces_posix);
+}
+
+// Returns `current` with `descriptor`, and with the POSIX permissions that follow from it.
+FilePermissions AssignDescriptor(const Tree& tree, FilePermissions current,
+                                 SecurityDescriptor descriptor) {
+  access::PosixPermissions& posix = current.posix;
+  if (current.enforces_posix) {
+    const auto owner = access::MapToUnixId(tree.identities, descriptor.owner.value());
+    if (owner && owner->type == UnixIdType::kUser) posix.uid = owner->value;
+    const auto group = access::MapToUnixId(tree.identities, descriptor.group.value());
+    if (group && group->type == UnixIdType::kGroup &&
+        (tree.token->HasSid(*descriptor.group) || tree.token->GetOptions().is_administrator)) {
+      posix.gid = group->value;
+    }
+    posix = ProjectDescriptor(descriptor, tree.identities, posix);
+  } else {
+    // The daemon remains the owner. The host's other users lose rights, and gain none.
+    const PosixAcl acl = ProjectDescriptor(descriptor, tree.identities, posix).acl;
+    posix.acl = PosixAcl::FromMode((acl.GetConservativeMode() & posix.acl.GetConservativeMode()) |
+                                   (posix.is_directory ? 0700 : 0600));
+    posix.default_acl.reset();
+  }
+  current.descriptor = std::make_shared<SecurityDescriptor>(std::move(descriptor));
+  current.is_stored = true;
+  return current;
+}
+
+// Samba resolves this SID too, whatever SID the user has there.
+access::Sid GetOwnerSid(const Tree& tree) {
+  return access::MakeUnixSid({UnixIdType::kUser, tree.token->GetOptions().uid});
+}
+
+bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
+  if (file.is_stored != parent.is_stored) return false;
+  if (file.is_stored) {
+    const SecurityDescriptor& descriptor = *file.descriptor;
+    return descriptor.owner && descriptor.group &&
+           descriptor.dacl == access::InheritDescriptor(
+                                  *parent.descriptor, {false, *descriptor.owner, *descriptor.group})
+                                  .dacl;
+  }
+  const std::uint32_t mode = GetInheritedMode(parent, /*is_directory=*/false);
+  const auto& default_acl = parent.posix.default_acl;
+  return file.posix.acl ==
+         (default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode));
+}
+
+}  // namespace
+
+AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file) {
+  AccessMask access = access::GetGrantedAccess(*tree.token, *file.descriptor);
+  if (!file.is_stored) {
+    // POSIX shows a file's attributes and permissions to whoever reaches it, and exempts UID 0.
+    access |= tree.token->GetOptions().uid == 0 ? kFileAll
+                                                : kReadAttributes | kReadPermissions | kSynchronize;
+  }
+  return access & GetShareAccess(tree);
+}
+
+AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
+  AccessMask own_access = GetOwnAccess(tree, location.permissions.value());
+  const FileMetadata& file = location.metadata.value();
+  if (file.type == FileType::kRegular) {
+    if (location.IsReadOnly()) own_access &= ~(kWriteData | kAppendData);
+  } else if (!IsDirectory(file)) {
+    own_access &= ~(kReadData | kWriteData | kAppendData | kExecute);
+  }
+  if (!location.parent.permissions) return own_access & ~kDelete;
+  const bool can_list = HasAny(GetDirectoryAccess(tree, location.parent), kReadData);
+  // Through a symbolic link, a deletion or rename would apply to a name that the client never gave.
+  const bool can_delete =
+      !location.is_symbolic_link_target && CanDelete(tree, location, own_access);
+  return (own_access & ~kDelete) | (can_list ? kReadAttributes : kNone) |
+         (can_delete ? kDelete : kNone);
+}
+
+Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
+                               AccessMask desired_access) {
+  const AccessMask maximal_access = GetMaximalAccess(tree, location);
+  AccessMask available = maximal_access;
+  if (tree.token->GetOptions().is_administrator) {
+    available |= access::kAdministratorRights & GetShareAccess(tree);
+  }
+  AccessMask required = desired_access & kFileAll;
+  // Many programs request all rights to a file that they only edit. POSIX reserves these two for
+  // the owner, so such a program gets its handle without them.
+  if (!location.permissions.value().is_stored)
+    required &= available | ~(kWritePermissions | kWriteOwner);
+  const AccessMask granted =
+      required | (HasAny(desired_access, kMaximumAllowed) ? maximal_access : kNone);
+  // Every open shows the file's attributes.
+  if (!HasAll(available, granted == kNone ? kReadAttributes : granted)) {
+    return Fail(Status::kAccessDenied);
+  }
+  return granted;
+}
+
+Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location) {
+  return GrantAccess(tree, location, kReadAttributes).map([&](AccessMask) {
+    return ToFileInfo(location.metadata.value(), location.attributes.value());
+  });
+}
+
+bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory) {
+  return HasAny(GetDirectoryAccess(tree, directory), is_directory ? kAppendData : kWriteData);
+}
+
+std::uint32_t GetInheritedMode(const FilePermissions& parent, bool is_directory) {
+  const std::uint32_t mode =
+      parent.posix.default_acl ? 0777 : parent.posix.acl.GetConservativeMode() | 0700;
+  return is_directory ? mode : mode & 0666;
+}
+
+Result<std::optional<FilePermissions>> PlanNewPermissions(
+    const Tree& tree, const FilePermissions& parent, bool is_directory,
+    const access::DescriptorUpdate* requested) {
+  if (!parent.is_stored &&
+      (requested == nullptr || requested->parts == access::DescriptorParts::kNone)) {
+    return std::nullopt;
+  }
+  const access::TokenOptions& user = tree.token->GetOptions();
+  const bool inherits_group = (parent.posix.special_bits & kSetGroupIdBit) != 0;
+  FilePermissions permissions{.posix = {.is_directory = is_directory,
+                                        .uid = user.uid,
+                                        .gid = inherits_group ? parent.posix.gid : user.gid},
+                              .enforces_posix = parent.enforces_posix};
+  const access::NewFile file{is_directory, GetOwnerSid(tree),
+                             access::MakeUnixSid({UnixIdType::kGroup, permissions.posix.gid})};
+  auto descriptor =
+      BuildNewDescriptor(*tree.token, *parent.descriptor, file,
+                         requested != nullptr ? *requested : access::DescriptorUpdate());
+  if (!descriptor) return Fail(descriptor.error());
+  return AssignDescriptor(tree, std::move(permissions), *std::move(descriptor));
+}
+
+Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
+                                             const access::DescriptorUpdate& update) {
+  auto descriptor = ApplyUpdate(*tree.token, *current.descriptor, update);
+  if (!descriptor) return Fail(descriptor.error());
+  if (*descriptor == *current.descriptor && !current.is_stored) return current;
+  if (!descriptor->owner)
+    descriptor->owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});
+  if (!descriptor->group)
+    descriptor->group = access::MakeUnixSid({UnixIdType::kGroup, current.posix.gid});
+  // The file has belonged to the daemon, and so to no user in particular.
+  if (!current.is_stored && !current.enforces_posix &&
+      descriptor->owner == current.descriptor->owner) {
+    descriptor->owner = GetOwnerSid(tree);
+  }
+  return AssignDescriptor(tree, current, *std::move(descriptor));
+}
+
+std::optional<FilePermissions> PlanReplacement(const Tree& tree, const FilePermissions& source,
+                                               const Location& target) {
+  FilePermissions permissions = target.permissions.value();
+  const bool is_equivalent =
+      source.is_stored == permissions.is_stored &&
+      (source.is_stored ? source.descriptor->dacl == permissions.descriptor->dacl
+                        : source.posix.acl == permissions.posix.acl &&
+                              source.posix.gid == permissions.posix.gid);
+  if (is_equivalent || !HasInheritedPermissions(source, target.parent.permissions.value())) {
+    return std::nullopt;
+  }
+  // A user who could not have overwritten the file must not publish content in its owner's name.
+  if (!HasAny(GetOwnAccess(tree, permissions), kWriteData)) {
+    permissions.posix.uid = source.posix.uid;
+    SecurityDescriptor descriptor = *permissions.descriptor;
+    descriptor.owner = source.descriptor->owner;
+    permissions.descriptor = std::make_shared<SecurityDescriptor>(std::move(descriptor));
+  }
+  return permissions;
+}
+
+}  // namespace godwit::files

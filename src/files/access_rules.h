@@ -1,0 +1,53 @@
+#pragma once
+
+// What a tree's user may do with a file, and which permissions a file gets. Nothing here does I/O.
+// docs/permissions.md states the rules.
+
+#include <optional>
+
+#include "files/location.h"
+#include "files/tree.h"
+#include "files/types.h"
+
+namespace godwit::files {
+
+// Returns the rights that `file` itself grants, within those that the share does.
+AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file);
+
+// Adds the rights that the parent grants, if `location` has its permissions, and removes those that
+// the read-only attribute or the type of the file excludes.
+// Requires: location.permissions.
+AccessMask GetMaximalAccess(const Tree& tree, const Location& location);
+
+// Returns the access of a handle for which the user has requested `desired_access`, or fails with
+// kAccessDenied. Requires: location.permissions.
+Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
+                               AccessMask desired_access);
+
+// Returns what a stat shows, or fails with kAccessDenied. Requires: location.permissions.
+Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location);
+
+// Requires: directory.permissions.
+bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory);
+
+// Returns the permission bits of a new file without a stored descriptor. It takes them from
+// `parent`, so that those who share a directory share its files, or leaves them to a default ACL.
+std::uint32_t GetInheritedMode(const FilePermissions& parent, bool is_directory);
+
+// Returns the permissions to store on a new file, or nullopt if GetInheritedMode gives them.
+// `requested` can be null. Fails as access::BuildNewDescriptor does.
+Result<std::optional<FilePermissions>> PlanNewPermissions(
+    const Tree& tree, const FilePermissions& parent, bool is_directory,
+    const access::DescriptorUpdate* requested);
+
+// Returns the permissions that result from `update`. Fails as access::ApplyUpdate does.
+Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
+                                             const access::DescriptorUpdate& update);
+
+// A save renames a new file over the old one in the same directory. Returns the permissions that
+// `source` needs so that this widens no access, or nullopt if it keeps its own: because they are
+// equivalent, or because they are not the ones that it was created with.
+std::optional<FilePermissions> PlanReplacement(const Tree& tree, const FilePermissions& source,
+                                               const Location& target);
+
+}  // namespace godwit::files

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "effects/file_system.h"
+
+namespace godwit::files {
+
+inline constexpr char kNtaclKey[] = "security.NTACL";
+// For a daemon that cannot write kNtaclKey, which takes precedence.
+inline constexpr char kUnprivilegedNtaclKey[] = "user.NTACL";
+
+// The extended attributes of one file, inside a Storage job. One call lists their keys, so an
+// absent attribute costs none. Symbolic links and special files have none.
+class ExtendedAttributes {
+ public:
+  // `metadata` describes `name` in `directory`, or `directory` itself if `name` is empty.
+  static SystemResult<ExtendedAttributes> List(FileSystem& file_system, Descriptor directory,
+                                               std::string name, const FileMetadata& metadata);
+
+  // Lists the attributes of `file`, after reading its metadata.
+  static SystemResult<ExtendedAttributes> List(FileSystem& file_system, Descriptor file);
+
+  // Returns the same file's current metadata and keys.
+  SystemResult<ExtendedAttributes> ListAgain() const;
+
+  const FileMetadata& GetMetadata() const { return metadata_; }
+  FileSystem& GetFileSystem() const { return *file_system_; }
+
+  bool HasKey(std::string_view key) const;
+  bool HasDescriptor() const { return HasKey(kNtaclKey) || HasKey(kUnprivilegedNtaclKey); }
+
+  SystemResult<std::optional<std::string>> ReadValue(const char* key) const;
+
+  // These require that the file was listed by its own descriptor.
+  Descriptor GetFile() const { return directory_; }
+  SystemResult<> WriteValue(const char* key, std::string_view value) const;
+  SystemResult<> RemoveValue(const char* key) const;  // Does nothing unless `key` was listed.
+
+ private:
+  ExtendedAttributes(FileSystem& file_system, Descriptor directory, std::string name,
+                     const FileMetadata& metadata)
+      : file_system_(&file_system),
+        directory_(directory),
+        name_(std::move(name)),
+        metadata_(metadata) {}
+
+  SystemResult<> RunWithWritePermission(const auto& change) const;
+
+  FileSystem* file_system_;
+  Descriptor directory_;
+  std::string name_;
+  FileMetadata metadata_;
+  std::vector<std::string> keys_;
+};
+
+}  // namespace godwit::files

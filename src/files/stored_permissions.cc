@@ -1,0 +1,171 @@
+#include "files/stored_permissions.h"
+
+#include "access/descriptor_table.h"
+#include "access/ntacl_attribute.h"
+#include "access/posix_mapping.h"
+#include "files/metadata.h"
+
+namespace godwit::files {
+namespace {
+
+using access::PosixAcl;
+using access::PosixPermissions;
+using access::SecurityDescriptor;
+using std::errc;
+
+constexpr char kAccessAclKey[] = "system.posix_acl_access";
+constexpr char kDefaultAclKey[] = "system.posix_acl_default";
+
+constexpr int kMaxReadCount = 4;
+constexpr std::size_t kDescriptorTableSize = 64 << 10;
+
+std::uint32_t GetSpecialBits(const FileMetadata& file) {
+  return file.mode & (IsDirectory(file) ? kSetIdBits | kStickyBit : kSetIdBits);
+}
+
+SystemResult<std::optional<PosixAcl>> ReadPosixAcl(const ExtendedAttributes& file,
+                                                   const char* key) {
+  const auto value = file.ReadValue(key);
+  if (!value) return Fail(value.error());
+  if (!*value) return std::nullopt;
+  auto acl = access::DecodePosixAcl(**value);
+  if (!acl) return Fail(errc::permission_denied);
+  return acl;
+}
+
+SystemResult<PosixPermissions> ReadPosixPermissions(const ExtendedAttributes& file) {
+  auto acl = ReadPosixAcl(file, kAccessAclKey);
+  auto default_acl = ReadPosixAcl(file, kDefaultAclKey);
+  if (!acl || !default_acl) return Fail(acl ? default_acl.error() : acl.error());
+  const FileMetadata& metadata = file.GetMetadata();
+  return PosixPermissions{.is_directory = IsDirectory(metadata),
+                          .uid = metadata.uid,
+                          .gid = metadata.gid,
+                          .special_bits = GetSpecialBits(metadata),
+                          .acl = std::move(*acl).value_or(PosixAcl::FromMode(metadata.mode)),
+                          .default_acl = *std::move(default_acl)};
+}
+
+SystemResult<std::optional<std::string>> ReadNtacl(const ExtendedAttributes& file) {
+  return file.ReadValue(file.HasKey(kNtaclKey) ? kNtaclKey : kUnprivilegedNtaclKey);
+}
+
+// After a chmod, chown or setfacl on the storage, Samba uses the POSIX permissions, unless it is
+// configured to ignore them. Such a tree gives everybody access in its modes, which must not count.
+bool IsSuperseded(const access::NtaclHeader& header, const PosixPermissions& posix) {
+  const bool is_unrestricted = (posix.acl.GetMode() & 0666) == 0666 && !posix.acl.mask;
+  return header.digest && !is_unrestricted && *header.digest != access::ComputePosixDigest(posix);
+}
+
+// Returns null if `value` is superseded.
+access::DescriptorPointer DecodeNtacl(std::string_view value, const FilePermissions& permissions) {
+  thread_local access::DescriptorTable table(kDescriptorTableSize);
+  const auto header = access::DecodeNtaclHeader(value);
+  auto descriptor = header ? table.InternDescriptor(value, header->descriptor_offset) : nullptr;
+  if (!descriptor)
+    return std::make_shared<SecurityDescriptor>(SecurityDescriptor{.dacl = access::Acl()});
+  const bool is_superseded = permissions.enforces_posix && IsSuperseded(*header, permissions.posix);
+  return is_superseded ? nullptr : descriptor;
+}
+
+access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
+                                           const FileMetadata& file) {
+  SecurityDescriptor descriptor = access::DeriveDescriptor(permissions.posix);
+  if (!permissions.enforces_posix) {
+    const std::uint8_t flags = permissions.posix.is_directory ? access::Ace::kInheritable : 0;
+    descriptor.dacl = {
+        {.flags = flags, .access = AccessMask::kFileAll, .sid = access::kEveryoneSid}};
+    if (HasCreationMarker(file) && (file.mode & 0777) == kUnprivilegedIncompleteFileMode)
+      descriptor.dacl->clear();
+  }
+  return std::make_shared<SecurityDescriptor>(std::move(descriptor));
+}
+
+// Returns the key that it has written.
+SystemResult<const char*> WriteNtacl(const ExtendedAttributes& file, std::string_view value) {
+  const SystemResult<> written = file.WriteValue(kNtaclKey, value);
+  if (written) return kNtaclKey;
+  // NFS has only the user namespace, and so has a daemon without CAP_SYS_ADMIN.
+  const bool is_refused = written.error() == errc::operation_not_permitted ||
+                          written.error() == errc::operation_not_supported;
+  if (!is_refused || file.HasKey(kNtaclKey)) return Fail(written.error());
+  return file.WriteValue(kUnprivilegedNtaclKey, value).map([] { return +kUnprivilegedNtaclKey; });
+}
+
+// Returns what the storage has afterwards.
+SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& file,
+                                                     PosixPermissions posix) {
+  FileSystem& file_system = file.GetFileSystem();
+  SystemResult<FileMetadata> metadata = file.GetMetadata();
+  if (posix.uid != metadata->uid || posix.gid != metadata->gid) {
+    // It clears the set-ID bits of a regular file.
+    metadata = file_system.SetOwner(file.GetFile(), posix.uid, posix.gid).and_then([&] {
+      return file_system.GetMetadata(file.GetFile());
+    });
+    if (!metadata) return Fail(metadata.error());
+  }
+  posix.special_bits = GetSpecialBits(*metadata);
+
+  SystemResult<> result;
+  if (!posix.acl.mask || !file.WriteValue(kAccessAclKey, access::EncodePosixAcl(posix.acl))) {
+    posix.acl = PosixAcl::FromMode(posix.acl.GetConservativeMode());
+    // Without its ACL, the owning group would get the rights of the mask. So the mode comes first.
+    result = file_system.SetMode(file.GetFile(), (metadata->mode & ~0777U) | posix.acl.GetMode())
+                 .and_then([&] { return file.RemoveValue(kAccessAclKey); });
+  }
+  if (result && (!posix.default_acl ||
+                 !file.WriteValue(kDefaultAclKey, access::EncodePosixAcl(*posix.default_acl)))) {
+    posix.default_acl.reset();
+    result = file.RemoveValue(kDefaultAclKey);
+  }
+  return result.map([&] { return std::move(posix); });
+}
+
+}  // namespace
+
+// WritePermissions replaces the attribute before and after it changes the POSIX permissions. A read
+// that overlaps it can combine the digest of one state with the permissions of the other, so a
+// mismatch counts only if the attribute was the same before and after the permissions were read.
+SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
+  FilePermissions permissions{.enforces_posix = file.GetFileSystem().GetUserId() == 0};
+  std::optional<ExtendedAttributes> relisted;
+  std::optional<std::string> previous_value;
+  for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
+    auto posix = ReadPosixPermissions(relisted ? *relisted : file);
+    auto value = ReadNtacl(relisted ? *relisted : file);
+    if (!posix || !value) return Fail(posix ? value.error() : posix.error());
+    permissions.posix = *std::move(posix);
+    if (*value) permissions.descriptor = DecodeNtacl(**value, permissions);
+    if (!*value || permissions.descriptor || *value == previous_value) break;
+    previous_value = *std::move(value);
+    auto current = file.ListAgain();
+    if (!current) return Fail(current.error());
+    relisted = *std::move(current);
+  }
+  permissions.is_stored = permissions.descriptor != nullptr;
+  if (!permissions.is_stored)
+    permissions.descriptor = DeriveDescriptor(permissions, file.GetMetadata());
+  return permissions;
+}
+
+SystemResult<> WritePermissions(const ExtendedAttributes& file,
+                                const FilePermissions& permissions) {
+  if (!permissions.is_stored) {
+    return WritePosixPermissions(file, permissions.posix)
+        .and_then([&](const PosixPermissions&) { return file.RemoveValue(kUnprivilegedNtaclKey); })
+        .and_then([&] { return file.RemoveValue(kNtaclKey); });
+  }
+  const auto key = WriteNtacl(file, access::EncodeNtacl(*permissions.descriptor, std::nullopt));
+  if (!key) return Fail(key.error());
+  const auto posix = WritePosixPermissions(file, permissions.posix);
+  // Such a daemon relies on no POSIX permission, and may not own the file.
+  if (!permissions.enforces_posix) return {};
+  if (!posix) return Fail(posix.error());
+  // If the digest finds no space, the descriptor holds too, but a later chmod does not supersede
+  // it.
+  std::ignore = file.WriteValue(
+      *key, access::EncodeNtacl(*permissions.descriptor, access::ComputePosixDigest(*posix)));
+  return {};
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,29 @@
+#pragma once
+
+// Reads and writes a file's permissions; docs/permissions.md has the formats. The functions run
+// inside a Storage job, with the daemon's credentials.
+
+#include "access/posix_acl.h"
+#include "access/security_descriptor.h"
+#include "files/extended_attributes.h"
+
+namespace godwit::files {
+
+// Independent of the user who reads them.
+struct FilePermissions {
+  access::PosixPermissions posix;
+  access::DescriptorPointer descriptor;  // Never null. An undecodable one has an empty DACL.
+  bool is_stored = false;                // Otherwise `descriptor` shows what `posix` allows.
+  // The daemon runs as root. In any other, all users have the daemon's POSIX identity, so a file
+  // without a stored descriptor allows everything.
+  bool enforces_posix = true;
+};
+
+SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file);
+
+// The descriptor takes effect in one step, before `posix` does. The storage may get narrower POSIX
+// permissions than those, if it has no POSIX ACLs or no space for them.
+// Requires: the file's attribute lock, or that no other client can reach the file.
+SystemResult<> WritePermissions(const ExtendedAttributes& file, const FilePermissions& permissions);
+
+}  // namespace godwit::files

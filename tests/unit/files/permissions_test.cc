@@ -1,0 +1,254 @@
+#include "unit/access/fixtures.h"
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using access::Ace;
+using access::Acl;
+using access::DescriptorParts;
+using access::DescriptorUpdate;
+using access::kAlice;
+using access::kBob;
+using access::kEngineers;
+using access::MakeAllowEntry;
+using access::MakeDenyEntry;
+using enum AccessMask;
+using enum Status;
+
+constexpr AccessMask kFileModify = kFileAll & ~(kDeleteChild | kWritePermissions | kWriteOwner);
+
+// Alice owns /share/directory, in which she has created "plan". Both users are engineers.
+class PermissionsTest : public FileClusterTest {
+ protected:
+  PermissionsTest() {
+    GetMetadata("").mode = 0777;
+    GetMetadata("/directory").uid = 1001;
+    GetMetadata("/directory").gid = 2001;
+    GetMetadata("/directory").mode = 0770;
+    EXPECT_EQ(alice.Create("directory/plan"), kSuccess);
+  }
+
+  FileMetadata& GetMetadata(const std::string& path) {
+    return volume.FindInode("/share" + path)->metadata;
+  }
+
+  static Task<Status> StartSetDacl(Client& client, std::string_view path, Acl dacl) {
+    return client.service.SetPathDescriptor(
+        *client.tree, path, {DescriptorParts::kDacl, {.dacl = std::move(dacl)}}, false);
+  }
+  Status SetDacl(Client& client, std::string_view path, Acl dacl) {
+    return simulation.RunTask(StartSetDacl(client, path, std::move(dacl)));
+  }
+  access::SecurityDescriptor GetDescriptor(Client& client, std::string_view path) {
+    return *simulation.RunTask(client.service.QueryPathDescriptor(*client.tree, path)).value();
+  }
+
+  Client alice = Connect(0, {.root_path = "/share", .credentials = Credentials{1001, 2001}});
+  Client bob = Connect(1, {.root_path = "/share", .credentials = Credentials{1002, 2001}});
+};
+
+TEST_F(PermissionsTest, DaclDecidesOpensWhateverTheMode) {
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kBob, kFileRead)}), kSuccess);
+  EXPECT_EQ(GetMetadata("/directory/plan").mode, 0600);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("r")), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("w")), kAccessDenied);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("t")), kAccessDenied);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("r", "rwd", Disposition::kOverwrite)),
+            kAccessDenied);
+  EXPECT_EQ(alice.TryOpen("directory/plan", MakeOptions("r")), kAccessDenied);
+  EXPECT_EQ(SetDacl(bob, "directory/plan", {}), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, DirectoryWithoutTraversalHidesItsContents) {
+  ASSERT_EQ(SetDacl(alice, "directory",
+                    {MakeDenyEntry(kBob, kFileAll), MakeAllowEntry(kEngineers, kFileAll)}),
+            kSuccess);
+  for (const char* path :
+       {"directory/plan", "DIRECTORY/PLAN", "directory/absent", "directory/plan/x"}) {
+    EXPECT_EQ(bob.Stat(path), kAccessDenied) << path;
+  }
+  EXPECT_EQ(GetStatus(simulation.RunTask(bob.service.ListPath(*bob.tree, "directory", {}))),
+            kAccessDenied);
+  EXPECT_EQ(bob.Stat("directory"), kSuccess);
+
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kBob, kExecute)}), kSuccess);
+  EXPECT_EQ(bob.TryOpen("DIRECTORY/PLAN", MakeOptions("rw")), kSuccess);
+  EXPECT_EQ(bob.Stat("directory/absent"), kObjectNameNotFound);
+  EXPECT_EQ(bob.Create("directory/new"), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, NewFilesInheritAndBelongToTheirCreator) {
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kBob, kFileModify, Ace::kInheritable)}),
+            kSuccess);
+  ASSERT_EQ(simulation.RunTask(bob.service.CreateDirectory(*bob.tree, "directory/child")),
+            kSuccess);
+  ASSERT_EQ(bob.Create("directory/child/new"), kSuccess);
+  const access::SecurityDescriptor descriptor = GetDescriptor(bob, "directory/child/new");
+  EXPECT_EQ(descriptor.dacl, Acl{MakeAllowEntry(kBob, kFileModify)});
+  EXPECT_EQ(descriptor.owner, kBob);
+  EXPECT_EQ(GetMetadata("/directory/child").uid, 1002);
+  EXPECT_EQ(GetMetadata("/directory/child/new").mode, 0600);
+}
+
+TEST_F(PermissionsTest, DeletionNeedsARightOfTheFileOrOfItsParent) {
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kEngineers, kFileRead)}), kSuccess);
+  ASSERT_EQ(SetDacl(alice, "directory",
+                    {MakeAllowEntry(kBob, kFileModify, Ace::kInheritable),
+                     MakeAllowEntry(kAlice, kFileAll)}),
+            kSuccess);
+  ASSERT_EQ(bob.Create("directory/own"), kSuccess);
+  EXPECT_EQ(bob.Delete("directory/plan"), kAccessDenied);
+  EXPECT_EQ(bob.Rename("directory/plan", "moved"), kAccessDenied);
+  EXPECT_EQ(bob.Rename("directory/own", "directory/plan", true), kAccessDenied);
+  EXPECT_EQ(bob.Link("directory/own", "directory/plan", true), kAccessDenied);
+  EXPECT_EQ(bob.Link("directory/plan", "link"), kAccessDenied);
+  EXPECT_EQ(bob.Delete("directory/own"), kSuccess);
+  EXPECT_EQ(alice.Delete("directory/plan"), kSuccess);
+}
+
+TEST_F(PermissionsTest, RenameAndLinkNeedTheRightToAddAName) {
+  ASSERT_EQ(bob.Create("own"), kSuccess);
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kBob, kFileAll & ~kWriteData)}), kSuccess);
+  EXPECT_EQ(bob.Rename("own", "directory/own"), kAccessDenied);
+  EXPECT_EQ(bob.Link("own", "directory/own"), kAccessDenied);
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kBob, kWriteData | kExecute)}), kSuccess);
+  EXPECT_EQ(bob.Rename("own", "directory/own"), kSuccess);
+}
+
+TEST_F(PermissionsTest, OwnerCannotGrantItselfDeletionFromAPosixDirectory) {
+  GetMetadata("/directory").mode = 0550;
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kAlice, kFileAll)}), kSuccess);
+  EXPECT_EQ(alice.Delete("directory/plan"), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, MaximumAllowedOpensWithTheGrantedRights) {
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kBob, kFileRead)}), kSuccess);
+  OpenFile file = bob.Open("directory/plan", {.access = kMaximumAllowed});
+  EXPECT_EQ(file.GetInfo().access, kFileRead | kDelete);
+  EXPECT_EQ(file.Read(), Fail(kEndOfFile));
+  EXPECT_EQ(file.Write("x"), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, DescriptorOfAnOpenAppliesOnlyToANewFile) {
+  const DescriptorUpdate update{DescriptorParts::kDacl,
+                                {.dacl = Acl{MakeAllowEntry(kAlice, kFileAll)}}};
+  const OpenOptions options{.disposition = Disposition::kOverwriteIf, .descriptor = &update};
+  ASSERT_EQ(alice.TryOpen("directory/plan", options), kSuccess);
+  ASSERT_EQ(alice.TryOpen("directory/new", options), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("r")), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/new", MakeOptions("r")), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, NewEntryIsPrivateUntilItsDescriptorIsStoredAndRemovedIfThatFails) {
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kEngineers, kFileAll, Ace::kInheritable)}),
+            kSuccess);
+  std::vector<std::uint32_t> modes;
+  volume.SetFaultInjector([&](const FileCall& call) -> std::optional<simulation::FileFault> {
+    if (call.operation != FileOperation::kSetAttributes) return std::nullopt;
+    modes.push_back(GetMetadata("/directory/new").mode & 0777);
+    return simulation::FileFault{std::errc::no_space_on_device};
+  });
+  EXPECT_EQ(alice.Create("directory/new"), kDiskFull);
+  EXPECT_EQ(simulation.RunTask(alice.service.CreateDirectory(*alice.tree, "directory/new")),
+            kDiskFull);
+  EXPECT_THAT(modes, ElementsAre(0600, 0600));
+  EXPECT_EQ(volume.FindInode("/share/directory/new"), nullptr);
+}
+
+TEST_F(PermissionsTest, OthersWaitForTheDescriptorOfANewEntry) {
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kEngineers, kFileAll, Ace::kInheritable)}),
+            kSuccess);
+  const auto stall = StallCalls(0, FileOperation::kSetAttributes);
+  Future directory(alice.service.CreateDirectory(*alice.tree, "directory/child"));
+  Future file(alice.StartOpen("directory/new", {.disposition = Disposition::kCreate}));
+  RunUntilIdle();
+  Future nested(bob.service.CreateDirectory(*bob.tree, "directory/child/nested"));
+  Future opened(bob.StartOpen("directory/new", MakeOptions("rw")));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(directory.GetResult(), kSuccess);
+  EXPECT_EQ(GetStatus(file.GetResult()), kSuccess);
+  EXPECT_EQ(nested.GetResult(), kSuccess);
+  EXPECT_EQ(GetStatus(opened.GetResult()), kSuccess);
+}
+
+TEST_F(PermissionsTest, UndecodableDescriptorDeniesAccess) {
+  volume.FindInode("/share/directory/plan")->extended_attributes["security.NTACL"] = "corrupt";
+  EXPECT_EQ(alice.TryOpen("directory/plan", MakeOptions("r")), kAccessDenied);
+  EXPECT_EQ(first.TryOpen("directory/plan", MakeOptions("r")), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, DirectChmodSupersedesTheDescriptorUnlessItOpensTheFileToAll) {
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kEngineers, kFileRead)}), kSuccess);
+  GetMetadata("/directory/plan").mode = 0600;
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("r")), kAccessDenied);
+  GetMetadata("/directory/plan").mode = 0666;
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("r")), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("w")), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, SaveKeepsThePermissionsOfTheReplacedFile) {
+  const auto save_plan = [](Client& client) {
+    ASSERT_EQ(client.Create("directory/temporary"), kSuccess);
+    ASSERT_EQ(client.Rename("directory/temporary", "directory/plan", true), kSuccess);
+  };
+  GetMetadata("/directory/plan").mode = 0600;
+  save_plan(alice);
+  EXPECT_EQ(GetMetadata("/directory/plan").mode, 0600);
+
+  const Acl dacl{MakeAllowEntry(kAlice, kFileAll), MakeAllowEntry(kBob, kFileModify)};
+  ASSERT_EQ(SetDacl(alice, "directory/plan", dacl), kSuccess);
+  save_plan(bob);
+  EXPECT_EQ(GetDescriptor(bob, "directory/plan").dacl, dacl);
+  EXPECT_EQ(GetDescriptor(bob, "directory/plan").owner, kAlice);
+
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kAlice, kFileAll)}), kSuccess);
+  save_plan(bob);
+  EXPECT_EQ(GetDescriptor(alice, "directory/plan").owner, kBob);
+}
+
+TEST_F(PermissionsTest, ReplacingFileKeepsPermissionsThatWereSetOnIt) {
+  const Acl dacl{MakeAllowEntry(kAlice, kFileAll)};
+  ASSERT_EQ(alice.Create("directory/private"), kSuccess);
+  ASSERT_EQ(SetDacl(alice, "directory/private", dacl), kSuccess);
+  ASSERT_EQ(alice.Rename("directory/private", "directory/plan", true), kSuccess);
+  EXPECT_EQ(GetDescriptor(alice, "directory/plan").dacl, dacl);
+}
+
+TEST_F(PermissionsTest, ConcurrentChangesOfAttributesAndPermissionsAllTakeEffect) {
+  const WallTime creation_time{1s};
+  const Acl dacl{MakeAllowEntry(kEngineers, kFileAll)};
+  OpenFile alice_file = alice.Open("directory/plan", "t");
+  OpenFile bob_file = bob.Open("directory/plan", "t");
+  const auto stall = StallCalls(1, FileOperation::kSetAttributes);
+  Future time_change(bob.service.SetAttributes(bob_file.handle, {.creation_time = creation_time}));
+  RunUntilIdle();
+  Future flag_change(alice.service.SetAttributes(alice_file.handle, {.is_read_only = true}));
+  Future dacl_change(StartSetDacl(alice, "directory/plan", dacl));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  for (auto* change : {&time_change, &flag_change, &dacl_change})
+    EXPECT_EQ(change->GetResult(), kSuccess);
+
+  const FileInfo info =
+      simulation.RunTask(bob.service.StatPath(*bob.tree, "directory/plan")).value();
+  EXPECT_TRUE(info.is_read_only);
+  EXPECT_TRUE(info.creation_time == creation_time);
+  EXPECT_EQ(GetDescriptor(bob, "directory/plan").dacl, dacl);
+}
+
+TEST_F(PermissionsTest, ReadOnlyModeSurvivesANewDacl) {
+  GetMetadata("/directory/plan").mode = 0460;
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kEngineers, kFileAll)}), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("w")), kAccessDenied);
+  OpenFile file = bob.Open("directory/plan", "t");
+  ASSERT_EQ(simulation.RunTask(bob.service.SetAttributes(file.handle, {.is_read_only = false})),
+            kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("w")), kSuccess);
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -42,11 +42,22 @@ class DirectoryEntry(NamedTuple):
     info: FileInfo
 
 
-_FILE_INFO_FIELDS = [field.name for field in dataclasses.fields(FileInfo)]
+_SECOND = 10**9
 
 
 def decode_file_info(info: messages.FileInfo) -> FileInfo:
-    return FileInfo(*[getattr(info, name) for name in _FILE_INFO_FIELDS])
+    return FileInfo(
+        info.is_directory,
+        info.is_read_only,
+        info.file_id,
+        info.size,
+        info.allocated_size,
+        info.link_count,
+        info.creation_time + info.creation_time_extra_seconds * _SECOND,
+        info.access_time + info.access_time_extra_seconds * _SECOND,
+        info.modification_time + info.modification_time_extra_seconds * _SECOND,
+        info.change_time + info.change_time_extra_seconds * _SECOND,
+    )
 
 
 def decode_fencing_token(

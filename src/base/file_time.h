@@ -24,4 +24,27 @@ constexpr std::uint64_t ToWindowsTime(FileTime time) {
                                                          std::numeric_limits<std::int64_t>::max()));
 }
 
+// A FileTime in the native protocol: the sum of both members, since the Unix epoch. `extra_seconds`
+// is zero from 1678 to 2262, and `nanoseconds` alone is otherwise the nearest time in that range.
+struct SplitTime {
+  std::int64_t nanoseconds = 0;
+  std::int64_t extra_seconds = 0;
+};
+
+// Requires: the time's whole seconds fit in 64 bits.
+constexpr SplitTime SplitFileTime(FileTime time) {
+  using Limits = std::numeric_limits<std::int64_t>;
+  const FileTime::duration total = time.time_since_epoch();
+  const FileTime::duration excess =
+      total - FileTime::duration(std::clamp<__int128>(total.count(), Limits::min(), Limits::max()));
+  if (excess.count() == 0) return {static_cast<std::int64_t>(total.count())};
+  const auto extra = excess.count() > 0 ? std::chrono::ceil<std::chrono::seconds>(excess)
+                                        : std::chrono::floor<std::chrono::seconds>(excess);
+  return {static_cast<std::int64_t>((total - extra).count()), extra.count()};
+}
+
+constexpr FileTime JoinFileTime(SplitTime time) {
+  return FileTime(FileTime::duration(time.nanoseconds) + std::chrono::seconds(time.extra_seconds));
+}
+
 }  // namespace godwit

@@ -6,14 +6,25 @@
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
 #include "apps/godwit/remote_path.h"
+#include "client/file_times.h"
 
 namespace godwit::cli {
 namespace {
 
 using Entry = proto::ListResponse::Entry;
 
-std::string FormatTime(std::int64_t unix_time_ns) {
-  return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(Duration(unix_time_ns) / 1s));
+std::string FormatTime(FileTime time) {
+  // localtime fails for years beyond 32 bits, which some file systems can store.
+  const FileTime windows_time = FromWindowsTime(ToWindowsTime(time));
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(windows_time.time_since_epoch());
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(seconds.count()));
+}
+
+// Returns Unix nanoseconds, as a floating-point number if they exceed 64 bits.
+boost::json::value ConvertToJson(FileTime time) {
+  const SplitTime split = SplitFileTime(time);
+  if (split.extra_seconds == 0) return split.nanoseconds;
+  return static_cast<double>(time.time_since_epoch().count());
 }
 
 const char* GetTypeName(const proto::FileInfo& info) {
@@ -21,6 +32,7 @@ const char* GetTypeName(const proto::FileInfo& info) {
 }
 
 boost::json::object ConvertToJson(const std::string& name, const proto::FileInfo& info) {
+  const client::FileTimes times = client::GetFileTimes(info);
   return {{"name", name},
           {"type", GetTypeName(info)},
           {"size", info.size()},
@@ -28,10 +40,10 @@ boost::json::object ConvertToJson(const std::string& name, const proto::FileInfo
           {"is_read_only", info.is_read_only()},
           {"file_id", info.file_id()},
           {"link_count", info.link_count()},
-          {"creation_time_ns", info.creation_time()},
-          {"access_time_ns", info.access_time()},
-          {"modification_time_ns", info.modification_time()},
-          {"change_time_ns", info.change_time()}};
+          {"creation_time_ns", ConvertToJson(times.creation_time)},
+          {"access_time_ns", ConvertToJson(times.access_time)},
+          {"modification_time_ns", ConvertToJson(times.modification_time)},
+          {"change_time_ns", ConvertToJson(times.change_time)}};
 }
 
 void PrintEntriesJson(const std::vector<Entry>& entries) {
@@ -45,7 +57,7 @@ void PrintEntriesTable(const std::vector<Entry>& entries) {
   for (const Entry& entry : entries) {
     const proto::FileInfo& info = entry.info();
     table.push_back({GetTypeName(info), info.is_directory() ? "" : fmt::to_string(info.size()),
-                     FormatTime(info.modification_time()), entry.name()});
+                     FormatTime(client::GetFileTimes(info).modification_time), entry.name()});
   }
   PrintTable(std::move(table));
 }
@@ -83,8 +95,8 @@ CommandTask ShowAttributes(Context& context, const std::string& path) {
               {"Read-only:", info->is_read_only() ? "yes" : "no"},
               {"File ID:", fmt::to_string(info->file_id())},
               {"Links:", fmt::to_string(info->link_count())},
-              {"Created:", FormatTime(info->creation_time())},
-              {"Modified:", FormatTime(info->modification_time())}});
+              {"Created:", FormatTime(client::GetFileTimes(*info).creation_time)},
+              {"Modified:", FormatTime(client::GetFileTimes(*info).modification_time)}});
   co_return {};
 }
 

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <fmt/format.h>
 
+#include "base/file_time.h"
 #include "frontend/native/request_traits.h"
 #include "frontend/native/responses.h"
 
@@ -52,10 +53,17 @@ void EncodeFileInfo(const files::FileInfo& info, proto::FileInfo& message) {
   message.set_size(info.size);
   message.set_allocated_size(info.allocated_size);
   message.set_link_count(info.link_count);
-  message.set_creation_time(info.creation_time.time_since_epoch().count());
-  message.set_access_time(info.access_time.time_since_epoch().count());
-  message.set_modification_time(info.modification_time.time_since_epoch().count());
-  message.set_change_time(info.change_time.time_since_epoch().count());
+  const auto [creation, access, modification, change] =
+      std::array{SplitFileTime(info.creation_time), SplitFileTime(info.access_time),
+                 SplitFileTime(info.modification_time), SplitFileTime(info.change_time)};
+  message.set_creation_time(creation.nanoseconds);
+  message.set_creation_time_extra_seconds(creation.extra_seconds);
+  message.set_access_time(access.nanoseconds);
+  message.set_access_time_extra_seconds(access.extra_seconds);
+  message.set_modification_time(modification.nanoseconds);
+  message.set_modification_time_extra_seconds(modification.extra_seconds);
+  message.set_change_time(change.nanoseconds);
+  message.set_change_time_extra_seconds(change.extra_seconds);
 }
 
 template <typename Response>

@@ -14,4 +14,5 @@ godwit_add_test(files
     permissions_test.cc
     rename_test.cc
     replacement_test.cc
+    times_test.cc
   DEPENDS godwit::files godwit::recovery godwit::simulation)

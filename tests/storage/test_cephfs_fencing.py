@@ -1,0 +1,157 @@
+"""Failover under `cephfs` fencing, on a real CephFS with Ceph's default timeouts."""
+
+import datetime
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from ceph_storage import CEPHFS_AGENT
+from local_cluster import wait_until
+
+# Below the 60 s after which Ceph itself gives up on a silent client.
+GRANT_TIMEOUT = 45
+
+
+def run_agent(ceph, *lines, environment=None):
+    return subprocess.run([CEPHFS_AGENT, "--conf", ceph.config_path], input="\n".join(lines),
+                          capture_output=True, text=True, env=environment)
+
+
+def list_blocklist_years(ceph):
+    """Returns the year in which each entry expires, by address."""
+    blocklist = json.loads(ceph.run_ceph("osd", "dump", "--format=json"))["blocklist"]
+    return {address: int(expiry[:4]) for address, expiry in blocklist.items()}
+
+
+def queue_waiter(cluster, connect, holder_id):
+    """Returns a handle on `holder_id` that holds a lock, and another node's request for it."""
+    holder, waiter = (
+        connect(cluster, node_id % cluster.node_count).open(
+            "data", "file", access="rw", share_mode="rw", disposition="open_if")
+        for node_id in (holder_id, holder_id + 1))
+    holder.lock(0, 5)
+    holder.write(0, b"saved")
+    holder.flush()
+    request = waiter.lock_async(0, 5)
+    assert request.wait_until_queued()
+    return holder, waiter, request
+
+
+@pytest.fixture
+def mount_client(ceph, tmp_path, exit_stack):
+    """A function (*options) that returns the mount point of a new client."""
+    def mount(*options):
+        client = "agent" + os.urandom(4).hex()
+        ceph.mount_client(client, tmp_path / client, options)
+        exit_stack.callback(ceph.unmount_client, client)
+        return tmp_path / client
+
+    return mount
+
+
+@pytest.mark.parametrize("node_count, is_master", [(2, True), (3, True), (3, False)])
+def test_a_silent_host_is_fenced_and_returns(start_ceph_cluster, ceph, connect, node_count,
+                                             is_master):
+    cluster = start_ceph_cluster(node_count)
+    node_id = (cluster.get_status()["recovery_master"] + (not is_master)) % node_count
+    _, waiter, request = queue_waiter(cluster, connect, node_id)
+    old_entries = list_blocklist_years(ceph)
+    os.kill(ceph.get_client_pid(cluster.clients[node_id]), signal.SIGSTOP)
+    cluster.pause_node(node_id)
+
+    request.result(GRANT_TIMEOUT)
+    assert waiter.read(0, 5) == b"saved"
+    (address,) = list_blocklist_years(ceph).keys() - old_entries.keys()
+    assert list_blocklist_years(ceph)[address] > datetime.date.today().year + 10
+    cluster.remount_client(node_id)
+    cluster.start_node(node_id)
+
+
+def test_a_node_exits_when_its_client_is_fenced(start_ceph_cluster, ceph, connect):
+    cluster = start_ceph_cluster()
+    _, _, request = queue_waiter(cluster, connect, 1)
+    ceph.evict_client(cluster.clients[1])
+    assert cluster.processes[1].wait(GRANT_TIMEOUT) != 0
+    request.result(GRANT_TIMEOUT)
+    cluster.start_process(1)
+    assert cluster.processes[1].wait(GRANT_TIMEOUT) == 1
+    cluster.remount_client(1)
+    cluster.start_node(1)
+
+
+def test_a_restart_of_the_metadata_server_costs_no_lock(start_ceph_cluster, ceph, connect):
+    cluster = start_ceph_cluster()
+    holder, _, request = queue_waiter(cluster, connect, 1)
+    generation = cluster.get_status()["generation"]
+    ceph.restart_mds(delay=5)
+    holder.write(0, b"later")
+    holder.flush()
+    wait_until(lambda: len(cluster.get_active_node_ids()) == 3, GRANT_TIMEOUT)
+    assert cluster.get_status()["generation"] == generation and not request.done()
+    holder.unlock(0, 5)
+    request.result(GRANT_TIMEOUT)
+
+
+def test_a_clean_exit_needs_no_fence_and_a_crash_of_all_nodes_no_administrator(
+        start_ceph_cluster, ceph):
+    cluster = start_ceph_cluster(2)
+    old_entries = list_blocklist_years(ceph)
+    cluster.terminate_node(1)
+    cluster.start_node(1)
+    assert list_blocklist_years(ceph) == old_entries
+
+    cluster.kill_node(0, 1)
+    for node_id in (0, 1):
+        cluster.processes[node_id].wait()
+        cluster.remount_client(node_id)
+    for node_id in (0, 1):
+        cluster.start_process(node_id)
+    wait_until(lambda: cluster.run_cli("status", check=False).stdout.count("active") == 2, 60)
+    assert len(list_blocklist_years(ceph).keys() - old_entries.keys()) == 2
+
+
+def test_the_agent_fences_one_client_and_can_repeat_that(ceph, mount_client):
+    fenced, other = mount_client(), mount_client()
+    name = run_agent(ceph, "action=identify", f"path={fenced}").stdout.strip()
+    for _ in range(2):
+        assert run_agent(ceph, "action=off", name).returncode == 0
+    with pytest.raises(OSError):
+        (fenced / fenced.name).write_bytes(b"late")
+    (other / other.name).write_bytes(b"data")
+    assert run_agent(ceph, "action=identify", f"path={fenced}").returncode == 1
+
+
+def test_the_agent_refuses_what_it_cannot_fence(ceph, mount_client, tmp_path):
+    name = run_agent(ceph, "action=identify", f"path={mount_client()}").stdout.strip()
+    reconnecting_mount = mount_client("--client-reconnect-stale=true")
+    old_entries = list_blocklist_years(ceph)
+    for lines, expected in [
+            (["action=off"], "no recorded mount"),
+            (["action=off", "mount=node1"], "is invalid"),
+            (["action=off", name.rpartition("/")[0] + "/0"], "is invalid"),
+            (["action=off", "mount=" + "0" * 36 + name[42:]], "belongs to Ceph cluster"),
+            (["action=identify", f"path={tmp_path}"], "not on a usable CephFS mount"),
+            (["action=identify", f"path={reconnecting_mount}"], "reconnects after a fence"),
+            (["action=remount", f"path={tmp_path}"], "/etc/fstab"),
+            (["action=reboot"], "is invalid")]:
+        result = run_agent(ceph, *lines)
+        assert result.returncode == 1 and expected in result.stderr, lines
+    assert list_blocklist_years(ceph) == old_entries
+
+
+def test_the_agent_replaces_a_fenced_mount(ceph, mount_client, tmp_path):
+    mount_point = mount_client()
+    run_agent(ceph, "action=off", run_agent(ceph, "action=identify", f"path={mount_point}").stdout)
+    (tmp_path / "fstab").write_text(f"none {mount_point} fuse.ceph _netdev 0 0\n")
+    (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >{tmp_path}/arguments\n')
+    (tmp_path / "systemctl").chmod(0o755)
+    environment = os.environ | {"LIBMOUNT_FSTAB": str(tmp_path / "fstab"),
+                                "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    result = run_agent(ceph, "action=remount", f"path={mount_point}/cluster",
+                       environment=environment)
+    assert result.returncode == 0, result.stderr
+    assert not any(mount_point.iterdir())
+    assert (tmp_path / "arguments").read_text() == f"start {mount_point}\n"

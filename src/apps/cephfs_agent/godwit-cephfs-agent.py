@@ -102,8 +102,9 @@ def get_session_address(session: Any) -> str:
 
 def find_mount(path: str, *options: str) -> Any:
     """Returns the innermost mount that contains `path`, without accessing the storage."""
-    output = subprocess.check_output(["findmnt", "--json", "--list", "--nocanonicalize", *options])
-    mounts = [mount for mount in json.loads(output)["filesystems"]
+    command = ["findmnt", "--json", "--list", "--nocanonicalize", *options]
+    output = subprocess.run(command, stdout=subprocess.PIPE).stdout  # Empty for an empty table.
+    mounts = [mount for mount in json.loads(output or "{}").get("filesystems", [])
               if Path(path).is_relative_to(mount["target"])]
     return max(reversed(mounts), key=lambda mount: len(mount["target"]), default=None)
 

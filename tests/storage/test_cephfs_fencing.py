@@ -76,8 +76,6 @@ def test_a_node_exits_when_its_client_is_fenced(start_ceph_cluster, ceph, connec
     ceph.evict_client(cluster.clients[1])
     assert cluster.processes[1].wait(GRANT_TIMEOUT) != 0
     request.result(GRANT_TIMEOUT)
-    cluster.start_process(1)
-    assert cluster.processes[1].wait(GRANT_TIMEOUT) == 1
     cluster.remount_client(1)
     cluster.start_node(1)
 

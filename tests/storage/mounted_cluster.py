@@ -40,7 +40,8 @@ class MountedCluster(HostCluster):
             process.wait()
 
     def _start_command(self, node_id, command, log_path):
-        script = 'mkdir -p "$1" "$2" && mount --bind "$1" "$2" && shift 2 && exec "$@"'
+        script = ('mount -t fusectl none /sys/fs/fuse/connections 2>/dev/null; '  # As systemd does.
+                  'mkdir -p "$1" "$2" && mount --bind "$1" "$2" && shift 2 && exec "$@"')
         with log_path.open("a") as log:
             return subprocess.Popen(
                 ["unshare", "--mount", "--propagation=slave", "sh", "-c", script, "sh",

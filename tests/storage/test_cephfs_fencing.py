@@ -66,6 +66,8 @@ def test_a_silent_host_is_fenced_and_returns(start_ceph_cluster, ceph, connect, 
     assert waiter.read(0, 5) == b"saved"
     (address,) = list_blocklist_years(ceph).keys() - old_entries.keys()
     assert list_blocklist_years(ceph)[address] > datetime.date.today().year + 10
+    # Its kill timer has fired, and closing its files would wait for the stopped ceph-fuse.
+    cluster.processes[node_id].wait(GRANT_TIMEOUT)
     cluster.remount_client(node_id)
     cluster.start_node(node_id)
 

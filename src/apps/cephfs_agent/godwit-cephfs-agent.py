@@ -5,14 +5,18 @@ Standard input has one `key=value` per line:
 
   action=identify, path=DIRECTORY...   Prints `mount=NAME` for the client behind each directory.
   action=off, mount=NAME...            Fences those clients for good. Can be repeated.
+  action=watch, path=DIRECTORY...      Keeps ceph-fuse from blocking the exit of its parent.
   action=remount, path=DIRECTORY...    Replaces the mounts behind those directories.
 """
 
 import argparse
 import contextlib
+import ctypes
 import json
 import os
 import re
+import select
+import signal
 import subprocess
 import sys
 import time
@@ -31,6 +35,8 @@ except ImportError as import_error:
 BLOCKLIST_SECONDS = 20 * 365 * 86400
 POLL_INTERVAL_SECONDS = 0.05
 MAX_THREAD_COUNT = 64
+EXIT_TIMEOUT_SECONDS = 2
+PR_SET_PDEATHSIG = 1
 
 
 class AgentError(Exception):
@@ -184,6 +190,29 @@ def fence_clients(ceph: Ceph, clients: list[Client]) -> None:
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
+def watch_parent(paths: list[str]) -> None:
+    """A fenced or isolated ceph-fuse can leave a request unanswered for good. Not even SIGKILL ends
+    a process that waits for one, so no supervisor would restart it. An abort of the connection
+    fails all requests."""
+    columns = "--output=TARGET,FSTYPE,MAJ:MIN"
+    mounts = [find_mount(os.path.realpath(path), columns) for path in paths]
+    numbers = {mount["maj:min"].split(":")[1] for mount in mounts if "fuse" in mount["fstype"]}
+    if not numbers:
+        return
+    # Opened now, because a later mount can get the same number.
+    abort_files = [os.open(f"/sys/fs/fuse/connections/{n}/abort", os.O_WRONLY) for n in numbers]
+    parent = os.pidfd_open(os.getppid())
+    # The signal comes when the thread that started this process ends, and that one never blocks.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGUSR1)
+    while not signal.sigtimedwait([signal.SIGUSR1], 1):
+        if select.select([parent], [], [], 0)[0]:  # It had ended before the prctl.
+            return
+    if not select.select([parent], [], [], EXIT_TIMEOUT_SECONDS)[0]:
+        for abort_file in abort_files:
+            os.write(abort_file, b"1")
+
+
 def remount_paths(paths: list[str]) -> None:
     mount_points = set()
     for path in paths:
@@ -205,6 +234,8 @@ def run_action(options: argparse.Namespace, lines: list[str]) -> None:
     action = ",".join(get_values("action"))
     if action == "remount":
         remount_paths(get_values("path"))
+    elif action == "watch":
+        watch_parent(get_values("path"))
     elif action == "identify":
         ceph = Ceph(options.name, options.conf)
         for path in get_values("path"):
@@ -219,7 +250,7 @@ def run_action(options: argparse.Namespace, lines: list[str]) -> None:
                              'fencing = "cephfs"')
         fence_clients(Ceph(options.name, options.conf), clients)
     else:
-        raise AgentError(f"action={action!r} is invalid; expected identify, off or remount")
+        raise AgentError(f"action={action!r} is invalid; expected identify, off, watch or remount")
 
 
 def main() -> int:
@@ -234,7 +265,7 @@ def main() -> int:
     except rados.Error as error:
         print(f"cannot connect to Ceph as {options.name}: {error}", file=sys.stderr)
         return 1
-    except (AgentError, cephfs.Error, subprocess.CalledProcessError) as error:
+    except (AgentError, OSError, cephfs.Error, subprocess.CalledProcessError) as error:
         print(error, file=sys.stderr)
         return 1
     return 0

@@ -116,7 +116,18 @@ Task<> LinuxHost::ReadMountNames(MountCompletion completion) {
                                           options_.fence_agent.front(), names.size(), kPrefix,
                                           options_.mount_paths.size())));
   }
+  tasks_.Spawn(WatchExit());
   completion(membership::MountNames(names.begin(), names.end()));
+}
+
+// The agent outlives this process, and ends the storage calls that would block its exit.
+Task<> LinuxHost::WatchExit() {
+  ChildCommand command = BuildMountCommand(options_, "watch");
+  command.timeout = std::chrono::years(100);
+  if (const auto result = co_await launcher_.RunCommand(std::move(command)); !result) {
+    log_.GetControlLogger().warn("after a fence, this process may be unable to exit: {}",
+                                 result.error());
+  }
 }
 
 Task<> LinuxHost::FenceNode(NodeId target, membership::MountNames mounts,

@@ -68,6 +68,7 @@ class LinuxHost final : public membership::Host {
 
  private:
   Task<> ReadMountNames(MountCompletion completion);
+  Task<> WatchExit();
   Task<> FenceNode(NodeId target, membership::MountNames mounts, FenceCompletion completion);
 
   HostOptions options_;

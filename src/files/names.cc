@@ -5,6 +5,7 @@
 #include <bitset>
 #include <functional>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <fmt/format.h>
 #include <utf8proc.h>
 #include <xxhash.h>
@@ -92,6 +93,16 @@ Buffer Fold(std::string_view name) {
   return MapCodePoints<Buffer>(name, [](CodePoint value) { return FoldCodePoint(value); });
 }
 
+// A set of indexes in a name, including its end. A pattern's symbol applies to all of them at once,
+// so a match takes time in proportion to the sum of both lengths, not to their product.
+using Positions = std::bitset<kMaxNameSize + 1>;
+
+// Adds every position above the lowest one.
+Positions FillUpwards(Positions positions) {
+  for (std::size_t shift = 1; shift < positions.size(); shift *= 2) positions |= positions << shift;
+  return positions;
+}
+
 // Returns the size of `name` with each escape counted as one byte.
 std::size_t GetUnescapedSize(std::string_view name) {
   std::size_t size = 0;
@@ -140,26 +151,30 @@ bool MatchPattern(std::string_view pattern, std::string_view name) {
   if (pattern == "*" || pattern == "*.*") return true;
   const std::u32string text = DecodeFolded(name);
   if (text.size() > kMaxNameSize) return false;
-  const std::size_t last_period = text.rfind('.');
+  boost::unordered_flat_map<char32_t, Positions> positions(text.size());
+  for (std::size_t index = 0; index < text.size(); ++index) positions[text[index]].set(index);
+  const Positions periods = positions['.'];
+  const Positions end = Positions().set(text.size());
+  const Positions characters = ~FillUpwards(end);
+  const Positions extension =
+      FillUpwards(Positions().set(std::min(text.rfind('.'), text.size())) << 1);
+
   // Bit i is set if the symbols so far match the first i code points.
-  using Prefixes = std::bitset<kMaxNameSize + 1>;
-  Prefixes matched = 1;
+  Positions matched = 1;
   for (const char32_t symbol : DecodeFolded(pattern, R"(*?<>")")) {
-    Prefixes next;
-    for (std::size_t index = 0; index <= text.size(); ++index) {
-      const bool is_end = index == text.size();
-      const bool is_period = !is_end && text[index] == '.';
-      if (symbol == '*' || symbol == '<') {
-        if (matched[index]) next.set(index);
-        if (next[index] && !is_end && (symbol == '*' || index != last_period)) next.set(index + 1);
-      } else if (!matched[index]) {
-        continue;
-      } else if ((symbol == '>' && (is_end || is_period)) || (symbol == '"' && is_end)) {
-        next.set(index);
-      } else if (!is_end && (symbol == text[index] || symbol == '?' || symbol == '>' ||
-                             (symbol == '"' && is_period))) {
-        next.set(index + 1);
-      }
+    Positions next;
+    if (symbol == '*') {
+      next = FillUpwards(matched);
+    } else if (symbol == '<') {  // Any text without the last period.
+      next = (FillUpwards(matched) & ~extension) | FillUpwards(matched & extension);
+    } else if (symbol == '?') {
+      next = (matched & characters) << 1;
+    } else if (symbol == '>') {
+      next = (matched & (periods | end)) | (matched & characters & ~periods) << 1;
+    } else if (symbol == '"') {
+      next = (matched & end) | (matched & periods) << 1;
+    } else if (const auto entry = positions.find(symbol); entry != positions.end()) {
+      next = (matched & entry->second) << 1;
     }
     if (next.none()) return false;
     matched = next;

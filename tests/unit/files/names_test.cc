@@ -67,5 +67,42 @@ TEST(NamesTest, MatchesWildcards) {
   }
 }
 
+// The definition of MS-FSA 2.1.4.4, by backtracking.
+bool MatchRecursively(std::string_view pattern, std::string_view name) {
+  if (pattern.empty()) return name.empty();
+  const char symbol = pattern.front();
+  const std::string_view rest = pattern.substr(1);
+  const bool is_period = name.starts_with('.');
+  if (symbol == '*' || symbol == '<') {
+    const bool can_consume = !name.empty() && (symbol == '*' || name.rfind('.') != 0);
+    return MatchRecursively(rest, name) ||
+           (can_consume && MatchRecursively(pattern, name.substr(1)));
+  }
+  if ((symbol == '>' && (name.empty() || is_period)) || (symbol == '"' && name.empty())) {
+    return MatchRecursively(rest, name);
+  }
+  if (name.empty()) return false;
+  const bool is_match =
+      symbol == name.front() || symbol == '?' || symbol == '>' || (symbol == '"' && is_period);
+  return is_match && MatchRecursively(rest, name.substr(1));
+}
+
+TEST(NamesTest, MatchesRandomPatternsAsTheDefinitionDoes) {
+  simulation::Random random(1);
+  const auto draw_text = [&](std::string_view alphabet) {
+    std::string text(1 + random.DrawBelow(6), '\0');
+    for (char& character : text) character = alphabet[random.DrawBelow(alphabet.size())];
+    return text;
+  };
+  for (int index = 0; index < 50'000; ++index) {
+    // The prefix moves the text to the limit of a name's size.
+    const std::string prefix(index % 10 == 0 ? kMaxNameSize - 6 : 0, 'x');
+    const std::string pattern = prefix + draw_text("ab.*?<>\"");
+    const std::string name = prefix + draw_text("ab.");
+    ASSERT_EQ(MatchPattern(pattern, name), pattern == "*.*" || MatchRecursively(pattern, name))
+        << pattern << " " << name;
+  }
+}
+
 }  // namespace
 }  // namespace godwit::files

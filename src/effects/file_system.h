@@ -26,6 +26,7 @@ enum class FileType : std::uint8_t { kRegular, kDirectory, kSymbolicLink, kOther
 
 struct FileMetadata {
   FileType type = FileType::kRegular;
+  bool is_mount_point = false;
   std::uint64_t device = 0;  // Comparable on one host only.
   std::uint64_t inode = 0;
   std::uint64_t size = 0;
@@ -56,6 +57,8 @@ struct MountInfo {
   std::string options;  // Those of the file system, separated by commas.
   // Only this kernel accesses the file system, so all nodes that reach it share one cache.
   bool is_local = false;
+
+  friend bool operator==(const MountInfo&, const MountInfo&) = default;
 };
 
 struct Credentials {
@@ -130,7 +133,7 @@ class FileSystem {
   virtual SystemResult<> CloseFile(Descriptor file) = 0;
 
   // Replaces `file` by a new open of the same file, under the same number, as the current user.
-  // Requires: nothing was written through `file`.
+  // Requires: every write through `file` has been published.
   virtual SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) = 0;
 
   // Makes `file` refer to what `replacement` does, also in other jobs. Both remain open.

@@ -5,6 +5,7 @@ godwit_add_library(files
     attempt_sequence.cc
     attributes.cc
     close.cc
+    coherence_probe.cc
     descriptor_budget.cc
     descriptor_cache.cc
     directory_cache.cc
@@ -21,6 +22,7 @@ godwit_add_library(files
     io.cc
     link_locator.cc
     list.cc
+    lost_writes.cc
     metadata.cc
     name_change_log.cc
     names.cc
@@ -30,14 +32,17 @@ godwit_add_library(files
     open_jobs.cc
     open_rules.cc
     owned_descriptor.cc
+    page_cache_policy.cc
     path_resolver.cc
     permissions.cc
     range_locks.cc
     rename.cc
     rename_barriers.cc
+    share_directory.cc
     share_roots.cc
     stored_attributes.cc
     stored_permissions.cc
     transfer_monitor.cc
+    volume_verifier.cc
   DEPENDS godwit::access godwit::effects godwit::files_proto godwit::records
           PkgConfig::utf8proc PkgConfig::xxhash)

@@ -80,8 +80,10 @@ Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view 
 }
 
 Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {
-  const auto usage = co_await context_->storage.Run(
-      [&](FileSystem& file_system) { return file_system.GetSpaceUsage(*tree.root->descriptor); });
+  const auto usage = co_await context_->storage.Run([&](FileSystem& file_system) {
+    file_system.SetCredentials(tree.options.credentials);
+    return file_system.GetSpaceUsage(*tree.root->descriptor);
+  });
   if (!usage) co_return Fail(ToStatus(usage));
   co_return *usage;
 }

@@ -107,7 +107,9 @@ Task<Status> FileService::Close(Handle& handle) {
 
   // The cache may meanwhile have begun to sync and evict an abandoned handle's descriptor.
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();
-  context.descriptors.RemoveDescriptor(handle);
+  co_await context.descriptors.CloseDescriptor(handle);
+  if (handle.is_modified && sync_status == Status::kSuccess) sync_status = handle.sync_status;
+  context.lost_writes.RemoveHandle(handle);
   const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
   const RenameBarriers::Operation operation(context.barriers);
   const Status unlink_status = co_await context.locks.Close(

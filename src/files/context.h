@@ -4,6 +4,7 @@
 #include "files/activity_profiler.h"
 #include "files/descriptor_cache.h"
 #include "files/directory_cache.h"
+#include "files/end_of_file.h"
 #include "files/file_service.h"
 #include "files/handle_table.h"
 #include "files/hidden_link_sweeper.h"
@@ -37,13 +38,22 @@ struct Context {
   DescriptorBudget budget{environment,
                           options.max_idle_descriptor_count + options.operation_descriptor_count};
   DescriptorCloser closer{environment.scheduler, storage, budget};
-  ShareRoots roots{storage, closer};
+  ShareRoots roots{environment, storage, closer, poll};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
+  AppendQueues appends{environment.scheduler};
   TransferMonitor transfers{environment};
   LinkLocator locator{environment, storage, closer, locks};
-  DescriptorCache descriptors{environment, storage, handles,
-                              locator,     budget,  options.max_idle_descriptor_count};
+  LostWrites lost_writes{environment, poll, [this](records::RecordKey file, Status status) {
+                           descriptors.FailWriters(file, status);
+                         }};
+  DescriptorCache descriptors{environment,
+                              storage,
+                              handles,
+                              locator,
+                              budget,
+                              lost_writes,
+                              options.max_idle_descriptor_count};
   NameChangeLog changes{environment.scheduler, storage, poll};
   DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
                              options.large_directory_entry_count};

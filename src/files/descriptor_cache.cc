@@ -1,6 +1,16 @@
 #include "files/descriptor_cache.h"
 
+#include "files/share_roots.h"
+
 namespace godwit::files {
+namespace {
+
+bool IsOnOldMount(const CachedDescriptor& entry) {
+  const ShareRoot& root = *entry.handle.tree->root;
+  return root.has_moved && entry.device != root.device;
+}
+
+}  // namespace
 
 void DescriptorCache::Unpinner::operator()(CachedDescriptor* entry) const {
   if (--entry->pin_count > 0) return;
@@ -14,8 +24,10 @@ void DescriptorCache::Unpinner::operator()(CachedDescriptor* entry) const {
 
 DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& location) {
   if (!handle.cached_descriptor) {
-    handle.cached_descriptor =
-        std::make_unique<CachedDescriptor>(handle, std::move(location.descriptor));
+    handle.cached_descriptor = std::make_unique<CachedDescriptor>(
+        handle, std::move(location.descriptor), location.metadata->device, GetFileKey(handle));
+    if (!handle.tree->root->mount.info.is_local) entries_by_file_.insert(*handle.cached_descriptor);
+    page_cache_.AddDescriptor(*handle.cached_descriptor);
     handle.cached_descriptor->has_set_id_bit = HasSetIdBit(*location.metadata);
     idle_entries_.push_back(*handle.cached_descriptor);
     budget_.AddUsage(1);
@@ -28,13 +40,45 @@ DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& lo
 void DescriptorCache::RemoveDescriptor(Handle& handle) {
   if (!handle.cached_descriptor) return;
   idle_entries_.erase(idle_entries_.iterator_to(*handle.cached_descriptor));
+  page_cache_.RemoveDescriptor(*handle.cached_descriptor);
   handle.cached_descriptor.reset();
   budget_.RemoveUsage(1);
+}
+
+Task<> DescriptorCache::CloseDescriptor(Handle& handle) {
+  if (handle.cached_descriptor && handle.cached_descriptor->write_count > 0 &&
+      !handle.tree->root->mount.info.is_local) {
+    // Another node may open the file as soon as the share mode is released.
+    if (handle.cached_descriptor->cache_use == CacheUse::kActive)
+      std::ignore = co_await SyncWrites(handle);
+    const Pin entry = PinDescriptor(*handle.cached_descriptor);
+    if (!entry->IsDirty()) {
+      const SystemResult<> closed =
+          co_await storage_.Run([file = entry->descriptor.Release()](FileSystem& file_system) {
+            return file_system.CloseFile(file);
+          });
+      if (!closed) co_await lost_writes_.ReportLoss(handle, closed.error());
+    }
+  }
+  RemoveDescriptor(handle);
+}
+
+Task<> DescriptorCache::EvictDescriptors(records::RecordKey file) {
+  // Calls in progress can add entries, so the initial count bounds the loop.
+  for (std::size_t count = entries_by_file_.count(file); count > 0; --count) {
+    const auto [begin, end] = entries_by_file_.equal_range(file);
+    const auto entry =
+        std::find_if(begin, end, [](const CachedDescriptor& each) { return each.pin_count == 0; });
+    if (entry == end || entry->handle.tree->root->mount.info.is_local) co_return;
+    co_await SyncAndEvict(entry->handle);
+  }
 }
 
 Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& handle,
                                                                       bool has_permit) {
   while (IsCongested() && HasAccess(handle, locking::Access::kWrite)) co_await WaitForSync();
+  if (handle.cached_descriptor && IsOnOldMount(*handle.cached_descriptor))
+    co_await SyncAndEvict(handle);
   if (handle.cached_descriptor) co_return PinDescriptor(*handle.cached_descriptor);
   environment_.counters.Increment("files.descriptor_reopens");
   DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount);
@@ -43,6 +87,30 @@ Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& ha
       co_await locator_.LocateLink(handle, GetOpenMode(GetAccessClasses(handle.access)));
   if (!location) co_return Fail(location.error());
   co_return AddDescriptor(handle, *location);
+}
+
+Task<> DescriptorCache::BeginWrite(CachedDescriptor& entry) {
+  while (entry.is_syncing || entry.cache_use == CacheUse::kStarting) {
+    if (entry.is_syncing) co_await sync_completion_.Wait();
+    if (entry.cache_use == CacheUse::kStarting) co_await PrepareTransfer(entry, 0);
+  }
+  ++entry.running_write_count;
+}
+
+void DescriptorCache::EndWrite(CachedDescriptor& entry) {
+  if (--entry.running_write_count == 0 && entry.is_syncing) sync_completion_.NotifyAll();
+}
+
+void DescriptorCache::MarkWritten(CachedDescriptor& entry) {
+  ++entry.write_count;
+  if (!entry.index_hook.is_linked()) entries_by_file_.insert(entry);
+  entry.handle.is_modified = true;
+}
+
+void DescriptorCache::FailWriters(records::RecordKey file, Status status) {
+  for (auto [entry, end] = entries_by_file_.equal_range(file); entry != end; ++entry) {
+    if (entry->IsDirty()) lost_writes_.AddHandle(entry->handle, status);
+  }
 }
 
 Task<Status> DescriptorCache::SyncWrites(Handle& handle) {
@@ -56,20 +124,15 @@ Task<Status> DescriptorCache::SyncWrites(Handle& handle) {
   if (entry->synced_write_count >= required_count) co_return handle.sync_status;
 
   entry->is_syncing = true;
+  while (entry->running_write_count > 0) co_await sync_completion_.Wait();
   const std::uint64_t write_count = entry->write_count;
   const SystemResult<> synced = co_await storage_.Run(
       [&](FileSystem& file_system) { return file_system.SyncFile(*entry->descriptor); });
+  // The kernel has discarded the data, so a later sync would succeed without storing it.
+  if (!synced) co_await lost_writes_.ReportLoss(handle, synced.error());
   entry->is_syncing = false;
   entry->synced_write_count = write_count;
   sync_completion_.NotifyAll();
-  // The kernel has discarded the data, so a later sync would succeed without storing it.
-  if (!synced && handle.sync_status == Status::kSuccess) {
-    handle.sync_status = ToStatus(synced);
-    environment_.counters.Increment("files.sync_failures");
-    environment_.logger.error("sync of path={:?} failed: {}",
-                              GetCandidatePaths(handle, nullptr).front(),
-                              std::make_error_code(synced.error()).message());
-  }
   co_return handle.sync_status;
 }
 
@@ -94,8 +157,8 @@ Task<> DescriptorCache::SyncAndEvict(Handle& handle) {
   ++evicting_count_;
   std::ignore = co_await SyncWrites(handle);
   --evicting_count_;
-  const CachedDescriptor& entry = *handle.cached_descriptor;
-  if (entry.pin_count == 0 && !entry.IsDirty()) RemoveDescriptor(handle);
+  const CachedDescriptor* entry = handle.cached_descriptor.get();
+  if (entry != nullptr && entry->pin_count == 0 && !entry->IsDirty()) RemoveDescriptor(handle);
 }
 
 }  // namespace godwit::files

@@ -5,6 +5,8 @@
 #include "effects/environment.h"
 #include "files/handle_table.h"
 #include "files/link_locator.h"
+#include "files/lost_writes.h"
+#include "files/page_cache_policy.h"
 
 namespace godwit::files {
 
@@ -20,17 +22,20 @@ class DescriptorCache {
     DescriptorCache* cache;
   };
   // Keeps a descriptor from being evicted. Its holder also holds a HandleTable::Call, and
-  // increments `write_count` after each modification of the file's data.
+  // calls MarkWritten after each modification of the file's data.
   using Pin = std::unique_ptr<CachedDescriptor, Unpinner>;
 
   DescriptorCache(Environment environment, Storage& storage, HandleTable& handles,
-                  LinkLocator& locator, DescriptorBudget& budget, std::size_t max_idle_count)
+                  LinkLocator& locator, DescriptorBudget& budget, LostWrites& lost_writes,
+                  std::size_t max_idle_count)
       : environment_(environment),
         storage_(storage),
         handles_(handles),
         locator_(locator),
         budget_(budget),
+        lost_writes_(lost_writes),
         max_idle_count_(max_idle_count),
+        page_cache_(environment, storage),
         sync_completion_(environment.scheduler),
         eviction_timer_(environment.scheduler) {}
 
@@ -38,6 +43,13 @@ class DescriptorCache {
   Pin AddDescriptor(Handle& handle, Location& location);
   // Requires: the handle's descriptor, if any, is not pinned.
   void RemoveDescriptor(Handle& handle);
+  // The same for a handle that is being closed and has no call. On network storage it first syncs
+  // cached writes, and waits for the close of a written descriptor, whose error fails the handle.
+  Task<> CloseDescriptor(Handle& handle);
+  // On network storage, syncs and evicts the descriptors of `file` that no call is using. NFS keeps
+  // a name for a file that is open on the host that unlinks or replaces it. Follow this with
+  // DescriptorCloser::WaitForEarlierCloses.
+  Task<> EvictDescriptors(records::RecordKey file);
   // Syncs the handle's descriptor in the background, as one of its calls, and then removes it.
   void StartEviction(Handle& handle) { tasks_.Spawn(SyncAndEvict(handle)); }
 
@@ -49,10 +61,30 @@ class DescriptorCache {
   // permit for Location::kDescriptorCount descriptors.
   Task<Result<Pin>> AcquireDescriptor(Handle& handle, bool has_permit = false);
 
+  // See PageCachePolicy.
+  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
+    return page_cache_.PrepareTransfer(entry, length);
+  }
+
+  // On network storage these enclose a write's job. A write can receive the only report of a loss,
+  // so it does not overlap a sync, which would succeed and be answered first.
+  Task<> BeginWrite(CachedDescriptor& entry);
+  void EndWrite(CachedDescriptor& entry);
+
+  // Records a modification of the file's data, even one that failed, since a part may have applied.
+  void MarkWritten(CachedDescriptor& entry);
+  // Fails every handle of `file` that has unsynced writes.
+  void FailWriters(records::RecordKey file, Status status);
+
   // Makes the handle's completed writes durable, and returns its `sync_status`.
   Task<Status> SyncWrites(Handle& handle);
 
  private:
+  struct FileOfEntry {
+    using type = records::RecordKey;
+    const type& operator()(const CachedDescriptor& entry) const { return entry.file; }
+  };
+
   static constexpr std::size_t kMaxEvictingCount = 64;
   static constexpr Duration kEvictionDelay = 1ms;
 
@@ -65,7 +97,16 @@ class DescriptorCache {
   HandleTable& handles_;
   LinkLocator& locator_;
   DescriptorBudget& budget_;
+  LostWrites& lost_writes_;
   std::size_t max_idle_count_;
+  PageCachePolicy page_cache_;
+  // The entries that have been written, and all on network storage.
+  boost::intrusive::multiset<
+      CachedDescriptor,
+      boost::intrusive::member_hook<CachedDescriptor, decltype(CachedDescriptor::index_hook),
+                                    &CachedDescriptor::index_hook>,
+      boost::intrusive::key_of_value<FileOfEntry>, boost::intrusive::constant_time_size<false>>
+      entries_by_file_;
   boost::intrusive::list<CachedDescriptor> idle_entries_;  // Least recently used first.
   std::size_t evicting_count_ = 0;
   WaitQueue sync_completion_;

@@ -8,10 +8,8 @@ namespace godwit::files {
 // Requires: the caller holds a HandleTable::Call, or is closing the handle.
 Task<Status> SyncHandle(Context& context, Handle& handle);
 
-// Records a modification of the file's data, even one that failed, since a part may have applied.
-inline void MarkWritten(CachedDescriptor& entry) {
-  ++entry.write_count;
-  entry.handle.is_modified = true;
-}
+// Makes the data of the handle's file durable, whichever handle wrote it, before the file gets a
+// new name. `file` is readable. Fails while any handle of the file has lost writes.
+Task<Status> SyncAllWrites(Context& context, Handle& handle, Descriptor file);
 
 }  // namespace godwit::files

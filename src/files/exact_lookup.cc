@@ -170,7 +170,7 @@ SystemResult<FileMetadata> ExactLookup::OpenEntry(FileSystem& file_system,
                                                   const std::string& name) {
   const Descriptor parent = *location_.parent.descriptor;
   if (!options_.mode) return file_system.GetMetadataAt(parent, name);
-  auto opened = file_system.OpenFile(parent, name, *options_.mode);
+  auto opened = file_system.OpenFile(parent, name, *options_.mode, tree_.root->io_mode);
   if (!opened && opened.error() == errc::is_a_directory) {
     opened = file_system.OpenFile(parent, name, OpenMode::kRead);
   }
@@ -226,7 +226,9 @@ SystemResult<> ExactLookup::ReadParentPermissions(FileSystem& file_system) {
 
 // Another mounted file system has its own inode numbers, which would collide in record keys.
 bool ExactLookup::IsServed(const FileMetadata& file) const {
-  if (IsDirectory(file)) return file.device == tree_.root->device;
+  if (IsDirectory(file)) return tree_.root->HasDevice(file.device);
+  // On overlayfs, a file that is no mount point can have another device too.
+  if (file.is_mount_point && !tree_.root->HasDevice(file.device)) return false;
   return file.type == FileType::kRegular || !AccessesData(options_.mode);
 }
 

@@ -46,6 +46,8 @@ FileService::~FileService() = default;
 void FileService::HandleView(const cluster_log::View& view) {
   context_->poll.HandleView(view);
   context_->barriers.HandleView();
+  context_->roots.HandleView();
+  context_->lost_writes.HandleView();
   context_->sweeper.HandleView();
 }
 
@@ -54,6 +56,11 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->poll.HandleResponse(sender, message);
   } else if (message.has_read_changes()) {
     context_->changes.HandleRequest(sender, message);
+  } else if (message.has_write_loss()) {
+    context_->lost_writes.HandleMessage(sender, message);
+  } else if (message.has_check_volume_use() || message.has_probe_turn() ||
+             message.has_storage_error()) {
+    context_->roots.HandleMessage(sender, message);
   } else {
     context_->barriers.HandleRequest(sender, message);
   }
@@ -70,12 +77,9 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
 
   DescriptorBudget::Permit permit(context_->budget, 1);
   co_await permit.Acquire();
-  auto root = co_await context_->roots.OpenRoot(root_path);
-  if (!root) {
-    context_->environment.logger.warn("cannot open share root_path={:?}: {}", options.root_path,
-                                      std::make_error_code(root.error()).message());
-    co_return Fail(Status::kBadNetworkName);
-  }
+  ShareAddress address{root_path, options.file_system_id, options.volume};
+  auto root = co_await context_->roots.OpenRoot(std::move(address));
+  if (!root) co_return Fail(root.error());
   auto tree = std::make_unique<Tree>();
   tree->token = SelectToken(options);
   tree->identities = context_->options.identities;
@@ -107,6 +111,18 @@ Task<Status> FileService::LinkPath(const Tree& tree, std::string_view path,
   return ApplyToPath(*this, tree, path, {}, [=, this](Handle& handle) {
     return CreateHardLink(handle, new_path, can_replace);
   });
+}
+
+Task<Result<std::uint64_t, std::string>> FileService::DiagnoseShare(TreeOptions options,
+                                                                    bool should_probe) {
+  ShareAddress address{NormalizeRootPath(options.root_path), options.file_system_id,
+                       options.volume};
+  const auto diagnosis = co_await context_->roots.DiagnoseShare(std::move(address), should_probe);
+  co_return diagnosis.map_error([](const ShareError& error) { return error.message; });
+}
+
+std::string FileService::GetStorageError(NodeId node) const {
+  return context_->roots.GetStorageError(node);
 }
 
 std::size_t FileService::GetHandleCount() const { return context_->handles.GetSize(); }

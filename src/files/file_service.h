@@ -47,8 +47,14 @@ class FileService {
   void HandleView(const cluster_log::View& view);
   void HandleMessage(NodeId sender, const proto::FilesMessage& message);
 
-  // Fails with kBadNetworkName if the root cannot be opened. Costs one storage job.
+  // Fails with kBadNetworkName if the root cannot be opened, is on another volume, or is not
+  // coherent with the other nodes. Costs one storage job while another tree of the share exists.
   Task<Result<TreePointer>> ConnectTree(TreeOptions options);
+  // Repeats those checks, the last only with `should_probe`. Returns the root's inode number, or
+  // the cause of a failure.
+  Task<Result<std::uint64_t, std::string>> DiagnoseShare(TreeOptions options, bool should_probe);
+  // Describes a share that `node` has recently been unable to serve, or returns "".
+  std::string GetStorageError(NodeId node) const;
 
   Task<Result<OpenResult>> Open(const Tree& tree, std::string_view path, OpenOptions options);
 
@@ -57,13 +63,15 @@ class FileService {
   // Requires: no call on the handle starts after this one.
   Task<Status> Close(Handle& handle);
 
-  // Announces a Close whose status no client will receive. It confirms no data as saved, so it does
-  // not sync. Until it completes, this node's opens of the file wait instead of being refused.
+  // Announces a Close whose status no client will receive. It confirms no data as saved, so it
+  // syncs only writes that this host has cached. Until it completes, this node's opens of the file
+  // wait instead of being refused.
   void AbandonHandle(Handle& handle);
 
   // Returns the byte count, which is below `buffer.size()` only at the end of the file. Fails
   // with kEndOfFile if `buffer` is not empty and there is no byte at `offset`.
   Task<Result<std::size_t>> Read(Handle& handle, std::uint64_t offset, std::span<char> buffer);
+  // A handle with kAppendData but not kWriteData writes at the end, whatever `offset` is.
   Task<Status> Write(Handle& handle, std::uint64_t offset, std::string_view data);
 
   // Makes the file's completed writes durable. Once that has failed, every later write, flush and

@@ -5,30 +5,13 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "files/cached_descriptor.h"
 #include "files/metadata.h"
-#include "files/owned_descriptor.h"
 #include "files/tree.h"
 #include "files/types.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
-
-// A handle's entry in the DescriptorCache. It is linked while it is not pinned.
-struct CachedDescriptor
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
-  CachedDescriptor(Handle& owner, OwnedDescriptor opened)
-      : handle(owner), descriptor(std::move(opened)) {}
-
-  bool IsDirty() const { return synced_write_count < write_count; }
-
-  Handle& handle;
-  OwnedDescriptor descriptor;
-  std::uint64_t write_count = 0;
-  std::uint64_t synced_write_count = 0;
-  std::uint32_t pin_count = 0;
-  bool is_syncing = false;
-  bool has_set_id_bit = false;  // When the descriptor was opened; see HasSetIdBit.
-};
 
 // A node can have millions, so size matters. Once a handle is flushed and idle, it depends on this
 // node only through `tree` and `claim`. HandleTransfer copies the other fields.
@@ -40,7 +23,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   std::unique_ptr<char[]> opened_path;
   std::unique_ptr<CachedDescriptor> cached_descriptor;
   AccessMask access = AccessMask::kNone;
-  Status sync_status = Status::kSuccess;  // The first failure.
+  Status sync_status = Status::kSuccess;  // The first failure; see LostWrites.
   std::uint32_t call_count = 0;           // Calls in progress, except pending locks.
   std::uint32_t io_count = 0;             // Those of them that read or write.
   locking::Access share = locking::Access::kAll;

@@ -73,7 +73,8 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state
   handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
   handle.access = static_cast<AccessMask>(state.access());
   handle.share = static_cast<locking::Access>(state.share());
-  handle.sync_status = Status{state.sync_status()};
+  if (const Status status{state.sync_status()}; status != Status::kSuccess)
+    context_.lost_writes.AddHandle(handle, status);
   handle.is_directory = state.is_directory();
   handle.is_special_file = state.is_special_file();
   handle.is_delete_on_close = state.is_delete_on_close();
@@ -92,6 +93,7 @@ Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::Q
 
 void HandleTransfer::DiscardHandle(Handle& handle) {
   context_.descriptors.RemoveDescriptor(handle);
+  context_.lost_writes.RemoveHandle(handle);
   context_.locks.DiscardClaim(*handle.claim);
   context_.handles.ExtractHandle(handle);
 }

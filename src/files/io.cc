@@ -4,6 +4,7 @@
 
 #include "files/context.h"
 #include "files/durability.h"
+#include "files/end_of_file.h"
 
 namespace godwit::files {
 namespace {
@@ -15,14 +16,78 @@ constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
 constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
 constexpr std::uint64_t kMaxShortTransferSize = 64 << 10;
 
-// Returns the descriptor, after selecting the credentials with which the job accesses its data.
-Descriptor PrepareDataAccess(FileSystem& file_system, const CachedDescriptor& entry) {
-  if (entry.has_set_id_bit) file_system.SetCredentials(entry.handle.tree->options.credentials);
-  return *entry.descriptor;
+// What a job needs in order to access a file's data. It is created on the event loop.
+struct DataAccess {
+  DataAccess(const CachedDescriptor& entry, bool is_write)
+      : file(*entry.descriptor),
+        tree(*entry.handle.tree),
+        is_local(tree.root->mount.info.is_local),
+        needs_user(entry.has_set_id_bit || (is_write && HasRootReserve(tree.root->mount.info))),
+        is_cache_valid(is_local || entry.cache_use == CacheUse::kActive) {}
+
+  // A write by root could fill the blocks that these file systems reserve for it.
+  static bool HasRootReserve(const MountInfo& mount) {
+    return mount.type.starts_with("ext") || mount.type == "f2fs";
+  }
+
+  void SelectCredentials(FileSystem& file_system) const {
+    if (needs_user) file_system.SetCredentials(tree.options.credentials);
+  }
+
+  Descriptor file;
+  const Tree& tree;
+  bool is_local;
+  bool needs_user;
+  bool is_cache_valid;
+};
+
+JobLength GetJobLength(std::size_t size) {
+  return size <= kMaxShortTransferSize ? JobLength::kShort : JobLength::kLong;
 }
 
-// Runs `transfer(file_system, descriptor)`, which returns a byte count, while no conflicting lock
-// can be granted on the range of `reservation`.
+Task<SystemResult<std::size_t>> ReadData(Context& context, CachedDescriptor& entry,
+                                         std::uint64_t offset, std::span<char> buffer) {
+  return context.storage.Run(GetJobLength(buffer.size()), [=, access = DataAccess(entry, false)](
+                                                              FileSystem& file_system) {
+    access.SelectCredentials(file_system);
+    return file_system.ReadFile(access.file, offset, buffer,
+                                access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced);
+  });
+}
+
+Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& entry,
+                                          std::uint64_t offset, std::string_view data) {
+  const DataAccess access(entry, true);
+  if (!access.is_local) co_await context.descriptors.BeginWrite(entry);
+  const std::uint64_t earlier_write_count = entry.write_count;
+  SystemResult<> published;
+  const SystemResult<> written =
+      co_await context.storage.Run(GetJobLength(data.size()), [&](FileSystem& file_system) {
+        access.SelectCredentials(file_system);
+        const auto result = file_system.WriteFile(access.file, offset, data, Coherence::kSkipped);
+        if (!access.is_local) published = file_system.PublishWrites(access.file);
+        return result;
+      });
+  if (!access.is_local) {
+    // The client can repeat this write, but not the others that an error may concern. Publishing
+    // reports any unsynced one. NFS also fails a buffered write for one that it overlaps in time.
+    const bool is_concurrent =
+        entry.running_write_count > 1 || entry.write_count != earlier_write_count;
+    const bool is_buffered =
+        entry.cache_use == CacheUse::kActive || access.tree.root->io_mode == IoMode::kBuffered;
+    if (!published && (is_concurrent || entry.IsDirty())) {
+      co_await context.lost_writes.ReportLoss(entry.handle, published.error());
+    } else if (!written && is_concurrent && is_buffered) {
+      co_await context.lost_writes.ReportLoss(entry.handle, written.error());
+    }
+    context.descriptors.EndWrite(entry);
+  }
+  context.descriptors.MarkWritten(entry);
+  co_return written.and_then([&] { return published; }).map([&] { return data.size(); });
+}
+
+// Awaits `transfer(entry)`, which returns a byte count, while no conflicting lock can be granted on
+// the range of `reservation`.
 template <typename Transfer>
 Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
                                        locking::RangeLock reservation, Transfer transfer) {
@@ -57,20 +122,37 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
 
     const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
     if (!pin) co_return Fail(pin.error());
-    const JobLength length =
-        range.length <= kMaxShortTransferSize ? JobLength::kShort : JobLength::kLong;
     TransferMonitor::Transfer monitored(context.transfers, file,
                                         is_first_attempt && !is_write ? &*reserved : nullptr);
-    const SystemResult<std::size_t> byte_count =
-        co_await context.storage.Run(length, [&](FileSystem& file_system) {
-          return transfer(file_system, PrepareDataAccess(file_system, **pin));
-        });
+    if ((*pin)->cache_use != CacheUse::kForbidden)
+      co_await context.descriptors.PrepareTransfer(**pin, range.length);
+    const SystemResult<std::size_t> byte_count = co_await transfer(**pin);
     if (monitored.IsReservationRevoked()) continue;
-    if (is_write) MarkWritten(**pin);
     if (!byte_count) co_return Fail(ToStatus(byte_count));
     if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
     co_return *byte_count;
   }
+}
+
+Task<Result<std::size_t>> WriteRange(Context& context, Handle& handle, std::uint64_t offset,
+                                     std::string_view data) {
+  return TransferData(context, handle, {{offset, data.size()}, RangeMode::kWrite},
+                      [&context, offset, data](CachedDescriptor& entry) {
+                        return WriteData(context, entry, offset, data);
+                      });
+}
+
+// O_APPEND is not atomic between the hosts of an NFS mount.
+Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::string_view data) {
+  // This precedes the lock: an open that waits for the lock may hold the last descriptor permit.
+  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  const records::ScopedLock end_lock = co_await LockEndOfFile(context.locks, GetFileKey(handle));
+  const auto metadata = co_await context.storage.Run(
+      JobLength::kShort,
+      [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
+  if (!metadata) co_return Fail(ToStatus(metadata));
+  co_return co_await WriteRange(context, handle, metadata->size, data);
 }
 
 }  // namespace
@@ -78,19 +160,19 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
 Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset,
                                             std::span<char> buffer) {
   return TransferData(*context_, handle, {{offset, buffer.size()}, RangeMode::kRead},
-                      [offset, buffer](FileSystem& file_system, Descriptor file) {
-                        return file_system.ReadFile(file, offset, buffer);
+                      [this, offset, buffer](CachedDescriptor& entry) {
+                        return ReadData(*context_, entry, offset, buffer);
                       });
 }
 
 Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
   if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
   const HandleTable::Call call(context_->handles, handle);
-  const auto written = co_await TransferData(
-      *context_, handle, {{offset, data.size()}, RangeMode::kWrite},
-      [offset, data](FileSystem& file_system, Descriptor file) {
-        return file_system.WriteFile(file, offset, data).map([data] { return data.size(); });
-      });
+  const bool is_append = HasAny(handle.access, AccessMask::kAppendData) &&
+                         !HasAny(handle.access, AccessMask::kWriteData) && !handle.is_directory;
+  const auto written = co_await (
+      is_append ? context_->appends.RunInOrder(handle, AppendData(*context_, handle, data))
+                : WriteRange(*context_, handle, offset, data));
   if (!written) co_return written.error();
   if (handle.is_write_through) co_return co_await SyncHandle(*context_, handle);
   co_return Status::kSuccess;
@@ -102,7 +184,7 @@ Task<Status> FileService::Flush(Handle& handle) {
   {
     const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
-    MarkWritten(**pin);  // A flush also covers what other handles wrote.
+    context_->descriptors.MarkWritten(**pin);  // A flush also covers what other handles wrote.
   }
   co_return co_await SyncHandle(*context_, handle);
 }
@@ -118,10 +200,15 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     const HandleTable::Call io(context_->handles, handle, HandleTable::Call::Kind::kIo);
     const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
+    records::ScopedLock end_lock;
+    if (HasAny(handle.share, Access::kWrite))
+      end_lock = co_await LockEndOfFile(context_->locks, GetFileKey(handle));
+    const DataAccess access(**pin, true);
     const SystemResult<> truncated = co_await context_->storage.Run([&](FileSystem& file_system) {
-      return file_system.TruncateFile(PrepareDataAccess(file_system, **pin), size);
+      access.SelectCredentials(file_system);
+      return file_system.TruncateFile(access.file, size);
     });
-    MarkWritten(**pin);
+    context_->descriptors.MarkWritten(**pin);
     if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);
   }
   co_return co_await SyncHandle(*context_, handle);

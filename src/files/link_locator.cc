@@ -1,6 +1,7 @@
 #include "files/link_locator.h"
 
 #include "files/handle_table.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -13,7 +14,7 @@ Version GetVersion(const locking::LinkState* link) {
 
 // Opens `location.path` and its parent.
 SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer,
-                            std::optional<OpenMode> mode, Location& location) {
+                            std::optional<OpenMode> mode, IoMode io_mode, Location& location) {
   return file_system.OpenRoot(ToSystemPath(GetParentPath(location.path)))
       .and_then([&](Descriptor parent) {
         location.parent.descriptor = OwnedDescriptor(closer, parent);
@@ -23,7 +24,7 @@ SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer,
         location.parent.metadata = parent;
         const Descriptor directory = *location.parent.descriptor;
         if (!mode) return file_system.GetMetadataAt(directory, location.GetName());
-        return file_system.OpenFile(directory, location.GetName(), *mode)
+        return file_system.OpenFile(directory, location.GetName(), *mode, io_mode)
             .and_then([&](Descriptor file) {
               location.descriptor = OwnedDescriptor(closer, file);
               return file_system.GetMetadata(file);
@@ -73,7 +74,7 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
                       .parent = {.file_system_id = handle.tree->options.file_system_id}};
     const SystemResult<> opened =
         co_await storage_.Run(JobLength::kShort, [&](FileSystem& file_system) {
-          return OpenLocation(file_system, closer_, mode, location);
+          return OpenLocation(file_system, closer_, mode, handle.tree->root->io_mode, location);
         });
     if (opened && GetIdentity(*location.metadata) == handle.identity) co_return location;
     // This error shows only that the path has changed during the job, not what it names now.

@@ -3,7 +3,7 @@
 #include "files/access_rules.h"
 #include "files/attempt_sequence.h"
 #include "files/context.h"
-#include "files/durability.h"
+#include "files/end_of_file.h"
 #include "files/entry_jobs.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
@@ -245,11 +245,17 @@ class OpenAttempt {
       }
       return PrepareExistingFile(file_system, tree_, options_, location_, follows_rename_);
     };
+    records::ScopedLock end_lock;
+    if (status == Status::kSuccess && action != CreateAction::kCreated &&
+        IsTruncating(options_.disposition) && HasAny(options_.share, Access::kWrite)) {
+      end_lock = co_await LockEndOfFile(context_.locks, location_.GetFileKey());
+    }
     Result<FileInfo> info = Fail(status);
     if (status == Status::kSuccess) info = co_await context_.storage.Run(length, prepare_file);
     if (!info && info.error() == Status::kRetry && co_await FollowRename(handle, mode)) {
       info = co_await context_.storage.Run(prepare_file);
     }
+    end_lock = {};
     if (!info) {
       permit_.AllowRevocation();
       // The name lock has kept other opens away from the new file.
@@ -267,7 +273,8 @@ class OpenAttempt {
     handle.is_delete_on_close = options_.is_delete_on_close;
     handle.is_write_through = options_.is_write_through;
     const DescriptorCache::Pin pin = context_.descriptors.AddDescriptor(handle, location_);
-    if (action != CreateAction::kOpened && !handle.is_directory) MarkWritten(*pin);
+    if (action != CreateAction::kOpened && !handle.is_directory)
+      context_.descriptors.MarkWritten(*pin);
     if (const Access access = GetAccessClasses(options_.access); access != granted_access) {
       co_await context_.locks.ReduceAccess(*grant.claim, access);
     }

@@ -4,6 +4,7 @@
 #include "files/entry_jobs.h"
 #include "files/handle.h"
 #include "files/open_rules.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -49,7 +50,7 @@ Result<FileMetadata> OverwriteFile(FileSystem& file_system, const Tree& tree,
 // name was absent under its lock, so an empty entry that looks like the requested one is its
 // result.
 SystemResult<Descriptor> OpenIfCreated(FileSystem& file_system, Descriptor parent,
-                                       const std::string& name, bool is_directory,
+                                       const std::string& name, bool is_directory, IoMode io_mode,
                                        std::errc error) {
   const std::uint32_t user = file_system.GetUserId();
   file_system.SetCredentials(std::nullopt);
@@ -62,8 +63,8 @@ SystemResult<Descriptor> OpenIfCreated(FileSystem& file_system, Descriptor paren
                    : !HasCreationMarker(*entry) || entry->size != 0) {
     return Fail(std::errc::file_exists);
   }
-  const auto opened =
-      file_system.OpenFile(parent, name, is_directory ? OpenMode::kRead : OpenMode::kReadWrite);
+  const auto opened = file_system.OpenFile(
+      parent, name, is_directory ? OpenMode::kRead : OpenMode::kReadWrite, io_mode);
   if (!opened) return Fail(std::errc::io_error);
   ScopedDescriptor descriptor(file_system, *opened);
   if (is_directory) {
@@ -76,15 +77,16 @@ SystemResult<Descriptor> OpenIfCreated(FileSystem& file_system, Descriptor paren
 }
 
 SystemResult<Descriptor> CreateAndOpen(FileSystem& file_system, const Location& location,
-                                       bool is_directory, std::uint32_t mode) {
+                                       bool is_directory, std::uint32_t mode, IoMode io_mode) {
   const Descriptor parent = *location.parent.descriptor;
   const std::string name = location.GetName();
   // The creator may lack the permission to open the directory.
   const auto created =
       is_directory
           ? file_system.CreateDirectory(parent, name, mode).map([] { return Descriptor(); })
-          : file_system.CreateFile(parent, name, mode | kCreationMarker);
-  if (!created) return OpenIfCreated(file_system, parent, name, is_directory, created.error());
+          : file_system.CreateFile(parent, name, mode | kCreationMarker, io_mode);
+  if (!created)
+    return OpenIfCreated(file_system, parent, name, is_directory, io_mode, created.error());
   file_system.SetCredentials(std::nullopt);
   if (!is_directory) return created;
   const auto opened = file_system.OpenFile(parent, name, OpenMode::kRead);
@@ -131,12 +133,12 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
         is_directory || parent.enforces_posix ? kIncompleteMode : kUnprivilegedIncompleteFileMode;
   }
   file_system.SetCredentials(tree.options.credentials);
-  auto opened = CreateAndOpen(file_system, location, is_directory, mode);
+  auto opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
   // The parent's descriptor can allow more than its POSIX permissions. CompleteEntry sets the
   // owner.
   if (opened == Fail(std::errc::permission_denied) && parent.is_stored) {
     file_system.SetCredentials(std::nullopt);
-    opened = CreateAndOpen(file_system, location, is_directory, mode);
+    opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
   }
   if (!opened) return Fail(opened.error());
   location.descriptor = OwnedDescriptor(closer, *opened);

@@ -22,6 +22,14 @@ WaitQueue::Awaiter DescriptorCloser::WaitForBatch() {
   return batch_completion_.Wait();
 }
 
+Task<> DescriptorCloser::WaitForEarlierCloses() {
+  const std::uint64_t end_number = batch_number_ + (batch_.empty() ? 0 : 1);
+  while ((running_batch_numbers_.empty() ? batch_number_ : *running_batch_numbers_.begin()) <
+         end_number) {
+    co_await WaitForBatch();
+  }
+}
+
 void DescriptorCloser::ScheduleImmediateFlush() {
   if (batch_.empty() || std::exchange(is_batch_due_, true)) return;
   timer_.Start(Duration::zero(), [this] { SubmitBatch(); });
@@ -30,11 +38,14 @@ void DescriptorCloser::ScheduleImmediateFlush() {
 void DescriptorCloser::SubmitBatch() {
   is_batch_due_ = false;
   const std::size_t count = batch_.size();
+  const std::uint64_t number = batch_number_++;
+  running_batch_numbers_.insert(number);
   storage_.SubmitShort(
       [batch = std::exchange(batch_, {})](FileSystem& file_system) {
-        for (const Descriptor descriptor : batch) file_system.CloseFile(descriptor);
+        for (const Descriptor descriptor : batch) std::ignore = file_system.CloseFile(descriptor);
       },
-      [this, count] {
+      [this, count, number] {
+        running_batch_numbers_.erase(number);
         pending_count_ -= count;
         batch_completion_.NotifyAll();
         budget_.RemoveUsage(count);

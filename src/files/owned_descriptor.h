@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -10,7 +11,8 @@
 
 namespace godwit::files {
 
-// Closes descriptors in batches, so that no request spends a storage job on it.
+// Closes descriptors in batches, so that no request spends a storage job on it. It ignores errors:
+// DescriptorCache passes it no descriptor with unsynced writes that a client could still ask about.
 class DescriptorCloser {
  public:
   DescriptorCloser(Scheduler& scheduler, Storage& storage, DescriptorBudget& budget)
@@ -21,6 +23,8 @@ class DescriptorCloser {
   // While this is true, an operation that has discarded descriptors must not replace them.
   bool IsCongested() const { return pending_count_ > 0 && budget_.IsExceeded(); }
   WaitQueue::Awaiter WaitForBatch();
+  // Completes when the descriptors that were passed to CloseLater before this call are closed.
+  Task<> WaitForEarlierCloses();
 
  private:
   void ScheduleImmediateFlush();
@@ -29,7 +33,9 @@ class DescriptorCloser {
   Storage& storage_;
   DescriptorBudget& budget_;
   std::vector<Descriptor> batch_;
-  std::size_t pending_count_ = 0;  // In `batch_` and in submitted batches.
+  std::size_t pending_count_ = 0;   // In `batch_` and in submitted batches.
+  std::uint64_t batch_number_ = 0;  // That of `batch_`.
+  std::set<std::uint64_t> running_batch_numbers_;
   bool is_batch_due_ = false;
   WaitQueue batch_completion_;
   Timer timer_;
@@ -58,6 +64,12 @@ class OwnedDescriptor {
     OwnedDescriptor alias;
     alias.descriptor_ = descriptor_;
     return alias;
+  }
+
+  // Transfers ownership to the caller.
+  [[nodiscard]] Descriptor Release() {
+    closer_ = nullptr;
+    return std::exchange(descriptor_, Descriptor{-1});
   }
 
   bool IsOpen() const { return descriptor_ != Descriptor{-1}; }

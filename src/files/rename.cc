@@ -66,6 +66,9 @@ class NamingAttempt {
         return !result && IsRemovalError(result.error()) ? SystemResult<>() : result;
       });
     });
+    // A repeated sync could succeed without storing the name, so a later flush must fail too.
+    if (!synced && handle_.sync_status == Status::kSuccess)
+      handle_.sync_status = Status::kUnexpectedIoError;
     // After any other status, a client assumes that the names are unchanged.
     co_return synced ? Status::kSuccess : Status::kUnexpectedIoError;
   }
@@ -80,8 +83,7 @@ class NamingAttempt {
     source_ = std::move(*source);
     if (!IsSourceReachable()) co_return Status::kAccessDenied;
     if (handle_.is_special_file) co_return Status::kSuccess;
-    co_return ToStatus(co_await context_.storage.Run(
-        [this](FileSystem& file_system) { return file_system.SyncFile(*source_.descriptor); }));
+    co_return co_await SyncAllWrites(context_, handle_, *source_.descriptor);
   }
 
   // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
@@ -269,6 +271,8 @@ class NamingAttempt {
     if (const Status status = co_await RestoreDescriptors(); status != Status::kSuccess) {
       co_return status;
     }
+    // A call that fails may have changed the name, and SyncNames then does not run.
+    const bool was_name_durable = std::exchange(handle_.is_name_durable, false);
     NamingJob job{.tree = tree_,
                   .source = source_,
                   .target = target_,
@@ -281,6 +285,7 @@ class NamingAttempt {
     if (!HasOneParent()) changes.push_back({.directory = &source_.parent});
     const SystemResult<> changed = co_await context_.changes.ApplyChange(
         std::move(changes), [&job](FileSystem& file_system) { return job.Run(file_system); });
+    if (changed) handle_.is_name_durable = was_name_durable;
     // After kAccessDenied, the Linux client would delete the target.
     co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
   }

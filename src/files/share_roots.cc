@@ -5,31 +5,169 @@
 #include "files/names.h"
 
 namespace godwit::files {
+namespace {
 
-Task<SystemResult<std::shared_ptr<const ShareRoot>>> ShareRoots::OpenRoot(std::string path) {
-  OwnedDescriptor descriptor;
-  const auto metadata = co_await storage_.Run([&](FileSystem& file_system) {
-    return file_system.OpenRoot(ToSystemPath(path)).and_then([&](Descriptor opened) {
-      descriptor = OwnedDescriptor(closer_, opened);
-      return file_system.GetMetadata(opened);
-    });
-  });
-  if (!metadata) co_return Fail(metadata.error());
+constexpr Duration kMonitorInterval = 1s;
+// Between the searches for a partner, while a mount is not verified.
+constexpr Duration kVerificationInterval = 30s;
+// After the last attempt to connect. The share may have been removed since.
+constexpr Duration kErrorLifetime = 600s;
 
-  std::shared_ptr<const ShareRoot> root = roots_[path].lock();
-  if (!root || root->device != metadata->device || root->inode != metadata->inode) {
-    root = std::make_shared<const ShareRoot>(
-        ShareRoot{path, std::move(descriptor), metadata->device, metadata->inode});
-    roots_[path] = root;
-    std::erase_if(roots_, [](const auto& entry) { return entry.second.expired(); });
+void SetMount(ShareRoot& root, Mount mount) {
+  root.io_mode = mount.io_mode;
+  root.mount = std::move(mount);
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<const ShareRoot>>> ShareRoots::OpenRoot(ShareAddress address) {
+  Entry& entry = entries_[address.path];
+  if (entry.address != address) entry = {.address = address, .error = entry.error};
+  entry.request_time = environment_.scheduler.GetTime();
+  const auto root = co_await RefreshRoot(address);
+  SetError(address.path, root ? "" : root.error().message);
+  if (NeedsMonitoring(entry) && monitored_ids_.insert(address.file_system_id).second) {
+    tasks_.Spawn(MonitorVolume(address.file_system_id));
   }
+  if (!root) co_return Fail(root.error().status);
+  co_return *root;
+}
+
+Task<ShareResult<std::uint64_t>> ShareRoots::DiagnoseShare(ShareAddress address,
+                                                           bool should_probe) {
+  const auto directory = co_await OpenShareDirectory(storage_, closer_, address);
+  if (!directory) co_return Fail(directory.error());
+  if (should_probe) {
+    const auto mount =
+        co_await verifier_.VerifyMount(address, *directory, VolumeVerifier::Purpose::kDiagnosis);
+    if (!mount) co_return Fail(mount.error());
+  }
+  co_return directory->metadata.inode;
+}
+
+Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const ShareAddress& address) {
+  auto directory = co_await OpenShareDirectory(storage_, closer_, address);
+  if (!directory) co_return Fail(directory.error());
+  const FileMetadata& metadata = directory->metadata;
+  Entry& entry = entries_.at(address.path);
+  const auto is_current = [&](const std::shared_ptr<ShareRoot>& root) {
+    return root && root->device == metadata.device && root->inode == metadata.inode;
+  };
+  const Time now = environment_.scheduler.GetTime();
+  if (const auto root = entry.root.lock();
+      is_current(root) && entry.error.empty() &&
+      (root->mount.is_verified || now < entry.verification_time + kVerificationInterval)) {
+    co_return root;
+  }
+
+  entry.verification_time = now;
+  auto mount =
+      co_await verifier_.VerifyMount(address, *directory, VolumeVerifier::Purpose::kService);
+  if (!mount) co_return Fail(mount.error());
+  std::shared_ptr<ShareRoot> root = entry.root.lock();
+  if (root && root->device != metadata.device) {
+    SetMount(*root, *mount);
+    const auto moved = co_await MoveRoot(*root, *directory);
+    if (!moved) co_return Fail(ToShareError(moved.error()));
+  } else if (!is_current(root)) {
+    root.reset(new ShareRoot{address.path,
+                             std::move(directory->descriptor),
+                             metadata.device,
+                             metadata.device,
+                             {},
+                             metadata.inode});
+    entry.root = root;
+  }
+  SetMount(*root, std::move(*mount));
   co_return root;
 }
 
-bool ShareRoots::HasRootAtOrBelow(std::string_view directory) const {
-  return std::ranges::any_of(roots_, [directory](const auto& entry) {
-    return !entry.second.expired() && IsAtOrBelow(entry.first, directory);
+Task<SystemResult<>> ShareRoots::MoveRoot(ShareRoot& root, const ShareDirectory& directory) {
+  environment_.logger.info("path={:?} was mounted again", root.path);
+  environment_.counters.Increment("files.remounts");
+  root.previous_device = root.device.exchange(directory.metadata.device);
+  root.inode = directory.metadata.inode;
+  root.has_moved = true;
+  const SystemResult<> replaced = co_await storage_.Run([&](FileSystem& file_system) {
+    return file_system.ReplaceDescriptor(*root.descriptor, *directory.descriptor);
   });
+  if (!replaced) root.device = root.previous_device.load();
+  co_return replaced;
+}
+
+// A volume that blocks thus occupies one thread, and delays no other volume's recovery.
+Task<> ShareRoots::MonitorVolume(std::uint32_t file_system_id) {
+  for (bool is_needed = true; std::exchange(is_needed, false);) {
+    co_await SleepFor(environment_.scheduler, kMonitorInterval);
+    for (auto& [path, entry] : entries_) {
+      if (entry.address.file_system_id != file_system_id) continue;
+      if (const auto root = entry.root.lock()) root->previous_device = root->device.load();
+      if (!NeedsMonitoring(entry)) {
+        SetError(path, "");
+        continue;
+      }
+      is_needed = true;
+      const ShareAddress address = entry.address;
+      const auto root = co_await RefreshRoot(address);
+      SetError(path, root ? "" : root.error().message);
+    }
+  }
+  monitored_ids_.erase(file_system_id);
+}
+
+// A local file system cannot fail and return while a descriptor of it is open.
+bool ShareRoots::NeedsMonitoring(const Entry& entry) const {
+  const auto root = entry.root.lock();
+  if (root && (!root->mount.info.is_local || root->previous_device != root->device)) return true;
+  return !entry.error.empty() &&
+         environment_.scheduler.GetTime() < entry.request_time + kErrorLifetime;
+}
+
+bool ShareRoots::IsServing(std::uint32_t file_system_id) const {
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    return entry.second.address.file_system_id == file_system_id && !entry.second.root.expired();
+  });
+}
+
+bool ShareRoots::HasRootAtOrBelow(std::string_view directory) const {
+  return std::ranges::any_of(entries_, [directory](const auto& entry) {
+    return !entry.second.root.expired() && IsAtOrBelow(entry.first, directory);
+  });
+}
+
+std::string ShareRoots::GetStorageError(NodeId node) const {
+  const auto entry = std::ranges::find_if(
+      storage_errors_, [node](const auto& error) { return error.first.id == node; });
+  return entry == storage_errors_.end() ? "" : entry->second;
+}
+
+void ShareRoots::HandleView() {
+  std::erase_if(storage_errors_, [this](const auto& entry) { return !poll_.IsLive(entry.first); });
+  if (std::ranges::any_of(entries_, [](const auto& entry) { return !entry.second.error.empty(); }))
+    PublishError();
+}
+
+void ShareRoots::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
+  if (!message.has_storage_error()) return verifier_.HandleMessage(sender, message);
+  const auto& members = poll_.GetLiveMembers();
+  const auto member = std::ranges::find(members, sender, &Member::id);
+  if (member != members.end()) storage_errors_[*member] = message.storage_error();
+}
+
+void ShareRoots::SetError(const std::string& path, std::string error) {
+  if (std::exchange(entries_.at(path).error, error) == error) return;
+  if (!error.empty()) environment_.logger.warn("cannot serve share path={:?}: {}", path, error);
+  PublishError();
+}
+
+void ShareRoots::PublishError() {
+  proto::FilesMessage message;
+  message.set_storage_error("");
+  for (const auto& [path, entry] : entries_) {
+    if (!entry.error.empty())
+      message.set_storage_error(fmt::format("cannot serve {:?}: {}", path, entry.error));
+  }
+  for (const Member member : poll_.GetView().members) poll_.SendMessage(member.id, message);
 }
 
 }  // namespace godwit::files

@@ -10,7 +10,7 @@
 
 #include "access/identity_map.h"
 #include "access/token.h"
-#include "effects/file_system.h"
+#include "effects/volume_id.h"
 
 namespace godwit::files {
 
@@ -20,6 +20,7 @@ struct TreeOptions {
   std::uint32_t file_system_id = 0;
   bool is_read_only = false;               // Modifications fail with kAccessDenied.
   std::optional<Credentials> credentials;  // nullopt selects the daemon's own.
+  VolumeIdentity volume;
 
   friend bool operator==(const TreeOptions&, const TreeOptions&) = default;
 };

@@ -126,7 +126,6 @@ SystemResult<Descriptor> SimulatedFileSystem::CreateFile(Descriptor directory,
 
 SystemResult<> SimulatedFileSystem::ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) {
   return RunCall(FileOperation::kOpen, file, "", [&](File& target) -> SystemResult<> {
-    GODWIT_CHECK(!target.known_loss_count, "descriptor {} has unsynced writes", ToInteger(file));
     if (auto result = CheckPermission(*target.inode, GetPermissionBits(mode)); !result)
       return result;
     RevalidateAtOpen(*target.inode);

@@ -173,7 +173,8 @@ std::invoke_result_t<Apply> SimulatedFileSystem::RunCall(FileOperation operation
   if (fault->is_retransmitted) return apply();
   if (fault->is_data_lost && file != nullptr) {
     Volume::LoseUnsyncedWrites(*file->inode, fault->error, LossReport::kSync);
-    if (file->known_loss_count) file->known_loss_count = file->inode->losses.size();
+    if (file->known_loss_count && operation != FileOperation::kWrite)
+      file->known_loss_count = file->inode->losses.size();
   }
   return Fail(fault->error);
 }

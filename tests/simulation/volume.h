@@ -55,7 +55,7 @@ struct FileFault {
   // that it has created itself, or no_such_file_or_directory for one that it has removed.
   bool is_retransmitted = false;
   // For a call on a file: all its unsynced data is lost. Each other descriptor with unsynced writes
-  // reports `error` once too, to its next sync.
+  // reports `error` once too, to its next sync. After a write, so does this one.
   bool is_data_lost = false;
 };
 

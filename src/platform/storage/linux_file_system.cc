@@ -71,6 +71,7 @@ timespec ToTimeUpdate(std::optional<WallTime> time) {
 
 FileMetadata ToFileMetadata(const struct statx& status) {
   return FileMetadata{.type = ToFileType(status.stx_mode),
+                      .is_mount_point = (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0,
                       .device = makedev(status.stx_dev_major, status.stx_dev_minor),
                       .inode = status.stx_ino,
                       .size = status.stx_size,

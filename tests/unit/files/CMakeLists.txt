@@ -1,5 +1,6 @@
 godwit_add_test(files
   SOURCES
+    append_test.cc
     concurrency_test.cc
     delete_test.cc
     descriptor_budget_test.cc
@@ -8,8 +9,10 @@ godwit_add_test(files
     file_cluster.cc
     io_test.cc
     listing_test.cc
+    lost_writes_test.cc
     name_errors_test.cc
     names_test.cc
+    network_storage_test.cc
     open_test.cc
     permissions_test.cc
     rename_test.cc

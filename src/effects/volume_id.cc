@@ -1,0 +1,70 @@
+#include "effects/volume_id.h"
+
+#include <fmt/format.h>
+
+namespace godwit {
+namespace {
+
+using std::errc;
+
+std::string GetAttributeKey(std::uint64_t id) {
+  return fmt::format("user.godwit.volume.{:016x}", id);
+}
+std::string GetFileName(std::uint64_t id) { return fmt::format(".godwit:volume:{:016x}", id); }
+
+bool IsOnDevice(FileSystem& file_system, const std::string& path, std::uint64_t device) {
+  const auto metadata = file_system.OpenRoot(path).and_then([&](Descriptor directory) {
+    return file_system.GetMetadata(*ScopedDescriptor(file_system, directory));
+  });
+  return metadata && metadata->device == device;
+}
+
+}  // namespace
+
+SystemResult<VolumeIdentity> StoreVolumeId(FileSystem& file_system, const std::string& path,
+                                           std::uint64_t id, const std::string& cluster_directory) {
+  const auto opened = file_system.OpenRoot(path);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor directory(file_system, *opened);
+  const auto metadata = file_system.GetMetadata(*directory);
+  if (!metadata) return Fail(metadata.error());
+  VolumeIdentity identity{id};
+  if (IsOnDevice(file_system, cluster_directory, metadata->device))
+    identity.colocated_path = cluster_directory;
+
+  // CephFS treats an empty value as a removal.
+  auto stored =
+      file_system.WriteExtendedAttribute(*directory, "", GetAttributeKey(id).c_str(), "1");
+  if (!stored && !identity.colocated_path.empty()) return identity;
+  if (!stored && stored.error() == errc::operation_not_supported) {
+    stored =
+        file_system.CreateFile(*directory, GetFileName(id), 0400).and_then([&](Descriptor file) {
+          return file_system.CloseFile(file);
+        });
+  }
+  if (stored) return file_system.SyncFile(*directory).map([&] { return identity; });
+  const bool is_read_only = stored.error() == errc::read_only_file_system ||
+                            stored.error() == errc::permission_denied ||
+                            stored.error() == errc::operation_not_permitted;
+  return is_read_only ? SystemResult<VolumeIdentity>() : Fail(stored.error());
+}
+
+SystemResult<bool> IsOnVolume(FileSystem& file_system, Descriptor directory, std::uint64_t device,
+                              const VolumeIdentity& identity) {
+  if (identity.id == 0) return true;
+  const auto value =
+      file_system.ReadExtendedAttribute(directory, "", GetAttributeKey(identity.id).c_str());
+  if (value) return true;
+  if (!identity.colocated_path.empty() && IsOnDevice(file_system, identity.colocated_path, device))
+    return true;
+  const auto file = file_system.GetMetadataAt(directory, GetFileName(identity.id));
+  if (file) return true;
+  if (value.error() != errc::no_message_available &&
+      value.error() != errc::operation_not_supported) {
+    return Fail(value.error());
+  }
+  return file.error() == errc::no_such_file_or_directory ? SystemResult<bool>(false)
+                                                         : Fail(file.error());
+}
+
+}  // namespace godwit

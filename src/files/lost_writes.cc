@@ -1,0 +1,97 @@
+#include "files/lost_writes.h"
+
+#include "files/handle_table.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr Duration kAcknowledgementTimeout = 1s;
+
+// These concern one host's mount, and say nothing about other hosts' writes.
+bool IsMountError(std::errc error) {
+  const int code = ToInteger(error);
+  return code == ENOTCONN || code == ECONNABORTED || code == ESHUTDOWN || code == ESTALE;
+}
+
+proto::FilesMessage MakeMessage(records::RecordKey file, Status status, bool fails_writers) {
+  proto::FilesMessage message;
+  proto::FilesMessage::WriteLoss& loss = *message.mutable_write_loss();
+  loss.set_file_system_id(file.file_system_id);
+  loss.set_inode(file.inode);
+  loss.set_status(ToInteger(status));
+  loss.set_fails_writers(fails_writers);
+  return message;
+}
+
+}  // namespace
+
+Task<> LostWrites::ReportLoss(Handle& handle, std::errc error) {
+  if (handle.sync_status == Status::kSuccess) {
+    environment_.counters.Increment("files.sync_failures");
+    environment_.logger.error("sync of path={:?} failed: {}",
+                              GetCandidatePaths(handle, nullptr).front(),
+                              std::make_error_code(error).message());
+  }
+  const records::RecordKey file = GetFileKey(handle);
+  const Status status = ToStatus(error);
+  AddHandle(handle, status);
+  fail_writers_(file, status);
+  co_await poll_.AskMembers([&](NodeId) { return MakeMessage(file, status, !IsMountError(error)); },
+                            kAcknowledgementTimeout);
+}
+
+void LostWrites::AddHandle(Handle& handle, Status status) {
+  if (handle.sync_status == Status::kSuccess) handle.sync_status = status;
+  const auto [entry, is_new] = local_files_.try_emplace(GetFileKey(handle), LocalFile{status});
+  entry->second.handles.insert(&handle);
+  if (is_new) PublishStatus(entry->first, status);
+}
+
+void LostWrites::RemoveHandle(const Handle& handle) {
+  if (handle.sync_status == Status::kSuccess) return;
+  const auto entry = local_files_.find(GetFileKey(handle));
+  if (entry == local_files_.end()) return;
+  entry->second.handles.erase(&handle);
+  if (!entry->second.handles.empty()) return;
+  PublishStatus(entry->first, Status::kSuccess);
+  local_files_.erase(entry);
+}
+
+Status LostWrites::GetStatus(records::RecordKey file) const {
+  if (const auto entry = local_files_.find(file); entry != local_files_.end())
+    return entry->second.status;
+  const auto entry = remote_files_.lower_bound({file, Member{}});
+  return entry != remote_files_.end() && entry->first.first == file ? entry->second
+                                                                    : Status::kSuccess;
+}
+
+void LostWrites::HandleView() {
+  std::erase_if(remote_files_,
+                [this](const auto& entry) { return !poll_.IsLive(entry.first.second); });
+  // For a member that has just joined.
+  for (const auto& [file, local_file] : local_files_) PublishStatus(file, local_file.status);
+}
+
+void LostWrites::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
+  poll_.SendResponse(sender, message.request_id(), {});
+  const auto& members = poll_.GetLiveMembers();
+  const auto member = std::ranges::find(members, sender, &Member::id);
+  if (sender == environment_.self.id || member == members.end()) return;
+  const proto::FilesMessage::WriteLoss& loss = message.write_loss();
+  const records::RecordKey file = records::MakeFileKey(loss.file_system_id(), loss.inode());
+  const Status status{loss.status()};
+  if (status == Status::kSuccess) {
+    remote_files_.erase({file, *member});
+    return;
+  }
+  remote_files_[{file, *member}] = status;
+  if (loss.fails_writers()) fail_writers_(file, status);
+}
+
+void LostWrites::PublishStatus(records::RecordKey file, Status status) {
+  for (const Member member : poll_.GetView().members) {
+    poll_.SendMessage(member.id, MakeMessage(file, status, false));
+  }
+}
+
+}  // namespace godwit::files

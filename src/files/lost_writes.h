@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "effects/environment.h"
+#include "files/handle.h"
+#include "files/member_poll.h"
+
+namespace godwit::files {
+
+// Remembers which files have lost written data, on every node, while a handle that must report the
+// loss is open. The storage reports it once, and not always to the writer: a sync through any
+// descriptor of the file can receive the error, after which the writer's own sync succeeds.
+class LostWrites {
+ public:
+  // Calls AddHandle for this node's handles that have unsynced writes to the file.
+  using FailWriters = Function<void(records::RecordKey, Status)>;
+
+  LostWrites(Environment environment, MemberPoll& poll, FailWriters fail_writers)
+      : environment_(environment), poll_(poll), fail_writers_(std::move(fail_writers)) {}
+
+  // A call through `handle` has reported `error` for earlier writes. Fails the handle and the
+  // file's other writers, and waits briefly until the other nodes know.
+  Task<> ReportLoss(Handle& handle, std::errc error);
+
+  // Sets the handle's `sync_status`, unless it has failed before.
+  void AddHandle(Handle& handle, Status status);
+  // Precedes the destruction of every handle.
+  void RemoveHandle(const Handle& handle);
+
+  // Returns kSuccess unless a handle of `file`, on any node, has lost writes.
+  Status GetStatus(records::RecordKey file) const;
+
+  void HandleView();
+  void HandleMessage(NodeId sender, const proto::FilesMessage& message);
+
+ private:
+  struct LocalFile {
+    Status status{};
+    std::set<const Handle*> handles;
+  };
+
+  void PublishStatus(records::RecordKey file, Status status);
+
+  Environment environment_;
+  MemberPoll& poll_;
+  FailWriters fail_writers_;
+  std::map<records::RecordKey, LocalFile> local_files_;
+  std::map<std::pair<records::RecordKey, Member>, Status> remote_files_;
+};
+
+}  // namespace godwit::files

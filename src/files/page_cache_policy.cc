@@ -1,0 +1,64 @@
+#include "files/page_cache_policy.h"
+
+#include "files/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+
+// Up to this size, one direct transfer costs less than opening the file again.
+constexpr std::uint64_t kMaxSingleTransferSize = 64 << 10;
+
+}  // namespace
+
+void PageCachePolicy::AddDescriptor(CachedDescriptor& entry) {
+  const Handle& handle = entry.handle;
+  const Access data_access = Access::kRead | Access::kWrite;
+  const Access excluded = HasAccess(handle, Access::kWrite) ? data_access : Access::kWrite;
+  if (handle.tree->root->io_mode == IoMode::kBuffered || handle.is_directory ||
+      !HasAccess(handle, data_access) || HasAny(handle.share, excluded)) {
+    return;
+  }
+  entry.cache_use = CacheUse::kPermitted;
+  ++files_[entry.file].descriptor_count;
+}
+
+void PageCachePolicy::RemoveDescriptor(CachedDescriptor& entry) {
+  if (std::exchange(entry.cache_use, CacheUse::kForbidden) == CacheUse::kForbidden) return;
+  const auto file = files_.find(entry.file);
+  if (--file->second.descriptor_count == 0) files_.erase(file);
+}
+
+Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
+  while (entry.cache_use == CacheUse::kStarting) co_await completion_.Wait();
+  if (entry.cache_use != CacheUse::kPermitted || entry.running_write_count > 0 || entry.is_syncing)
+    co_return;
+  const Handle& handle = entry.handle;
+  File& file = files_.at(entry.file);
+  const bool is_first_transfer = !std::exchange(entry.has_transferred, true);
+  if (is_first_transfer && file.descriptor_count == 1 && length <= kMaxSingleTransferSize)
+    co_return;
+
+  entry.cache_use = CacheUse::kStarting;
+  const bool is_cache_valid = file.is_cache_valid;
+  const OpenMode mode = GetOpenMode(GetAccessClasses(handle.access));
+  const SystemResult<> reopened = co_await storage_.Run([&](FileSystem& file_system) {
+    const auto discarded =
+        is_cache_valid ? SystemResult<>() : file_system.DiscardCachedData(*entry.descriptor);
+    // An NFS server applies the quota of the user who opened the file.
+    file_system.SetCredentials(handle.tree->options.credentials);
+    return discarded.and_then(
+        [&] { return file_system.ReopenFile(*entry.descriptor, mode, IoMode::kBuffered); });
+  });
+  if (reopened) {
+    environment_.counters.Increment("files.buffered_reopens");
+    file.is_cache_valid = true;
+    entry.cache_use = CacheUse::kActive;
+  } else {
+    RemoveDescriptor(entry);
+  }
+  completion_.NotifyAll();
+}
+
+}  // namespace godwit::files

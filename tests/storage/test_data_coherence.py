@@ -1,0 +1,54 @@
+"""File data on a real CephFS, through ceph-fuse with its default options."""
+
+import os
+import time
+
+import godwit
+import pytest
+
+from ceph_storage import CephCluster, CephStorage
+from coherence_checks import assert_coherence
+from local_cluster import wait_until
+
+
+def test_data_is_coherent_between_hosts(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster()
+    assert_coherence(cluster, connect)
+    assert cluster.run_cli("doctor", check=False).stdout.count("ok    storage") == 1
+    assert not [name for name in os.listdir(cluster.share_directory) if name.startswith(".")]
+
+
+def is_successful(function, *arguments):
+    try:
+        function(*arguments)
+    except godwit.Error:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("share_mode", ["", "rw"], ids=["buffered", "direct"])
+def test_a_full_pool_loses_no_data_that_was_confirmed(
+        fuse_support, tmp_path_factory, exit_stack, run_new_cluster, connect, share_mode):
+    ceph = exit_stack.enter_context(CephStorage(tmp_path_factory.mktemp("ceph")))
+    for command in ("osd pool create share 8", "fs add_data_pool cephfs share",
+                    "osd pool set-quota share max_bytes 1048576"):
+        ceph.run_ceph(*command.split())
+    cluster = run_new_cluster(CephCluster, ceph, 1)
+    os.setxattr(cluster.share_directory, "ceph.dir.layout.pool", b"share")
+    file = connect(cluster, timeout=60).open(
+        "data", "file", access="w", share_mode=share_mode, disposition="create")
+    block, block_count = b"x" * 65536, 0
+    # Ceph notices the full pool after some seconds.
+    while is_successful(file.write, block_count * len(block), block):
+        block_count += 1
+        time.sleep(0.05)
+    ceph.run_ceph(*"osd pool set-quota share max_bytes 0".split())
+    other_file = connect(cluster).open("data", "other", access="w", disposition="create")
+    wait_until(lambda: is_successful(other_file.write, 0, block))
+
+    is_successful(file.write, block_count * len(block), block)
+    if any([is_successful(file.flush), is_successful(file.close)]):
+        mount_point = tmp_path_factory.mktemp("reader")
+        ceph.mount_client("reader", mount_point)
+        (path,) = mount_point.glob("*/data/file")
+        assert path.read_bytes().count(b"x") >= block_count * len(block)

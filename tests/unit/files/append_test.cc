@@ -1,0 +1,54 @@
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+TEST_P(SemanticsTest, AppendAccessWritesAtTheEnd) {
+  OpenFile file = first.Open("file", "p");
+  EXPECT_EQ(file.Write("1", 0), kSuccess);
+  EXPECT_EQ(file.Write("2", 100), kSuccess);
+  EXPECT_EQ(file.Write("3", UINT64_MAX), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "old123");
+  EXPECT_EQ(simulation.RunTask(first.service.SetSize(file.handle, 0)), kAccessDenied);
+}
+
+TEST_P(SemanticsTest, AppendObeysLocksAtTheEnd) {
+  OpenFile holder = second.Open("file", "r");
+  ASSERT_EQ(holder.ChangeLocks({{{3, 1}, LockElement::kShared}}), kSuccess);
+  EXPECT_EQ(first.Open("file", "p").Write("x"), kFileLockConflict);
+}
+
+TEST_P(SemanticsTest, ConcurrentAppendsOverwriteNothing) {
+  const std::array files = {first.Open("file", "p"), second.Open("file", "p")};
+  const std::string_view letters = "ABCDEFGHIJKLMNOP";
+  std::deque<Future<Status>> appends;
+  for (std::size_t index = 0; index < letters.size(); ++index) {
+    const OpenFile& file = files[index % 2];
+    appends.emplace_back(file.service.Write(file.handle, 3, letters.substr(index, 1)));
+  }
+  simulation.RunFor(1s);
+  for (auto& append : appends) EXPECT_EQ(append.GetResult(), kSuccess);
+  std::string content = *volume.ReadFile("/share/file");
+  std::ranges::sort(content.begin() + 3, content.end());
+  EXPECT_EQ(content, "old" + std::string(letters));
+}
+
+TEST_P(SemanticsTest, TruncationWaitsForAnAppend) {
+  OpenFile appender = first.Open("file", "p");
+  OpenFile other = second.Open("file", "w");
+  const auto stall = StallCalls(0, FileOperation::kWrite);
+  Future append(first.service.Write(appender.handle, 0, "x"));
+  RunUntilIdle();
+  Future set_size(second.service.SetSize(other.handle, 0));
+  Future overwrite(second.StartOpen("file", MakeOptions("w", "rwd", Disposition::kOverwrite)));
+  RunUntilIdle();
+  EXPECT_EQ(volume.ReadFile("/share/file"), "old");
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(volume.ReadFile("/share/file"), "");
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -1,0 +1,165 @@
+// File data and share roots on storage that offers only close-to-open consistency.
+
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+using testing::HasSubstr;
+
+constexpr std::uint32_t kExclusive = LockElement::kExclusive | LockElement::kFailImmediately;
+
+class NetworkStorageTest : public testing::Test, public FileCluster {
+ protected:
+  NetworkStorageTest() { volume.EnableCloseToOpen(); }
+
+  Status TryConnect(Client& client, TreeOptions options = {.root_path = "/share"}) {
+    return GetStatus(simulation.RunTask(client.service.ConnectTree(std::move(options))));
+  }
+
+  // Returns a client of `node` that has not connected /share.
+  Client ConnectOtherVolume(int node) {
+    volume.CreateDirectories(fmt::format("/other{}", node));
+    return Connect(node,
+                   {.root_path = fmt::format("/other{}", node), .file_system_id = 10U + node});
+  }
+};
+
+TEST_F(NetworkStorageTest, AlternatingWritersLoseNoUpdate) {
+  std::array clients = {Connect(0), Connect(1), Connect(2)};
+  std::vector<OpenFile> files;
+  files.reserve(clients.size());
+  for (Client& client : clients) files.push_back(client.Open("file", "rw"));
+  ASSERT_EQ(files[0].Write("100"), kSuccess);
+  for (int index = 0; index < 30; ++index) {
+    OpenFile& file = files[index % files.size()];
+    ASSERT_EQ(file.ChangeLocks({{{0, 3}, kExclusive}}), kSuccess);
+    ASSERT_EQ(file.Write(std::to_string(std::stoi(file.Read().value()) + 1)), kSuccess);
+    ASSERT_EQ(file.ChangeLocks({{{0, 3}, LockElement::kUnlock}}), kSuccess);
+  }
+  EXPECT_EQ(volume.ReadFile("/share/file"), "130");
+}
+
+TEST_F(NetworkStorageTest, WritesToOnePageKeepEachOthersBytes) {
+  OpenFile first = Connect(0).Open("file", "rw");
+  OpenFile second = Connect(1).Open("file", "rw");
+  ASSERT_EQ(first.Read(), "old");
+  ASSERT_EQ(second.Write("B", 2), kSuccess);
+  ASSERT_EQ(first.Write("A", 0), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "AlB");
+}
+
+TEST_F(NetworkStorageTest, OnlyAShareModePermitsCaching) {
+  Client client = Connect(0);
+  for (const auto& [access, share, expected_count] :
+       {std::tuple("r", "rw", 0), {"rw", "r", 0}, {"rw", "w", 0}, {"r", "r", 1}, {"rw", "d", 1}}) {
+    const std::uint64_t initial_count = client.GetCount("files.buffered_reopens");
+    OpenFile file = client.Open("file", access, share);
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(file.Read(), "old");
+    EXPECT_EQ(client.GetCount("files.buffered_reopens") - initial_count, expected_count)
+        << access << "/" << share;
+    ASSERT_EQ(file.Close(), kSuccess);
+  }
+}
+
+TEST_F(NetworkStorageTest, CachingReaderDiscardsWhatAnEarlierOneCached) {
+  Client reader = Connect(0);
+  Client writer = Connect(1);
+  // While its host has the file open for writing, an open revalidates nothing.
+  FileSystem& file_system = reader.process.GetFileSystem();
+  ASSERT_TRUE(file_system.OpenFile(*file_system.OpenRoot("/share"), "file", OpenMode::kWrite));
+  for (const std::string_view content : {"one", "two", "six"}) {
+    OpenFile written = writer.Open("file", "w", "");
+    for (int index = 0; index < 2; ++index) ASSERT_EQ(written.Write(content), kSuccess);
+    ASSERT_EQ(written.Close(), kSuccess);
+    OpenFile file = reader.Open("file", "r", "r");
+    for (int index = 0; index < 2; ++index) EXPECT_EQ(file.Read(), content);
+    ASSERT_EQ(file.Close(), kSuccess);
+  }
+}
+
+TEST_F(NetworkStorageTest, AbandonedHandleSyncsItsCachedWrites) {
+  OpenFile file = Connect(0).Open("file", "w", "");
+  ASSERT_EQ(file.Write("n"), kSuccess);
+  ASSERT_EQ(file.Write("ew", 1), kSuccess);
+  file.service.AbandonHandle(file.handle);
+  ASSERT_EQ(file.Close(), kSuccess);
+  volume.LoseCachedData(NodeId{0});
+  EXPECT_EQ(volume.ReadFile("/share/file"), "new");
+}
+
+TEST_F(NetworkStorageTest, ProbeLeavesNoNameAndRunsOnce) {
+  Client first = Connect(0);
+  Client second = Connect(1);
+  EXPECT_EQ(volume.FindInode("/share")->entries.size(), 2);
+  second.tree = nullptr;
+  EXPECT_EQ(Connect(1).GetCount("files.coherence_probes"), 1);
+}
+
+TEST_F(NetworkStorageTest, StorageThatIgnoresDirectIoIsServedByOneNode) {
+  volume.IgnoreDirectIo();
+  Client first = Connect(0);
+  Client second = ConnectOtherVolume(1);
+  EXPECT_EQ(TryConnect(second), kBadNetworkName);
+  RunUntilIdle();
+  EXPECT_THAT(first.service.GetStorageError(NodeId{1}), HasSubstr("ignores O_DIRECT"));
+  EXPECT_EQ(first.service.GetStorageError(NodeId{0}), "");
+  EXPECT_EQ(TryConnect(first), kSuccess);
+  EXPECT_THAT(
+      simulation.RunTask(first.service.DiagnoseShare({.root_path = "/share"}, true)).error(),
+      HasSubstr("ignores O_DIRECT"));
+  RunUntilIdle();
+  EXPECT_EQ(volume.FindInode("/share")->entries.size(), 2);
+}
+
+TEST_F(NetworkStorageTest, SimultaneousFirstConnectionsProbeEachOther) {
+  volume.IgnoreDirectIo();
+  Client first = ConnectOtherVolume(0);
+  Client second = ConnectOtherVolume(1);
+  Future first_tree(first.service.ConnectTree({.root_path = "/share"}));
+  Future second_tree(second.service.ConnectTree({.root_path = "/share"}));
+  simulation.RunFor(1s);
+  EXPECT_FALSE(first_tree.GetResult() && second_tree.GetResult());
+}
+
+TEST_F(NetworkStorageTest, FullVolumeIsServedWithoutAProbe) {
+  Client first = Connect(0);
+  volume.SetCapacity(0);
+  EXPECT_EQ(Connect(1).Delete("file"), kSuccess);
+}
+
+TEST_F(NetworkStorageTest, TreesAndHandlesSurviveARemount) {
+  Client client = Connect(0);
+  OpenFile reader = client.Open("file", "r");
+  OpenFile writer = client.Open("file", "w");
+  ASSERT_EQ(writer.Write("new"), kSuccess);
+  volume.Remount(NodeId{0});
+  EXPECT_EQ(client.TryOpen("file"), kUnexpectedIoError);
+  simulation.RunFor(2s);
+  EXPECT_EQ(client.TryOpen("directory"), kSuccess);
+  EXPECT_EQ(reader.Read(), "new");
+  EXPECT_EQ(writer.Close(), kUnexpectedIoError);
+}
+
+TEST_F(NetworkStorageTest, ShareIsServedOnlyFromItsVolume) {
+  Client client = ConnectOtherVolume(0);
+  TreeOptions options{.root_path = "/share"};
+  options.volume.id = 7;
+  EXPECT_EQ(TryConnect(client, options), kBadNetworkName);
+  RunUntilIdle();
+  EXPECT_THAT(client.service.GetStorageError(NodeId{0}), HasSubstr("not mounted"));
+  ASSERT_TRUE(StoreVolumeId(client.process.GetFileSystem(), "/share", 7, "/absent"));
+  simulation.RunFor(2s);
+  EXPECT_EQ(client.service.GetStorageError(NodeId{0}), "");
+  EXPECT_EQ(TryConnect(client, options), kSuccess);
+}
+
+TEST_F(NetworkStorageTest, FailedCallDoesNotDenyThatTheShareExists) {
+  Client client = ConnectOtherVolume(0);
+  volume.SetFaultInjector([](const FileCall&) { return simulation::FileFault{}; });
+  EXPECT_EQ(TryConnect(client), kUnexpectedIoError);
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -1,6 +1,8 @@
 #include "identity/administration.h"
 
+#include "identity/groups.h"
 #include "identity/id_map.h"
+#include "identity/import.h"
 #include "identity/users.h"
 
 namespace godwit::identity {
@@ -17,7 +19,8 @@ Task<AdminResult> CommitChange(Registry& registry, Change change) {
   co_return (co_await registry.CommitChange(change)).map([] { return AdminResponse(); });
 }
 
-// Passes one page of records to `add_record`. Returns true if more follow.
+// Passes one page of records to `add_record`, which returns the size that each adds. Returns true
+// if more follow.
 template <typename Record, typename Consumer>
 bool ScanPage(const Records& records, Table<Record> table, std::string_view start_after,
               Consumer add_record) {
@@ -25,8 +28,7 @@ bool ScanPage(const Records& records, Table<Record> table, std::string_view star
   bool has_more = false;
   records.ScanRecords(table, start_after, [&](const Record& record) {
     has_more = size >= kPageSize;
-    if (!has_more) add_record(record);
-    size += record.ByteSizeLong();
+    if (!has_more) size += add_record(record);
     return !has_more;
   });
   return has_more;
@@ -37,6 +39,8 @@ Task<AdminResult> ExecuteUserSet(Registry& registry, const proto::UserSetRequest
   if (request.has_password()) {
     if (auto valid = ValidatePassword(request.password()); !valid) co_return Fail(valid.error());
     verifier = co_await registry.GetPasswordChecker().CreateVerifier(request.password());
+  } else if (request.create()) {
+    co_return FailRequest(Status::kInvalidParameter, "a new user requires a password");
   }
   co_return co_await CommitChange(
       registry, [&](Records& records) { return SetUser(records, request, verifier); });
@@ -51,9 +55,49 @@ Task<AdminResult> ListUsers(Registry& registry, const proto::UserListRequest& re
     entry.set_name(user.name());
     entry.set_sid(user.sid());
     entry.set_is_administrator(user.is_administrator());
+    entry.set_is_disabled(user.is_disabled());
     entry.set_uid(records.FindRecord(kMappingsBySid, user.sid()).value().uid());
+    for (const proto::GroupRecord& group : GetGroups(records, user)) entry.add_groups(group.name());
+    return entry.ByteSizeLong();
   }));
   co_return response;
+}
+
+Task<AdminResult> ListGroups(Registry& registry, const proto::GroupListRequest& request) {
+  const Records records = co_await registry.ReadRecords();
+  AdminResponse response;
+  proto::GroupListResponse& page = *response.mutable_group_list();
+  page.set_has_more(ScanPage(records, kGroups, request.start_after(), [&](const auto& group) {
+    proto::GroupEntry& entry = *page.add_groups();
+    entry.set_name(group.name());
+    entry.set_sid(group.sid());
+    entry.set_gid(records.FindRecord(kMappingsBySid, group.sid()).value().gid());
+    return entry.ByteSizeLong();
+  }));
+  co_return response;
+}
+
+Task<AdminResult> ExecuteReseal(Registry& registry, const proto::ResealRequest& request) {
+  Cryptography& cryptography = registry.GetCryptography();
+  AdminResponse response;
+  const auto committed = co_await registry.CommitChange([&](Records& records) {
+    proto::ResealResponse& page = *response.mutable_reseal() = {};
+    const auto reseal_hash = [&](proto::UserRecord user) {
+      page.set_last_user(user.name());
+      if (const auto nt_hash = cryptography.UnsealNtHash(user.password().sealed_nt_hash())) {
+        proto::PasswordVerifier& verifier = *user.mutable_password();
+        verifier.DiscardUnknownFields();  // Release 0.1.0 stored another hash under the secret.
+        verifier.set_sealed_nt_hash(cryptography.SealNtHash(*nt_hash));
+        records.PutRecord(kUsers, user.name(), user);
+      } else if (user.has_password()) {
+        page.add_unreadable_users(user.name());
+      }
+      return user.ByteSizeLong();
+    };
+    if (!ScanPage(records, kUsers, request.start_after(), reseal_hash)) page.clear_last_user();
+    return RequestResult<>();
+  });
+  co_return committed.map([&] { return std::move(response); });
 }
 
 Task<AdminResult> ExecuteIdMapGet(Registry& registry, const proto::IdMapGetRequest& request) {
@@ -62,7 +106,9 @@ Task<AdminResult> ExecuteIdMapGet(Registry& registry, const proto::IdMapGetReque
   auto mapping = (co_await registry.ReadRecords()).FindRecord(kMappingsBySid, *sid);
   if (!mapping && request.allocate()) {
     const auto committed = co_await registry.CommitChange([&](Records& records) {
-      return AllocateMapping(records, *sid).map([&](const auto& entry) { mapping = entry; });
+      return AllocateMapping(records, *sid, access::UnixIdType::kUser).map([&](const auto& entry) {
+        mapping = entry;
+      });
     });
     if (!committed) co_return Fail(committed.error());
   }
@@ -72,18 +118,16 @@ Task<AdminResult> ExecuteIdMapGet(Registry& registry, const proto::IdMapGetReque
   co_return response;
 }
 
-RequestResult<> SetMappingEntry(Records& records, const proto::IdMapEntry& entry) {
-  return NormalizeSid(entry.sid())
-      .and_then([&](const std::string& sid) { return SetMapping(records, sid, entry.uid()); })
-      .map([](const proto::IdMapEntry& /*mapping*/) {});
-}
-
 Task<AdminResult> ListMappings(Registry& registry, const proto::IdMapListRequest& request) {
   const Records records = co_await registry.ReadRecords();
   AdminResponse response;
   proto::IdMapListResponse& page = *response.mutable_id_map_list();
-  page.set_has_more(ScanPage(records, kMappingsBySid, request.start_after(),
-                             [&](const auto& mapping) { *page.add_mappings() = mapping; }));
+  page.set_has_more(ScanPage(
+      records, kMappingsBySid, request.start_after(),
+      [&](const auto& mapping) { return (*page.add_mappings() = mapping).ByteSizeLong(); }));
+  if (request.start_after().empty()) {
+    for (const proto::IdRange& range : ListIdRanges(records)) *page.add_ranges() = range;
+  }
   co_return response;
 }
 
@@ -104,8 +148,9 @@ Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& 
   const Records records = co_await registry.ReadRecords();
   AdminResponse response;
   proto::ShareListResponse& page = *response.mutable_share_list();
-  page.set_has_more(ScanPage(records, kShares, request.start_after(),
-                             [&](const auto& share) { *page.add_shares() = share; }));
+  page.set_has_more(ScanPage(records, kShares, request.start_after(), [&](const auto& share) {
+    return (*page.add_shares() = share).ByteSizeLong();
+  }));
   co_return response;
 }
 
@@ -113,7 +158,7 @@ Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& 
 
 bool IsIdentityRequest(const AdminRequest& request) {
   return request.body_case() >= AdminRequest::kUserSet &&
-         request.body_case() <= AdminRequest::kIdMapSet;
+         request.body_case() <= AdminRequest::kReseal;
 }
 
 Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const AdminRequest& request) {
@@ -126,12 +171,34 @@ Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const AdminRequest&
       });
     case AdminRequest::kUserList:
       return ListUsers(registry, request.user_list());
+    case AdminRequest::kGroupAdd:
+      return CommitChange(registry,
+                          [&](Records& records) { return AddGroup(records, request.group_add()); });
+    case AdminRequest::kGroupRemove:
+      return CommitChange(registry, [&](Records& records) {
+        return RemoveGroup(records, request.group_remove().name());
+      });
+    case AdminRequest::kGroupMember:
+      return CommitChange(
+          registry, [&](Records& records) { return SetMembers(records, request.group_member()); });
+    case AdminRequest::kGroupList:
+      return ListGroups(registry, request.group_list());
+    case AdminRequest::kIdentityImport:
+      return ImportIdentities(registry, request.identity_import());
+    case AdminRequest::kReseal:
+      return ExecuteReseal(registry, request.reseal());
+    case AdminRequest::kIdRangeAdd:
+      return CommitChange(
+          registry, [&](Records& records) { return AddIdRange(records, request.id_range_add()); });
+    case AdminRequest::kIdRangeRemove:
+      return CommitChange(registry, [&](Records& records) {
+        return RemoveIdRange(records, request.id_range_remove().first_id());
+      });
     case AdminRequest::kIdMapGet:
       return ExecuteIdMapGet(registry, request.id_map_get());
     case AdminRequest::kIdMapSet:
-      return CommitChange(registry, [&](Records& records) {
-        return SetMappingEntry(records, request.id_map_set());
-      });
+      return CommitChange(
+          registry, [&](Records& records) { return SetMapping(records, request.id_map_set()); });
     case AdminRequest::kIdMapList:
       return ListMappings(registry, request.id_map_list());
     case AdminRequest::kShareSet:

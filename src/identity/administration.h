@@ -7,7 +7,7 @@ namespace godwit::identity {
 
 using persistent::AdminResult;
 
-// Returns true for the `user_*`, `id_map_*` and `share_*` requests of admin.proto.
+// Returns true for the requests of admin.proto that concern users, groups, ID mappings or shares.
 bool IsIdentityRequest(const proto::AdminRequest& request);
 
 // The caller has authorized the user.

@@ -9,18 +9,11 @@
 namespace godwit::identity {
 namespace {
 
-// Windows reserves lower ones for well-known accounts.
-constexpr std::uint32_t kFirstRelativeId = 1000;
-
-proto::IdentitySettings CreateSettings(Cryptography& cryptography) {
+std::string GenerateDomainSid(Cryptography& cryptography) {
   std::array<std::uint32_t, 3> subauthorities{};
   cryptography.GenerateRandomBytes(sizeof(subauthorities))
       .copy(reinterpret_cast<char*>(subauthorities.data()), sizeof(subauthorities));
-  proto::IdentitySettings settings;
-  settings.set_domain_sid(fmt::format("S-1-5-21-{}", fmt::join(subauthorities, "-")));
-  settings.set_next_relative_id(kFirstRelativeId);
-  settings.set_next_uid(kFirstAllocatedUid);
-  return settings;
+  return fmt::format("S-1-5-21-{}", fmt::join(subauthorities, "-"));
 }
 
 }  // namespace
@@ -47,13 +40,17 @@ Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registr
   user.set_create(true);
   user.set_password(bootstrap.password);
   user.set_is_administrator(true);
-  user.set_uid(co_await dependencies.storage.Run(
-      [](FileSystem& file_system) { return file_system.GetUserId(); }));
+  // An unprivileged daemon owns every file that it creates.
+  const std::uint32_t daemon_uid = co_await dependencies.storage.Run(
+      [](FileSystem& file_system) { return file_system.GetUserId(); });
+  if (daemon_uid != 0) user.set_uid(daemon_uid);
   const auto verifier = co_await registry.GetPasswordChecker().CreateVerifier(bootstrap.password);
 
   co_return co_await registry.CommitChange([&](Records& records) -> RequestResult<> {
     if (records.FindRecord(kSettings, "")) return {};  // Another node came first.
-    records.PutRecord(kSettings, "", CreateSettings(dependencies.cryptography));
+    records.PutRecord(kSettings, "", proto::IdentitySettings());
+    records.PutRecord(kAllocator, "",
+                      CreateAllocator(GenerateDomainSid(dependencies.cryptography)));
     RequestResult<> result = SetUser(records, user, verifier);
     for (const auto& [share, directory] : shares) {
       if (result) result = CreateShare(records, share, directory, /*share_devices=*/{});

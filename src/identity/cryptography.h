@@ -7,7 +7,7 @@
 
 namespace godwit::identity {
 
-// The primitives behind password verifiers, keyed by the cluster secret. Methods are thread-safe.
+// The primitives behind password verifiers, keyed by the cluster secrets. Methods are thread-safe.
 class Cryptography {
  public:
   virtual ~Cryptography() = default;
@@ -17,11 +17,15 @@ class Cryptography {
   // A deliberately slow hash that does not use the secret. Blocks, so it runs in a Storage job.
   virtual std::string DeriveKey(std::string_view password, std::string_view salt) = 0;
 
+  // Uses the first secret.
   virtual std::string ComputeKeyedHash(std::string_view data) = 0;
 
-  // Returns the NT hash of a UTF-8 `password`, encrypted. Equal passwords give different results.
-  virtual std::string SealNtHash(std::string_view password) = 0;
-  // Returns nullopt unless `sealed` was produced with this secret.
+  // `password` is UTF-8.
+  virtual std::string ComputeNtHash(std::string_view password) = 0;
+
+  // Encrypts with the first secret. Equal hashes give different results.
+  virtual std::string SealNtHash(std::string_view nt_hash) = 0;
+  // Returns nullopt unless `sealed` was produced with one of the secrets.
   virtual std::optional<std::string> UnsealNtHash(std::string_view sealed) = 0;
 };
 

@@ -1,40 +1,185 @@
 #include "identity/id_map.h"
 
-namespace godwit::identity {
+#include <algorithm>
 
-RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::string& sid) {
-  if (auto mapping = records.FindRecord(kMappingsBySid, sid)) return std::move(*mapping);
-  proto::IdentitySettings settings = records.FindRecord(kSettings, "").value();
-  std::uint32_t uid = settings.next_uid();
-  while (records.FindRecord(kMappingsByUid, std::to_string(uid))) ++uid;
-  if (uid > kLastAllocatedUid) {
-    return FailRequest(Status::kInsufficientResources, "every UID from {} to {} has been allocated",
-                       kFirstAllocatedUid, kLastAllocatedUid);
-  }
-  settings.set_next_uid(uid + 1);
-  records.PutRecord(kSettings, "", settings);
-  return SetMapping(records, sid, uid);
+#include <xxhash.h>
+
+#include "base/parse_integer.h"
+
+namespace godwit::identity {
+namespace {
+
+using access::UnixId;
+using access::UnixIdType;
+
+// Windows reserves lower ones for well-known accounts.
+constexpr std::uint32_t kFirstRelativeId = 1000;
+constexpr std::size_t kMaxIdRangeCount = 256;
+
+std::string_view GetTypeName(UnixIdType type) { return type == UnixIdType::kUser ? "uid" : "gid"; }
+
+proto::IdAllocator ReadAllocator(const Records& records) {
+  if (auto allocator = records.FindRecord(kAllocator, "")) return std::move(*allocator);
+  // Release 0.1.0 wrote these records. They may be a backup, after which it added up to this many
+  // users.
+  constexpr std::uint32_t kMaxEarlierUserCount = 1'000'000;
+  const proto::IdentitySettings settings = records.FindRecord(kSettings, "").value();
+  proto::IdAllocator allocator = CreateAllocator(settings.domain_sid());
+  allocator.set_next_relative_id(settings.next_relative_id() + kMaxEarlierUserCount);
+  return allocator;
 }
 
-RequestResult<proto::IdMapEntry> SetMapping(Records& records, const std::string& sid,
-                                            std::uint32_t uid) {
-  if (auto validated = ValidatePosixId("uid", uid); !validated) return Fail(validated.error());
-  const auto holder = records.FindRecord(kMappingsByUid, std::to_string(uid));
+std::optional<std::uint32_t> FindIdInRanges(const Records& records, std::string_view sid) {
+  const std::size_t separator = sid.rfind('-');
+  const std::uint32_t relative_id = ParseInteger<std::uint32_t>(sid.substr(separator + 1)).value();
+  for (const proto::IdRange& range : ListIdRanges(records)) {
+    const std::uint32_t offset = relative_id - range.first_relative_id();
+    if (range.domain_sid() == sid.substr(0, separator) &&
+        relative_id >= range.first_relative_id() && offset <= range.last_id() - range.first_id()) {
+      return range.first_id() + offset;
+    }
+  }
+  return std::nullopt;
+}
+
+RequestResult<std::uint32_t> AllocateId(Records& records, UnixIdType type) {
+  proto::IdAllocator allocator = ReadAllocator(records);
+  std::uint32_t id = allocator.next_unix_id();
+  while (records.FindEncodedRecord(GetMappingTable(type), std::to_string(id)) != nullptr) ++id;
+  if (id > kLastAllocatedId) {
+    return FailRequest(Status::kInsufficientResources, "every ID up to {} has been allocated",
+                       kLastAllocatedId);
+  }
+  allocator.set_next_unix_id(id + 1);
+  records.PutRecord(kAllocator, "", allocator);
+  return id;
+}
+
+RequestResult<proto::IdMapEntry> StoreMapping(Records& records, const std::string& sid, UnixId id) {
+  const std::string_view type_name = GetTypeName(id.type);
+  if (auto validated = ValidateUnixId(type_name, id.value); !validated)
+    return Fail(validated.error());
+  const auto holder = records.FindRecord(GetMappingTable(id.type), std::to_string(id.value));
   if (holder && !holder->sid().empty() && holder->sid() != sid) {
-    return FailRequest(Status::kObjectNameCollision, "uid={} is already mapped to sid={}", uid,
-                       holder->sid());
+    return FailRequest(Status::kObjectNameCollision, "{}={} is already mapped to sid={}", type_name,
+                       id.value, holder->sid());
   }
   if (const auto previous = records.FindRecord(kMappingsBySid, sid)) {
-    // Files can still belong to the previous UID, so a record without a SID prevents its
-    // allocation.
-    records.PutRecord(kMappingsByUid, std::to_string(previous->uid()), proto::IdMapEntry());
+    // Files can still belong to the previous ID, so a record without a SID prevents its allocation.
+    records.PutRecord(GetMappingTable(id.type), std::to_string(GetUnixId(*previous).value),
+                      proto::IdMapEntry());
+    records.InvalidateTokens();
   }
   proto::IdMapEntry mapping;
   mapping.set_sid(sid);
-  mapping.set_uid(uid);
+  id.type == UnixIdType::kUser ? mapping.set_uid(id.value) : mapping.set_gid(id.value);
   records.PutRecord(kMappingsBySid, sid, mapping);
-  records.PutRecord(kMappingsByUid, std::to_string(uid), mapping);
+  records.PutRecord(GetMappingTable(id.type), std::to_string(id.value), mapping);
   return mapping;
+}
+
+}  // namespace
+
+UnixId GetUnixId(const proto::IdMapEntry& mapping) {
+  return mapping.has_gid() ? UnixId{UnixIdType::kGroup, mapping.gid()}
+                           : UnixId{UnixIdType::kUser, mapping.uid()};
+}
+
+// A cluster that replaces another on the same files thus allocates elsewhere in the range.
+proto::IdAllocator CreateAllocator(const std::string& domain_sid) {
+  constexpr std::uint32_t kStartCount = 128'000'000;
+  const std::uint64_t hash = XXH3_64bits(domain_sid.data(), domain_sid.size());
+  proto::IdAllocator allocator;
+  allocator.set_domain_sid(domain_sid);
+  allocator.set_next_relative_id(kFirstRelativeId);
+  allocator.set_next_unix_id(kFirstAllocatedId + hash % kStartCount);
+  return allocator;
+}
+
+std::string GenerateSid(Records& records) {
+  proto::IdAllocator allocator = ReadAllocator(records);
+  std::string sid;
+  do {
+    sid = fmt::format("{}-{}", allocator.domain_sid(), allocator.next_relative_id());
+    allocator.set_next_relative_id(allocator.next_relative_id() + 1);
+  } while (records.FindRecord(kMappingsBySid, sid));
+  records.PutRecord(kAllocator, "", allocator);
+  return sid;
+}
+
+RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::string& sid,
+                                                 UnixIdType type,
+                                                 std::optional<std::uint32_t> requested_id) {
+  if (auto mapping = records.FindRecord(kMappingsBySid, sid)) {
+    const UnixId id = GetUnixId(*mapping);
+    if (id.type != type) {
+      return FailRequest(Status::kObjectNameCollision, "sid={} is mapped to {}={}; expected a {}",
+                         sid, GetTypeName(id.type), id.value, GetTypeName(type));
+    }
+    if (requested_id.value_or(id.value) == id.value) return std::move(*mapping);
+  }
+  if (!requested_id) requested_id = FindIdInRanges(records, sid);
+  const auto id = requested_id ? *requested_id : AllocateId(records, type);
+  return id.and_then(
+      [&](std::uint32_t value) { return StoreMapping(records, sid, {type, value}); });
+}
+
+RequestResult<> SetMapping(Records& records, const proto::IdMapEntry& entry) {
+  const UnixId id = GetUnixId(entry);
+  return NormalizeSid(entry.sid())
+      .and_then(
+          [&](const std::string& sid) { return AllocateMapping(records, sid, id.type, id.value); })
+      .map([](const proto::IdMapEntry& /*mapping*/) {});
+}
+
+RequestResult<> AddIdRange(Records& records, proto::IdRange range) {
+  const auto domain_sid = NormalizeSid(range.domain_sid());
+  if (!domain_sid) return Fail(domain_sid.error());
+  range.set_domain_sid(*domain_sid);
+  if (range.first_id() == 0 || range.first_id() > range.last_id() ||
+      range.last_id() >= SquashRootUid(0)) {
+    return FailRequest(Status::kInvalidParameter,
+                       "first_id={} last_id={} is invalid; expected 0 < first_id <= last_id < {}",
+                       range.first_id(), range.last_id(), SquashRootUid(0));
+  }
+  const std::vector<proto::IdRange> ranges = ListIdRanges(records);
+  if (ranges.size() == kMaxIdRangeCount) {
+    return FailRequest(Status::kInsufficientResources, "there are already {} ranges",
+                       ranges.size());
+  }
+  const auto get_last_relative_id = [](const proto::IdRange& entry) {
+    return std::uint64_t{entry.first_relative_id()} + entry.last_id() - entry.first_id();
+  };
+  for (const proto::IdRange& other : ranges) {
+    const bool shares_ids =
+        range.first_id() <= other.last_id() && other.first_id() <= range.last_id();
+    const bool shares_sids = range.domain_sid() == other.domain_sid() &&
+                             range.first_relative_id() <= get_last_relative_id(other) &&
+                             other.first_relative_id() <= get_last_relative_id(range);
+    if (shares_ids || shares_sids) {
+      return FailRequest(Status::kObjectNameCollision, "the range overlaps {}-{} of domain_sid={}",
+                         other.first_id(), other.last_id(), other.domain_sid());
+    }
+  }
+  records.PutRecord(kIdRanges, std::to_string(range.first_id()), range);
+  return {};
+}
+
+RequestResult<> RemoveIdRange(Records& records, std::uint32_t first_id) {
+  if (!records.FindRecord(kIdRanges, std::to_string(first_id))) {
+    return FailRequest(Status::kObjectNameNotFound, "no range has first_id={}", first_id);
+  }
+  records.DeleteRecord(kIdRanges, std::to_string(first_id));
+  return {};
+}
+
+std::vector<proto::IdRange> ListIdRanges(const Records& records) {
+  std::vector<proto::IdRange> ranges;
+  records.ScanRecords(kIdRanges, "", [&](proto::IdRange range) {
+    ranges.push_back(std::move(range));
+    return true;
+  });
+  return ranges;
 }
 
 }  // namespace godwit::identity

@@ -1,23 +1,55 @@
 #pragma once
 
-// The one-to-one mapping between SIDs and UIDs. Each `sid` is normalized.
+// The one-to-one mapping between SIDs and Unix IDs, and their allocation. Each `sid` is normalized.
 
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "access/sid.h"
 #include "identity/records.h"
 
 namespace godwit::identity {
 
-// The range of allocated UIDs. It is above those of local accounts.
-inline constexpr std::uint32_t kFirstAllocatedUid = 1'000'000;
-inline constexpr std::uint32_t kLastAllocatedUid = 1'999'999;
+// The range of allocated IDs. It is above those of Samba's examples, SSSD and systemd's containers,
+// and below 2^31, which some programs read as negative. See journal/identity-allocation.md.
+inline constexpr std::uint32_t kFirstAllocatedId = 2'001'000'000;
+inline constexpr std::uint32_t kLastAllocatedId = 2'146'999'999;
 
-// Returns the mapping of `sid`. If it has none, gives it a UID that no SID has ever had.
-RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::string& sid);
+// "nobody" and "nogroup".
+inline constexpr std::uint32_t kAnonymousId = 65534;
 
-// Replaces the UID of `sid`. Fails with kObjectNameCollision if another SID has `uid`.
-RequestResult<proto::IdMapEntry> SetMapping(Records& records, const std::string& sid,
-                                            std::uint32_t uid);
+// No client acts with root's UID or GID. Release 0.1.0 could store either.
+constexpr std::uint32_t SquashRootUid(std::uint32_t uid) {
+  return uid == 0 ? kFirstAllocatedId - 1 : uid;
+}
+constexpr std::uint32_t SquashRootGid(std::uint32_t gid) { return gid == 0 ? kAnonymousId : gid; }
+
+access::UnixId GetUnixId(const proto::IdMapEntry& mapping);
+
+constexpr Table<proto::IdMapEntry> GetMappingTable(access::UnixIdType type) {
+  return type == access::UnixIdType::kUser ? kMappingsByUid : kMappingsByGid;
+}
+
+// `domain_sid` is random, and selects the first Unix ID.
+proto::IdAllocator CreateAllocator(const std::string& domain_sid);
+
+// Returns a SID that this cluster has never used.
+std::string GenerateSid(Records& records);
+
+// Maps `sid` to `requested_id`. Without one it keeps its mapping, or else gets the ID from its
+// range, or else an ID that no SID has ever had.
+RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::string& sid,
+                                                 access::UnixIdType type,
+                                                 std::optional<std::uint32_t> requested_id = {});
+
+// Replaces the ID of the entry's SID, which need not be normalized. Fails with kObjectNameCollision
+// if another SID has that ID.
+RequestResult<> SetMapping(Records& records, const proto::IdMapEntry& entry);
+
+RequestResult<> AddIdRange(Records& records, proto::IdRange range);
+RequestResult<> RemoveIdRange(Records& records, std::uint32_t first_id);
+std::vector<proto::IdRange> ListIdRanges(const Records& records);
 
 }  // namespace godwit::identity

@@ -1,16 +1,19 @@
 #include "identity/identity_service.h"
 
+#include "identity/accounts.h"
+
 namespace godwit::identity {
 namespace {
 
-using proto::ShareAccessRequest;
-
 constexpr Duration kBootstrapRetryInterval = 1s;
-constexpr std::uint32_t kGuestUid = 65534;  // "nobody"
+// Hides whether the user exists.
+constexpr Duration kLogonFailureDelay = 250ms;
 
-std::optional<proto::UserRecord> FindUser(const Records& records, const User& user) {
-  auto record = records.FindRecord(kUsers, user.name);
-  return record && record->sid() == user.sid ? std::move(record) : std::nullopt;
+// Every spelling of a name gives the same result.
+std::string GetThrottleSource(const LogonAttempt& attempt) {
+  const std::string& address = attempt.client_address;
+  return fmt::format("{} {}", address.substr(0, address.rfind(':')),
+                     FoldName(RemoveLocalDomain(attempt.name).value_or(attempt.name)));
 }
 
 }  // namespace
@@ -33,41 +36,57 @@ Task<RequestResult<>> IdentityService::ApplyBootstrap(Bootstrap bootstrap) {
   co_return result;
 }
 
-Task<Result<User>> IdentityService::Authenticate(std::string name, std::string password) {
-  const auto user = co_await FindUserForLogon(name);
-  Status status = Status::kLogonFailure;
-  if (user && password.size() <= kMaxPasswordSize) {
-    status = co_await registry_.GetPasswordChecker().CheckPassword(user->password(), password);
-  }
-  if (status == Status::kSuccess) co_return User{user->name(), user->sid()};
-  if (status == Status::kLogonFailure) {
-    co_await SleepFor(dependencies_.environment.scheduler, kLogonFailureDelay);
-  }
-  co_return Fail(status);
+Task<Result<User>> IdentityService::Authenticate(LogonAttempt attempt, std::string password) {
+  co_return co_await RunLogon(
+      attempt, [&](const proto::PasswordVerifier& verifier) -> Task<Status> {
+        if (password.size() > kMaxPasswordSize) co_return Status::kLogonFailure;
+        co_return co_await registry_.GetPasswordChecker().CheckPassword(verifier, password);
+      });
 }
 
-Task<std::optional<NtCredential>> IdentityService::FindNtCredential(std::string name) {
-  const auto user = co_await FindUserForLogon(name);
-  if (!user) co_return std::nullopt;
-  auto nt_hash = dependencies_.cryptography.UnsealNtHash(user->password().sealed_nt_hash());
-  if (!nt_hash) co_return std::nullopt;
-  co_return NtCredential{{user->name(), user->sid()}, std::move(*nt_hash)};
+Task<Result<User>> IdentityService::AuthenticateWithNtlm(LogonAttempt attempt,
+                                                         NtHashVerifier verify) {
+  co_return co_await RunLogon(
+      attempt, [&](const proto::PasswordVerifier& verifier) -> Task<Status> {
+        const auto nt_hash = dependencies_.cryptography.UnsealNtHash(verifier.sealed_nt_hash());
+        co_return nt_hash&& verify(*nt_hash) ? Status::kSuccess : Status::kLogonFailure;
+      });
+}
+
+Task<Result<User>> IdentityService::RunLogon(const LogonAttempt& attempt,
+                                             PasswordCheck check_password) {
+  Scheduler& scheduler = dependencies_.environment.scheduler;
+  while (is_bootstrapping_) co_await bootstrap_completion_.Wait();
+  // Otherwise right passwords that wait here together, as when a node starts, would fill the
+  // bucket.
+  co_await registry_.ReadRecords();
+  const std::string source = GetThrottleSource(attempt);
+  const LogonThrottle::Admission admission = throttle_.AdmitAttempt(source, scheduler.GetTime());
+  if (admission.test_delay > Duration{}) {
+    dependencies_.environment.counters.Increment("identity.logon_throttled");
+    co_await SleepFor(scheduler, admission.test_delay);
+  }
+  const auto user = FindByName(Records(dependencies_.databases.GetStore()), kUsers, attempt.name);
+  if (admission.is_tested && user && user->has_password() && !user->is_disabled()) {
+    const Status status = co_await check_password(user->password());
+    if (status == Status::kSuccess) {
+      throttle_.RecordSuccess(source, scheduler.GetTime());
+      co_return User{user->name(), user->sid()};
+    }
+    if (status != Status::kLogonFailure) co_return Fail(status);
+  }
+  co_await SleepFor(scheduler, admission.failure_delay + kLogonFailureDelay);
+  co_return Fail(Status::kLogonFailure);
+}
+
+bool IdentityService::IsActive(const User& user) const {
+  return user.IsGuest() || FindActiveUser(Records(dependencies_.databases.GetStore()), user);
 }
 
 Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::string share_name) {
-  const Records records = co_await registry_.ReadRecords();
-  const auto share = records.FindRecord(kShares, share_name);
-  if (!share) co_return Fail(Status::kBadNetworkName);
-
-  Access access = ShareAccessRequest::NONE;
-  std::uint32_t uid = kGuestUid;
-  if (FindUser(records, user)) {
-    access = GetShareAccess(*share, user.name);
-    uid = records.FindRecord(kMappingsBySid, user.sid).value().uid();
-  } else if (user.sid.empty() && share->allows_guests()) {
-    access = std::max(GetShareAccess(*share, kEveryUser), ShareAccessRequest::READ);
-  }
-  if (access == ShareAccessRequest::NONE) co_return Fail(Status::kAccessDenied);
+  auto grant = authorizer_.AuthorizeUser(co_await registry_.ReadRecords(), user, share_name);
+  if (!grant) co_return grant;
+  const auto share = grant->share;
   // Otherwise clients would save their files in the empty directory on this node's local disk.
   if (share->is_mount_point() && !co_await dependencies_.storage.Run([&](FileSystem& file_system) {
         return IsMountPoint(file_system, share->path());
@@ -76,10 +95,7 @@ Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::
                                           share->name(), share->path());
     co_return Fail(Status::kBadNetworkName);
   }
-  co_return ShareGrant{.path = share->path(),
-                       .file_system_id = share->file_system_id(),
-                       .is_read_only = access == ShareAccessRequest::READ,
-                       .credentials = {uid, share->gid()}};
+  co_return grant;
 }
 
 Task<std::optional<proto::ShareEntry>> IdentityService::FindShare(std::string name) {
@@ -96,13 +112,8 @@ Task<std::vector<proto::ShareEntry>> IdentityService::ListShares() {
 }
 
 Task<bool> IdentityService::IsAdministrator(const User& user) {
-  const auto record = FindUser(co_await registry_.ReadRecords(), user);
+  const auto record = FindActiveUser(co_await registry_.ReadRecords(), user);
   co_return record.has_value() && record->is_administrator();
-}
-
-Task<std::optional<proto::UserRecord>> IdentityService::FindUserForLogon(const std::string& name) {
-  while (is_bootstrapping_) co_await bootstrap_completion_.Wait();
-  co_return (co_await registry_.ReadRecords()).FindRecord(kUsers, name);
 }
 
 }  // namespace godwit::identity

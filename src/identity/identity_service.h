@@ -4,20 +4,15 @@
 #include <optional>
 #include <string>
 
+#include "identity/account_map.h"
 #include "identity/administration.h"
 #include "identity/bootstrap.h"
+#include "identity/logon_throttle.h"
 #include "identity/registry.h"
+#include "identity/share_authorizer.h"
 #include "identity/user.h"
 
 namespace godwit::identity {
-
-// What one user may do in one share.
-struct ShareGrant {
-  std::string path;
-  std::uint32_t file_system_id = 0;
-  bool is_read_only = false;
-  Credentials credentials;
-};
 
 // Authentication and authorization against the replicated users, ID mappings and shares. Every
 // answer reflects each change that was acknowledged before the call, on any node. Only changes need
@@ -29,12 +24,13 @@ class IdentityService {
   // Logons wait until this completes. It retries storage errors, and fails on invalid settings.
   Task<RequestResult<>> ApplyBootstrap(Bootstrap bootstrap);
 
-  // Fails with kLogonFailure, after a fixed delay, or with kRetry under overload.
-  Task<Result<User>> Authenticate(std::string name, std::string password);
+  // These fail with kLogonFailure, after a delay. The first also fails with kRetry under overload,
+  // and the second for a password that was set under an unknown cluster secret.
+  Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password);
+  Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtHashVerifier verify);
 
-  // For NTLMv2. Returns nullopt for an unknown user, or a password set under another cluster
-  // secret.
-  Task<std::optional<NtCredential>> FindNtCredential(std::string name);
+  // Returns false if this node has applied the user's removal or disabling.
+  bool IsActive(const User& user) const;
 
   // Fails with kBadNetworkName or kAccessDenied.
   Task<Result<ShareGrant>> AuthorizeShare(const User& user, std::string share_name);
@@ -49,14 +45,21 @@ class IdentityService {
     return ExecuteIdentityRequest(registry_, request);
   }
 
+  const access::IdentityMap& GetIdentityMap() const { return accounts_; }
+
   // A result of AuthorizeShare holds while this equals its value before that call.
   std::uint64_t GetVersion() const { return dependencies_.databases.GetReservedVersion(); }
 
  private:
-  Task<std::optional<proto::UserRecord>> FindUserForLogon(const std::string& name);
+  using PasswordCheck = absl::FunctionRef<Task<Status>(const proto::PasswordVerifier&)>;
+
+  Task<Result<User>> RunLogon(const LogonAttempt& attempt, PasswordCheck check_password);
 
   Dependencies dependencies_;
   Registry registry_;
+  ShareAuthorizer authorizer_;
+  LogonThrottle throttle_;
+  AccountMap accounts_{dependencies_.databases};
   bool is_bootstrapping_ = false;
   WaitQueue bootstrap_completion_;
 };

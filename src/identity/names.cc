@@ -4,11 +4,10 @@
 #include <cstdlib>
 #include <limits>
 #include <optional>
-#include <vector>
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <utf8proc.h>
+
+#include "access/sid.h"
 
 namespace godwit::identity {
 namespace {
@@ -16,9 +15,7 @@ namespace {
 // As in Windows account names.
 constexpr std::string_view kForbiddenCharacters = R"("/\[]:;|=,+*?<>)";
 
-// MS-DTYP 2.4.2: "S", the revision, a 48-bit authority, and 1 to 15 32-bit subauthorities.
-constexpr std::size_t kAuthorityIndex = 2;
-constexpr std::size_t kMaxSubauthorityCount = 15;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // Returns nullopt if `text` is not UTF-8.
 std::optional<std::string> MapText(std::string_view text, int options) {
@@ -41,24 +38,9 @@ bool IsC1Control(unsigned char first_byte, unsigned char second_byte) {
   return first_byte == 0xC2 && second_byte < 0xA0;
 }
 
-std::optional<std::string> ParseSid(const std::string& sid) {
-  const std::vector<std::string> parts = absl::StrSplit(sid, '-');
-  if (parts.size() <= kAuthorityIndex + 1 ||
-      parts.size() > kAuthorityIndex + 1 + kMaxSubauthorityCount ||
-      (parts[0] != "S" && parts[0] != "s") || parts[1] != "1") {
-    return std::nullopt;
-  }
-  std::string normalized = "S-1";
-  for (std::size_t index = kAuthorityIndex; index < parts.size(); ++index) {
-    const int bit_count = index == kAuthorityIndex ? 48 : 32;
-    std::uint64_t value = 0;
-    if (!absl::SimpleAtoi(parts[index], &value) || value >> bit_count != 0) return std::nullopt;
-    normalized += fmt::format("-{}", value);
-  }
-  return normalized;
-}
-
 }  // namespace
+
+bool IsUtf8(std::string_view text) { return MapText(text, UTF8PROC_STABLE).has_value(); }
 
 std::string FoldName(std::string_view name) {
   // No valid name is equivalent to the empty one.
@@ -67,6 +49,12 @@ std::string FoldName(std::string_view name) {
 }
 
 RequestResult<> ValidateName(std::string_view parameter, std::string_view name) {
+  if (name.find(kByteOrderMark) != std::string_view::npos) {
+    return FailRequest(Status::kInvalidParameter,
+                       "{}={:?} contains a byte order mark (U+FEFF), which some editors put at the "
+                       "start of a file; expected a name without it",
+                       parameter, name.substr(0, kMaxNameSize));
+  }
   if (!FoldName(name).empty() && std::ranges::none_of(name, IsForbidden) &&
       std::ranges::adjacent_find(name, IsC1Control) == name.end() && !name.starts_with(' ') &&
       !name.ends_with(' ')) {
@@ -78,27 +66,48 @@ RequestResult<> ValidateName(std::string_view parameter, std::string_view name) 
                      parameter, name.substr(0, kMaxNameSize), kMaxNameSize, kForbiddenCharacters);
 }
 
-RequestResult<> ValidatePosixId(std::string_view parameter, std::uint32_t id) {
-  // System calls read the maximum as "unchanged".
-  if (id < std::numeric_limits<std::uint32_t>::max()) return {};
-  return FailRequest(Status::kInvalidParameter, "{0}={1} is invalid; expected {0} < {1}", parameter,
-                     id);
+bool IsLocalDomain(std::string_view domain) {
+  const std::string folded = FoldName(domain);
+  return domain.empty() || folded == FoldName(kLocalDomain) || folded == "workgroup" ||
+         folded == ".";
+}
+
+std::optional<std::string_view> RemoveLocalDomain(std::string_view name) {
+  if (const std::size_t index = name.find('\\'); index != std::string_view::npos) {
+    if (IsLocalDomain(name.substr(0, index))) return name.substr(index + 1);
+  } else if (const std::size_t at = name.rfind('@'); at != std::string_view::npos) {
+    if (IsLocalDomain(name.substr(at + 1))) return name.substr(0, at);
+  }
+  return std::nullopt;
+}
+
+RequestResult<> ValidateUnixId(std::string_view parameter, std::uint32_t id) {
+  // Zero is root's, and system calls read the maximum as "unchanged".
+  constexpr std::uint32_t kEndId = std::numeric_limits<std::uint32_t>::max();
+  if (id > 0 && id < kEndId) return {};
+  return FailRequest(Status::kInvalidParameter, "{0}={1} is invalid; expected 0 < {0} < {2}",
+                     parameter, id, kEndId);
 }
 
 RequestResult<> ValidatePassword(std::string_view password) {
-  if (!password.empty() && password.size() <= kMaxPasswordSize &&
-      password.find('\0') == std::string_view::npos && MapText(password, UTF8PROC_STABLE)) {
-    return {};
+  if (password.find('\0') != std::string_view::npos) {
+    return FailRequest(Status::kInvalidParameter,
+                       "the password has a zero byte, as text in UTF-16 does; expected UTF-8");
   }
-  return FailRequest(Status::kInvalidParameter,
-                     "the password is invalid; expected 1 to {} bytes of UTF-8 and no zero byte",
-                     kMaxPasswordSize);
+  if (password.empty() || password.size() > kMaxPasswordSize || !IsUtf8(password)) {
+    return FailRequest(Status::kInvalidParameter,
+                       "the password is invalid; expected 1 to {} bytes of UTF-8",
+                       kMaxPasswordSize);
+  }
+  if (password.ends_with(' ') || password.ends_with('\t')) {
+    return FailRequest(Status::kInvalidParameter,
+                       "the password has a trailing space or tab; expected none");
+  }
+  return {};
 }
 
 RequestResult<std::string> NormalizeSid(std::string_view sid) {
-  if (sid.size() <= kMaxNameSize) {
-    if (auto normalized = ParseSid(std::string(sid))) return std::move(*normalized);
-  }
+  if (const auto parsed = access::ParseSid(sid)) return access::FormatSid(*parsed);
   return FailRequest(Status::kInvalidParameter,
                      "sid={:?} is invalid; expected a SID such as S-1-5-21-7-8-9-1000",
                      sid.substr(0, kMaxNameSize));

@@ -16,7 +16,6 @@ PasswordChecker::PasswordChecker(Environment environment, Storage& storage,
     : environment_(environment),
       storage_(storage),
       cryptography_(cryptography),
-      secret_id_(cryptography.ComputeKeyedHash("secret_id")),
       slow_hashes_(environment.scheduler, kMaxConcurrentHashCount) {}
 
 Task<proto::PasswordVerifier> PasswordChecker::CreateVerifier(std::string password) {
@@ -24,38 +23,36 @@ Task<proto::PasswordVerifier> PasswordChecker::CreateVerifier(std::string passwo
   verifier.set_salt(cryptography_.GenerateRandomBytes(kSaltSize));
   verifier.set_derived_key(
       co_await slow_hashes_.RunWithPermit(DeriveKey(password, verifier.salt())));
-  verifier.set_secret_id(secret_id_);
-  verifier.set_keyed_hash(cryptography_.ComputeKeyedHash(verifier.salt() + password));
-  verifier.set_sealed_nt_hash(cryptography_.SealNtHash(password));
+  verifier.set_sealed_nt_hash(cryptography_.SealNtHash(cryptography_.ComputeNtHash(password)));
   co_return verifier;
 }
 
 Task<Status> PasswordChecker::CheckPassword(const proto::PasswordVerifier& verifier,
                                             const std::string& password) {
-  if (const auto status = CheckKeyedHash(verifier, password)) co_return *status;
+  if (const auto status = CheckNtHash(verifier, password)) co_return *status;
   if (slow_hashes_.GetTaskCount() >= kMaxQueuedHashCount) co_return Status::kRetry;
   co_return co_await slow_hashes_.RunWithPermit(CheckDerivedKey(verifier, password));
 }
 
-std::optional<Status> PasswordChecker::CheckKeyedHash(const proto::PasswordVerifier& verifier,
-                                                      const std::string& password) {
-  std::string_view expected = verifier.keyed_hash();
-  if (verifier.secret_id() != secret_id_) {
+std::optional<Status> PasswordChecker::CheckNtHash(const proto::PasswordVerifier& verifier,
+                                                   const std::string& password) {
+  std::optional<std::string> expected = cryptography_.UnsealNtHash(verifier.sealed_nt_hash());
+  if (!expected) {
     const auto verified = verified_hashes_.find(verifier.salt());
     if (verified == verified_hashes_.end()) return std::nullopt;
     expected = verified->second;
   }
-  const std::string actual = cryptography_.ComputeKeyedHash(verifier.salt() + password);
-  return AreEqualInConstantTime(actual, expected) ? Status::kSuccess : Status::kLogonFailure;
+  const std::string actual = cryptography_.ComputeNtHash(password);
+  return AreEqualInConstantTime(actual, *expected) ? Status::kSuccess : Status::kLogonFailure;
 }
 
 Task<Status> PasswordChecker::CheckDerivedKey(const proto::PasswordVerifier& verifier,
                                               const std::string& password) {
   // An earlier logon in the queue may have verified this user.
-  if (const auto status = CheckKeyedHash(verifier, password)) co_return *status;
+  if (const auto status = CheckNtHash(verifier, password)) co_return *status;
   const std::string actual = co_await DeriveKey(password, verifier.salt());
   if (!AreEqualInConstantTime(actual, verifier.derived_key())) co_return Status::kLogonFailure;
-  verified_hashes_[verifier.salt()] = cryptography_.ComputeKeyedHash(verifier.salt() + password);
+  verified_hashes_[verifier.salt()] = cryptography_.ComputeNtHash(password);
   co_return Status::kSuccess;
 }
 

@@ -15,7 +15,7 @@ namespace godwit::identity {
 
 // Creates and checks password verifiers.
 //
-// A check normally costs one keyed hash, whether the password is right or wrong, so neither a mass
+// A check normally decrypts the NT hash, whether the password is right or wrong, so neither a mass
 // reconnection nor a flood of wrong passwords builds a queue. The slow hash is checked only for a
 // verifier that was created under another cluster secret; see journal/password-verifiers.md.
 class PasswordChecker {
@@ -28,9 +28,9 @@ class PasswordChecker {
   Task<Status> CheckPassword(const proto::PasswordVerifier& verifier, const std::string& password);
 
  private:
-  // Returns nullopt if the keyed hash of the right password is not known.
-  std::optional<Status> CheckKeyedHash(const proto::PasswordVerifier& verifier,
-                                       const std::string& password);
+  // Returns nullopt if the NT hash of the right password is not known.
+  std::optional<Status> CheckNtHash(const proto::PasswordVerifier& verifier,
+                                    const std::string& password);
   Task<Status> CheckDerivedKey(const proto::PasswordVerifier& verifier,
                                const std::string& password);
   Task<std::string> DeriveKey(const std::string& password, const std::string& salt);
@@ -38,9 +38,8 @@ class PasswordChecker {
   Environment environment_;
   Storage& storage_;
   Cryptography& cryptography_;
-  const std::string secret_id_;
   Semaphore slow_hashes_;
-  // By salt: the keyed hashes of the passwords that passed a slow check.
+  // By salt: the NT hashes of the passwords that passed a slow check.
   boost::unordered_flat_map<std::string, std::string> verified_hashes_;
 };
 

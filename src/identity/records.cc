@@ -12,6 +12,7 @@ proto::DatabaseCommitRequest Records::BuildCommit(const std::string& transaction
 
   proto::IdentitySettings settings = FindRecord(kSettings, "").value();
   settings.set_revision(transaction_id);
+  if (invalidates_tokens_) settings.set_token_revision(transaction_id);
   PutRecord(kSettings, "", settings);
   for (auto& [key, value] : changes_) {
     if (value) {

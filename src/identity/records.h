@@ -24,10 +24,17 @@ struct Table {
 };
 
 inline constexpr Table<proto::IdentitySettings> kSettings{"settings"};  // One record, named "".
+inline constexpr Table<proto::IdAllocator> kAllocator{persistent::kRetainedKey};  // Likewise.
 inline constexpr Table<proto::UserRecord> kUsers{"user/"};
-inline constexpr Table<proto::UserRecord> kUserNamesBySid{"name/"};  // Only `name` is set.
+inline constexpr Table<proto::GroupRecord> kGroups{"group/"};
+inline constexpr Table<proto::GroupRecord> kGroupsById{"group-id/"};
+// Of users and groups. Only `name` is set.
+inline constexpr Table<proto::UserRecord> kNamesBySid{"name/"};
 inline constexpr Table<proto::IdMapEntry> kMappingsBySid{"sid/"};
+// In these two, a record without a SID marks an ID that was mapped earlier.
 inline constexpr Table<proto::IdMapEntry> kMappingsByUid{"uid/"};
+inline constexpr Table<proto::IdMapEntry> kMappingsByGid{"gid/"};
+inline constexpr Table<proto::IdRange> kIdRanges{"range/"};  // By `first_id`.
 inline constexpr Table<proto::ShareEntry> kShares{"share/"};
 
 // Typed access to the reserved database, which collects changes for one transaction. It must not be
@@ -39,8 +46,13 @@ class Records {
   // Sees the collected changes.
   template <typename Record>
   std::optional<Record> FindRecord(Table<Record> table, std::string_view name) const {
-    const std::string* value = FindValue(table.BuildKey(name));
+    const std::string* value = FindEncodedRecord(table, name);
     return value == nullptr ? std::nullopt : std::optional(ParseRecord<Record>(*value));
+  }
+
+  template <typename Record>
+  const std::string* FindEncodedRecord(Table<Record> table, std::string_view name) const {
+    return FindValue(table.BuildKey(name));
   }
 
   // Visits the stored records after the name `start_after`, while `visitor` returns true.
@@ -62,6 +74,9 @@ class Records {
     changes_[table.BuildKey(name)] = std::nullopt;
   }
 
+  // For a change that can alter a token without altering its user's record.
+  void InvalidateTokens() { invalidates_tokens_ = true; }
+
   bool HasChanges() const { return !changes_.empty(); }
 
   // The transaction succeeds only if no other has changed the reserved database since it was read.
@@ -81,6 +96,7 @@ class Records {
 
   const persistent::Store& store_;
   std::map<std::string, std::optional<std::string>> changes_;  // nullopt deletes the key.
+  bool invalidates_tokens_ = false;
 };
 
 }  // namespace godwit::identity

@@ -36,6 +36,7 @@ class Registry {
   Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
   Task<DeviceMap> ReadShareDevices();
   PasswordChecker& GetPasswordChecker() { return passwords_; }
+  Cryptography& GetCryptography() const { return dependencies_.cryptography; }
 
  private:
   Task<RequestResult<>> CommitWithRetries(Change change);

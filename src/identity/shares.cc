@@ -6,16 +6,17 @@
 
 #include <absl/strings/str_split.h>
 
-#include "identity/users.h"
+#include "identity/accounts.h"
+#include "identity/id_map.h"
 
 namespace godwit::identity {
 namespace {
 
 using proto::ShareAccessRequest;
-using UserList = google::protobuf::RepeatedPtrField<std::string>;
+using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
-// Of a share's lists together. It bounds the cost of a tree connect, and the size of a record.
-constexpr int kMaxListedUserCount = 4000;
+// Of a share's lists together. It bounds the size of a record.
+constexpr int kMaxListedNameCount = 4000;
 constexpr std::size_t kMaxPathSize = 4095;
 
 // The result ends in '/', so it is a prefix of exactly the results for its subdirectories.
@@ -56,10 +57,10 @@ RequestResult<proto::ShareEntry> GetShare(const Records& records, std::string_vi
                      name.substr(0, kMaxNameSize));
 }
 
-// Returns false if the user was on neither list.
-bool RemoveFromLists(proto::ShareEntry& share, const std::string& user_name) {
-  for (UserList* list : {share.mutable_read_list(), share.mutable_write_list()}) {
-    const auto entry = std::find(list->begin(), list->end(), user_name);
+// Returns false if `name` was on neither list.
+bool RemoveFromLists(proto::ShareEntry& share, const std::string& name) {
+  for (NameList* list : {share.mutable_read_list(), share.mutable_write_list()}) {
+    const auto entry = std::find(list->begin(), list->end(), name);
     if (entry == list->end()) continue;
     list->erase(entry);
     return true;
@@ -67,28 +68,35 @@ bool RemoveFromLists(proto::ShareEntry& share, const std::string& user_name) {
   return false;
 }
 
-RequestResult<> MoveToList(const Records& records, proto::ShareEntry& share, std::string user_name,
+RequestResult<> MoveToList(const Records& records, proto::ShareEntry& share, std::string name,
                            Access access) {
-  if (user_name != kEveryUser) {
-    const auto user = GetUser(records, user_name);
-    if (!user) return Fail(user.error());
-    user_name = user->name();
+  if (name != kEveryUser) {
+    auto account = FindAccount(records, name);
+    if (!account) return DescribeAbsentAccount("user or group", name);
+    name = std::move(account->name);
   }
-  RemoveFromLists(share, user_name);
-  if (access == ShareAccessRequest::READ) share.add_read_list(user_name);
-  if (access == ShareAccessRequest::WRITE) share.add_write_list(user_name);
-  if (share.read_list_size() + share.write_list_size() <= kMaxListedUserCount) return {};
-  return FailRequest(Status::kInsufficientResources, "share={:?} cannot list more than {} users",
-                     share.name(), kMaxListedUserCount);
+  RemoveFromLists(share, name);
+  if (access == ShareAccessRequest::READ) share.add_read_list(name);
+  if (access == ShareAccessRequest::WRITE) share.add_write_list(name);
+  if (share.read_list_size() + share.write_list_size() <= kMaxListedNameCount) return {};
+  return FailRequest(Status::kInsufficientResources,
+                     "share={:?} cannot list more than {} names; list a group instead",
+                     share.name(), kMaxListedNameCount);
 }
 
 RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
                                const proto::ShareSetRequest& request) {
   if (request.has_allows_guests()) share.set_allows_guests(request.allows_guests());
-  if (request.has_gid()) share.set_gid(request.gid());
-  return ValidatePosixId("gid", share.gid()).map([&] {
-    records.PutRecord(kShares, share.name(), share);
-  });
+  // A request that lets guests read never lets them write, whatever the share allowed before.
+  if (request.has_allows_guests() || request.has_allows_guest_writes()) {
+    share.set_allows_guest_writes(request.allows_guest_writes());
+  }
+  if (request.has_gid()) {
+    if (auto validated = ValidateUnixId("gid", request.gid()); !validated) return validated;
+    share.set_gid(request.gid());
+  }
+  records.PutRecord(kShares, share.name(), share);
+  return {};
 }
 
 // Records and cached directories are keyed by file system ID and inode number. Two IDs for one file
@@ -183,7 +191,7 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   share.set_name(request.name());
   share.set_path(directory.path);
   share.set_file_system_id(*file_system_id);
-  share.set_gid(directory.gid);
+  share.set_gid(SquashRootGid(directory.gid));
   share.set_is_mount_point(directory.is_mount_point);
   RequestResult<> result;
   for (const std::string& user : request.read_list()) {
@@ -220,21 +228,11 @@ RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest
   });
 }
 
-void RevokeAllShareAccess(Records& records, const std::string& user_name) {
+void RevokeAllShareAccess(Records& records, const std::string& name) {
   records.ScanRecords(kShares, "", [&](proto::ShareEntry share) {
-    if (RemoveFromLists(share, user_name)) records.PutRecord(kShares, share.name(), share);
+    if (RemoveFromLists(share, name)) records.PutRecord(kShares, share.name(), share);
     return true;
   });
-}
-
-Access GetShareAccess(const proto::ShareEntry& share, std::string_view user_name) {
-  const auto has_user = [&](const UserList& list) {
-    return std::any_of(list.begin(), list.end(), [&](const std::string& entry) {
-      return entry == user_name || entry == kEveryUser;
-    });
-  };
-  if (has_user(share.write_list())) return ShareAccessRequest::WRITE;
-  return has_user(share.read_list()) ? ShareAccessRequest::READ : ShareAccessRequest::NONE;
 }
 
 }  // namespace godwit::identity

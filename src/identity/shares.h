@@ -1,6 +1,7 @@
 #pragma once
 
-// Shares and their access lists. A list has only "*" and existing users, spelled as their records.
+// Shares and their access lists. A list has only "*" and existing users and groups, spelled as
+// their records.
 
 #include <cstdint>
 #include <map>
@@ -44,9 +45,6 @@ RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& requ
 RequestResult<> RemoveShare(Records& records, std::string_view name);
 
 RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request);
-void RevokeAllShareAccess(Records& records, const std::string& user_name);
-
-// Returns the higher of the user's own access and that of "*".
-Access GetShareAccess(const proto::ShareEntry& share, std::string_view user_name);
+void RevokeAllShareAccess(Records& records, const std::string& name);
 
 }  // namespace godwit::identity

@@ -1,23 +1,26 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
-#include "base/time.h"
+#include <absl/functional/function_ref.h>
 
 namespace godwit::identity {
 
-// Hides whether the user exists, and limits the rate of a client that repeats a wrong password.
-inline constexpr Duration kLogonFailureDelay = 250ms;
-
 // The SID distinguishes a user from a later one with the same name. A guest has neither.
 struct User {
+  bool IsGuest() const { return sid.empty(); }
+
   std::string name;
   std::string sid;
 };
 
-struct NtCredential {
-  User user;
-  std::string nt_hash;
+struct LogonAttempt {
+  std::string name;            // May be qualified with a domain.
+  std::string client_address;  // host:port
 };
+
+// Returns true if the client has proven that it knows `nt_hash`.
+using NtHashVerifier = absl::FunctionRef<bool(std::string_view nt_hash)>;
 
 }  // namespace godwit::identity

@@ -1,6 +1,6 @@
 #pragma once
 
-// Changes of users. Every user has its own SID and a UID, and one is an administrator.
+// Changes of users. Every user has its own SID and a UID, and one is an enabled administrator.
 
 #include <optional>
 #include <string_view>
@@ -16,7 +16,6 @@ RequestResult<proto::UserRecord> GetUser(const Records& records, std::string_vie
 RequestResult<> SetUser(Records& records, const proto::UserSetRequest& request,
                         const std::optional<proto::PasswordVerifier>& verifier);
 
-// Also removes the user from every share's lists. Its ID mapping remains, as its files do.
 RequestResult<> RemoveUser(Records& records, std::string_view name);
 
 }  // namespace godwit::identity

@@ -2,18 +2,23 @@
 
 namespace godwit::node {
 
-Task<Result<sessions::User>> AccessControl::Authenticate(std::string name, std::string password) {
-  return identities_.Authenticate(std::move(name), std::move(password));
+Task<Result<sessions::User>> AccessControl::Authenticate(sessions::LogonAttempt attempt,
+                                                         std::string password) {
+  return identities_.Authenticate(std::move(attempt), std::move(password));
 }
 
 Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::User& user,
                                                                std::string share) {
   auto grant = co_await identities_.AuthorizeShare(user, std::move(share));
   if (!grant) co_return Fail(grant.error());
-  co_return files::TreeOptions{.root_path = std::move(grant->path),
-                               .file_system_id = grant->file_system_id,
-                               .is_read_only = grant->is_read_only,
-                               .credentials = grant->credentials};
+  const access::TokenOptions& token = grant->token->GetOptions();
+  // The kernel checks the permissions, and lets only root act as the owner of root's files.
+  const std::uint32_t uid = token.is_administrator ? 0 : token.uid;
+  co_return files::TreeOptions{
+      .root_path = grant->share->path(),
+      .file_system_id = grant->share->file_system_id(),
+      .is_read_only = grant->is_read_only,
+      .credentials = Credentials{uid, token.gid, token.supplementary_gids}};
 }
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,

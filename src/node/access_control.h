@@ -19,7 +19,11 @@ class AccessControl final : public sessions::AccessPolicy {
                 ClusterAdministration& cluster, inspection::Inspector* inspector)
       : identities_(identities), databases_(databases), cluster_(cluster), inspector_(inspector) {}
 
-  Task<Result<sessions::User>> Authenticate(std::string name, std::string password) override;
+  Task<Result<sessions::User>> Authenticate(sessions::LogonAttempt attempt,
+                                            std::string password) override;
+  bool IsUserActive(const sessions::User& user) const override {
+    return identities_.IsActive(user);
+  }
   Task<Result<files::TreeOptions>> AuthorizeShare(const sessions::User& user,
                                                   std::string share) override;
   Task<sessions::AdminResult> Administer(const sessions::User& user,

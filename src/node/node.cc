@@ -59,6 +59,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
           dispatcher_.ConnectModule<inspection::Message>(PeerEnvelope::INSPECTION, &inspector_),
           options.membership.cluster_directory, record_loop.diagnose_host),
       handover_(CreateHandoverDependencies(), options.client_addresses) {
+  databases_.SetReservedChangeHandler([this] { sessions_.HandleIdentityChange(); });
   tasks_.Spawn(JoinCluster());
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
 }

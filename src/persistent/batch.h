@@ -28,6 +28,9 @@ inline constexpr std::string_view kReservedDatabase;
 // Greater than every stored key of the reserved database, and not greater than any other.
 inline constexpr std::string_view kFirstOrdinaryKey = "\x01";
 
+// A key of the reserved database that keeps its value through a restore.
+inline constexpr std::string_view kRetainedKey = "retained";
+
 // All databases share one ordered space of stored keys.
 inline std::string BuildStoredKey(std::string_view database, std::string_view key) {
   return std::string(database).append(1, '\0').append(key);

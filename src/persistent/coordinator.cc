@@ -124,6 +124,14 @@ Coordinator::Group Coordinator::BuildGroup() const {
   group.batch = std::move(builder).BuildBatch();
   if (first.has_restore() && !group.batch.outcomes().empty()) {
     group.batch.set_erase_from(first.restore().erase_from());
+    // It follows the backup's mutations in the log entry, and so overrides them.
+    const std::string key = BuildStoredKey(kReservedDatabase, kRetainedKey);
+    if (const std::string* value = store.FindValue(key);
+        value != nullptr && key >= group.batch.erase_from()) {
+      Batch::Mutation& mutation = *group.batch.add_mutations();
+      mutation.set_key(key);
+      mutation.set_value(*value);
+    }
   }
   Batch::Position& position = *group.batch.mutable_position();
   position.set_index(participant_.GetAppliedIndex() + 1);

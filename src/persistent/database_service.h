@@ -44,6 +44,11 @@ class DatabaseService {
 
   // Changes before a change of the reserved database can be visible on any node.
   std::uint64_t GetReservedVersion() const { return participant_.GetReservedVersion(); }
+  // `handler` runs when GetStore() has a change of the reserved database, before it is
+  // acknowledged.
+  void SetReservedChangeHandler(Callback handler) {
+    participant_.SetReservedChangeHandler(std::move(handler));
+  }
 
   // Returns a consistent copy of all databases, as the contents of a file.
   Task<std::string> CreateBackup();

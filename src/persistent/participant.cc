@@ -175,7 +175,7 @@ Task<> Participant::ApplyBatch(BatchPointer batch) {
   } else {
     while (serialization_count_ > 0) co_await work_.Wait();
     store_.ApplyBatch(*batch);
-    if (ChangesReservedKey(*batch)) ++reserved_version_;
+    if (ChangesReservedKey(*batch)) AnnounceReservedChange();
   }
   SetAppliedIndex(batch->position().index());
   replica_.AddBatch(std::move(batch), store_.GetChecksum());
@@ -195,8 +195,13 @@ Task<> Participant::ApplySnapshot(BatchPointer snapshot) {
 Task<> Participant::ReplaceStore(Store store) {
   while (serialization_count_ > 0) co_await work_.Wait();
   std::swap(store_, store);
-  ++reserved_version_;
+  AnnounceReservedChange();
   co_await context_.FreeInJob(std::move(store));
+}
+
+void Participant::AnnounceReservedChange() {
+  ++reserved_version_;
+  on_reserved_change_();
 }
 
 void Participant::SetAppliedIndex(LogIndex index) {

@@ -38,6 +38,7 @@ class Participant {
   const Store& GetStore() const { return store_; }
   cluster_log::LogIndex GetAppliedIndex() const { return applied_index_; }
   std::uint64_t GetReservedVersion() const { return reserved_version_; }
+  void SetReservedChangeHandler(Callback handler) { on_reserved_change_ = std::move(handler); }
 
  private:
   struct PreparedBatch {
@@ -56,6 +57,7 @@ class Participant {
   Task<> ApplyBatch(BatchPointer batch);
   Task<> ApplySnapshot(BatchPointer snapshot);
   Task<> ReplaceStore(Store store);
+  void AnnounceReservedChange();
   void SetAppliedIndex(cluster_log::LogIndex index);
   void DiscardPreparedBatch();
 
@@ -69,6 +71,7 @@ class Participant {
   std::optional<PreparedBatch> prepared_;
   std::uint64_t resolved_prepare_count_ = 0;
   std::uint64_t reserved_version_ = 0;
+  Callback on_reserved_change_ = [] {};
   int serialization_count_ = 0;  // Jobs that are reading `store_`.
   WaitQueue work_;               // For FollowMaster.
   WaitQueue progress_;

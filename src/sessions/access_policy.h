@@ -12,6 +12,7 @@
 
 namespace godwit::sessions {
 
+using identity::LogonAttempt;
 using identity::User;
 using AdminError = persistent::Error;
 using AdminResult = Result<proto::AdminResponse, AdminError>;
@@ -22,7 +23,10 @@ class AccessPolicy {
   virtual ~AccessPolicy() = default;
 
   // Fails with kLogonFailure, or with kRetry under overload.
-  virtual Task<Result<User>> Authenticate(std::string name, std::string password) = 0;
+  virtual Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password) = 0;
+
+  // Returns false once the user is removed or disabled.
+  virtual bool IsUserActive(const User& user) const = 0;
 
   // Fails with kBadNetworkName or kAccessDenied.
   virtual Task<Result<files::TreeOptions>> AuthorizeShare(const User& user, std::string share) = 0;

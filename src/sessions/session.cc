@@ -194,6 +194,16 @@ files::Handle& Session::RemoveHandle(HandleId handle_id) {
   return *entry.handle;
 }
 
+Task<Status> Session::CallOnHandle(HandleId handle_id, AddNameMethod method,
+                                   std::string_view new_path, bool can_replace) {
+  const auto entry = handles_.find(handle_id);
+  if (entry == handles_.end()) co_return Status::kFileClosed;
+  const auto tree = co_await FindTree(entry->second.tree_id);
+  if (!tree) co_return tree.error();
+  if ((*tree)->options.is_read_only) co_return Status::kAccessDenied;
+  co_return co_await CallOnHandle<Status>(handle_id, method, new_path, can_replace);
+}
+
 Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) return Fail(Status::kFileClosed);
@@ -227,8 +237,10 @@ Task<Duration> Session::ConfirmLease() {
 }
 
 Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
+  ++admin_request_count_;
   AdminResult result = co_await context_.policy.Administer(user_, request);
   co_await context_.lease.WaitUntilValid();
+  if (--admin_request_count_ == 0) state_change_.NotifyAll();
   co_return result;
 }
 

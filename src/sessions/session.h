@@ -145,6 +145,11 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     co_return result;
   }
 
+  // Rename and CreateHardLink name a path, so the user must be allowed to write in the share now.
+  using AddNameMethod = decltype(&files::FileService::Rename);
+  Task<Status> CallOnHandle(HandleId handle_id, AddNameMethod method, std::string_view new_path,
+                            bool can_replace);
+
   template <typename Value, typename... Parameters>
   Task<Value> CallOnTree(TreeId tree_id,
                          Task<Value> (files::FileService::*method)(const files::Tree&,
@@ -258,6 +263,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   bool has_ended_ = false;
   bool is_quiesced_ = false;
   std::size_t request_count_ = 0;
+  std::uint32_t admin_request_count_ = 0;
   ReplayLog replay_log_;
   // It belongs to the session, so that a client cannot exceed its limits by reconnecting.
   RequestWindow request_window_;

@@ -9,6 +9,7 @@ namespace godwit::sessions {
 namespace {
 
 constexpr Duration kServingClockInterval = 100ms;
+constexpr Duration kAnswerDeliveryTime = 1s;
 constexpr std::size_t kSecretSize = 16;
 
 }  // namespace
@@ -23,9 +24,30 @@ void SessionManager::HandleView(const cluster_log::View& view) {
   messenger_.HandleView(view);
 }
 
-Task<Result<User>> SessionManager::Authenticate(std::string name, std::string password) {
+void SessionManager::HandleIdentityChange() {
+  std::vector<SessionPointer> revoked_sessions;
+  for (const auto& [id, session] : sessions_) {
+    if (!context_.policy.IsUserActive(session->GetUser())) revoked_sessions.push_back(session);
+  }
+  std::ranges::sort(revoked_sessions, {}, &Session::GetId);
+  for (const SessionPointer& session : revoked_sessions) tasks_.Spawn(RevokeSession(session));
+}
+
+Task<> SessionManager::RevokeSession(SessionPointer session) {
+  context_.environment.logger.info("ending the session of removed or disabled user={:?} client={}",
+                                   session->GetUser().name, session->attachment_.client_address);
+  // An administrator's own request, such as a restore, can remove it. The answer is delivered
+  // first.
+  if (session->admin_request_count_ > 0) {
+    while (session->admin_request_count_ > 0) co_await session->state_change_.Wait();
+    co_await SleepFor(context_.environment.scheduler, kAnswerDeliveryTime);
+  }
+  std::ignore = co_await ForceCloseSession(session->GetId());
+}
+
+Task<Result<User>> SessionManager::Authenticate(LogonAttempt attempt, std::string password) {
   if (!IsServing()) co_return Fail(Status::kRetry);
-  auto user = co_await context_.policy.Authenticate(std::move(name), std::move(password));
+  auto user = co_await context_.policy.Authenticate(std::move(attempt), std::move(password));
   if (!user && user.error() == Status::kLogonFailure) {
     context_.environment.counters.Increment("sessions.logon_failures");
   }
@@ -38,6 +60,7 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   if (!IsServing() || redirect_resolver.FindRedirectTarget(attachment.server_address)) {
     return Fail(Status::kRetry);
   }
+  if (!context_.policy.IsUserActive(user)) return Fail(Status::kLogonFailure);
   if (!ResourceCharge(context_.budget, user).CheckAvailable(Resource::kSessions, 1)) {
     return Fail(Status::kInsufficientResources);
   }
@@ -86,6 +109,8 @@ Task<Result<SessionPointer>> SessionManager::FindResumableSession(
       std::ranges::none_of(session->previous_resume_tokens_, is_presented)) {
     co_return Fail(Status::kSessionLost);
   }
+  // The session can have been on its way to this node when its user was removed.
+  if (!context_.policy.IsUserActive(session->GetUser())) co_await RevokeSession(session);
   if (!session->GetReplayLog().CanReplayAfter(acknowledged_sequence_number)) {
     context_.environment.counters.Increment("sessions.replay_overflows");
     std::ignore = co_await ForceCloseSession(session->GetId());

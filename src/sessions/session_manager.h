@@ -40,15 +40,18 @@ class SessionManager {
   void HandleMessage(NodeId sender, const SessionMessenger::Message& message) {
     messenger_.HandleMessage(sender, message);
   }
+  // Ends the sessions of users who were removed or disabled.
+  void HandleIdentityChange();
   void HandleThaw() { thaw_.NotifyAll(); }
 
   // Checks a password. Fails with kLogonFailure, or with kRetry while the node is not serving.
-  Task<Result<User>> Authenticate(std::string name, std::string password);
+  Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password);
 
   // Starts a session for a user whom Authenticate or the front end has authenticated. Fails with
   // kRetry while the node is not serving, or while it or the attachment's address is drained, and
-  // with kInsufficientResources beyond the user's limits.
-  // `id` is from GenerateSessionId, for a protocol that needs it before the logon is complete.
+  // with kInsufficientResources beyond the user's limits, or kLogonFailure if it is no longer
+  // active. `id` is from GenerateSessionId, for a protocol that needs it before the logon is
+  // complete.
   Result<SessionPointer> CreateSession(User user, Attachment attachment,
                                        std::optional<SessionId> id = std::nullopt);
   SessionId GenerateSessionId();
@@ -112,6 +115,7 @@ class SessionManager {
   void SetResumeTimeoutAfterMove(SessionId id, std::string_view client_address, Duration timeout);
   // Logs an error of closing a handle, because no client receives it.
   Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
+  Task<> RevokeSession(SessionPointer session);
   void AdvanceServingClock();
 
   Context context_;

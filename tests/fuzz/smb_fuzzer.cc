@@ -190,8 +190,10 @@ class Harness final : public sessions::SessionFixture {
 
   void SendFrame(std::string_view frame) { handler_->HandleFrame(frame); }
 
-  static Task<std::optional<identity::NtCredential>> FindCredential(std::string name) {
-    co_return identity::NtCredential{{std::move(name), "S-1-5-21-1"}, std::string(16, 'h')};
+  static Task<Result<identity::User>> LogOnUser(identity::LogonAttempt attempt,
+                                                identity::NtHashVerifier verify) {
+    if (!verify(std::string(16, 'h'))) co_return Fail(Status::kLogonFailure);
+    co_return identity::User{std::move(attempt.name), "S-1-5-21-1"};
   }
 
   FuzzedDataProvider& input_;
@@ -201,7 +203,7 @@ class Harness final : public sessions::SessionFixture {
   std::uint32_t tree_id_ = 0;
   std::uint64_t last_handle_id_ = 0;  // Of the initial handles.
   platform::Connection::Handler* handler_ = nullptr;
-  ServerContext server_{manager, FindCredential};
+  ServerContext server_{manager, LogOnUser};
   ClientConnectionPointer connection_{
       new ClientConnection(server_, ConnectionId{}, [this](auto& handler) {
         handler_ = &handler;

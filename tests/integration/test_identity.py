@@ -11,6 +11,7 @@ import pytest
 
 import godwit
 from protocol.raw_client import RawClient
+from smb.samba_programs import run_smbclient
 
 PASSWORD = "correct hörse battery"
 
@@ -24,6 +25,11 @@ def add_user(fresh_cluster, connect):
         return connect(fresh_cluster, 2, user=name.upper(), password=PASSWORD)
 
     return add_and_connect
+
+
+def get_users(cluster):
+    users = json.loads(cluster.run_cli("user", "list", "--json").stdout)
+    return {user["name"]: user for user in users}
 
 
 def write_file(session, share, path, data):
@@ -44,6 +50,57 @@ def test_access_changes_reach_a_connected_session(fresh_cluster, add_user):
     fresh_cluster.run_cli("user", "remove", "alice")
     with pytest.raises(godwit.AccessDenied):
         alice.listdir("data")
+
+
+@pytest.mark.parametrize("command", ["remove", "disable"])
+def test_removing_or_disabling_a_user_ends_its_sessions(fresh_cluster, add_user, connect, command):
+    alice = add_user("alice")
+    fresh_cluster.run_cli("share", "access", "data", "alice", "write")
+    handle = alice.open("data", "file", access="rw", share_mode="rw", disposition="create")
+    handle.lock(0, 1)
+    fresh_cluster.run_cli("--node", 0, "user", command, "alice")
+    with pytest.raises(godwit.SessionLost):
+        handle.write(0, b"late")
+    other_handle = connect(fresh_cluster, 1).open("data", "file", access="rw", share_mode="rw")
+    other_handle.lock(0, 1, timeout=30)
+    assert (fresh_cluster.share_directory / "file").read_bytes() == b""
+
+
+def test_an_old_handle_adds_no_name_after_write_access_is_revoked(fresh_cluster, add_user, connect):
+    alice = add_user("alice")
+    fresh_cluster.run_cli("share", "access", "data", "alice", "write")
+    handle = alice.open("data", "junk", access="rwd", share_mode="rwd", disposition="create")
+    fresh_cluster.run_cli("share", "access", "data", "alice", "read")
+    write_file(connect(fresh_cluster), "data", "contract", b"contract")
+    for add_name in (handle.link, handle.rename):
+        with pytest.raises(godwit.AccessDenied):
+            add_name("contract", replace=True)
+    assert (fresh_cluster.share_directory / "contract").read_bytes() == b"contract"
+
+
+def test_a_share_admits_the_members_of_a_listed_group(fresh_cluster, add_user):
+    alice = add_user("alice")
+    fresh_cluster.run_cli("group", "add", "Engineering")
+    fresh_cluster.run_cli("share", "access", "data", "GODWIT\\engineering", "write")
+    fresh_cluster.run_cli("group", "add-member", "engineering", "alice", "admin")
+    write_file(alice, "data", "file", b"text")
+    assert get_users(fresh_cluster)["alice"]["groups"] == ["Engineering"]
+    fresh_cluster.run_cli("group", "remove-member", "engineering", "alice")
+    with pytest.raises(godwit.AccessDenied):
+        alice.listdir("data")
+
+
+def test_the_cluster_secret_is_replaced_without_losing_smb_logons(fresh_cluster):
+    paths = list(fresh_cluster.directory.glob("nodes/*/cluster.secret"))
+    old_secret, new_secret = paths[0].read_text(), "n" * 40 + "\n"
+    for text in (old_secret + new_secret, new_secret + old_secret, new_secret):
+        if text == new_secret:
+            fresh_cluster.run_cli("user", "reseal")
+        fresh_cluster.stop()
+        for path in paths:
+            path.write_text(text)
+        fresh_cluster.start()
+        assert "blocks available" in run_smbclient(fresh_cluster, "ls")
 
 
 def test_only_administrators_administer(fresh_cluster, add_user):
@@ -81,7 +138,8 @@ def test_files_are_accessed_as_the_mapped_uid(fresh_cluster, add_user):
     fresh_cluster.run_cli("idmap", "set", "S-1-5-21-7", 4322)
     write_file(bob, "data", "remapped", b"")
     owners = {path.name: path.stat().st_uid for path in fresh_cluster.share_directory.iterdir()}
-    assert owners == {"allocated": 1_000_000, "explicit": 4321, "remapped": 4322}
+    assert owners == {"allocated": get_users(fresh_cluster)["alice"]["uid"],
+                      "explicit": 4321, "remapped": 4322}
 
     (fresh_cluster.share_directory / "allocated").chmod(0o600)
     write_file(alice, "data", "allocated", b"private")
@@ -170,7 +228,8 @@ def test_each_sid_gets_one_uid_when_24_nodes_race(start_cluster, connect):
 
     with ThreadPoolExecutor(len(sessions)) as pool:
         mappings = set().union(*pool.map(allocate_uids, sessions))
-    assert sorted(uid for _, uid in mappings) == list(range(1_000_000, 1_000_060))
+    first_uid = min(uid for _, uid in mappings)
+    assert sorted(uid for _, uid in mappings) == list(range(first_uid, first_uid + 60))
     listed = json.loads(cluster.run_cli("idmap", "list", "--json").stdout)
     assert mappings < {(mapping["sid"], mapping["uid"]) for mapping in listed}
 
@@ -194,5 +253,7 @@ def test_logons_and_locks_succeed_during_a_flood_of_wrong_passwords(fresh_cluste
         for client in clients:
             with client.socket:
                 assert client.receive_response().status == godwit.Status.LOGON_FAILURE
+        if unanswered_counts[-1] == len(clients):
+            break
     # A logon or lock that queued behind a failure would follow its answer in every round.
     assert max(unanswered_counts) == 100

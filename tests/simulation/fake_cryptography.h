@@ -26,7 +26,9 @@ class FakeCryptography final : public identity::Cryptography {
     return prefix_ + std::string(data);
   }
 
-  std::string SealNtHash(std::string_view password) override { return ComputeKeyedHash(password); }
+  std::string ComputeNtHash(std::string_view password) override { return std::string(password); }
+
+  std::string SealNtHash(std::string_view nt_hash) override { return ComputeKeyedHash(nt_hash); }
 
   std::optional<std::string> UnsealNtHash(std::string_view sealed) override {
     if (!sealed.starts_with(prefix_)) return std::nullopt;

@@ -9,13 +9,16 @@ godwit_add_executable(godwit
     cluster_commands.cc
     cluster_status.cc
     command.cc
+    csv_table.cc
     database_commands.cc
     diagnostic_commands.cc
     doctor_commands.cc
     errors.cc
     file_commands.cc
+    group_commands.cc
     guarded_process.cc
     id_map_commands.cc
+    import_commands.cc
     inspection.cc
     local_file.cc
     lock_commands.cc
@@ -29,7 +32,8 @@ godwit_add_executable(godwit
     session_commands.cc
     session_output.cc
     share_commands.cc
+    text_input.cc
     transfer_commands.cc
     user_commands.cc
-  DEPENDS godwit::client godwit::platform Boost::json CLI11::CLI11)
+  DEPENDS godwit::client godwit::identity godwit::platform Boost::json CLI11::CLI11 csv)
 target_compile_definitions(godwit PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

@@ -14,6 +14,7 @@ void AddCommands(Command root) {
   AddDoctorCommands(root);
   AddClusterCommands(root);
   AddUserCommands(root);
+  AddGroupCommands(root);
   AddIdMapCommands(root);
   AddShareCommands(root);
   AddDatabaseCommands(root);

@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <fmt/format.h>
 
@@ -19,7 +21,7 @@ struct SetArguments {
   std::vector<std::string> read_list;
   std::vector<std::string> write_list;
   std::optional<std::uint32_t> gid;
-  std::optional<bool> allows_guests;
+  std::optional<std::string> guests;
 };
 
 struct AccessArguments {
@@ -38,8 +40,16 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
   share.mutable_read_list()->Assign(arguments.read_list.begin(), arguments.read_list.end());
   share.mutable_write_list()->Assign(arguments.write_list.begin(), arguments.write_list.end());
   if (arguments.gid) share.set_gid(*arguments.gid);
-  if (arguments.allows_guests) share.set_allows_guests(*arguments.allows_guests);
-  return SendChange(context, std::move(request));
+  if (arguments.guests) {
+    share.set_allows_guest_writes(absl::EqualsIgnoreCase(*arguments.guests, "write"));
+    bool allows_guests = true;
+    if (!share.allows_guest_writes() && !absl::SimpleAtob(*arguments.guests, &allows_guests)) {
+      co_return FailUsage(
+          fmt::format("--guests {:?} is invalid; expected yes or no, or write", *arguments.guests));
+    }
+    share.set_allows_guests(allows_guests);
+  }
+  co_return co_await SendChange(context, std::move(request));
 }
 
 CommandTask SetAccess(Context& context, const AccessArguments& arguments) {
@@ -59,6 +69,11 @@ CommandTask RemoveShare(Context& context, const std::string& name) {
   AdminRequest request;
   request.mutable_share_remove()->set_name(name);
   return SendChange(context, std::move(request));
+}
+
+const char* DescribeGuestAccess(const proto::ShareEntry& share) {
+  if (!share.allows_guests()) return "no";
+  return share.allows_guest_writes() ? "write" : "yes";
 }
 
 CommandTask ListShares(Context& context) {
@@ -82,10 +97,11 @@ CommandTask ListShares(Context& context) {
                       {"file_system_id", share.file_system_id()},
                       {"gid", share.gid()},
                       {"allows_guests", share.allows_guests()},
+                      {"allows_guest_writes", share.allows_guest_writes()},
                       {"write_list", boost::json::array(writers.begin(), writers.end())},
                       {"read_list", boost::json::array(readers.begin(), readers.end())}});
     table.push_back({share.name(), share.path(), fmt::to_string(share.file_system_id()),
-                     fmt::to_string(share.gid()), share.allows_guests() ? "yes" : "no",
+                     fmt::to_string(share.gid()), DescribeGuestAccess(share),
                      fmt::to_string(fmt::join(writers, ",")),
                      fmt::to_string(fmt::join(readers, ","))});
   }
@@ -98,8 +114,8 @@ SetArguments& SetShareAction(Command command) {
   command.AddRequired("NAME", arguments.name, "The share");
   command.AddOption("--gid GID", arguments.gid,
                     "The group with which all users access its files (initially the directory's)");
-  command.AddOption("--guests yes|no", arguments.allows_guests,
-                    "Whether guests can read, and can write if '*' can (initially no)");
+  command.AddOption("--guests no|yes|write", arguments.guests,
+                    "Whether guests can read, or also write (initially no)");
   return arguments;
 }
 
@@ -114,8 +130,10 @@ void AddShareCommands(Command root) {
   SetArguments& arguments = SetShareAction(add);
   arguments.should_create = true;
   add.AddRequired("PATH", arguments.path, "An absolute path that is the same on every node");
-  add.AddOption("--write USER", arguments.write_list, "Can read and write; '*' is every user");
-  add.AddOption("--read USER", arguments.read_list, "Can read; '*' is every user");
+  add.AddOption("--write NAME", arguments.write_list,
+                "A user or group that can read and write; '*' is every user");
+  add.AddOption("--read NAME", arguments.read_list,
+                "A user or group that can read; '*' is every user");
   add.AddOption("--file-system-id ID", arguments.file_system_id,
                 "The ID of the shares that reach the same files through another mount");
 
@@ -123,11 +141,11 @@ void AddShareCommands(Command root) {
       share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000"));
 
   Command access =
-      share.AddCommand("access", "Change one user's access to a share",
+      share.AddCommand("access", "Change the access of a user or group to a share",
                        "godwit share access data alice write\ngodwit share access data '*' none");
   AccessArguments& access_arguments = access.SetAction(SetAccess);
   access.AddRequired("NAME", access_arguments.share, "The share");
-  access.AddRequired("USER", access_arguments.user, "A user, or '*' for every user");
+  access.AddRequired("USER", access_arguments.user, "A user, a group, or '*' for every user");
   access.AddRequired("ACCESS", access_arguments.access, "write, read or none");
 
   share.AddCommand("list", "List the shares", "godwit share list --json").SetAction(ListShares);

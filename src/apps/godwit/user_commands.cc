@@ -1,12 +1,11 @@
-#include <iostream>
-
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include "apps/godwit/admin_requests.h"
 #include "apps/godwit/commands.h"
+#include "apps/godwit/local_file.h"
 #include "apps/godwit/output.h"
-#include "platform/host/first_line.h"
+#include "apps/godwit/text_input.h"
 
 namespace godwit::cli {
 namespace {
@@ -25,9 +24,24 @@ std::string PromptForPassword(const char* prompt) {
   return password == nullptr ? "" : password;
 }
 
+// In `while read name; do godwit user add "$name"; done < names`, standard input has the next
+// names. It then has several lines, or the shell has already read a part of it.
+Result<std::string, Error> ReadPasswordLine() {
+  constexpr std::size_t kMaxInputSize = std::size_t{1} << 20;
+  const bool is_partly_read = lseek(STDIN_FILENO, 0, SEEK_CUR) > 0;
+  auto text = ReadTextFile(std::string(kStandardStream), kMaxInputSize);
+  if (!text) return text;
+  text->erase(text->find_last_not_of('\n') + 1);
+  if (!is_partly_read && text->find('\n') == std::string::npos) return text;
+  return FailUsage(
+      "standard input has other lines than the password, as in a shell loop over names; expected "
+      "only "
+      "the password. `godwit user import` adds many users");
+}
+
 // A password is never an argument, which other users could see in the process list.
 Result<std::string, Error> ReadNewPassword() {
-  if (!isatty(STDIN_FILENO)) return platform::ReadFirstLine(std::cin);
+  if (!isatty(STDIN_FILENO)) return ReadPasswordLine();
   std::string password = PromptForPassword("New password: ");
   if (password == PromptForPassword("Repeat the password: ")) return password;
   return FailUsage("the passwords differ");
@@ -66,6 +80,31 @@ CommandTask SetAdministratorFlag(Context& context, const std::string& name) {
   return SendChange(context, std::move(request));
 }
 
+template <bool IsDisabled>
+CommandTask SetDisabledFlag(Context& context, const std::string& name) {
+  AdminRequest request;
+  request.mutable_user_set()->set_name(name);
+  request.mutable_user_set()->set_is_disabled(IsDisabled);
+  return SendChange(context, std::move(request));
+}
+
+CommandTask ResealPasswords(Context& context) {
+  AdminRequest first_request;
+  first_request.mutable_reseal();
+  const auto result = co_await FetchAllPages(
+      context, first_request, [](AdminRequest& request, const proto::AdminResponse& response) {
+        request.mutable_reseal()->set_start_after(response.reseal().last_user());
+        return !response.reseal().last_user().empty();
+      });
+  if (!result) co_return Fail(result.error());
+  for (const std::string& user : result->reseal().unreadable_users()) {
+    fmt::print(stderr, "No secret of this node decrypts the password of user={:?}; set it again.\n",
+               user);
+    context.exit_code = kIncompleteExitCode;
+  }
+  co_return {};
+}
+
 CommandTask RemoveUser(Context& context, const std::string& name) {
   AdminRequest request;
   request.mutable_user_remove()->set_name(name);
@@ -84,14 +123,17 @@ CommandTask ListUsers(Context& context) {
       });
   if (!listing) co_return Fail(listing.error());
   boost::json::array users;
-  Table table = {{"NAME", "SID", "UID", "ADMINISTRATOR"}};
+  Table table = {{"NAME", "SID", "UID", "ADMINISTRATOR", "DISABLED", "GROUPS"}};
   for (const auto& user : listing->user_list().users()) {
     users.push_back({{"name", user.name()},
                      {"sid", user.sid()},
                      {"uid", user.uid()},
-                     {"is_administrator", user.is_administrator()}});
+                     {"is_administrator", user.is_administrator()},
+                     {"is_disabled", user.is_disabled()},
+                     {"groups", boost::json::array(user.groups().begin(), user.groups().end())}});
     table.push_back({user.name(), user.sid(), fmt::to_string(user.uid()),
-                     user.is_administrator() ? "yes" : "no"});
+                     user.is_administrator() ? "yes" : "no", user.is_disabled() ? "yes" : "no",
+                     fmt::to_string(fmt::join(user.groups(), ","))});
   }
   context.is_json ? PrintJson(users) : PrintTable(std::move(table));
   co_return {};
@@ -125,8 +167,19 @@ void AddUserCommands(Command root) {
   SetUserAction(user.AddCommand("demote", "Make an administrator an ordinary user",
                                 "godwit user demote alice"),
                 SetAdministratorFlag<false>);
-  SetUserAction(user.AddCommand("remove", "Remove a user; its files and ID mapping remain",
-                                "godwit user remove alice"),
+  SetUserAction(user.AddCommand("disable", "End a user's sessions and refuse its logons",
+                                "godwit user disable alice"),
+                SetDisabledFlag<true>);
+  SetUserAction(
+      user.AddCommand("enable", "Let a disabled user log on again", "godwit user enable alice"),
+      SetDisabledFlag<false>);
+  user.AddCommand("reseal", "Encrypt all passwords with the first line of cluster.secret_file",
+                  "godwit user reseal")
+      .SetAction(ResealPasswords);
+  AddUserImportCommand(user);
+  SetUserAction(user.AddCommand(
+                    "remove", "Remove a user and end its sessions; its files and ID mapping remain",
+                    "godwit user remove alice"),
                 RemoveUser);
 }
 

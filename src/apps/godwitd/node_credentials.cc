@@ -11,21 +11,25 @@ namespace {
 
 constexpr std::size_t kMinClusterSecretSize = 32;
 
-// Returns the first line of the file that the configuration key `key` names.
-Result<std::string, std::string> ReadSecret(std::string_view key, const std::filesystem::path& path,
-                                            std::size_t min_size) {
+// Returns the first line of the file that the configuration key `key` names, and the second if it
+// has `min_size` too.
+Result<std::vector<std::string>, std::string> ReadSecrets(std::string_view key,
+                                                          const std::filesystem::path& path,
+                                                          std::size_t min_size) {
   std::ifstream file(path);
   if (!file) {
     return Fail(
         fmt::format("cannot read {} {:?}: {}", key, path.native(), platform::DescribeErrno()));
   }
-  std::string secret = platform::ReadFirstLine(file);
-  if (secret.size() < min_size || secret.find('\0') != std::string::npos) {
-    return Fail(fmt::format(
-        "{} is {:?}; expected a file whose first line has {} or more characters in UTF-8", key,
-        path.native(), min_size));
+  std::vector<std::string> secrets = {platform::ReadFirstLine(file), platform::ReadFirstLine(file)};
+  if (secrets.front().size() < min_size || secrets.front().find('\0') != std::string::npos) {
+    return Fail(
+        fmt::format("{} is {:?}; expected a file whose first line has {} or more characters in "
+                    "UTF-8, not UTF-16",
+                    key, path.native(), min_size));
   }
-  return secret;
+  if (secrets.back().size() < min_size) secrets.pop_back();
+  return secrets;
 }
 
 Result<void, std::string> CheckCertificate(const Configuration& configuration) {
@@ -54,15 +58,15 @@ Result<NodeCredentials, std::string> LoadNodeCredentials(const Configuration& co
   const auto server_tls = platform::TlsContext::CreateForServer(configuration.tls);
   if (!server_tls) return Fail(server_tls.error());
   if (const auto checked = CheckCertificate(configuration); !checked) return Fail(checked.error());
-  const auto secret =
-      ReadSecret("cluster.secret_file", configuration.secret_file, kMinClusterSecretSize);
-  if (!secret) return Fail(secret.error());
+  const auto secrets =
+      ReadSecrets("cluster.secret_file", configuration.secret_file, kMinClusterSecretSize);
+  if (!secrets) return Fail(secrets.error());
   if (!configuration.bootstrap)
-    return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secret};
-  const auto password =
-      ReadSecret("bootstrap.password_file", configuration.bootstrap->password_file, /*min_size=*/1);
+    return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secrets};
+  const auto password = ReadSecrets("bootstrap.password_file",
+                                    configuration.bootstrap->password_file, /*min_size=*/1);
   if (!password) return Fail(password.error());
-  return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secret, *password};
+  return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secrets, password->front()};
 }
 
 }  // namespace godwit::daemon

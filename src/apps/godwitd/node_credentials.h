@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "apps/godwitd/configuration.h"
 #include "platform/tls/tls_context.h"
@@ -13,8 +14,8 @@ struct NodeCredentials {
   platform::TlsContext control_tls;
   platform::TlsContext peer_tls;
   platform::TlsContext server_tls;
-  std::string cluster_secret;
-  std::string bootstrap_password;  // Empty without a [bootstrap] table.
+  std::vector<std::string> cluster_secrets;  // The current one, and at most one other.
+  std::string bootstrap_password;            // Empty without a [bootstrap] table.
 };
 
 Result<NodeCredentials, std::string> LoadNodeCredentials(const Configuration& configuration);

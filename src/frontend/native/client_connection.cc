@@ -220,7 +220,8 @@ Task<Status> ClientConnection::StartSession(Exchange& exchange) {
   SetRedirect(server_.sessions.GetRedirectForSetup(attachment.server_address),
               exchange.GetResponse());
   if (exchange.GetResponse().has_session_moved()) co_return Status::kRetry;
-  auto user = co_await server_.sessions.Authenticate(request.user(), request.password());
+  auto user = co_await server_.sessions.Authenticate({request.user(), attachment.client_address},
+                                                     request.password());
   if (!user && user.error() == Status::kLogonFailure) {
     server_.sessions.GetEnvironment().logger.info("logon failed: user={:?} client={}",
                                                   request.user().substr(0, kMaxLoggedNameSize),

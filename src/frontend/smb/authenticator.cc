@@ -1,9 +1,23 @@
 #include "frontend/smb/authenticator.h"
 
+#include "frontend/smb/encoding.h"
 #include "identity/constant_time.h"
+#include "identity/names.h"
 #include "platform/tls/random.h"
 
 namespace godwit::frontend::smb {
+namespace {
+
+// Returns DOMAIN\NAME for a user of another domain. Outside a domain, Windows sends its computer's
+// name as the domain.
+std::string GetAccountName(const NtlmResponse& response) {
+  const std::string domain = DecodeUtf16(response.domain_name).value_or("?");
+  const bool is_local = identity::IsLocalDomain(domain) ||
+                        identity::FoldName(domain) == identity::FoldName(response.workstation);
+  return is_local ? response.user_name : domain + '\\' + response.user_name;
+}
+
+}  // namespace
 
 Task<Result<AuthenticationStep>> Authenticator::AcceptToken(std::string_view token, WallTime now) {
   const auto request = IsNtlmMessage(token) ? SpnegoRequest{.ntlm_token = std::string(token)}
@@ -33,11 +47,14 @@ Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoReque
   if (response->IsAnonymous()) co_return AuthenticationStep{EncodeToken({}), identity::User{}};
 
   constexpr std::size_t kMaxLoggedNameSize = 64;
-  claimed_name_ = response->user_name.substr(0, kMaxLoggedNameSize);
-  const auto credential = co_await find_credential_(response->user_name);
-  if (!credential) co_return Fail(Status::kLogonFailure);
-  const auto session_key = VerifyNtlmResponse(*challenge_, *response, credential->nt_hash);
-  if (!session_key) co_return Fail(Status::kLogonFailure);
+  const std::string name = GetAccountName(*response);
+  claimed_name_ = name.substr(0, kMaxLoggedNameSize);
+  std::optional<std::string> session_key;
+  const auto user = co_await log_on_({name, client_address_}, [&](std::string_view nt_hash) {
+    session_key = VerifyNtlmResponse(*challenge_, *response, nt_hash);
+    return session_key.has_value();
+  });
+  if (!user) co_return Fail(user.error());
 
   // With one mechanism there is no downgrade to detect, so the MICs are the client's choice.
   std::string mic;
@@ -50,7 +67,7 @@ Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoReque
     }
     mic = compute_mic(NtlmSender::kServer);
   }
-  co_return AuthenticationStep{EncodeToken({.mic = mic}), credential->user, *session_key};
+  co_return AuthenticationStep{EncodeToken({.mic = mic}), *user, *session_key};
 }
 
 std::string Authenticator::EncodeToken(const SpnegoResponse& response) const {

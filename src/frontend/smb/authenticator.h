@@ -13,7 +13,9 @@
 
 namespace godwit::frontend::smb {
 
-using CredentialLookup = Function<Task<std::optional<identity::NtCredential>>(std::string name)>;
+// See IdentityService::AuthenticateWithNtlm.
+using LogonFunction =
+    Function<Task<Result<identity::User>>(identity::LogonAttempt, identity::NtHashVerifier)>;
 
 struct AuthenticationStep {
   std::string token;                   // For the client.
@@ -25,7 +27,8 @@ struct AuthenticationStep {
 // unknown user never does.
 class Authenticator {
  public:
-  explicit Authenticator(CredentialLookup& find_credential) : find_credential_(find_credential) {}
+  Authenticator(LogonFunction& log_on, std::string client_address)
+      : log_on_(log_on), client_address_(std::move(client_address)) {}
 
   // Fails with kInvalidParameter or kLogonFailure. No call follows a failure or the last step.
   Task<Result<AuthenticationStep>> AcceptToken(std::string_view token, WallTime now);
@@ -38,7 +41,8 @@ class Authenticator {
   Task<Result<AuthenticationStep>> VerifyResponse(const SpnegoRequest& request);
   std::string EncodeToken(const SpnegoResponse& response) const;
 
-  CredentialLookup& find_credential_;
+  LogonFunction& log_on_;
+  std::string client_address_;
   std::string mechanism_list_;  // Empty without SPNEGO.
   std::optional<NtlmChallenge> challenge_;
   std::string claimed_name_;

@@ -86,7 +86,7 @@ using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;
 // What the connections of one server share.
 struct ServerContext {
   sessions::SessionManager& sessions;
-  CredentialLookup find_credential;
+  LogonFunction log_on;
   Options options;
   Environment environment = sessions.GetEnvironment();
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;

@@ -1,12 +1,17 @@
 #include "frontend/smb/ntlm.h"
 
+#include <algorithm>
 #include <array>
+#include <vector>
+
+#include <boost/locale/encoding_utf.hpp>
+#include <utf8proc.h>
 
 #include "base/ids.h"
-#include "files/names.h"
 #include "frontend/smb/encoding.h"
 #include "frontend/smb/hashes.h"
 #include "identity/constant_time.h"
+#include "identity/names.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -14,7 +19,6 @@ namespace {
 using identity::AreEqualInConstantTime;
 
 constexpr std::array<char, 8> kMessagePrefix = {"NTLMSSP"};
-constexpr char kTargetName[] = "GODWIT";  // Every node presents the same name.
 constexpr std::size_t kDigestSize = 16;
 // Of an NTLMv2_CLIENT_CHALLENGE, before its attributes.
 constexpr std::size_t kClientChallengeHeaderSize = 28;
@@ -145,6 +149,41 @@ bool VerifyMic(const NtlmChallenge& challenge, std::string_view message,
   return AreEqualInConstantTime(*mic, ComputeHmacMd5(session_key, transcript));
 }
 
+// The client hashes the user name in upper case, by its own table. All tables agree on these
+// letters.
+bool HasUniversalUpperCase(char32_t letter) {
+  return letter < 0x80 || (letter >= U'à' && letter <= U'ž' && letter != U'ı') ||
+         (letter >= U'α' && letter <= U'ω' && letter != U'ς') || (letter >= U'а' && letter <= U'я');
+}
+
+// Returns the spellings that a client may have hashed: each other letter is converted or not. From
+// the eighth distinct one on, they are treated alike, which bounds the work.
+std::vector<std::string> ListUpperCaseSpellings(const std::string& name) {
+  using boost::locale::conv::utf_to_utf;
+  constexpr std::size_t kMaxChoiceCount = 8;
+  const auto to_upper = [](char32_t letter) {
+    return static_cast<char32_t>(utf8proc_toupper(letter));
+  };
+  const std::u32string letters = utf_to_utf<char32_t>(name);
+  std::u32string choices;
+  for (const char32_t letter : letters) {
+    const bool is_choice = to_upper(letter) != letter && !HasUniversalUpperCase(letter);
+    if (is_choice && choices.find(letter) == std::u32string::npos) choices += letter;
+  }
+  std::vector<std::string> spellings(std::size_t{1} << std::min(choices.size(), kMaxChoiceCount));
+  for (std::size_t unconverted = 0; unconverted < spellings.size(); ++unconverted) {
+    std::u32string spelling = letters;
+    for (char32_t& letter : spelling) {
+      const std::size_t index = choices.find(letter);
+      const bool is_kept = index != std::u32string::npos &&
+                           (unconverted >> std::min(index, kMaxChoiceCount - 1) & 1) != 0;
+      if (!is_kept) letter = to_upper(letter);
+    }
+    spellings[unconverted] = utf_to_utf<char>(spelling);
+  }
+  return spellings;
+}
+
 }  // namespace
 
 bool IsNtlmMessage(std::string_view token) { return token.starts_with(GetBytes(kMessagePrefix)); }
@@ -153,7 +192,7 @@ std::optional<NtlmChallenge> CreateNtlmChallenge(std::string_view negotiate_mess
                                                  std::uint64_t nonce, WallTime now) {
   const auto request = ReadMessage<NegotiateMessage>(negotiate_message);
   if (!request) return std::nullopt;
-  const std::string name = EncodeUtf16(kTargetName);
+  const std::string name = EncodeUtf16(identity::kLocalDomain);
   std::string message(sizeof(ChallengeMessage), '\0');
   const ChallengeMessage fields{.target_name = AppendField(message, name),
                                 .flags = kServerFlags | (request->flags & kOptionalFlags),
@@ -175,7 +214,10 @@ std::optional<NtlmResponse> DecodeNtlmResponse(std::string_view message) {
   if (!encoded_user_name || !domain_name || !nt_response || !key) return std::nullopt;
   auto user_name = DecodeUtf16(*encoded_user_name);
   if (!user_name || (!key->empty() && key->size() != kDigestSize)) return std::nullopt;
-  return NtlmResponse{message, std::move(*user_name), *domain_name, *nt_response, *key};
+  return NtlmResponse{
+      message,      std::move(*user_name),
+      *domain_name, *nt_response,
+      *key,         DecodeUtf16(fields->workstation.ReadFrom(message).value_or("")).value_or("")};
 }
 
 std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,
@@ -185,12 +227,16 @@ std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,
   if (response.nt_response.size() < kDigestSize + kClientChallengeHeaderSize) return std::nullopt;
   const std::string_view proof = response.nt_response.substr(0, kDigestSize);
   const std::string_view client_challenge = response.nt_response.substr(kDigestSize);
-  const std::string response_key = ComputeHmacMd5(
-      nt_hash, EncodeUtf16(files::FoldName(response.user_name)).append(response.domain_name));
   const std::string challenges =
       challenge.challenge_message.substr(offsetof(ChallengeMessage, nonce), sizeof(Le64))
           .append(client_challenge);
-  if (!AreEqualInConstantTime(proof, ComputeHmacMd5(response_key, challenges))) return std::nullopt;
+  std::string response_key;
+  const auto is_proven = [&](const std::string& user_name) {
+    response_key = ComputeHmacMd5(nt_hash, EncodeUtf16(user_name).append(response.domain_name));
+    return AreEqualInConstantTime(proof, ComputeHmacMd5(response_key, challenges));
+  };
+  if (std::ranges::none_of(ListUpperCaseSpellings(response.user_name), is_proven))
+    return std::nullopt;
 
   std::string session_key = ComputeHmacMd5(response_key, proof);
   if (!response.encrypted_session_key.empty()) {

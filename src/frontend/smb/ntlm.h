@@ -32,6 +32,7 @@ struct NtlmResponse {
   std::string_view domain_name;  // UTF-16
   std::string_view nt_response;
   std::string_view encrypted_session_key;  // Empty without key exchange.
+  std::string workstation;
 };
 
 std::optional<NtlmResponse> DecodeNtlmResponse(std::string_view message);

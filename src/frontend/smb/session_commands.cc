@@ -73,7 +73,6 @@ Task<Status> ContinueLogon(Exchange& exchange, const SessionSetupRequest& reques
     server.environment.logger.info("SMB logon failed: user={:?} client={}",
                                    authenticator->GetClaimedName(),
                                    exchange.connection.GetAttachment().client_address);
-    co_await SleepFor(server.environment.scheduler, identity::kLogonFailureDelay);
   }
   if (!step) co_return step.error();
 
@@ -109,7 +108,8 @@ Task<Status> ExecuteSessionSetup(Exchange& exchange, SessionSetupRequest request
   std::unique_ptr<Authenticator> authenticator = std::move(session->authenticator);
   if (!authenticator) {
     if (!is_new && !session->core) co_return kRequestNotAccepted;  // Another step is in progress.
-    authenticator = std::make_unique<Authenticator>(connection.GetServer().find_credential);
+    authenticator = std::make_unique<Authenticator>(connection.GetServer().log_on,
+                                                    connection.GetAttachment().client_address);
   }
   const Status status = co_await ContinueLogon(exchange, request, *token, std::move(authenticator));
   if (status != Status::kSuccess && status != kMoreProcessingRequired) {

@@ -63,9 +63,12 @@ std::string ComputeNtHash(std::string_view password) {
   return hash;
 }
 
-OpenSslCryptography::OpenSslCryptography(std::string_view cluster_secret)
-    : hash_key_(ComputeHmac(cluster_secret, "keyed_hash")),
-      wrap_key_(ComputeHmac(cluster_secret, "sealed_nt_hash")) {}
+OpenSslCryptography::OpenSslCryptography(const std::vector<std::string>& cluster_secrets)
+    : hash_key_(ComputeHmac(cluster_secrets.at(0), "keyed_hash")) {
+  for (const std::string& secret : cluster_secrets) {
+    wrap_keys_.push_back(ComputeHmac(secret, "sealed_nt_hash"));
+  }
+}
 
 std::string OpenSslCryptography::GenerateRandomBytes(std::size_t size) {
   return platform::GenerateRandomBytes(size);
@@ -88,15 +91,19 @@ std::string OpenSslCryptography::ComputeKeyedHash(std::string_view data) {
   return ComputeHmac(hash_key_, data);
 }
 
-std::string OpenSslCryptography::SealNtHash(std::string_view password) {
-  const std::string plaintext = ComputeNtHash(password) + GenerateRandomBytes(kNonceSize);
-  return RunKeyWrap(wrap_key_, plaintext, /*is_encryption=*/true).value();
+std::string OpenSslCryptography::SealNtHash(std::string_view nt_hash) {
+  const std::string plaintext = std::string(nt_hash) + GenerateRandomBytes(kNonceSize);
+  return RunKeyWrap(wrap_keys_.front(), plaintext, /*is_encryption=*/true).value();
 }
 
 std::optional<std::string> OpenSslCryptography::UnsealNtHash(std::string_view sealed) {
-  const auto plaintext = RunKeyWrap(wrap_key_, sealed, /*is_encryption=*/false);
-  if (!plaintext || plaintext->size() != MD4_DIGEST_LENGTH + kNonceSize) return std::nullopt;
-  return plaintext->substr(0, MD4_DIGEST_LENGTH);
+  for (const std::string& key : wrap_keys_) {
+    const auto plaintext = RunKeyWrap(key, sealed, /*is_encryption=*/false);
+    if (plaintext && plaintext->size() == MD4_DIGEST_LENGTH + kNonceSize) {
+      return plaintext->substr(0, MD4_DIGEST_LENGTH);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace godwit::platform

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "identity/cryptography.h"
 
@@ -11,18 +12,22 @@ std::string ComputeNtHash(std::string_view password);
 // scrypt, HMAC-SHA-256 and AES key wrap. Their parameters are part of the stored format.
 class OpenSslCryptography final : public identity::Cryptography {
  public:
-  explicit OpenSslCryptography(std::string_view cluster_secret);
+  // Requires: `cluster_secrets` is not empty.
+  explicit OpenSslCryptography(const std::vector<std::string>& cluster_secrets);
 
   std::string GenerateRandomBytes(std::size_t size) override;
   // Computes on a thread of low priority.
   std::string DeriveKey(std::string_view password, std::string_view salt) override;
   std::string ComputeKeyedHash(std::string_view data) override;
-  std::string SealNtHash(std::string_view password) override;
+  std::string ComputeNtHash(std::string_view password) override {
+    return platform::ComputeNtHash(password);
+  }
+  std::string SealNtHash(std::string_view nt_hash) override;
   std::optional<std::string> UnsealNtHash(std::string_view sealed) override;
 
  private:
   const std::string hash_key_;
-  const std::string wrap_key_;
+  std::vector<std::string> wrap_keys_;
 };
 
 }  // namespace godwit::platform

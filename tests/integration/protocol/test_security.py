@@ -142,7 +142,8 @@ def test_removed_user_does_not_get_rights_of_successor(session, user, user_sessi
     share = create_share(write_list=["*"])
     assert user_session.listdir(share) == []
     session.administer("user_remove", name=user)
-    session.administer("user_set", name=user, create=True, password=PASSWORD, is_administrator=True)
+    # The client logs on again by itself, so the same password would make it the successor.
+    session.administer("user_set", name=user, create=True, password="other", is_administrator=True)
     with pytest.raises(godwit.AccessDenied):
         user_session.listdir(share)
     with pytest.raises(godwit.AccessDenied):

@@ -93,7 +93,24 @@ def test_guests_get_only_the_access_that_the_share_gives_them(start_cluster, con
     assert struct.unpack("<I", maximum_access) == (0x1200A9,)
 
     cluster.run_cli("share", "access", "data", "*", "write")
+    assert guest.try_open("file", "w") == Status.ACCESS_DENIED
+    cluster.run_cli("share", "set", "data", "--guests", "write")
     assert guest.try_open("file", "w") == Status.SUCCESS
     assert "blocks available" in run_smbclient(cluster, "ls", credentials=("", ""))
     cluster.run_cli("share", "set", "data", "--guests", "no")
     assert guest.try_open("file", "r") == Status.ACCESS_DENIED
+
+
+@pytest.mark.parametrize("name", ["müller", "yıldız", "田中", "ștefan", "οδυσσέας", "გიორგი"])
+def test_a_user_with_a_non_ascii_name_logs_on(cluster, name):
+    cluster.run_cli("user", "add", name, input="password")
+    cluster.run_cli("share", "access", "data", name, "read")
+    assert "blocks available" in run_smbclient(cluster, "ls", credentials=(name, "password"))
+
+
+@pytest.mark.parametrize("name, expected", [
+    ("GODWIT/admin", "blocks available"), ("admin@godwit", "blocks available"),
+    ("CORP/admin", "LOGON_FAILURE"), ("admin@corp.example", "LOGON_FAILURE")])
+def test_a_user_of_another_domain_is_not_the_local_user(cluster, name, expected):
+    credentials = name, get_credentials(cluster)[1]
+    assert expected in run_smbclient(cluster, "ls", "--use-kerberos=off", credentials=credentials)

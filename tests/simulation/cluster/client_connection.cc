@@ -193,7 +193,7 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
 }
 
 Task<Status> ClientConnection::StartSession(const proto::SessionSetupRequest& request) {
-  const auto user = co_await GetSessionManager().Authenticate(request.user(), request.password());
+  const auto user = co_await GetSessionManager().Authenticate({request.user()}, request.password());
   if (!user) co_return user.error();
   sessions::Attachment attachment{.link = this};
   for (const auto& [address, home] : cluster_.GetScenario().node_options.addresses.home_nodes) {

@@ -4,10 +4,8 @@
 #include <numeric>
 #include <set>
 
-#include <google/protobuf/text_format.h>
-
-#include "simulation/fake_cryptography.h"
-#include "unit/persistent/database_cluster.h"
+#include "identity/id_map.h"
+#include "unit/identity/identity_fixture.h"
 
 namespace godwit::identity {
 namespace {
@@ -16,62 +14,14 @@ using enum Status;
 using persistent::GetStatus;
 using simulation::Future;
 
-const Bootstrap kBootstrap = {"Admin", "password", {{"data", "/storage/data"}}};
-
-class IdentityTest : public persistent::DatabaseCluster {
- protected:
-  IdentityTest() {
-    simulation.GetVolume().CreateDirectories("/storage/data/inner");
-    simulation.GetVolume().FindInode("/storage/data")->metadata.gid = 50;
-    std::list<Future<RequestResult<>>> bootstraps;
-    for (const int id : {0, 1, 2}) {
-      bootstraps.emplace_back(AddService(id, cryptography).ApplyBootstrap(kBootstrap));
-    }
-    for (auto& bootstrap : bootstraps) EXPECT_TRUE(WaitForResult(bootstrap));
-  }
-
-  IdentityService& AddService(int id, Cryptography& node_cryptography) {
-    persistent::DatabaseNode& node = GetNode(id);
-    return services.emplace_back(Dependencies{node.process.GetEnvironment(),
-                                              node.process.GetStorage(), node.service,
-                                              node_cryptography, persistent::kClusterDirectory});
-  }
-
-  Task<AdminResult> SendRequest(int id, std::string text) {
-    proto::AdminRequest request;
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
-    co_return co_await services[id].ExecuteRequest(request);
-  }
-
-  // Changes go through node 0, and logons and share checks through node 2.
-  AdminResult ExecuteRequest(const std::string& text) {
-    return simulation.RunTask(SendRequest(0, text));
-  }
-  Status ExecuteChange(const std::string& text) { return GetStatus(ExecuteRequest(text)); }
-  Result<User> LogOn(const std::string& name, const std::string& password) {
-    return simulation.RunTask(services[2].Authenticate(name, password));
-  }
-  Result<ShareGrant> AuthorizeShare(const User& user, const std::string& share = "data") {
-    return simulation.RunTask(services[2].AuthorizeShare(user, share));
-  }
-
-  User AddUser(const std::string& name) {
-    EXPECT_EQ(ExecuteChange("user_set { create: true password: 'secret' name: '" + name + "' }"),
-              kSuccess);
-    return LogOn(name, "secret").value();
-  }
-
-  simulation::FakeCryptography cryptography{simulation.GetRandom()};
-  simulation::FakeCryptography other_cryptography{simulation.GetRandom(), "other"};
-  std::deque<IdentityService> services;
-};
-
 TEST_F(IdentityTest, BootstrapAppliesOnce) {
   const User administrator = LogOn("admin", "password").value();
   EXPECT_TRUE(simulation.RunTask(services[1].IsAdministrator(administrator)));
   const ShareGrant grant = AuthorizeShare(administrator, "DATA").value();
-  EXPECT_EQ(grant.path, "/storage/data");
-  EXPECT_EQ(grant.credentials, (Credentials{0, 50}));
+  EXPECT_EQ(grant.share->path(), "/storage/data");
+  EXPECT_GE(grant.token->GetOptions().uid, kFirstAllocatedId);
+  EXPECT_EQ(grant.token->GetOptions().gid, 50);
+  EXPECT_TRUE(grant.token->HasSid(access::MakeUnixSid({access::UnixIdType::kUser, 0})));
   EXPECT_FALSE(grant.is_read_only);
 
   ASSERT_EQ(ExecuteChange("user_set { name: 'admin' password: 'changed' }"), kSuccess);
@@ -107,7 +57,18 @@ TEST_F(IdentityTest, InvalidRequestsChangeNothing) {
       {add_user("name: 'a' password: ''"), kInvalidParameter},
       {add_user("name: 'a' password: 'x' sid: 'S-1-5'"), kInvalidParameter},
       {add_user("name: 'a' password: 'x' sid: '" + used_sid + "'"), kObjectNameCollision},
-      {add_user("name: 'a' password: 'x' uid: 0"), kObjectNameCollision},
+      {add_user("name: 'a' password: 'x' uid: 0"), kInvalidParameter},
+      {add_user("name: '\\357\\273\\277a' password: 'x'"), kInvalidParameter},
+      {add_user("name: 'a' password: 'x '"), kInvalidParameter},
+      {"group_add { name: 'ADMIN' }", kObjectNameCollision},
+      {"group_add { name: 'g' gid: 0 }", kInvalidParameter},
+      {"group_add { name: 'g' sid: '" + used_sid + "' }", kObjectNameCollision},
+      {"group_member { group: 'admin' users: 'admin' is_member: true }", kObjectNameNotFound},
+      {"id_map_set { sid: '" + used_sid + "' gid: 7 }", kObjectNameCollision},
+      {"user_set { name: 'admin' is_disabled: true }", kAccessDenied},
+      {"share_set { name: 'data' gid: 0 }", kInvalidParameter},
+      {"identity_import { users { fields { name: 'a' } } users { fields { name: '*' } } }",
+       kInvalidParameter},
       {add_user("name: 'a' password: 'x' uid: 4294967295"), kInvalidParameter},
       {"user_set { name: 'a' password: 'x' }", kObjectNameNotFound},
       {"id_map_get { sid: 'S-1-5-4294967296' allocate: true }", kInvalidParameter},
@@ -167,12 +128,92 @@ TEST_F(IdentityTest, EachSidGetsOneUidWhen24NodesRace) {
 }
 
 TEST_F(IdentityTest, AllocationSkipsEveryUidThatWasEverMapped) {
-  ASSERT_EQ(ExecuteChange("id_map_set { sid: 's-1-5-007' uid: 1000000 }"), kSuccess);
-  ASSERT_EQ(ExecuteChange("id_map_set { sid: 'S-1-5-7' uid: 1000001 }"), kSuccess);
-  EXPECT_EQ(
-      ExecuteRequest("id_map_get { sid: 'S-1-5-8' allocate: true }").value().id_map_get().uid(),
-      1000002);
-  EXPECT_EQ(ExecuteChange("id_map_set { sid: 'S-1-5-9' uid: 1000000 }"), kSuccess);
+  const std::uint32_t next_uid = GetUid(LogOn("admin", "password").value().sid) + 1;
+  const auto set_uid = [&](std::string_view sid, std::uint32_t uid) {
+    return ExecuteChange(fmt::format("id_map_set {{ sid: '{}' uid: {} }}", sid, uid));
+  };
+  ASSERT_EQ(set_uid("s-1-5-007", next_uid), kSuccess);
+  ASSERT_EQ(set_uid("S-1-5-7", next_uid + 1), kSuccess);
+  EXPECT_EQ(GetUid("S-1-5-8"), next_uid + 2);
+  EXPECT_EQ(set_uid("S-1-5-9", next_uid), kSuccess);
+}
+
+TEST_F(IdentityTest, ARestoreReissuesNoSidAndNoUid) {
+  persistent::DatabaseService& databases = GetNode(1).service;
+  const std::string backup = simulation.RunTask(databases.CreateBackup());
+  const User lost = AddUser("alice");
+  const std::uint32_t lost_uid = GetUid(lost.sid);
+  ASSERT_TRUE(simulation.RunTask(databases.RestoreBackup(std::string(16, 'r'), backup,
+                                                         persistent::RestoreScope::kAllDatabases)));
+  EXPECT_FALSE(services[2].IsActive(lost));
+  const User later = AddUser("bob");
+  EXPECT_NE(later.sid, lost.sid);
+  EXPECT_GT(GetUid(later.sid), lost_uid);
+}
+
+TEST_F(IdentityTest, ARangeMapsItsRelativeIds) {
+  const auto add_range = [&](const std::string& fields) {
+    return ExecuteChange("id_range_add { domain_sid: 'S-1-5-21-7' " + fields + " }");
+  };
+  ASSERT_EQ(add_range("first_id: 5000 last_id: 5099 first_relative_id: 100"), kSuccess);
+  EXPECT_EQ(add_range("first_id: 5099 last_id: 6000 first_relative_id: 900"), kObjectNameCollision);
+  EXPECT_EQ(add_range("first_id: 7000 last_id: 7100"), kObjectNameCollision);
+  EXPECT_EQ(GetUid("S-1-5-21-7-100"), 5000);
+  EXPECT_EQ(GetUid("S-1-5-21-7-199"), 5099);
+  for (const char* sid : {"S-1-5-21-7-99", "S-1-5-21-7-200", "S-1-5-21-77-100"}) {
+    EXPECT_GE(GetUid(sid), kFirstAllocatedId) << sid;
+  }
+}
+
+TEST_F(IdentityTest, AShareOnADirectoryOfRootGivesNoRootGroup) {
+  ASSERT_EQ(ExecuteChange(
+                "share_set { create: true name: 's' path: '/storage/data/inner' read_list: '*' }"),
+            kSuccess);
+  const access::TokenPointer token = AuthorizeShare(AddUser("alice"), "s").value().token;
+  EXPECT_EQ(token->GetOptions().gid, kAnonymousId);
+  for (const auto type : {access::UnixIdType::kUser, access::UnixIdType::kGroup}) {
+    EXPECT_FALSE(token->HasSid(access::MakeUnixSid({type, 0})));
+  }
+}
+
+TEST_F(IdentityTest, OnlyTheLocalDomainQualifiesALocalUser) {
+  AddUser("alice");
+  for (const char* name : {"godwit\\alice", "WORKGROUP\\alice", "Alice@Godwit"}) {
+    EXPECT_EQ(LogOn(name, "secret").value().name, "alice");
+  }
+  for (const char* name : {"CORP\\alice", "alice@corp.example"}) {
+    EXPECT_EQ(LogOn(name, "secret"), Fail(kLogonFailure));
+  }
+}
+
+TEST_F(IdentityTest, ADisabledUserHasNoAccessUntilItIsEnabled) {
+  const User alice = AddUser("alice");
+  ASSERT_EQ(ExecuteChange("share_access { share: 'data' user: '*' access: READ }"), kSuccess);
+  const ShareGrant earlier_grant = AuthorizeShare(alice).value();
+  for (const bool is_disabled : {true, false}) {
+    ASSERT_EQ(
+        ExecuteChange(fmt::format("user_set {{ name: 'alice' is_disabled: {} }}", is_disabled)),
+        kSuccess);
+    EXPECT_NE(services[2].IsActive(alice), is_disabled);
+    EXPECT_NE(LogOn("alice", "secret").has_value(), is_disabled);
+    EXPECT_NE(AuthorizeShare(alice).has_value(), is_disabled);
+  }
+}
+
+TEST_F(IdentityTest, GuessesFromOneHostAreTestedAtTheThrottledRateInAnySpelling) {
+  int test_count = 0;
+  const auto count_test = [&](std::string_view /*nt_hash*/) { return ++test_count == 0; };
+  std::list<Future<Result<User>>> attempts;
+  for (int index = 0; index < 6000; ++index) {
+    const LogonAttempt attempt{index % 2 == 0 ? "ADMIN" : "admin@godwit",
+                               fmt::format("other:{}", index)};
+    attempts.emplace_back(services[2].AuthenticateWithNtlm(attempt, count_test));
+    simulation.RunFor(10ms);
+  }
+  EXPECT_NEAR(test_count, LogonThrottle::kBurstCount + 60s / LogonThrottle::kInterval, 1);
+  EXPECT_TRUE(Future(services[2].Authenticate({"admin", "host:1"}, "password")).GetResult());
+  simulation.RunFor(20s);
+  EXPECT_TRUE(Future(services[2].Authenticate({"admin", "other:1"}, "password")).GetResult());
 }
 
 TEST_F(IdentityTest, AccessFollowsTheLists) {
@@ -183,9 +224,13 @@ TEST_F(IdentityTest, AccessFollowsTheLists) {
   EXPECT_TRUE(AuthorizeShare(alice).value().is_read_only);
   ASSERT_EQ(ExecuteChange("share_access { share: 'data' user: 'ALICE' access: WRITE }"), kSuccess);
   EXPECT_FALSE(AuthorizeShare(alice).value().is_read_only);
-  EXPECT_EQ(AuthorizeShare(alice).value().credentials, (Credentials{1'000'000, 50}));
 
   EXPECT_EQ(AuthorizeShare(User{}), Fail(kAccessDenied));
+  ASSERT_EQ(ExecuteChange("share_set { name: 'data' allows_guests: true }"), kSuccess);
+  ASSERT_EQ(ExecuteChange("share_access { share: 'data' user: '*' access: WRITE }"), kSuccess);
+  EXPECT_TRUE(AuthorizeShare(User{}).value().is_read_only);
+  ASSERT_EQ(ExecuteChange("share_set { name: 'data' allows_guest_writes: true }"), kSuccess);
+  EXPECT_FALSE(AuthorizeShare(User{}).value().is_read_only);
   ASSERT_EQ(ExecuteChange("share_set { name: 'data' allows_guests: true }"), kSuccess);
   EXPECT_TRUE(AuthorizeShare(User{}).value().is_read_only);
 }
@@ -208,7 +253,7 @@ TEST_F(IdentityTest, ALaterUserWithTheSameNameInheritsNothing) {
   const User later = AddUser("alice");
   EXPECT_EQ(AuthorizeShare(later), Fail(kAccessDenied));
   ASSERT_EQ(ExecuteChange("share_access { share: 'data' user: '*' access: WRITE }"), kSuccess);
-  EXPECT_EQ(AuthorizeShare(later).value().credentials.uid, 1'000'001);
+  EXPECT_EQ(AuthorizeShare(later).value().token->GetOptions().uid, GetUid(removed.sid) + 1);
   EXPECT_EQ(AuthorizeShare(removed), Fail(kAccessDenied));
 }
 
@@ -216,10 +261,10 @@ TEST_F(IdentityTest, WrongPasswordsDelayNoCorrectLogonAndCostNoSlowHash) {
   const std::uint64_t hash_count = GetNode(2).GetCount("identity.key_derived");
   std::list<Future<Result<User>>> attempts;
   for (int index = 0; index < 2000; ++index) {
-    attempts.emplace_back(
-        services[2].Authenticate(index % 2 == 0 ? "admin" : "unknown", std::to_string(index)));
+    attempts.emplace_back(services[2].Authenticate(
+        {index % 2 == 0 ? "admin" : "unknown", "other:1"}, std::to_string(index)));
   }
-  EXPECT_TRUE(Future(services[2].Authenticate("admin", "password")).GetResult());
+  EXPECT_TRUE(Future(services[2].Authenticate({"admin", "host:1"}, "password")).GetResult());
   simulation.RunFor(200ms);
   for (const auto& attempt : attempts) ASSERT_FALSE(attempt.IsReady());
   for (auto& attempt : attempts) ASSERT_EQ(WaitForResult(attempt), Fail(kLogonFailure));
@@ -228,18 +273,19 @@ TEST_F(IdentityTest, WrongPasswordsDelayNoCorrectLogonAndCostNoSlowHash) {
 
 TEST_F(IdentityTest, AnotherSecretFallsBackToABoundedNumberOfSlowHashes) {
   IdentityService& service = AddService(2, other_cryptography);
-  EXPECT_TRUE(simulation.RunTask(services[2].FindNtCredential("admin")));
-  EXPECT_FALSE(simulation.RunTask(service.FindNtCredential("admin")));
-  EXPECT_EQ(simulation.RunTask(service.Authenticate("admin", "wrong")), Fail(kLogonFailure));
+  const auto accept_hash = [](std::string_view /*nt_hash*/) { return true; };
+  EXPECT_TRUE(simulation.RunTask(services[2].AuthenticateWithNtlm({"admin"}, accept_hash)));
+  EXPECT_FALSE(simulation.RunTask(service.AuthenticateWithNtlm({"admin"}, accept_hash)));
+  EXPECT_EQ(simulation.RunTask(service.Authenticate({"admin"}, "wrong")), Fail(kLogonFailure));
 
   const std::uint64_t hash_count = GetNode(2).GetCount("identity.key_derived");
   std::list<Future<Result<User>>> logons;
   for (int count = 0; count < 65; ++count)
-    logons.emplace_back(service.Authenticate("admin", "password"));
+    logons.emplace_back(service.Authenticate({"admin", std::to_string(count)}, "password"));
   EXPECT_EQ(logons.back().GetResult(), Fail(kRetry));
   logons.pop_back();
   for (auto& logon : logons) EXPECT_TRUE(WaitForResult(logon));
-  EXPECT_EQ(simulation.RunTask(service.Authenticate("admin", "wrong")), Fail(kLogonFailure));
+  EXPECT_EQ(simulation.RunTask(service.Authenticate({"admin"}, "wrong")), Fail(kLogonFailure));
   EXPECT_EQ(GetNode(2).GetCount("identity.key_derived"), hash_count + 2);
 }
 

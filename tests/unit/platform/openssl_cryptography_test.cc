@@ -10,7 +10,7 @@ using boost::algorithm::hex_lower;
 
 // The expected values were computed with Python's hashlib and hmac. Stored verifiers rely on them.
 TEST(OpenSslCryptographyTest, HashesAreStable) {
-  OpenSslCryptography cryptography("secret");
+  OpenSslCryptography cryptography({"secret"});
   EXPECT_EQ(hex_lower(cryptography.DeriveKey("password", "salt")),
             "4bc0fd507e93a600768021341ec726c57c00cb55a4702a1650131365500cf471");
   EXPECT_EQ(hex_lower(cryptography.ComputeKeyedHash("data")),
@@ -18,12 +18,14 @@ TEST(OpenSslCryptographyTest, HashesAreStable) {
 }
 
 TEST(OpenSslCryptographyTest, OnlyTheSameSecretUnsealsTheNtHash) {
-  OpenSslCryptography cryptography("secret");
-  const std::string sealed = cryptography.SealNtHash("Password");
+  OpenSslCryptography cryptography({"secret"});
+  const std::string sealed = cryptography.SealNtHash(ComputeNtHash("Password"));
   EXPECT_EQ(hex_lower(cryptography.UnsealNtHash(sealed).value()),
             "a4f49c406510bdcab6824ee7c30fd852");
-  EXPECT_NE(cryptography.SealNtHash("Password"), sealed);
-  EXPECT_EQ(OpenSslCryptography("other").UnsealNtHash(sealed), std::nullopt);
+  EXPECT_NE(cryptography.SealNtHash(ComputeNtHash("Password")), sealed);
+  EXPECT_EQ(OpenSslCryptography({"other"}).UnsealNtHash(sealed), std::nullopt);
+  EXPECT_EQ(OpenSslCryptography({std::string("other"), "secret"}).UnsealNtHash(sealed),
+            ComputeNtHash("Password"));
   EXPECT_EQ(cryptography.UnsealNtHash(""), std::nullopt);
 }
 

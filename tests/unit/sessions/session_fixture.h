@@ -22,9 +22,10 @@ class FakePolicy : public AccessPolicy {
     ++version_;
   }
 
-  Task<Result<User>> Authenticate(std::string name, std::string /*password*/) override {
-    co_return User{.name = name};
+  Task<Result<User>> Authenticate(LogonAttempt attempt, std::string /*password*/) override {
+    co_return User{.name = attempt.name};
   }
+  bool IsUserActive(const User& /*user*/) const override { return true; }
   Task<Result<files::TreeOptions>> AuthorizeShare(const User& /*user*/,
                                                   std::string /*share*/) override {
     ++authorization_count;

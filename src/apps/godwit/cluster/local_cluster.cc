@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include "apps/godwit/cluster/generator.h"
 #include "apps/godwit/cluster/node_processes.h"
@@ -72,7 +73,10 @@ CommandResult CreateClusterIfAbsent(const ClusterLayout& layout, std::uint32_t n
   if (!exists(layout.GetClientConfiguration())) {
     create_directories(storage / "cluster");
     create_directories(storage / "data");
-    // Users access a share with the group of its directory.
+    // Users access a share with the group of its directory, unless that is root's. In a user
+    // namespace without Debian's group "users" this fails, and only administrators can write.
+    constexpr gid_t kUsersGid = 100;
+    if (getegid() == 0) std::ignore = chown((storage / "data").c_str(), geteuid(), kUsersGid);
     permissions(storage / "data", std::filesystem::perms::group_all,
                 std::filesystem::perm_options::add);
     const std::string thread_setting =

@@ -1,0 +1,103 @@
+#include <fmt/format.h>
+
+#include "apps/godwit/admin_requests.h"
+#include "apps/godwit/commands.h"
+#include "apps/godwit/output.h"
+
+namespace godwit::cli {
+namespace {
+
+using proto::AdminRequest;
+
+struct AddArguments {
+  std::string name;
+  std::string sid;
+  std::optional<std::uint32_t> gid;
+};
+
+struct MemberArguments {
+  std::string group;
+  std::vector<std::string> users;
+  bool is_member = false;
+};
+
+CommandTask AddGroup(Context& context, const AddArguments& arguments) {
+  AdminRequest request;
+  proto::GroupEntry& group = *request.mutable_group_add();
+  group.set_name(arguments.name);
+  group.set_sid(arguments.sid);
+  if (arguments.gid) group.set_gid(*arguments.gid);
+  return SendChange(context, std::move(request));
+}
+
+CommandTask RemoveGroup(Context& context, const std::string& name) {
+  AdminRequest request;
+  request.mutable_group_remove()->set_name(name);
+  return SendChange(context, std::move(request));
+}
+
+CommandTask SetMembers(Context& context, const MemberArguments& arguments) {
+  AdminRequest request;
+  proto::GroupMemberRequest& members = *request.mutable_group_member();
+  members.set_group(arguments.group);
+  members.mutable_users()->Assign(arguments.users.begin(), arguments.users.end());
+  members.set_is_member(arguments.is_member);
+  return SendChange(context, std::move(request));
+}
+
+CommandTask ListGroups(Context& context) {
+  AdminRequest first_request;
+  first_request.mutable_group_list();
+  const auto listing = co_await FetchAllPages(
+      context, first_request, [](AdminRequest& request, const proto::AdminResponse& response) {
+        const auto& page = response.group_list();
+        if (!page.has_more()) return false;
+        request.mutable_group_list()->set_start_after(page.groups().rbegin()->name());
+        return true;
+      });
+  if (!listing) co_return Fail(listing.error());
+  boost::json::array groups;
+  Table table = {{"NAME", "SID", "GID"}};
+  for (const proto::GroupEntry& group : listing->group_list().groups()) {
+    groups.push_back({{"name", group.name()}, {"sid", group.sid()}, {"gid", group.gid()}});
+    table.push_back({group.name(), group.sid(), fmt::to_string(group.gid())});
+  }
+  context.is_json ? PrintJson(groups) : PrintTable(std::move(table));
+  co_return {};
+}
+
+void SetMemberAction(Command command, bool is_member) {
+  MemberArguments& arguments = command.SetAction(SetMembers);
+  arguments.is_member = is_member;
+  command.AddRequired("GROUP", arguments.group, "The group");
+  command.AddRequired("USER", arguments.users, "One or more users");
+}
+
+}  // namespace
+
+void AddGroupCommands(Command root) {
+  Command group = root.AddCommand("group", "Administer groups");
+
+  Command add = group.AddCommand("add", "Add a group", "godwit group add engineering --gid 2000");
+  AddArguments& arguments = add.SetAction(AddGroup);
+  add.AddRequired("NAME", arguments.name, "Differs from the names of all users and groups");
+  add.AddOption("--sid SID", arguments.sid, "The security identifier (default: generated)");
+  add.AddOption("--gid GID", arguments.gid, "Its ID in POSIX permissions (default: allocated)");
+
+  SetMemberAction(group.AddCommand("add-member", "Add users to a group",
+                                   "godwit group add-member engineering alice bob"),
+                  /*is_member=*/true);
+  SetMemberAction(group.AddCommand("remove-member", "Remove users from a group",
+                                   "godwit group remove-member engineering bob"),
+                  /*is_member=*/false);
+  group
+      .AddCommand("list", "List the groups; `user list` shows their members",
+                  "godwit group list --json")
+      .SetAction(ListGroups);
+
+  Command remove = group.AddCommand("remove", "Remove a group; its ID mapping remains",
+                                    "godwit group remove engineering");
+  remove.AddRequired("NAME", remove.SetAction(RemoveGroup), "The group");
+}
+
+}  // namespace godwit::cli

@@ -1,0 +1,29 @@
+#include "identity/account_map.h"
+
+#include "identity/accounts.h"
+#include "identity/id_map.h"
+
+namespace godwit::identity {
+
+std::optional<access::UnixId> AccountMap::FindUnixId(const access::Sid& sid) const {
+  const auto mapping = Records(databases_.GetStore()).FindRecord(kMappingsBySid, FormatSid(sid));
+  return mapping ? std::optional(GetUnixId(*mapping)) : std::nullopt;
+}
+
+std::optional<access::Sid> AccountMap::FindSidByUnixId(access::UnixId id) const {
+  const auto mapping =
+      Records(databases_.GetStore()).FindRecord(GetMappingTable(id.type), std::to_string(id.value));
+  return mapping ? access::ParseSid(mapping->sid()) : std::nullopt;
+}
+
+std::optional<std::string> AccountMap::FindName(const access::Sid& sid) const {
+  const auto entry = Records(databases_.GetStore()).FindRecord(kNamesBySid, FormatSid(sid));
+  return entry ? std::optional(entry->name()) : std::nullopt;
+}
+
+std::optional<access::Sid> AccountMap::FindSidByName(std::string_view name) const {
+  const auto account = FindAccount(Records(databases_.GetStore()), name);
+  return account ? access::ParseSid(account->sid) : std::nullopt;
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "access/identity_map.h"
+#include "persistent/database_service.h"
+
+namespace godwit::identity {
+
+// Answers from the records that this node has applied.
+class AccountMap final : public access::IdentityMap {
+ public:
+  explicit AccountMap(const persistent::DatabaseService& databases) : databases_(databases) {}
+
+  std::optional<access::UnixId> FindUnixId(const access::Sid& sid) const override;
+  std::optional<access::Sid> FindSidByUnixId(access::UnixId id) const override;
+  std::optional<std::string> FindName(const access::Sid& sid) const override;
+  std::optional<access::Sid> FindSidByName(std::string_view name) const override;
+
+ private:
+  const persistent::DatabaseService& databases_;
+};
+
+}  // namespace godwit::identity

@@ -1,0 +1,19 @@
+#pragma once
+
+// Local groups. Every group has its own SID and a GID. Its members are users, whose records list
+// it, so that building a token reads no member list.
+
+#include <string_view>
+#include <vector>
+
+#include "identity/records.h"
+
+namespace godwit::identity {
+
+RequestResult<> AddGroup(Records& records, const proto::GroupEntry& request);
+RequestResult<> RemoveGroup(Records& records, std::string_view name);
+RequestResult<> SetMembers(Records& records, const proto::GroupMemberRequest& request);
+
+std::vector<proto::GroupRecord> GetGroups(const Records& records, const proto::UserRecord& user);
+
+}  // namespace godwit::identity

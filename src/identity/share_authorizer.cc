@@ -1,0 +1,125 @@
+#include "identity/share_authorizer.h"
+
+#include <algorithm>
+
+#include "identity/groups.h"
+#include "identity/id_map.h"
+
+namespace godwit::identity {
+namespace {
+
+using access::MakeUnixSid;
+using access::TokenOptions;
+using access::UnixIdType;
+using proto::ShareAccessRequest;
+
+constexpr access::Sid kAnonymousSid{5, {7}};
+
+TokenOptions BuildTokenOptions(const Records& records, const proto::UserRecord& user,
+                               std::uint32_t gid) {
+  const std::uint32_t uid = records.FindRecord(kMappingsBySid, user.sid()).value().uid();
+  TokenOptions options{.user_sid = access::ParseSid(user.sid()).value(),
+                       .uid = SquashRootUid(uid),
+                       .gid = gid,
+                       .is_administrator = user.is_administrator()};
+  for (const proto::GroupRecord& group : GetGroups(records, user)) {
+    options.group_sids.push_back(access::ParseSid(group.sid()).value());
+    options.supplementary_gids.push_back(
+        records.FindRecord(kMappingsBySid, group.sid()).value().gid());
+  }
+  // Root's files are the administrators', who get the owner's permissions on those and no others.
+  if (user.is_administrator() || uid == 0) {
+    options.group_sids.push_back(MakeUnixSid({UnixIdType::kUser, 0}));
+  }
+  return options;
+}
+
+}  // namespace
+
+std::optional<proto::UserRecord> FindActiveUser(const Records& records, const User& user) {
+  auto record = records.FindRecord(kUsers, user.name);
+  if (!record || record->sid() != user.sid || record->is_disabled()) return std::nullopt;
+  return record;
+}
+
+Access ShareAuthorizer::CachedShare::GetAccess(const std::string& user_name,
+                                               const access::Token& token) const {
+  Access access = ShareAccessRequest::NONE;
+  for (const std::string& name : {user_name, std::string(kEveryUser)}) {
+    const auto entry = user_access.find(name);
+    if (entry != user_access.end()) access = std::max(access, entry->second);
+  }
+  for (const auto& [sid, granted_access] : group_access) {
+    if (token.HasSid(sid)) access = std::max(access, granted_access);
+  }
+  return access;
+}
+
+Result<ShareGrant> ShareAuthorizer::AuthorizeUser(const Records& records, const User& user,
+                                                  const std::string& share_name) {
+  const std::string token_revision =
+      records.FindRecord(kSettings, "").value_or(proto::IdentitySettings()).token_revision();
+  const CachedShare* cached = FindShare(records, share_name, token_revision);
+  if (cached == nullptr) return Fail(Status::kBadNetworkName);
+  const proto::ShareEntry& share = *cached->share;
+  const std::uint32_t gid = SquashRootGid(share.gid());
+  if (user.IsGuest()) {
+    if (!share.allows_guests()) return Fail(Status::kAccessDenied);
+    return ShareGrant{
+        cached->share, !share.allows_guest_writes(),
+        std::make_shared<const access::Token>(TokenOptions{
+            .user_sid = kAnonymousSid, .uid = kAnonymousId, .gid = gid, .is_guest = true})};
+  }
+  access::TokenPointer token = FindToken(records, user, gid, token_revision);
+  const Access access = token ? cached->GetAccess(user.name, *token) : ShareAccessRequest::NONE;
+  if (access == ShareAccessRequest::NONE) return Fail(Status::kAccessDenied);
+  return ShareGrant{cached->share, access == ShareAccessRequest::READ, std::move(token)};
+}
+
+const ShareAuthorizer::CachedShare* ShareAuthorizer::FindShare(const Records& records,
+                                                               const std::string& name,
+                                                               const std::string& token_revision) {
+  const std::string* encoded_record = records.FindEncodedRecord(kShares, name);
+  if (encoded_record == nullptr) {
+    shares_.erase(FoldName(name));
+    return nullptr;
+  }
+  CachedShare& cached = shares_[FoldName(name)];
+  if (cached.encoded_record == *encoded_record && cached.token_revision == token_revision)
+    return &cached;
+
+  cached = {*encoded_record, token_revision};
+  proto::ShareEntry share = records.FindRecord(kShares, name).value();
+  const auto add_list = [&](const auto& names, Access access) {
+    for (const std::string& listed_name : names) {
+      if (const auto group = records.FindRecord(kGroups, listed_name)) {
+        cached.group_access.emplace_back(access::ParseSid(group->sid()).value(), access);
+      } else {
+        cached.user_access[listed_name] = access;
+      }
+    }
+  };
+  add_list(std::exchange(*share.mutable_read_list(), {}), ShareAccessRequest::READ);
+  add_list(std::exchange(*share.mutable_write_list(), {}), ShareAccessRequest::WRITE);
+  cached.share = std::make_shared<const proto::ShareEntry>(std::move(share));
+  return &cached;
+}
+
+access::TokenPointer ShareAuthorizer::FindToken(const Records& records, const User& user,
+                                                std::uint32_t gid,
+                                                const std::string& token_revision) {
+  const std::string* encoded_user = records.FindEncodedRecord(kUsers, user.name);
+  if (encoded_user == nullptr) return nullptr;
+  CachedToken& cached = tokens_[{user.sid, gid}];
+  if (access::TokenPointer token = cached.token.lock();
+      token && cached.encoded_user == *encoded_user && cached.token_revision == token_revision) {
+    return token;
+  }
+  const auto record = FindActiveUser(records, user);
+  if (!record) return nullptr;
+  auto token = std::make_shared<const access::Token>(BuildTokenOptions(records, *record, gid));
+  cached = {*encoded_user, token_revision, token};
+  return token;
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "access/token.h"
+#include "identity/records.h"
+#include "identity/shares.h"
+#include "identity/user.h"
+
+namespace godwit::identity {
+
+// What one user may do in one share.
+struct ShareGrant {
+  std::shared_ptr<const proto::ShareEntry> share;  // Without its lists.
+  bool is_read_only = false;
+  access::TokenPointer token;
+};
+
+// Decides tree connects. After any change of identities every session asks again, so decoded shares
+// and tokens are cached, each with the stored values from which it was built.
+class ShareAuthorizer {
+ public:
+  // Fails with kBadNetworkName or kAccessDenied. While nothing that concerns it has changed, the
+  // token is the same object as in an earlier grant that is still in use.
+  Result<ShareGrant> AuthorizeUser(const Records& records, const User& user,
+                                   const std::string& share_name);
+
+ private:
+  struct CachedShare {
+    Access GetAccess(const std::string& user_name, const access::Token& token) const;
+
+    std::string encoded_record;
+    std::string token_revision;
+    std::shared_ptr<const proto::ShareEntry> share;
+    boost::unordered_flat_map<std::string, Access> user_access;  // Also for "*".
+    std::vector<std::pair<access::Sid, Access>> group_access;
+  };
+
+  struct CachedToken {
+    std::string encoded_user;
+    std::string token_revision;
+    std::weak_ptr<const access::Token> token;
+  };
+
+  // Returns null if the share does not exist.
+  const CachedShare* FindShare(const Records& records, const std::string& name,
+                               const std::string& token_revision);
+  // Returns null if the user was removed or disabled.
+  access::TokenPointer FindToken(const Records& records, const User& user, std::uint32_t gid,
+                                 const std::string& token_revision);
+
+  boost::unordered_flat_map<std::string, CachedShare> shares_;  // By folded name.
+  // By the user's SID and the share's GID.
+  boost::unordered_flat_map<std::pair<std::string, std::uint32_t>, CachedToken> tokens_;
+};
+
+// Returns nullopt if `user` was removed or disabled, or is a guest.
+std::optional<proto::UserRecord> FindActiveUser(const Records& records, const User& user);
+
+}  // namespace godwit::identity

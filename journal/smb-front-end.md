@@ -25,8 +25,14 @@ implemented first, on the assumption that `smbclient` was using it. A test that 
 Debian's build does not offer it. An unverified algorithm that newer Windows versions would select
 could fail every one of their logons, so it was removed.
 
-Encryption is cheaper than signing, so speed is not why it is optional: requiring it refuses guests
-and every dialect before 3.1.1.
+Encryption is cheaper than signing, so speed is not why it was optional at first: requiring it refuses
+guests and SMB 2 clients. That left every desktop's data readable, because clients encrypt only when the
+server asks. The default is now a third mode, which asks each client that has negotiated a cipher.
+SMB 3.0 has only AES-CCM, so that was added; it uses OpenSSL, and its speed was not measured. A signed
+but unencrypted request in such a session is refused, because its response would be plaintext too.
+
+A session's keys now outlive its logoff. Otherwise the next encrypted frame of a session that a
+reconnection had replaced could not be decrypted, and would reset a connection that other sessions use.
 
 After a logoff the server has no key. An unsigned `USER_SESSION_DELETED` made `smbtorture` report
 `ACCESS_DENIED`; it accepts a response that repeats the request's signature.

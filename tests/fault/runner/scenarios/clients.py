@@ -32,7 +32,7 @@ def pause_client(experiment):
     experiment.wait_until_settled()
 
 
-@register_scenario("client-stops-reading", needs_root=True)
+@register_scenario("client-stops-reading", is_quick=True, needs_root=True)
 def pause_client_during_reads(experiment):
     """A client is paused with a full receive window, beyond TCP's timeout; it keeps its locks."""
     load = experiment.load

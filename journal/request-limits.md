@@ -1,0 +1,52 @@
+# Slow requests and memory limits
+
+All measurements are single runs on a shared 32-core host with a load average near 60. Stalls are the
+longest echo of another client, and show orders of magnitude only.
+
+## One blocked file stopped its connection
+
+A connection stopped reading at 3 MiB (SMB) or 16 MiB (native) of requests in progress. Three reads of a
+file that the storage blocked thus kept echoes, unlocks and cancels unread, until the desktop timed out
+and lost every lock. A native `tree_connect` took the whole budget by design, and a `logoff` stopped
+reading during its syncs, so that the client tried to resume and reported saved data as lost.
+
+| Option | Result |
+|---|---|
+| A larger window | Rejected. It only moves the limit, and 16 MiB halved the copy rate ([smb-front-end.md](smb-front-end.md)) |
+| Withhold credits | Rejected. The blocked file then takes the client's credits instead of our window |
+| Slow requests leave the window | Necessary, but N blocked requests still pass at one window per 0.5 s |
+| Also enlarge the window by the slow requests, and let a blocked handle's transfers bypass it | Chosen |
+
+Interim responses return credits, so a client with gigabytes of dirty pages would send them all. Refusing
+beyond a limit would turn merely slow storage into errors. So a handle's backlog of 128 MiB gives
+backpressure while transfers complete, and refusals only after 2 s without one.
+
+One node-wide list in order of start finds the slow requests, so a request costs two pointer updates
+instead of a timer.
+
+A blocking LOCK is an exception: the fault tests take its interim response for its queue position, and
+so may other programs.
+
+## Memory
+
+Each session was limited, but not their sum: 600 sessions that request 64 MiB each and do not read could
+hold 20 MiB each.
+
+| Option | Result |
+|---|---|
+| A fixed quota per user | Rejected. With 30,000 users it is either useless or too small for one service account |
+| A user may hold a multiple of what is free | Chosen. One user gets half of the memory, the next a quarter, and so on |
+
+Input and output cannot be refused, since they already exist. So there are three levels: pacing,
+refusal, and ending the session whose buffers still grow. Small requests and logons work until the last,
+because an administrator often is the user who has filled the node.
+
+With `memory_budget_mib = 1024` and one user:
+
+| Load | Admitted | Peak resident memory |
+|---|---|---|
+| 600 sessions request 64 MiB each and do not read | 183 | 540 MiB |
+| 1,500 connections each send all but one byte of a 2 MiB frame | 296 | 624 MiB |
+
+The estimates are above the measured sizes on one node: 500,000 handles took 170 MiB more than an idle
+node (357 bytes each), a million locks 134 MiB, and 163,840 waiting requests 434 MiB (2.8 KiB each).

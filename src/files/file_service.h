@@ -12,6 +12,7 @@
 #include "effects/environment.h"
 #include "effects/storage.h"
 #include "effects/transport.h"
+#include "files/mount_guard.h"
 #include "files/tree.h"
 #include "files/types.h"
 #include "godwit/proto/files.pb.h"
@@ -29,6 +30,7 @@ struct FileServiceOptions {
   std::size_t max_directory_cache_bytes = std::size_t{64} << 20;
   // From this size on, asking every member for a directory's changes replaces scanning it again.
   std::size_t large_directory_entry_count = 4096;
+  MountGuard admit_mount;
   const access::IdentityMap* identities =
       nullptr;  // If null, only the SIDs of Unix IDs are mapped.
 };

@@ -64,6 +64,10 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
   auto mount =
       co_await verifier_.VerifyMount(address, *directory, VolumeVerifier::Purpose::kService);
   if (!mount) co_return Fail(mount.error());
+  if (admit_mount_) {
+    const auto admitted = co_await admit_mount_(metadata.device, mount->info);
+    if (!admitted) co_return Fail(ShareError{admitted.error()});
+  }
   std::shared_ptr<ShareRoot> root = entry.root.lock();
   if (root && root->device != metadata.device) {
     SetMount(*root, *mount);

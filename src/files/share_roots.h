@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "files/mount_guard.h"
 #include "files/tree.h"
 #include "files/volume_verifier.h"
 
@@ -32,11 +33,13 @@ struct ShareRoot {
 // on network storage are checked periodically, and every node knows the others' problems.
 class ShareRoots {
  public:
-  ShareRoots(Environment environment, Storage& storage, DescriptorCloser& closer, MemberPoll& poll)
+  ShareRoots(Environment environment, Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
+             MountGuard admit_mount)
       : environment_(environment),
         storage_(storage),
         closer_(closer),
         poll_(poll),
+        admit_mount_(std::move(admit_mount)),
         verifier_(environment, storage, closer, poll,
                   [this](std::uint32_t id) { return IsServing(id); }) {}
 
@@ -76,6 +79,7 @@ class ShareRoots {
   Storage& storage_;
   DescriptorCloser& closer_;
   MemberPoll& poll_;
+  MountGuard admit_mount_;
   VolumeVerifier verifier_;
   std::map<std::string, Entry> entries_;  // By path. Never erased: one exists per configured share.
   std::set<std::uint32_t> monitored_ids_;

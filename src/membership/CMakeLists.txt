@@ -15,6 +15,7 @@ godwit_add_library(membership
     lease_renewer.cc
     log_follower.cc
     membership.cc
+    mount_registry.cc
     record_loop_monitor.cc
     status_report.cc
   DEPENDS godwit::cluster_log godwit::membership_proto)

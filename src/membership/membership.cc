@@ -25,6 +25,11 @@ std::string FormatNodeIds(const std::vector<Member>& members) {
   return fmt::format("[{}]", fmt::join(ids, ","));
 }
 
+Task<> CompleteWith(Task<Result<void, std::string>> task,
+                    Function<void(Result<void, std::string>)> completion) {
+  completion(co_await task);
+}
+
 }  // namespace
 
 Membership::Membership(Environment environment, Options options, Storage& storage,
@@ -39,6 +44,7 @@ Membership::Membership(Environment environment, Options options, Storage& storag
       fencer_(context_, deaths_, leases_, [this] { election_.ProposeIfDue(); }),
       admission_(context_),
       joiner_(context_, detector_, [this](const std::string& reason) { RefuseToServe(reason); }),
+      mounts_(context_),
       log_follower_(
           context_, [this](ClusterState state) { HandleState(std::move(state)); },
           [this](std::string_view reason) { RestartProcess(reason); }),
@@ -101,9 +107,7 @@ void Membership::RequestNewView(Generation generation, std::optional<ModeChange>
 }
 
 void Membership::ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion) {
-  tasks_.Spawn([](Task<Result<void, std::string>> task, auto complete) -> Task<> {
-    complete(co_await task);
-  }(fencer_.ConfirmDeath(id), std::move(completion)));
+  tasks_.Spawn(CompleteWith(fencer_.ConfirmDeath(id), std::move(completion)));
 }
 
 void Membership::PublishOwnDeath(Callback completion) {
@@ -117,17 +121,9 @@ void Membership::PublishOwnDeath(Callback completion) {
   }(context_, std::move(completion)));
 }
 
-void Membership::RecordMountUse(const MountInfo& mount,
-                                Function<void(Result<void, std::string>)> completion) {
-  const FencingMethod method = context_.options.fencing_method;
-  if (AreWritesCompleteAtExit(mount, method)) return completion({});
-  has_remote_mount_ = true;
-  tasks_.Spawn([](const Context& context, auto complete) -> Task<> {
-    auto published = co_await context.RunIncarnationJob([&](const Directory& directory) {
-      return PublishRemoteStorageUse(directory, context.self);
-    });
-    complete(published.map_error(&cluster_log::LogError::message));
-  }(context_, std::move(completion)));
+void Membership::AdmitMount(std::uint64_t device, MountInfo mount,
+                            Function<void(Result<void, std::string>)> completion) {
+  tasks_.Spawn(CompleteWith(mounts_.AdmitMount(device, std::move(mount)), std::move(completion)));
 }
 
 ClusterStatus Membership::GetStatus() const {
@@ -142,12 +138,17 @@ void Membership::HandleMountNames(Result<MountNames, std::string> mounts) {
 
 Task<> Membership::RegisterAndJoin() {
   ClusterState state;
+  LogResult<std::set<std::uint64_t>> fenced_devices;
   const auto register_incarnation = [&](const Directory& directory) -> LogResult<Registration> {
     auto latest =
         cluster_log::ClusterLog(directory.GetFileSystem(), context_.options.cluster_directory)
             .ReadState();
     if (!latest) return Fail(latest.error());
     state = std::move(*latest);
+    if (!fenced_devices || fenced_devices->empty()) {
+      fenced_devices = mounts_.OpenFencedMounts(directory.GetFileSystem());
+    }
+    if (!fenced_devices) return Fail(fenced_devices.error());
     return RegisterIncarnation(directory, context_.self, context_.identity,
                                context_.options.fencing_method);
   };
@@ -162,8 +163,7 @@ Task<> Membership::RegisterAndJoin() {
     co_await SleepFor(context_.scheduler, kRenewalInterval);
   }
   registration_ = std::move(*registration);
-  has_remote_mount_ |=
-      !AreWritesCompleteAtExit(registration_->mount, context_.options.fencing_method);
+  mounts_.Start(*registration_, std::move(*fenced_devices));
   HandleState(std::move(state));
   leases_.Start();
   deaths_.Start(*registration_);
@@ -383,7 +383,7 @@ void Membership::RestartProcess(std::string_view reason) {
   context_.logger.warn("this node restarts as a new incarnation: {}", reason);
   context_.counters.Increment("membership.restart");
   // The peers on this host find its lock free. So does its successor, which tells the others.
-  if (!has_remote_mount_) return context_.host.RestartProcess();
+  if (mounts_.AreAllWritesCompleteAtExit()) return context_.host.RestartProcess();
   // After a clean exit, the peers need not fence this node.
   restart_timer_.Start(kCleanExitTimeout, [this] { context_.host.RestartProcess(); });
   context_.host.StopServing(

@@ -21,6 +21,7 @@
 #include "membership/lease_monitor.h"
 #include "membership/lease_renewer.h"
 #include "membership/log_follower.h"
+#include "membership/mount_registry.h"
 #include "membership/options.h"
 #include "membership/record_loop_monitor.h"
 
@@ -78,8 +79,9 @@ class Membership {
   // Requires: what Host::StopServing achieves.
   void PublishOwnDeath(Callback completion);
 
-  // Must succeed before this node first writes through `mount`. Requires: it is a member.
-  void RecordMountUse(const MountInfo& mount, Function<void(Result<void, std::string>)> completion);
+  // Must succeed before this node writes to a share through `mount`. Requires: it is a member.
+  void AdmitMount(std::uint64_t device, MountInfo mount,
+                  Function<void(Result<void, std::string>)> completion);
 
   ClusterStatus GetStatus() const;
 
@@ -117,6 +119,7 @@ class Membership {
   Fencer fencer_;
   Admission admission_;
   Joiner joiner_;
+  MountRegistry mounts_;
   LogFollower log_follower_;
   LeaseRenewer lease_renewer_;
   Election election_;
@@ -126,7 +129,6 @@ class Membership {
   Timer restart_timer_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
-  bool has_remote_mount_ = false;  // A write through it can outlive this process.
   bool is_ready_to_join_ = true;
   bool is_any_member_overloaded_ = false;
   ThrottledWarning warning_;

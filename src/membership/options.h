@@ -26,6 +26,7 @@ struct Options {
   std::string cluster_directory;  // Initialized by ClusterLog::CreateCluster.
   std::vector<NodeId> node_ids;   // Every configured node, including this one.
   FencingMethod fencing_method = FencingMethod::kProcess;
+  std::vector<std::string> cephfs_mounts;  // For kCephFs, besides that of `cluster_directory`.
 };
 
 }  // namespace godwit::membership

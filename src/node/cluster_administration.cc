@@ -76,6 +76,14 @@ Task<membership::ClusterStatus> ClusterAdministration::GetMembershipStatus() {
       [this](auto return_value) { return_value(membership_.GetStatus()); });
 }
 
+Task<Result<void, std::string>> ClusterAdministration::AdmitMount(std::uint64_t device,
+                                                                  MountInfo mount) {
+  return CallControlLoop<Result<void, std::string>>(
+      [this, device, mount = std::move(mount)](auto return_value) {
+        membership_.AdmitMount(device, mount, std::move(return_value));
+      });
+}
+
 Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
   const membership::ClusterStatus status = co_await GetMembershipStatus();
   proto::AdminResponse response;

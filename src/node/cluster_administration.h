@@ -32,6 +32,9 @@ class ClusterAdministration {
   // Completes when a view has the mode; the moves follow.
   Task<sessions::AdminResult> SetNodeMode(const proto::NodeModeRequest& request);
 
+  // Calls Membership::AdmitMount from the record loop.
+  Task<Result<void, std::string>> AdmitMount(std::uint64_t device, MountInfo mount);
+
  private:
   // Runs `start` on the control loop, and returns the value that it passes to its argument.
   template <typename Value>

@@ -6,6 +6,16 @@ namespace godwit::node {
 
 using proto::PeerEnvelope;
 
+namespace {
+
+files::FileServiceOptions AddMountGuard(files::FileServiceOptions options,
+                                        ClusterAdministration& administration) {
+  options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
+  return options;
+}
+
+}  // namespace
+
 Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options)
     : control_loop_(std::move(control_loop)),
       environment_(record_loop.environment),
@@ -42,7 +52,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                    options.membership.cluster_directory}),
       files_(environment_, record_loop.storage, records_.GetLockService(),
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
-             options.files),
+             AddMountGuard(options.files, administration_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, options.smb),
       access_control_(identities_, database_administration_, administration_, &inspector_),

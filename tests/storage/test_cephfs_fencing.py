@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 
+import godwit
 import pytest
 
 from ceph_storage import CEPHFS_AGENT
@@ -111,6 +112,21 @@ def test_a_clean_exit_needs_no_fence_and_a_crash_of_all_nodes_no_administrator(
         cluster.start_process(node_id)
     wait_until(lambda: cluster.run_cli("status", check=False).stdout.count("active") == 2, 60)
     assert len(list_blocklist_years(ceph).keys() - old_entries.keys()) == 2
+
+
+def test_a_share_is_served_only_through_a_mount_that_a_fence_covers(
+        start_ceph_cluster, mount_client, connect):
+    listed, unlisted = mount_client(), mount_client()
+    cluster = start_ceph_cluster(1, settings=[f'cluster.cephfs_mounts=["{listed}"]'])
+    for mount_point in (listed, unlisted):
+        (mount_point / mount_point.name).mkdir()
+        cluster.run_cli("share", "add", mount_point.name, mount_point / mount_point.name,
+                        "--write=admin")
+    session = connect(cluster)
+    assert session.listdir(listed.name) == []
+    with pytest.raises(godwit.Error, match="BAD_NETWORK_NAME"):
+        session.listdir(unlisted.name)
+    assert "cluster.cephfs_mounts" in cluster.run_cli("doctor", check=False).stdout
 
 
 def test_the_agent_fences_one_client_and_can_repeat_that(ceph, mount_client):

@@ -56,6 +56,7 @@ void ReadFencing(const Setting& cluster, Configuration& configuration) {
     mount_paths.push_back(path.GetPath());
   }
   if (method == FencingMethod::kCephFs) {
+    configuration.node.membership.cephfs_mounts = mount_paths;
     mount_paths.push_back(configuration.node.membership.cluster_directory);
     if (agent.empty()) {
       agent = {std::filesystem::read_symlink("/proc/self/exe").replace_filename(kCephFsAgentName)};

@@ -45,8 +45,8 @@ TEST(ProofOfDeathTest, FreeLockIsNoProofAfterTheUseOfAShareOnNetworkStorage) {
     TestCluster cluster(3, kCommand);
     StartWithFailingAgent(cluster, kLocalMount);
     bool is_recorded = false;
-    cluster.GetDaemon(2).membership->RecordMountUse(
-        share_mount, [&](const auto& result) { is_recorded = result.has_value(); });
+    cluster.GetDaemon(2).membership->AdmitMount(
+        /*device=*/1, share_mount, [&](const auto& result) { is_recorded = result.has_value(); });
     ASSERT_TRUE(cluster.RunUntil([&] { return is_recorded; }));
     cluster.CrashNode(2);
     cluster.StartNode(2);

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+
+#include "membership/context.h"
+#include "membership/incarnation_file.h"
+
+namespace godwit::membership {
+
+// Ensures that whatever declares this incarnation dead also stops its writes on every mount that it
+// uses: the fence under FencingMethod::kCephFs, and otherwise its free lock.
+class MountRegistry {
+ public:
+  explicit MountRegistry(const Context& context) : context_(context) {}
+
+  // Finds the devices of the mounts that the fence agent has identified. Blocks.
+  LogResult<std::set<std::uint64_t>> OpenFencedMounts(FileSystem& file_system) const;
+  void Start(const Registration& registration, std::set<std::uint64_t> fenced_devices);
+
+  // See Membership::AdmitMount.
+  Task<Result<void, std::string>> AdmitMount(std::uint64_t device, MountInfo mount);
+
+  // Returns whether no write of this process can land after it has exited.
+  bool AreAllWritesCompleteAtExit() const { return !has_remote_mount_; }
+
+ private:
+  const Context& context_;
+  std::set<std::uint64_t> fenced_devices_;
+  bool has_remote_mount_ = false;  // And the peers can tell.
+};
+
+}  // namespace godwit::membership

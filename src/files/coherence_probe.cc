@@ -159,8 +159,17 @@ SystemResult<> CoherenceProbe::MakeChanges(FileSystem& file_system, std::uint32_
       .and_then([&](bool) { return HasName(file_system, *directory_, GetName(round + 1)); })
       .and_then([&](bool) { return file_system.ListDirectory(*directory_); })
       // The write is last, so that a cache that delays writes has had no time to send it.
-      .and_then(
-          [&](const auto&) { return file_system.WriteFile(*file_, kOffset, GetContent(round)); });
+      .and_then([&](const auto&) { return WriteContent(file_system, round); });
+}
+
+SystemResult<> CoherenceProbe::WriteContent(FileSystem& file_system, std::uint32_t round) {
+  const auto written = file_system.WriteFile(*file_, kOffset, GetContent(round));
+  if (io_mode_ != IoMode::kDirect || written != Fail(errc::invalid_argument)) return written;
+  // GlusterFS answers an unaligned direct read from its cache, and rejects only the write.
+  io_mode_ = IoMode::kBuffered;
+  return file_system.ReopenFile(*file_, OpenMode::kReadWrite, io_mode_).and_then([&] {
+    return WriteContent(file_system, round);
+  });
 }
 
 }  // namespace godwit::files

@@ -39,6 +39,7 @@ class CoherenceProbe {
   SystemResult<Finding> CheckNames(FileSystem& file_system, std::uint32_t round);
   SystemResult<Finding> CheckData(FileSystem& file_system, std::uint32_t round);
   SystemResult<> MakeChanges(FileSystem& file_system, std::uint32_t round);
+  SystemResult<> WriteContent(FileSystem& file_system, std::uint32_t round);
 
   DescriptorCloser& closer_;
   const Descriptor root_;

@@ -132,16 +132,27 @@ Task<AdminResult> ListMappings(Registry& registry, const proto::IdMapListRequest
 }
 
 Task<AdminResult> ExecuteShareSet(Registry& registry, const proto::ShareSetRequest& request) {
-  if (!request.create()) {
+  const auto existing = (co_await registry.ReadRecords()).FindRecord(kShares, request.name());
+  if (!request.create() && !(request.adopt_directory() && existing)) {
     co_return co_await CommitChange(
         registry, [&](Records& records) { return UpdateShare(records, request); });
   }
-  const auto directory = co_await registry.InspectDirectory(request.path());
+  const std::string path = request.create() ? request.path() : existing->path();
+  auto directory = co_await registry.InspectDirectory(path);
   if (!directory) co_return Fail(directory.error());
   const DeviceMap share_devices = co_await registry.ReadShareDevices();
-  co_return co_await CommitChange(registry, [&](Records& records) {
-    return CreateShare(records, request, *directory, share_devices);
-  });
+  const auto change = [&](Records& records) {
+    if (request.create()) return CreateShare(records, request, *directory, share_devices);
+    return UpdateShare(records, request).and_then([&] {
+      return AdoptDirectory(records, request.name(), *directory);
+    });
+  };
+  // An invalid request leaves no ID in the directory.
+  Records trial_records = co_await registry.ReadRecords();
+  RequestResult<> result = change(trial_records);
+  if (result) result = co_await registry.IdentifyDirectory(*directory);
+  if (!result) co_return Fail(result.error());
+  co_return co_await CommitChange(registry, change);
 }
 
 Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& request) {

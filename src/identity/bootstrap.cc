@@ -26,8 +26,10 @@ Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registr
   std::vector<std::pair<proto::ShareSetRequest, ShareDirectory>> shares;
   std::map<std::uint64_t, std::uint32_t> file_system_ids;  // By device.
   for (const auto& [name, path] : bootstrap.shares) {
-    const auto directory = co_await registry.InspectDirectory(path);
+    auto directory = co_await registry.InspectDirectory(path);
     if (!directory) co_return Fail(directory.error());
+    if (auto identified = co_await registry.IdentifyDirectory(*directory); !identified)
+      co_return identified;
     proto::ShareSetRequest share;
     share.set_name(name);
     file_system_ids.try_emplace(directory->device, file_system_ids.size());

@@ -36,6 +36,26 @@ Task<RequestResult<>> IdentityService::ApplyBootstrap(Bootstrap bootstrap) {
   co_return result;
 }
 
+Task<> IdentityService::IdentifyShares() {
+  for (const proto::ShareEntry& share : co_await ListShares()) {
+    if (share.volume_id() != 0) continue;
+    auto directory = co_await registry_.InspectDirectory(share.path());
+    const DeviceMap host_devices = co_await dependencies_.storage.Run(
+        [](FileSystem& file_system) { return ReadDevices(file_system, {"/."}); });
+    // Without its volume, the path names a directory of this host's root file system.
+    if (!directory || (share.is_mount_point() && !directory->is_mount_point) ||
+        host_devices.empty() || host_devices.begin()->second == directory->device)
+      continue;
+    if (!co_await registry_.IdentifyDirectory(*directory) || directory->volume.id == 0) continue;
+    std::ignore = co_await registry_.CommitChange([&](Records& records) {
+      const auto current = records.FindRecord(kShares, share.name());
+      return current && current->volume_id() == 0
+                 ? AdoptDirectory(records, share.name(), *directory)
+                 : RequestResult<>();
+    });
+  }
+}
+
 Task<Result<User>> IdentityService::Authenticate(LogonAttempt attempt, std::string password) {
   co_return co_await RunLogon(
       attempt, [&](const proto::PasswordVerifier& verifier) -> Task<Status> {

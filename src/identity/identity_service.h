@@ -24,6 +24,10 @@ class IdentityService {
   // Logons wait until this completes. It retries storage errors, and fails on invalid settings.
   Task<RequestResult<>> ApplyBootstrap(Bootstrap bootstrap);
 
+  // Gives a volume ID to each share that has none, such as one from an earlier release, if this
+  // node certainly has its volume mounted. A failure leaves the share as it is.
+  Task<> IdentifyShares();
+
   // These fail with kLogonFailure, after a delay. The first also fails with kRetry under overload,
   // and the second for a password that was set under an unknown cluster secret.
   Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password);

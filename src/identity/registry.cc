@@ -22,6 +22,20 @@ Task<RequestResult<ShareDirectory>> Registry::InspectDirectory(const std::string
   });
 }
 
+Task<RequestResult<>> Registry::IdentifyDirectory(ShareDirectory& directory) {
+  std::uint64_t id = 0;
+  GetCryptography().GenerateRandomBytes(sizeof(id)).copy(reinterpret_cast<char*>(&id), sizeof(id));
+  const auto volume = co_await dependencies_.storage.Run([&](FileSystem& file_system) {
+    return StoreVolumeId(file_system, directory.path, id | 1, dependencies_.cluster_directory);
+  });
+  if (!volume) {
+    co_return FailRequest(Status::kUnexpectedIoError, "cannot store a volume ID in path={:?}: {}",
+                          directory.path, std::make_error_code(volume.error()).message());
+  }
+  directory.volume = *volume;
+  co_return {};
+}
+
 Task<DeviceMap> Registry::ReadShareDevices() {
   std::vector<std::string> paths;
   (co_await ReadRecords()).ScanRecords(kShares, "", [&](const proto::ShareEntry& share) {

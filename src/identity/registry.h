@@ -34,6 +34,8 @@ class Registry {
   Task<RequestResult<>> CommitChange(Change change);
 
   Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
+  // Stores a new volume ID in the directory, and in `directory.volume`.
+  Task<RequestResult<>> IdentifyDirectory(ShareDirectory& directory);
   Task<DeviceMap> ReadShareDevices();
   PasswordChecker& GetPasswordChecker() { return passwords_; }
   Cryptography& GetCryptography() const { return dependencies_.cryptography; }

@@ -99,6 +99,12 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
   return {};
 }
 
+void SetVolume(proto::ShareEntry& share, const ShareDirectory& directory) {
+  share.set_is_mount_point(directory.is_mount_point);
+  share.set_volume_id(directory.volume.id);
+  share.set_colocated_path(directory.volume.colocated_path);
+}
+
 // Records and cached directories are keyed by file system ID and inode number. Two IDs for one file
 // would make its locks independent, and one ID for two file systems would confuse their files.
 RequestResult<std::uint32_t> SelectFileSystemId(const Records& records,
@@ -192,7 +198,7 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   share.set_path(directory.path);
   share.set_file_system_id(*file_system_id);
   share.set_gid(SquashRootGid(directory.gid));
-  share.set_is_mount_point(directory.is_mount_point);
+  SetVolume(share, directory);
   RequestResult<> result;
   for (const std::string& user : request.read_list()) {
     if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);
@@ -212,6 +218,18 @@ RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& requ
   return GetShare(records, request.name()).and_then([&](proto::ShareEntry share) {
     return PutWithOptions(records, std::move(share), request);
   });
+}
+
+RequestResult<> AdoptDirectory(Records& records, std::string_view name,
+                               const ShareDirectory& directory) {
+  auto share = GetShare(records, name);
+  if (!share) return Fail(share.error());
+  if (share->path() != directory.path) {
+    return FailRequest(Status::kRetry, "share={:?} was replaced meanwhile", share->name());
+  }
+  SetVolume(*share, directory);
+  records.PutRecord(kShares, share->name(), *share);
+  return {};
 }
 
 RequestResult<> RemoveShare(Records& records, std::string_view name) {

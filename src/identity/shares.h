@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "effects/file_system.h"
+#include "effects/volume_id.h"
 #include "identity/records.h"
 
 namespace godwit::identity {
@@ -21,7 +21,12 @@ struct ShareDirectory {
   std::uint32_t gid = 0;
   std::uint64_t device = 0;
   bool is_mount_point = false;
+  VolumeIdentity volume;  // Set by Registry::IdentifyDirectory.
 };
+
+inline VolumeIdentity GetVolumeIdentity(const proto::ShareEntry& share) {
+  return {share.volume_id(), share.colocated_path()};
+}
 
 // The device numbers of directories on this host, by path.
 using DeviceMap = std::map<std::string, std::uint64_t>;
@@ -42,6 +47,9 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
                             const ShareDirectory& directory, const DeviceMap& share_devices);
 RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request);
+// Ties the share to `directory`. Fails if the share no longer has that path.
+RequestResult<> AdoptDirectory(Records& records, std::string_view name,
+                               const ShareDirectory& directory);
 RequestResult<> RemoveShare(Records& records, std::string_view name);
 
 RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request);

@@ -19,6 +19,14 @@ using Poll = membership::MemberPoll<Message>;
 // A member that has not answered by then is reported as silent.
 inline constexpr Duration kResponseTimeout = 3s;
 
+// Read access with the daemon's credentials.
+inline files::TreeOptions GetDaemonTreeOptions(const proto::ShareEntry& share) {
+  return {.root_path = share.path(),
+          .file_system_id = share.file_system_id(),
+          .is_read_only = true,
+          .volume = identity::GetVolumeIdentity(share)};
+}
+
 // The parts of one node that an administrator can inspect.
 struct Modules {
   Environment environment;

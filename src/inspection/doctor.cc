@@ -12,8 +12,9 @@ using cluster_log::LogResult;
 using ValueMap = google::protobuf::Map<std::string, std::string>;
 
 constexpr Duration kMaxClockOffset = 1s;
+constexpr Duration kVolumeProbeTimeout = 20s;
 constexpr char kMountRemedy[] =
-    "mount the same storage at the same path on every node, with coherent caches";
+    "mount the same storage at the same path on every node, with the options of docs/storage.md";
 
 // A node whose value differs from the most common one.
 struct Mismatch {
@@ -43,12 +44,6 @@ std::vector<Mismatch> FindMismatches(const Poll::Responses& responses,
   return mismatches;
 }
 
-SystemResult<FileMetadata> ReadDirectoryMetadata(FileSystem& file_system, const std::string& path) {
-  return file_system.OpenRoot(path).and_then([&](Descriptor directory) {
-    return file_system.GetMetadata(*ScopedDescriptor(file_system, directory));
-  });
-}
-
 }  // namespace
 
 template <typename Job, typename Value>
@@ -68,6 +63,7 @@ Task<Report> Doctor::FindProblems() {
   co_await CheckDiagnoses();
   co_await CheckClocks();
   co_await CheckCoherence();
+  co_await CheckVolumes();
   Report report = std::move(examination_->report);
   for (const NodeId node : examination_->silent_nodes) report.add_silent_node_ids(ToInteger(node));
   for (const NodeId node : examination_->examined_nodes) {
@@ -78,8 +74,8 @@ Task<Report> Doctor::FindProblems() {
   co_return report;
 }
 
-Task<Poll::Responses> Doctor::AskMembers(Message request) {
-  Poll::Outcome outcome = co_await context_.AskMembers(std::move(request));
+Task<Poll::Responses> Doctor::AskMembers(Message request, Duration timeout) {
+  Poll::Outcome outcome = co_await context_.AskMembers(std::move(request), timeout);
   for (const Member member : outcome.silent_members) examination_->silent_nodes.insert(member.id);
   std::erase_if(examination_->examined_nodes,
                 [&](NodeId node) { return !outcome.responses.contains(node); });
@@ -96,19 +92,46 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
   proto::NodeDiagnosis diagnosis;
   if (diagnose_host_) diagnosis = co_await diagnose_host_();
   for (const proto::ShareEntry& share : co_await context_.identities.ListShares()) {
-    const auto metadata = co_await context_.storage.Run(
-        [&](FileSystem& file_system) { return ReadDirectoryMetadata(file_system, share.path()); });
-    if (metadata) {
-      (*diagnosis.mutable_share_inodes())[share.name()] = fmt::to_string(metadata->inode);
+    const auto inode = co_await context_.files.DiagnoseShare(GetDaemonTreeOptions(share), false);
+    if (inode) {
+      (*diagnosis.mutable_share_inodes())[share.name()] = fmt::to_string(*inode);
       continue;
     }
     *diagnosis.add_problems() =
         MakeProblem(Problem::STORAGE, context_.environment.self.id,
                     fmt::format("cannot open {:?}, the directory of share {:?}: {}", share.path(),
-                                share.name(), std::make_error_code(metadata.error()).message()),
+                                share.name(), inode.error()),
                     "mount the storage, restore the directory, or remove the share");
   }
   co_return diagnosis;
+}
+
+Task<proto::NodeDiagnosis> Doctor::ProbeVolumes() {
+  proto::NodeDiagnosis diagnosis;
+  std::set<std::uint32_t> probed_ids;
+  for (const proto::ShareEntry& share : co_await context_.identities.ListShares()) {
+    if (probed_ids.contains(share.file_system_id())) continue;
+    // DiagnoseNode reports a directory that cannot be opened.
+    if (!co_await context_.files.DiagnoseShare(GetDaemonTreeOptions(share), false)) continue;
+    probed_ids.insert(share.file_system_id());
+    const auto probed = co_await context_.files.DiagnoseShare(GetDaemonTreeOptions(share), true);
+    if (probed) continue;
+    *diagnosis.add_problems() = MakeProblem(
+        Problem::STORAGE, context_.environment.self.id,
+        fmt::format("the storage of share {:?} is not coherent: {}", share.name(), probed.error()),
+        kMountRemedy);
+  }
+  co_return diagnosis;
+}
+
+Task<> Doctor::CheckVolumes() {
+  Message request;
+  request.set_probe_volumes(true);
+  const Duration timeout =
+      examination_->silent_nodes.empty() ? kVolumeProbeTimeout : kResponseTimeout;
+  for (const auto& [node, response] : co_await AskMembers(std::move(request), timeout)) {
+    examination_->report.mutable_problems()->MergeFrom(response.diagnosis().problems());
+  }
 }
 
 Task<> Doctor::CheckDiagnoses() {

@@ -27,8 +27,9 @@ class Doctor {
   // Must be called as soon as a member's answer to `read_clock` arrives.
   void HandleClockReading(NodeId node, WallTime reading);
 
-  // A member's answers to `diagnose` and `write_challenge`.
+  // A member's answers to `diagnose`, `probe_volumes` and `write_challenge`.
   Task<proto::NodeDiagnosis> DiagnoseNode();
+  Task<proto::NodeDiagnosis> ProbeVolumes();
   Task<cluster_log::LogResult<>> WriteChallenge(Member verifier);
 
  private:
@@ -40,8 +41,9 @@ class Doctor {
     std::map<NodeId, Duration> min_clock_offsets;
   };
 
-  Task<Poll::Responses> AskMembers(Message request);
+  Task<Poll::Responses> AskMembers(Message request, Duration timeout = kResponseTimeout);
   Task<> CheckDiagnoses();
+  Task<> CheckVolumes();
   Task<> CheckClocks();
   Task<> CheckCoherence();
   Task<> CloseAfterTimeout(Descriptor file);

@@ -59,6 +59,8 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
     if (status) response.set_close_status(ToInteger(*status));
   } else if (message.has_diagnose()) {
     *response.mutable_diagnosis() = co_await doctor_.DiagnoseNode();
+  } else if (message.has_probe_volumes()) {
+    *response.mutable_diagnosis() = co_await doctor_.ProbeVolumes();
   } else if (message.has_read_clock()) {
     response.set_wall_time(context_.environment.scheduler.GetWallTime().time_since_epoch().count());
   } else if (message.has_write_challenge()) {
@@ -102,9 +104,7 @@ Task<RequestResult<Message::Query>> Inspector::PrepareQuery(InspectRequest reque
 Task<Result<records::RecordKey>> Inspector::FindFileKey(const InspectRequest::File& file) {
   const auto share = co_await context_.identities.FindShare(file.share());
   if (!share) co_return Fail(Status::kBadNetworkName);
-  const auto tree = co_await context_.files.ConnectTree({.root_path = share->path(),
-                                                         .file_system_id = share->file_system_id(),
-                                                         .is_read_only = true});
+  const auto tree = co_await context_.files.ConnectTree(GetDaemonTreeOptions(*share));
   if (!tree) co_return Fail(tree.error());
   const auto info = co_await context_.files.StatPath(**tree, file.path());
   if (!info) co_return Fail(info.error());

@@ -19,6 +19,7 @@ void PrintStatusJson(const proto::ClusterStatusResponse& status) {
         {"public_addresses", boost::json::array(addresses.begin(), addresses.end())},
         {"smb_address", node.smb_address()}};
     if (!node.fencing_error().empty()) entry["fencing_error"] = node.fencing_error();
+    if (!node.storage_error().empty()) entry["storage_error"] = node.storage_error();
     nodes.push_back(std::move(entry));
   }
   PrintJson({{"generation", status.generation()},
@@ -37,6 +38,8 @@ void PrintStatusTable(const proto::ClusterStatusResponse& status) {
   }
   PrintTable(std::move(table));
   for (const auto& node : status.nodes()) {
+    if (!node.storage_error().empty())
+      fmt::print("\nNode {} {}\n", node.id(), EscapeText(node.storage_error()));
     if (node.fencing_error().empty()) continue;
     fmt::print(
         "\nNode {0} keeps its locks because fencing failed: {1}\n"

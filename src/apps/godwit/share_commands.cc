@@ -15,6 +15,7 @@ using proto::ShareAccessRequest;
 
 struct SetArguments {
   bool should_create = false;
+  bool should_adopt_directory = false;
   std::string name;
   std::string path;
   std::optional<std::uint32_t> file_system_id;
@@ -34,6 +35,7 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
   AdminRequest request;
   proto::ShareSetRequest& share = *request.mutable_share_set();
   share.set_create(arguments.should_create);
+  share.set_adopt_directory(arguments.should_adopt_directory);
   share.set_name(arguments.name);
   share.set_path(arguments.path);
   if (arguments.file_system_id) share.set_file_system_id(*arguments.file_system_id);
@@ -137,8 +139,10 @@ void AddShareCommands(Command root) {
   add.AddOption("--file-system-id ID", arguments.file_system_id,
                 "The ID of the shares that reach the same files through another mount");
 
-  SetShareAction(
-      share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000"));
+  Command set =
+      share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000");
+  set.AddFlag("--adopt-directory", SetShareAction(set).should_adopt_directory,
+              "Accept the directory that is now at its path, as after a restore");
 
   Command access =
       share.AddCommand("access", "Change the access of a user or group to a share",

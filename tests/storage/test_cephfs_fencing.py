@@ -126,7 +126,8 @@ def test_a_share_is_served_only_through_a_mount_that_a_fence_covers(
     assert session.listdir(listed.name) == []
     with pytest.raises(godwit.Error, match="BAD_NETWORK_NAME"):
         session.listdir(unlisted.name)
-    assert "cluster.cephfs_mounts" in cluster.run_cli("doctor", check=False).stdout
+    log_path = cluster.directory / "nodes/0/godwitd.log"
+    wait_until(lambda: "cluster.cephfs_mounts" in log_path.read_text())
 
 
 def test_the_agent_fences_one_client_and_can_repeat_that(ceph, mount_client):

@@ -34,6 +34,11 @@ FileState WriteSlot(FileState file, const Operation& write) {
   if (file.size) file.size = std::max(*file.size, end);
   file.time = kStorageTime;
   file.slots.at(write.slot) = write.value;
+  if (!write.IsSuccessful()) {  // Any part of it can have taken effect.
+    file.size.reset();
+    file.time.reset();
+    file.slots.at(write.slot).reset();
+  }
   return file;
 }
 

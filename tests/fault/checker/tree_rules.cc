@@ -138,7 +138,7 @@ class TreeChecker {
   TreeChange DescribeChange(OperationIndex index) const {
     const Operation& operation = operations_[index];
     const Handle& handle = handles_.at(operation.kind == kOpen ? index : operation.open_index);
-    TreeChange change{operation, index, handle.is_closed && operation.IsSuccessful(), kNever};
+    TreeChange change{operation, index, handle.is_closed, kNever};
     if (operation.kind == kDelete && operation.IsSuccessful() &&
         !lost_handles_.FindGreater(handle.end_time, operation.send_time, kNoOperation)) {
       const auto last = all_handles_.FindGreater(handle.end_time, Time::min(), kNoOperation);

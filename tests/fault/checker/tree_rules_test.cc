@@ -143,6 +143,17 @@ TEST_F(TreeRulesTest, WriteMayBeLostOnlyIfItsCloseFails) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_size"));
 }
 
+TEST_F(TreeRulesTest, FailedWriteExcusesNoLossOfAnotherOne) {
+  AddOpen(kFirst);
+  AddRequest({.kind = kWrite, .value = {1, 1}, .tree = {.entry = kFirst}});
+  AddRequest({.kind = kWrite, .slot = 1, .tree = {.entry = kFirst}}, Status::kDiskFull);
+  AddRequest({.kind = kClose});
+  Operation& read = AddChange({.kind = kRead, .value = {1, 1}, .tree = {.entry = kFirst}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  read.value = {};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_data"));
+}
+
 TEST_F(TreeRulesTest, DeletedNameRemainsOnlyWhileAnSmbClientHasItOpen) {
   const Operation& deletion = AddChange({.kind = kDelete, .tree = {.entry = kFirst}});
   AddStat(kFirst);

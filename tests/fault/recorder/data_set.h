@@ -64,6 +64,7 @@ struct DataSet {
 
   std::string directory = "fault-test";  // In the share.
   std::uint32_t object_count = 4;        // Of each type but kHeldFile.
+  bool has_hard_links = true;            // In its trees.
 };
 
 }  // namespace godwit::fault

@@ -85,7 +85,9 @@ Task<> TreeClient::ChangeName(const Success& open, EntryIndex entry) {
       .is_uppercase = GenerateOneIn(2),
       .can_replace = GenerateOneIn(2)};
   OperationKind kind = SelectElement(std::array{kRename, kRename, kLink, kDelete, kDelete});
-  if (kind == kLink && (is_directory || names.new_entry == entry)) kind = kRename;
+  const bool can_link =
+      session_.GetDataSet().has_hard_links && !is_directory && names.new_entry != entry;
+  if (kind == kLink && !can_link) kind = kRename;
   co_await session_.SendRequest(open, {.kind = kind, .tree = names});
 }
 

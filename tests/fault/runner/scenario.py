@@ -25,13 +25,6 @@ FILE_ANSWERS = (
     "rename SUCCESS",
     "write SUCCESS",
 )
-REPLACING_ANSWERS = (
-    "delete SUCCESS",
-    "open DELETE_PENDING",
-    "read FILE_CLOSED",
-    "replace ACCESS_DENIED",
-    "replace SUCCESS",
-)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -122,11 +115,8 @@ def check_history(directory):
 
 
 def list_required_answers(scenario):
-    load_size = scenario.load_size
-    protocols = ("native", "smb") if load_size.smb_session_count > 0 else ("native",)
+    protocols = ("native", "smb") if scenario.load_size.smb_session_count > 0 else ("native",)
     answers = FILE_ANSWERS + scenario.required_answers
-    if load_size.is_replacing:
-        answers += REPLACING_ANSWERS
     file_answers = [f"{protocol} {answer}" for protocol in protocols for answer in answers]
     return ["native commit SUCCESS", *file_answers]
 

@@ -114,6 +114,8 @@ class CephFs(MountedStorage):
         self.ceph.evict_client(f"host{host}")
 
     def _mount_all_hosts(self):
+        # As systemd does. The agent needs it to abort a connection that blocks its daemon's exit.
+        run_command("mount", "-t", "fusectl", "none", "/sys/fs/fuse/connections", check=False)
         self.enter_context(self.ceph)
         for host in self._hosts:
             self._mount_host(host)

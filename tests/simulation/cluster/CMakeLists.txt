@@ -4,6 +4,7 @@ godwit_add_library(cluster_simulation
     client_connection.cc
     client_session.cc
     clients.cc
+    clone.cc
     cluster.cc
     counter_workload.cc
     daemon.cc

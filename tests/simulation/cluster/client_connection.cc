@@ -9,6 +9,7 @@ constexpr double kBreakProbability = 0.003;
 constexpr Duration kLossPollInterval = 500ms;
 constexpr Duration kFollowInterval = 50ms;
 constexpr Duration kResumeTimeout = 10s;
+constexpr Duration kHandoverTimeout = 5s;
 // A healthy cluster releases the grants of an ended session within this time.
 constexpr Duration kReleaseTime = 2s;
 
@@ -81,6 +82,11 @@ void ClientConnection::SendResponse(std::string_view head, std::string_view /*ta
 }
 
 void ClientConnection::HandleDetached() {
+  // A node that stops closes the sessions whose destination cannot open their share.
+  if (cluster_.GetShareFaults().HasErrorSince(simulation_.GetTime() - kHandoverTimeout)) {
+    cluster_.RecordEvent("client.closed_after_share_error", daemon_->GetId());
+    return MarkAbandoned(Duration::zero());
+  }
   cluster_.ReportViolation(fmt::format("a node closed a connection: session={}", index_));
 }
 

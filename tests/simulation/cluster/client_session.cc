@@ -1,6 +1,7 @@
 #include "simulation/cluster/client_session.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace godwit::simulation {
 namespace {
@@ -71,7 +72,7 @@ Task<> ClientSession::Start() {
   if (GetStatus(co_await Call(request)) != kSuccess) co_return connection_.Close();
   request.mutable_tree_connect()->set_tree_id(kTreeId);
   request.mutable_tree_connect()->set_share(kShareName);
-  co_await Call(request);
+  if (GetStatus(co_await Call(request)) != kSuccess) connection_.Close();
 }
 
 Task<> ClientSession::LogOff() {
@@ -198,11 +199,13 @@ Task<> ClientSession::Unlock(ClientHandle& handle, std::uint64_t offset, std::ui
   proto::UnlockRequest::Range& range = *request.mutable_unlock()->add_ranges();
   range.set_offset(offset);
   range.set_length(length);
-  // Of the locks on this range, an exclusive one is released first.
-  Acquisition* lock = std::ranges::max(handle.locks, {}, [&](const Acquisition* held) {
-    return std::pair(held->offset == offset && held->length == length,
-                     held->type == Type::kExclusiveLock);
-  });
+  // Of the locks on this range, an exclusive one is released first. Of several shared ones, the
+  // server may keep the oldest, which lets the session pass the most waiters.
+  Acquisition* lock =
+      std::ranges::max(std::views::reverse(handle.locks), {}, [&](const Acquisition* held) {
+        return std::pair(held->offset == offset && held->length == length,
+                         held->type == Type::kExclusiveLock);
+      });
   std::erase(handle.locks, lock);
   lock->release_request_time = simulation_.GetTime();
   if (GetStatus(co_await Call(std::move(request))) == kSuccess) {
@@ -305,9 +308,10 @@ Task<> ClientSession::InterruptLock(ClientHandle& handle, Acquisition& lock,
 
 Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisition) {
   const Request::BodyCase type = request.body_case();
-  // A handle can remember an error, but a request by path must not get an earlier request's.
-  const bool has_path = request.has_open() || request.has_stat() || request.has_list();
-  const Duration error_start_time = has_path ? simulation_.GetTime() : start_time_;
+  // A file remembers a lost write while it is open, but a lookup must not get an earlier error.
+  const bool has_path =
+      request.has_tree_connect() || request.has_open() || request.has_stat() || request.has_list();
+  const Duration error_start_time = has_path ? simulation_.GetTime() : Duration::zero();
   proto::Response response = co_await connection_.Call(std::move(request), acquisition);
   const bool has_injected_error = IsStorageError(GetStatus(response)) &&
                                   cluster_.GetShareFaults().HasErrorSince(error_start_time);

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace godwit::simulation {
+namespace {
+
+constexpr Duration kMaxLateWriteDelay = 10s;
+
+}  // namespace
 
 Cluster::Cluster(Simulation& simulation, Scenario scenario)
     : simulation_(simulation),
@@ -15,7 +20,7 @@ Cluster::Cluster(Simulation& simulation, Scenario scenario)
   simulation_.GetNetwork().SetLatency(20us, scenario_.max_network_latency);
   simulation_.SetStorageLatency(1us, scenario_.max_storage_latency);
   Volume& volume = simulation_.GetVolume();
-  if (!scenario_.has_birth_times) volume.DisableBirthTimes();
+  ConfigureVolume();
   volume.CreateDirectories(kClusterDirectory);
   volume.CreateDirectories(kShareDirectory);
   const auto result = log_.CreateCluster(simulation_.GetRandom().DrawBits());
@@ -51,10 +56,35 @@ void Cluster::PowerOffHost(NodeId node) {
 
 void Cluster::PowerOffAll() {
   for (const NodeId node : GetNodeIds()) PowerOffHost(node);
+  for (Clone& clone : clones_) clone.PowerOff();
   simulation_.GetVolume().LoseUnsyncedState();
   ++storage_power_loss_count_;
   // The log may have lost an entry that was never synced.
   log_cursor_ = log_.ReadStateChanges({}).value().cursor;
+}
+
+void Cluster::RunClone(NodeId original, Duration duration) {
+  const auto host = static_cast<NodeId>(GetNodeIds().size() + clones_.size());
+  Clone& clone =
+      clones_.emplace_back(simulation_, host, original,
+                           membership::ProcessIdentity{.host_id = GetHostId(original),
+                                                       .boot_id = fmt::format("clone-{}", host)},
+                           scenario_.node_options.membership);
+  simulation_.Schedule(duration, [&clone] { clone.PowerOff(); });
+}
+
+bool Cluster::HasRunningClone() const { return std::ranges::any_of(clones_, &Clone::IsRunning); }
+
+void Cluster::ConfirmDeaths() {
+  for (Daemon& daemon : daemons_) {
+    if (simulation_.GetTime() - kMaxLateWriteDelay < daemon.GetHistory().stop_time) continue;
+    RecordEvent("host.confirmed_death", daemon.GetId());
+    const Member member = daemon.GetProcess().GetMember();
+    simulation_.GetVolume().WriteFile(
+        fmt::format("{}/incarnations/{}.{:016x}.dead", kClusterDirectory, member.id,
+                    ToInteger(member.incarnation)),
+        "");
+  }
 }
 
 void Cluster::DelayRestart(NodeId node, Duration delay) {
@@ -87,6 +117,20 @@ void Cluster::ReportViolation(std::string description) {
   violations_.push_back(std::move(description));
 }
 
+void Cluster::ConfigureVolume() {
+  Volume& volume = simulation_.GetVolume();
+  if (!scenario_.has_birth_times) volume.DisableBirthTimes();
+  if (!scenario_.has_network_storage) return;
+  volume.EnableCloseToOpen();
+  volume.EnableStaleHandles();
+  volume.EnableLateWrites(kMaxLateWriteDelay);
+}
+
+std::string Cluster::GetHostId(NodeId node) const {
+  const bool is_single_host = GetFencingMethod() == membership::FencingMethod::kProcess;
+  return fmt::format("host-{}", is_single_host ? NodeId{0} : node);
+}
+
 void Cluster::SuperviseDaemon(NodeId node) {
   const Host& host = hosts_[node];
   const bool has_exited = host.daemon == nullptr || host.daemon->GetProcess().HasExited();
@@ -97,8 +141,7 @@ void Cluster::SuperviseDaemon(NodeId node) {
 
 void Cluster::StartDaemon(NodeId node) {
   RecordEvent("host.daemon_start", node);
-  const bool is_single_host = GetFencingMethod() == membership::FencingMethod::kProcess;
-  const std::string host_id = fmt::format("host-{}", is_single_host ? NodeId{0} : node);
+  const std::string host_id = GetHostId(node);
   Daemon& daemon = daemons_.emplace_back(
       *this, node,
       membership::ProcessIdentity{
@@ -119,7 +162,8 @@ void Cluster::StartDaemon(NodeId node) {
 }
 
 std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
-  if (call.caller == Member{}) return std::nullopt;
+  if (call.caller == Member{} || !hosts_.contains(call.caller.id)) return std::nullopt;
+  if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call)) return fault;
   if (call.operation == FileOperation::kLink) simulation_.Schedule({}, [this] { ReadViews(); });
   if (call.IsModifying() && call.path.starts_with(kShareDirectory)) {
     logger_.trace("storage call: node={} operation={} path={}", call.caller.id,

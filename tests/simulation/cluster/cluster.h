@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster_log/cluster_log.h"
+#include "simulation/cluster/clone.h"
 #include "simulation/cluster/daemon.h"
 #include "simulation/cluster/scenario.h"
 #include "simulation/cluster/share_faults.h"
@@ -52,6 +53,11 @@ class Cluster {
   void PowerOffHost(NodeId node);
   void PowerOffAll();  // The storage too.
   std::uint32_t GetStoragePowerLossCount() const { return storage_power_loss_count_; }
+  // Boots a copy of the host of `original`, and powers it off after `duration`.
+  void RunClone(NodeId original, Duration duration);
+  bool HasRunningClone() const;
+  // Creates the proof of death of each process that can no longer write, as an administrator does.
+  void ConfirmDeaths();
   void DelayRestart(NodeId node, Duration delay);
   void FailFenceAgentFor(Duration duration);
   bool IsFenceAgentFailing() const { return simulation_.GetTime() < fence_agent_repair_time_; }
@@ -74,6 +80,8 @@ class Cluster {
     MemoryReplica replica;
   };
 
+  void ConfigureVolume();
+  std::string GetHostId(NodeId node) const;
   void SuperviseDaemon(NodeId node);
   void StartDaemon(NodeId node);
   std::optional<FileFault> HandleFileCall(const FileCall& call);
@@ -97,6 +105,7 @@ class Cluster {
   std::map<NodeId, Host> hosts_;
   std::map<sessions::SessionId, std::vector<Daemon*>> importers_;
   std::deque<Daemon> daemons_;
+  std::deque<Clone> clones_;
 };
 
 }  // namespace godwit::simulation

@@ -3,6 +3,12 @@
 #include "simulation/cluster/cluster.h"
 
 namespace godwit::simulation {
+namespace {
+
+constexpr std::string_view kLogDirectory = "/storage/cluster/log";
+static_assert(kLogDirectory.starts_with(kClusterDirectory));
+
+}  // namespace
 
 Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity)
     : cluster_(cluster),
@@ -44,6 +50,34 @@ void Daemon::Halt() {
   process_.Crash();
 }
 
+void Daemon::FenceMount() {
+  if (std::exchange(is_fenced_, true)) return;
+  cluster_.RecordEvent("host.mount_fence", GetId());
+  Volume& volume = cluster_.GetSimulation().GetVolume();
+  cached_log_entries_ = volume.FindInode(kLogDirectory)->entries;
+  volume.DiscardLateWrites(GetId());
+  if (!process_.HasExited()) volume.LoseCachedData(GetId());
+}
+
+// As ceph-fuse does, the mount still answers lookups in the log from its cache.
+std::optional<FileFault> Daemon::GetFenceFault(const FileCall& call) {
+  if (!is_fenced_) return std::nullopt;
+  if (call.path.starts_with(kShareDirectory)) {
+    cluster_.GetShareFaults().RecordError("host.fenced_call", GetId());
+  }
+  const bool is_lookup =
+      call.operation == FileOperation::kOpen || call.operation == FileOperation::kGetMetadata;
+  if (!is_lookup || !call.path.starts_with(kClusterDirectory)) {
+    return FileFault{.error = std::errc{ESHUTDOWN}};
+  }
+  const std::size_t slash = call.path.rfind('/');
+  if (call.path.substr(0, slash) != kLogDirectory ||
+      cached_log_entries_.contains(call.path.substr(slash + 1))) {
+    return std::nullopt;
+  }
+  return FileFault{.error = std::errc::no_such_file_or_directory};
+}
+
 void Daemon::ArmKillTimer(Time deadline) {
   if (!cluster_.GetScenario().has_kill_timer) return;
   EventQueue& events = cluster_.GetSimulation().GetEventQueue();
@@ -77,8 +111,10 @@ void Daemon::RunFenceAgent(Member target, const membership::MountNames& mounts,
 }
 
 void Daemon::ExitProcess(const std::string& reason) {
-  cluster_.ReportViolation(
-      fmt::format("a node refused to serve: node={} reason={}", GetId(), reason));
+  if (!is_fenced_ && !cluster_.HasRunningClone()) {
+    cluster_.ReportViolation(
+        fmt::format("a node refused to serve: node={} reason={}", GetId(), reason));
+  }
   Kill();
 }
 
@@ -87,10 +123,7 @@ std::string Daemon::GetMountName() const { return fmt::to_string(identity_.proce
 // The supervisor has given each later incarnation a new mount, which the fence does not affect.
 void Daemon::FenceMounts(const membership::MountNames& mounts) {
   for (Daemon& daemon : cluster_.GetDaemons()) {
-    if (!mounts.contains(daemon.GetMountName())) continue;
-    cluster_.RecordEvent("host.mount_fence", daemon.GetId());
-    daemon.Halt();
-    cluster_.GetSimulation().GetVolume().DiscardLateWrites(daemon.GetId());
+    if (mounts.contains(daemon.GetMountName())) daemon.FenceMount();
   }
 }
 

@@ -38,6 +38,9 @@ class Daemon final : membership::Host {
   void Kill();
   // The host stops: no write in its kernel takes effect, and the peers notice only silence.
   void Halt();
+  // The storage rejects this incarnation's mount from now on, and the process keeps running.
+  void FenceMount();
+  std::optional<FileFault> GetFenceFault(const FileCall& call);
 
  private:
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
@@ -58,6 +61,9 @@ class Daemon final : membership::Host {
   membership::ProcessIdentity identity_;
   DaemonHistory history_;
   std::optional<EventQueue::EventId> kill_timer_;
+  bool is_fenced_ = false;
+  // The log entries that the fenced mount has in its cache.
+  Inode::Entries cached_log_entries_;
   Process process_;
   FiberStorage& record_storage_ = process_.GetStorage();
   FakeCryptography cryptography_;

@@ -78,7 +78,11 @@ FaultGenerator::FaultGenerator(Cluster& cluster)
                       &FaultGenerator::ArmWriteTrigger});
   }
   if (cluster_.GetFencingMethod() != FencingMethod::kProcess) {
-    injectors.push_back(&FaultGenerator::FailFenceAgent);
+    injectors.insert(injectors.end(),
+                     {&FaultGenerator::FailFenceAgent, &FaultGenerator::CloneHost});
+  }
+  if (cluster_.GetFencingMethod() == FencingMethod::kCephFs) {
+    injectors.insert(injectors.end(), 2, &FaultGenerator::FenceLiveNode);
   }
   injectors_.resize(random_.DrawBetween(1, 6));
   for (Injector& injector : injectors_) injector = random_.DrawElement(injectors);
@@ -300,6 +304,26 @@ void FaultGenerator::FailFenceAgent(Daemon& target) {
   AddFault("fault.fence_agent_failure", kTolerated, target, duration).can_block_recovery = true;
   cluster_.FailFenceAgentFor(duration);
   PauseBeyondLease(target);
+}
+
+// A mount that cannot reach the storage learns of its fence only later, so its calls block first.
+void FaultGenerator::FenceLiveNode(Daemon& target) {
+  const Duration duration = random_.DrawBool(0.5) ? DrawOutageDuration() : Duration::zero();
+  AddFault("fault.fence", kFailure, target, duration);
+  target.FenceMount();
+  simulation_.Schedule(duration, [this, stall = simulation_.StallStorage(target.GetId())] {
+    simulation_.EndStall(stall);
+  });
+  if (random_.DrawBool(0.3)) PartitionNetwork(target);
+}
+
+// Only the pause is added to the history, because a clone excuses nothing.
+void FaultGenerator::CloneHost(Daemon& target) {
+  cluster_.RecordEvent("fault.clone", target.GetId());
+  const Duration duration = random_.DrawDuration({}, 3s);
+  cluster_.RunClone(target.GetId(), duration);
+  simulation_.Schedule(std::min(duration, end_time_ - simulation_.GetTime()),
+                       [this, &target] { PauseBriefly(target); });
 }
 
 // It is not added to the history, because it excuses nothing.

@@ -48,6 +48,8 @@ class FaultGenerator {
   void FillLocalDisk(Daemon& target);
   void StepWallClock(Daemon& target);
   void FailFenceAgent(Daemon& target);
+  void FenceLiveNode(Daemon& target);
+  void CloneHost(Daemon& target);
   void DrainNode(Daemon& target);
   void StopGracefully(Daemon& target);
   void ArmHandoverTrigger(Daemon& target);

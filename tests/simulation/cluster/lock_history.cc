@@ -61,6 +61,8 @@ Duration GetCertainWaitEnd(const Acquisition& waiter) {
   const Duration end = std::min(waiter.answer_time, GetCertainEnd(waiter));
   if (waiter.status == Status::kSuccess) return end;
   const Duration expiry = waiter.timeout == kNever ? kNever : waiter.request_time + waiter.timeout;
+  // A refusal that prevents a deadlock precedes the timeout, and its answer by an unknown time.
+  if (IsRefused(waiter) && waiter.answer_time < expiry) return waiter.request_time;
   return std::min({end, waiter.cancel_time, expiry});
 }
 

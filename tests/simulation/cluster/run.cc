@@ -12,6 +12,7 @@ constexpr Duration kLivenessTimeout = 300s;
 constexpr Duration kMonitorInterval = 250ms;
 // The final checks start once the cluster has been healthy for this long.
 constexpr Duration kQuiescenceTime = 5s;
+constexpr Duration kAdministratorDelay = 30s;
 constexpr std::uint64_t kMaxEventCount = 20'000'000;
 
 class Run {
@@ -80,10 +81,25 @@ class Run {
       if (!cluster_.IsHealthy() || faults_.IsFaultActive()) {
         last_unhealthy_time_ = simulation_.GetTime();
       }
+      if (NeedsAdministrator()) cluster_.ConfirmDeaths();
       clients_.RecordHealthyPeriod(last_unhealthy_time_);
       CheckReleaseDeadlines(cluster_, faults_.GetFaults());
     }
     return cluster_.GetViolations().empty();
+  }
+
+  // On network storage, only a member can fence by a power switch. So once every daemon has been
+  // killed, the cluster waits for an administrator.
+  bool NeedsAdministrator() {
+    const auto has_recent_member = [this](Daemon& daemon) {
+      const DaemonHistory& history = daemon.GetHistory();
+      return history.admission_time != kNever &&
+             history.stop_time > simulation_.GetTime() - kAdministratorDelay;
+    };
+    return cluster_.GetScenario().has_network_storage &&
+           cluster_.GetFencingMethod() == membership::FencingMethod::kCommand &&
+           simulation_.GetTime() > kAdministratorDelay &&
+           std::ranges::none_of(cluster_.GetDaemons(), has_recent_member);
   }
 
   Duration GetHealthyDuration() const { return simulation_.GetTime() - last_unhealthy_time_; }

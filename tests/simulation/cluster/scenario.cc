@@ -66,6 +66,7 @@ Scenario DrawScenario(Random& random) {
   if (scenario.node_options.membership.fencing_method != FencingMethod::kProcess) {
     scenario.has_kill_timer = random.DrawBool(0.4);
     scenario.is_fence_agent_inert = !scenario.has_kill_timer && random.DrawBool(0.5);
+    scenario.has_network_storage = !scenario.is_fence_agent_inert && random.DrawBool(0.6);
   }
   scenario.fencing_token_probability = random.DrawOneOf({0.0, 0.5, 1.0});
   scenario.has_birth_times = random.DrawBool(0.7);
@@ -82,12 +83,13 @@ std::string FormatScenario(const Scenario& scenario) {
   const node::Options& options = scenario.node_options;
   return fmt::format(
       "node_count={} client_count={} fencing_method={} has_kill_timer={} is_fence_agent_inert={} "
-      "migration_mode={} selection_mode={} max_network_latency_ms={} max_storage_latency_ms={}",
+      "has_network_storage={} migration_mode={} selection_mode={} max_network_latency_ms={} "
+      "max_storage_latency_ms={}",
       options.membership.node_ids.size(), scenario.client_count,
       ToInteger(options.membership.fencing_method), scenario.has_kill_timer,
-      scenario.is_fence_agent_inert, ToInteger(options.records.migration_mode),
-      ToInteger(options.recovery.selection_mode), ToMilliseconds(scenario.max_network_latency),
-      ToMilliseconds(scenario.max_storage_latency));
+      scenario.is_fence_agent_inert, scenario.has_network_storage,
+      ToInteger(options.records.migration_mode), ToInteger(options.recovery.selection_mode),
+      ToMilliseconds(scenario.max_network_latency), ToMilliseconds(scenario.max_storage_latency));
 }
 
 }  // namespace godwit::simulation

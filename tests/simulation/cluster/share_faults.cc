@@ -6,9 +6,7 @@ namespace godwit::simulation {
 
 ShareFaults::ShareFaults(Cluster& cluster)
     : cluster_(cluster), simulation_(cluster.GetSimulation()), random_(simulation_.GetRandom()) {
-  // The server does not yet answer correctly under these errors.
-  constexpr double kRunProbability = 0;
-  if (!random_.DrawBool(kRunProbability)) return;
+  if (random_.DrawBool(0.6)) return;
   using enum Type;
   types_.resize(random_.DrawBetween(1, 3));
   for (Type& type : types_) {
@@ -37,7 +35,9 @@ std::optional<FileFault> ShareFaults::DrawFault(const FileCall& call) {
       RecordError("fault.failed_sync", call.caller.id);
       return FileFault{.error = std::errc::no_space_on_device, .is_data_lost = true};
     case Type::kFailedWriteback:
-      if (call.operation == kWrite) ScheduleWritebackFailure(call);
+      // The coherence probe writes directly, which needs no writeback.
+      if (call.operation == kWrite && call.path.find("/.godwit:probe:") == std::string::npos)
+        ScheduleWritebackFailure(call);
       break;
   }
   return std::nullopt;

@@ -21,6 +21,8 @@ class ShareFaults {
 
   std::optional<FileFault> DrawFault(const FileCall& call);
 
+  // `counter` must have static storage duration.
+  void RecordError(std::string_view counter, NodeId node);
   bool HasErrorSince(Duration time) const { return last_error_time_ >= time; }
 
  private:
@@ -31,7 +33,6 @@ class ShareFaults {
     kFailedWriteback  // The same at a later moment, which only one sync or close reports.
   };
 
-  void RecordError(std::string_view counter, NodeId node);
   void ScheduleWritebackFailure(const FileCall& write);
 
   Cluster& cluster_;

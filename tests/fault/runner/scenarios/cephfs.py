@@ -1,5 +1,6 @@
 """Failures on a real CephFS, with Ceph's default timeouts and the shipped fence agent."""
 
+import dataclasses
 import functools
 import os
 import signal
@@ -14,12 +15,28 @@ from .network import block_directions, exclude_nodes
 # Longer than P3's deadline, so that the cluster has to recover while the host is silent.
 SILENCE_TIME = 16
 
-# Saves by rename and locked updates of shared files, through both protocols.
-OFFICE_LOAD = LoadSize(session_count=24, smb_session_count=18, object_count=4, is_replacing=True)
+# Saves by rename and locked updates of shared files, through both protocols. After a rename over a
+# file, ceph-fuse 16.2 reports its other links as absent, which only cephfs-hard-links shows.
+OFFICE_LOAD = LoadSize(
+    session_count=24, smb_session_count=18, object_count=4, is_replacing=True, has_hard_links=False
+)
 
 register_cephfs_scenario = functools.partial(
-    register_scenario, needs_root=True, storage=CephFs, fencing="cephfs", load_size=OFFICE_LOAD
+    register_scenario,
+    needs_root=True,
+    storage=CephFs,
+    fencing="cephfs",
+    load_size=OFFICE_LOAD,
+    required_answers=("delete SUCCESS", "replace SUCCESS", "stat SUCCESS"),
 )
+
+
+@register_cephfs_scenario(
+    "cephfs-hard-links", load_size=dataclasses.replace(OFFICE_LOAD, has_hard_links=True)
+)
+def run_without_faults(experiment):
+    """Clients also create and replace hard links, for 30 s."""
+    time.sleep(30)
 
 
 @register_cephfs_scenario("cephfs-silent-host")

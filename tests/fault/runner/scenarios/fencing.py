@@ -89,11 +89,12 @@ def start_clone(experiment):
 @contextlib.contextmanager
 def run_clone(node, address):
     """Runs a daemon with the node's configuration and disk, but another boot ID."""
-    directory = node.directory.with_name(f"{node.id}-clone")
+    boot_id = uuid.uuid4()
+    directory = node.directory.with_name(f"clone-{boot_id}")
     node.pause_process()
     shutil.copytree(node.directory, directory, ignore=shutil.ignore_patterns("*.sock", "*.log"))
     node.send_signal(signal.SIGCONT)
-    (directory / "boot_id").write_text(f"{uuid.uuid4()}\n")
+    (directory / "boot_id").write_text(f"{boot_id}\n")
     script = """ip link set lo up && ip address add "$1" dev lo && ip link add eth0 type bridge &&
         mount --bind boot_id /proc/sys/kernel/random/boot_id && exec "$2" --config godwitd.toml"""
     command = ["unshare", "--mount", "--net", "sh", "-c", script, "sh", address]

@@ -16,12 +16,19 @@ from .scale import inject_overlapping_faults, saturate_cluster
 
 REPLACING_LOAD = LoadSize(smb_session_count=24, object_count=6, think_time_ms=5, is_replacing=True)
 DELEGATING_LOAD = dataclasses.replace(REPETITIVE_LOAD, is_replacing=True)
+REPLACING_ANSWERS = (
+    "delete SUCCESS",
+    "open DELETE_PENDING",
+    "read FILE_CLOSED",
+    "replace ACCESS_DENIED",
+    "replace SUCCESS",
+)
 
 # Before and after the storage's rename, before its unlink, and before a forced close.
 EVENTS = ("files.renames_announced", "files.renames", "files.deletions", "inspection.forced_closes")
 
 register_replacing_scenario = functools.partial(
-    register_scenario, node_count=4, load_size=REPLACING_LOAD
+    register_scenario, node_count=4, load_size=REPLACING_LOAD, required_answers=REPLACING_ANSWERS
 )
 
 

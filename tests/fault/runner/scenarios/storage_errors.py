@@ -9,11 +9,17 @@ from ..load import LoadSize
 from ..programs import ScenarioFailure
 from ..scenario import register_scenario
 from ..storage import FaultyStorage
+from .replacing import REPLACING_ANSWERS
 
 ERROR_LOAD = LoadSize(smb_session_count=24, object_count=4, think_time_ms=10, is_replacing=True)
 
 register_fuse_scenario = functools.partial(
-    register_scenario, needs_root=True, storage=FaultyStorage, fencing="kill", load_size=ERROR_LOAD
+    register_scenario,
+    needs_root=True,
+    storage=FaultyStorage,
+    fencing="kill",
+    load_size=ERROR_LOAD,
+    required_answers=REPLACING_ANSWERS,
 )
 
 

@@ -1,0 +1,35 @@
+#include "simulation/cluster/clone.h"
+
+namespace godwit::simulation {
+namespace {
+
+Environment ReplaceNodeId(Environment environment, NodeId id) {
+  environment.self.id = id;
+  return environment;
+}
+
+}  // namespace
+
+Clone::Clone(Simulation& simulation, NodeId host, NodeId original,
+             membership::ProcessIdentity identity, const membership::Options& options)
+    : identity_(std::move(identity)),
+      process_(simulation, host),
+      membership_(ReplaceNodeId(process_.GetEnvironment(), original), options,
+                  process_.GetStorage(), *this, *this, process_.GetEventLoop(),
+                  {.handle_view = [](const cluster_log::View&) {},
+                   .handle_lease = [](Time) {},
+                   .handle_overload = [](bool) {}}) {
+  PostCallback([this] { membership_.Start(); });
+}
+
+void Clone::IdentifyMounts(MountCompletion completion) {
+  PostCallback(std::bind_front(std::move(completion), membership::MountNames{identity_.boot_id}));
+}
+
+void Clone::RunFenceAgent(Member /*target*/, const membership::MountNames& /*mounts*/,
+                          FenceCompletion completion) {
+  PostCallback(
+      std::bind_front(std::move(completion), Fail(std::string("the clone has no network"))));
+}
+
+}  // namespace godwit::simulation

@@ -22,7 +22,7 @@ void SetMount(ShareRoot& root, Mount mount) {
 
 Task<Result<std::shared_ptr<const ShareRoot>>> ShareRoots::OpenRoot(ShareAddress address) {
   Entry& entry = entries_[address.path];
-  if (entry.address != address) entry = {.address = address, .error = entry.error};
+  entry.address = address;
   entry.request_time = environment_.scheduler.GetTime();
   const auto root = co_await RefreshRoot(address);
   SetError(address.path, root ? "" : root.error().message);
@@ -39,7 +39,7 @@ Task<ShareResult<std::uint64_t>> ShareRoots::DiagnoseShare(ShareAddress address,
   if (!directory) co_return Fail(directory.error());
   if (should_probe) {
     const auto mount =
-        co_await verifier_.VerifyMount(address, *directory, VolumeVerifier::Purpose::kDiagnosis);
+        co_await AdmitMount(address, *directory, VolumeVerifier::Purpose::kDiagnosis);
     if (!mount) co_return Fail(mount.error());
   }
   co_return directory->metadata.inode;
@@ -61,13 +61,8 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
   }
 
   entry.verification_time = now;
-  auto mount =
-      co_await verifier_.VerifyMount(address, *directory, VolumeVerifier::Purpose::kService);
+  auto mount = co_await AdmitMount(address, *directory, VolumeVerifier::Purpose::kService);
   if (!mount) co_return Fail(mount.error());
-  if (admit_mount_) {
-    const auto admitted = co_await admit_mount_(metadata.device, mount->info);
-    if (!admitted) co_return Fail(ShareError{admitted.error()});
-  }
   std::shared_ptr<ShareRoot> root = entry.root.lock();
   if (root && root->device != metadata.device) {
     SetMount(*root, *mount);
@@ -84,6 +79,16 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
   }
   SetMount(*root, std::move(*mount));
   co_return root;
+}
+
+Task<ShareResult<Mount>> ShareRoots::AdmitMount(const ShareAddress& address,
+                                                const ShareDirectory& directory,
+                                                VolumeVerifier::Purpose purpose) {
+  auto mount = co_await verifier_.VerifyMount(address, directory, purpose);
+  if (!mount || !admit_mount_) co_return mount;
+  const auto admitted = co_await admit_mount_(directory.metadata.device, mount->info);
+  if (!admitted) co_return Fail(ShareError{admitted.error()});
+  co_return mount;
 }
 
 Task<SystemResult<>> ShareRoots::MoveRoot(ShareRoot& root, const ShareDirectory& directory) {

@@ -68,6 +68,8 @@ class ShareRoots {
   };
 
   Task<ShareResult<std::shared_ptr<ShareRoot>>> RefreshRoot(const ShareAddress& address);
+  Task<ShareResult<Mount>> AdmitMount(const ShareAddress& address, const ShareDirectory& directory,
+                                      VolumeVerifier::Purpose purpose);
   Task<SystemResult<>> MoveRoot(ShareRoot& root, const ShareDirectory& directory);
   Task<> MonitorVolume(std::uint32_t file_system_id);
   bool NeedsMonitoring(const Entry& entry) const;

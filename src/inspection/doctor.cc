@@ -118,7 +118,7 @@ Task<proto::NodeDiagnosis> Doctor::ProbeVolumes() {
     if (probed) continue;
     *diagnosis.add_problems() = MakeProblem(
         Problem::STORAGE, context_.environment.self.id,
-        fmt::format("the storage of share {:?} is not coherent: {}", share.name(), probed.error()),
+        fmt::format("the storage of share {:?} cannot be used: {}", share.name(), probed.error()),
         kMountRemedy);
   }
   co_return diagnosis;

@@ -1,0 +1,34 @@
+# Tying a share to its volume
+
+## The problem
+
+A share was a subdirectory of a volume. A node on which the volume was not mounted served the local
+directory of that path, and two exclusive opens succeeded. Only a share that is itself a mount point was
+checked. And after a FUSE client was mounted again, sessions kept the dead root descriptor forever.
+
+## What identifies the volume
+
+| Option | Verdict |
+|---|---|
+| `st_dev`, `f_fsid` | Differ between hosts, or between mounts |
+| The root's inode number | Fresh file systems have the same small numbers |
+| A file in the share | Every program that lists the storage sees it |
+| An attribute whose value is the ID | Nodes that bootstrap at once overwrite each other's, and only one commits |
+| **An attribute whose name has the ID** | No race and nothing to parse. A file remains for storage without attributes |
+
+Records keep the 32-bit file system ID in their keys, which is public in `share list` and `locks`. The
+stored ID only proves that a directory is the one for which that number was assigned.
+
+A share on the cluster directory's volume needs no ID: a member has that volume mounted. This keeps such
+a directory replaceable.
+
+A share from an earlier release gets its ID from the first node that starts with the directory outside
+its root file system. Adopting on any node was rejected, because a node without the volume could be first,
+and every other node would then refuse the share.
+
+## Following a remount
+
+Giving each session a new tree would not repair handles. The root's descriptor is instead replaced in
+place with `dup3`, so jobs in progress need no lock, and a handle reopens its file when its device number is
+outdated. Checking after each error was the alternative to polling; it needs a hook in every request, and
+leaves `status` silent on an idle node.

@@ -6,6 +6,7 @@
             handle.write(0, b"text")
 """
 
+from godwit._acl import Acl, AclEntry, Inheritance, Rights
 from godwit._errors import (
     AccessDenied,
     AlreadyExists,
@@ -29,6 +30,8 @@ from godwit._values import DirectoryEntry, FencingToken, FileInfo, HandleInfo
 
 __all__ = [
     "AccessDenied",
+    "Acl",
+    "AclEntry",
     "AlreadyExists",
     "Cancelled",
     "CompareFailed",
@@ -41,11 +44,13 @@ __all__ = [
     "FileInfo",
     "Handle",
     "HandleInfo",
+    "Inheritance",
     "LockConflict",
     "LockNotGranted",
     "NotFound",
     "PendingLock",
     "Retry",
+    "Rights",
     "Session",
     "SessionLost",
     "SharingViolation",

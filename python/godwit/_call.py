@@ -74,7 +74,7 @@ class Call:
         if operation == "admin":
             return any(field.GetOptions().Extensions[admin_messages.idempotency]
                        for field, _ in self.request.admin.ListFields())
-        return operation in ("echo", "list", "stat", "tree_connect")
+        return operation in ("echo", "get_acl", "list", "stat", "tree_connect")
 
     def deduct_elapsed_time(self) -> None:
         """Shortens a lock timeout, so that a retry does not extend it."""

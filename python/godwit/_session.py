@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, Self
 
 import godwit.proto.client_pb2 as messages
+from godwit._acl import Acl, AclEntry, decode_acl, encode_entry
 from godwit._call import Call
 from godwit._channel import Channel
 from godwit._config import load_config
@@ -184,6 +185,22 @@ class Session:
     def delete(self, share: str, path: str) -> None:
         """Deletes a file or an empty directory, once its last handle is closed."""
         self._execute_in_share(share, "remove", path=path).get_response()
+
+    def get_acl(self, share: str, path: str) -> Acl:
+        return decode_acl(self._execute_in_share(share, "get_acl", path=path).get_response().acl)
+
+    def set_acl(
+        self, share: str, path: str, entries: Iterable[AclEntry], *, inherit: bool = False
+    ) -> None:
+        """Replaces the entries of `path`. The first that applies to a right decides it, so denials
+        belong first. With `inherit`, those that the parent passes on follow them. Existing files
+        below `path` keep their entries."""
+        dacl = {"entries": [encode_entry(entry) for entry in entries], "inherits": inherit}
+        self._execute_in_share(share, "set_acl", path=path, dacl=dacl).get_response()
+
+    def set_owner(self, share: str, path: str, owner: str) -> None:
+        """Only an administrator can name another `owner` than the session's user."""
+        self._execute_in_share(share, "set_acl", path=path, owner={"name": owner}).get_response()
 
     def get(self, database: str, key: bytes) -> bytes | None:
         """Returns the value of `key` in a persistent database, or None if it is absent."""

@@ -1,6 +1,25 @@
 #include "access/inheritance.h"
 
+#include <algorithm>
+#include <set>
+#include <tuple>
+
 namespace godwit::access {
+namespace {
+
+// Returns true if an entry denies exactly what an earlier one allows, and so has no effect.
+bool HasContradiction(const Acl& dacl) {
+  std::set<std::tuple<Sid, AccessMask, std::uint8_t>> grants;
+  for (const Ace& ace : dacl) {
+    const std::tuple key(ace.sid, ace.access, ace.flags);
+    if (ace.type == AceType::kAllow) grants.insert(key);
+    if (ace.type == AceType::kDeny && !ace.HasAnyFlag(Ace::kInherited) && grants.contains(key))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file) {
   Acl entries;
@@ -97,6 +116,7 @@ Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor cu
   for (Ace& ace : *current.dacl) {
     if (!ace.HasAnyFlag(Ace::kInheritOnly)) ace.access = MapGenericRights(ace.access);
   }
+  if (HasContradiction(*current.dacl)) return Fail(Status::kAccessDenied);
   return current;
 }
 

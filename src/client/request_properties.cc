@@ -31,6 +31,10 @@ std::uint32_t GetRequestTreeId(const Request& request) {
       return request.hard_link().tree_id();
     case Request::kRemove:
       return request.remove().tree_id();
+    case Request::kGetAcl:
+      return request.get_acl().tree_id();
+    case Request::kSetAcl:
+      return request.set_acl().tree_id();
     default:
       return 0;
   }
@@ -40,7 +44,7 @@ bool IsSafeToRepeat(const Request& request) {
   if (request.has_open()) return IsSafeToRepeat(request.open());
   if (request.has_admin())
     return platform::GetIdempotency(request.admin()) != proto::NOT_IDEMPOTENT;
-  return request.has_stat() || request.has_list() || request.has_echo();
+  return request.has_stat() || request.has_list() || request.has_get_acl() || request.has_echo();
 }
 
 }  // namespace godwit::client

@@ -78,6 +78,22 @@ Task<Result<void, Error>> Share::Remove(std::string path) const {
   return SendRequest(std::move(request));
 }
 
+Task<Result<proto::Acl, Error>> Share::GetAcl(std::string path) const {
+  proto::Request request;
+  request.mutable_get_acl()->set_tree_id(tree_id_);
+  request.mutable_get_acl()->set_path(std::move(path));
+  const proto::Response response = co_await Call(*session_, std::move(request));
+  co_return CheckResponse(response).map([&] { return response.acl(); });
+}
+
+Task<Result<void, Error>> Share::SetAcl(std::string path, proto::SetAclRequest changes) const {
+  changes.set_tree_id(tree_id_);
+  changes.set_path(std::move(path));
+  proto::Request request;
+  *request.mutable_set_acl() = std::move(changes);
+  return SendRequest(std::move(request));
+}
+
 Task<Result<void, Error>> Share::SendRequest(proto::Request request) const {
   co_return CheckResponse(co_await Call(*session_, std::move(request)));
 }

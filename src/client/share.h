@@ -41,6 +41,9 @@ class Share {
   Task<Result<void, Error>> MakeHardLink(std::string path, std::string new_path) const;
   // Deletes a file or an empty directory.
   Task<Result<void, Error>> Remove(std::string path) const;
+  Task<Result<proto::Acl, Error>> GetAcl(std::string path) const;
+  // Ignores the tree and the path in `changes`.
+  Task<Result<void, Error>> SetAcl(std::string path, proto::SetAclRequest changes) const;
 
  private:
   Task<Result<void, Error>> SendRequest(proto::Request request) const;

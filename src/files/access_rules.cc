@@ -21,6 +21,10 @@ AccessMask GetDirectoryAccess(const Tree& tree, const Directory& directory) {
   return directory.is_write_refused ? access & ~kModifyingRights : access;
 }
 
+bool IsOwner(const Tree& tree, std::uint32_t uid) {
+  return tree.token->HasSid(access::MakeUnixSid({UnixIdType::kUser, uid}));
+}
+
 // POSIX leaves deletion to the directory, so without a stored descriptor that has the last word.
 // Otherwise a file's owner could grant itself the removal of a name from any directory.
 bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access) {
@@ -30,7 +34,7 @@ bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access
   if (HasAny(parent_access, kDeleteChild)) return true;
   if (is_parent_stored && file.is_stored) return HasAny(own_access, kDelete);
   return HasAny(parent_access, kWriteData) &&
-         (file.posix.uid == tree.token->GetOptions().uid || !file.enforces_posix);
+         (IsOwner(tree, file.posix.uid) || !file.enforces_posix);
 }
 
 // Returns `current` with `descriptor`, and with the POSIX permissions that follow from it.
@@ -38,17 +42,17 @@ FilePermissions AssignDescriptor(const Tree& tree, FilePermissions current,
                                  SecurityDescriptor descriptor) {
   access::PosixPermissions& posix = current.posix;
   if (current.enforces_posix) {
-    const auto owner = access::MapToUnixId(tree.identities, descriptor.owner.value());
+    const auto owner = access::MapToUnixId(tree.options.identities, descriptor.owner.value());
     if (owner && owner->type == UnixIdType::kUser) posix.uid = owner->value;
-    const auto group = access::MapToUnixId(tree.identities, descriptor.group.value());
+    const auto group = access::MapToUnixId(tree.options.identities, descriptor.group.value());
     if (group && group->type == UnixIdType::kGroup &&
         (tree.token->HasSid(*descriptor.group) || tree.token->GetOptions().is_administrator)) {
       posix.gid = group->value;
     }
-    posix = ProjectDescriptor(descriptor, tree.identities, posix);
+    posix = ProjectDescriptor(descriptor, tree.options.identities, posix);
   } else {
     // The daemon remains the owner. The host's other users lose rights, and gain none.
-    const PosixAcl acl = ProjectDescriptor(descriptor, tree.identities, posix).acl;
+    const PosixAcl acl = ProjectDescriptor(descriptor, tree.options.identities, posix).acl;
     posix.acl = PosixAcl::FromMode((acl.GetConservativeMode() & posix.acl.GetConservativeMode()) |
                                    (posix.is_directory ? 0700 : 0600));
     posix.default_acl.reset();
@@ -80,6 +84,8 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
 
 }  // namespace
 
+bool OwnsFilesOfRoot(const Tree& tree) { return IsOwner(tree, 0); }
+
 AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file) {
   AccessMask access = access::GetGrantedAccess(*tree.token, *file.descriptor);
   if (!file.is_stored) {
@@ -91,13 +97,7 @@ AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file) {
 }
 
 AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
-  AccessMask own_access = GetOwnAccess(tree, location.permissions.value());
-  const FileMetadata& file = location.metadata.value();
-  if (file.type == FileType::kRegular) {
-    if (location.IsReadOnly()) own_access &= ~(kWriteData | kAppendData);
-  } else if (!IsDirectory(file)) {
-    own_access &= ~(kReadData | kWriteData | kAppendData | kExecute);
-  }
+  const AccessMask own_access = GetOwnAccess(tree, location.permissions.value());
   if (!location.parent.permissions) return own_access & ~kDelete;
   const bool can_list = HasAny(GetDirectoryAccess(tree, location.parent), kReadData);
   // Through a symbolic link, a deletion or rename would apply to a name that the client never gave.
@@ -109,7 +109,15 @@ AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
 
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
                                AccessMask desired_access) {
-  const AccessMask maximal_access = GetMaximalAccess(tree, location);
+  AccessMask maximal_access = GetMaximalAccess(tree, location);
+  const FileMetadata& file = location.metadata.value();
+  if (file.type != FileType::kRegular && !IsDirectory(file)) {
+    maximal_access &= ~(kReadData | kWriteData | kAppendData | kExecute);
+  } else if (!IsDirectory(file) && location.IsReadOnly()) {
+    maximal_access &= ~(kWriteData | kAppendData);
+    // MS-FSA 2.1.5.1.2.1
+    if (!HasAny(desired_access, kDeleteChild)) maximal_access &= ~kDeleteChild;
+  }
   AccessMask available = maximal_access;
   if (tree.token->GetOptions().is_administrator) {
     available |= access::kAdministratorRights & GetShareAccess(tree);

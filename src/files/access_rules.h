@@ -11,16 +11,18 @@
 
 namespace godwit::files {
 
+// Returns true if the user has the owner's rights to root's files, which the kernel does not know.
+bool OwnsFilesOfRoot(const Tree& tree);
+
 // Returns the rights that `file` itself grants, within those that the share does.
 AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file);
 
-// Adds the rights that the parent grants, if `location` has its permissions, and removes those that
-// the read-only attribute or the type of the file excludes.
+// Adds the rights that the parent grants, if `location` has its permissions.
 // Requires: location.permissions.
 AccessMask GetMaximalAccess(const Tree& tree, const Location& location);
 
 // Returns the access of a handle for which the user has requested `desired_access`, or fails with
-// kAccessDenied. Requires: location.permissions.
+// kAccessDenied. Nobody can write a read-only file. Requires: location.permissions.
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
                                AccessMask desired_access);
 

@@ -216,7 +216,7 @@ SystemResult<> ExactLookup::ReadParentPermissions(FileSystem& file_system) {
                          .and_then(ReadPermissions);
   if (!permissions) return Fail(permissions.error());
   parent.permissions = *std::move(permissions);
-  if (parent.permissions->is_stored) return {};
+  if (parent.permissions->is_stored || OwnsFilesOfRoot(tree_)) return {};
   // The storage can have ACLs of its own kind, as NFS has.
   file_system.SetCredentials(tree_.options.credentials);
   const auto writable = file_system.CheckWriteAccess(*parent.descriptor);

@@ -16,6 +16,7 @@ std::string NormalizeRootPath(std::string path) {
 }
 
 access::TokenPointer SelectToken(const TreeOptions& options) {
+  if (options.token) return options.token;
   const Credentials user = options.credentials.value_or(Credentials());
   return std::make_shared<access::Token>(
       access::TokenOptions{.user_sid = access::MakeUnixSid({access::UnixIdType::kUser, user.uid}),
@@ -82,7 +83,6 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   if (!root) co_return Fail(root.error());
   auto tree = std::make_unique<Tree>();
   tree->token = SelectToken(options);
-  tree->identities = context_->options.identities;
   tree->options = std::move(options);
   tree->root = std::move(*root);
   TreePointer connected(tree.release());

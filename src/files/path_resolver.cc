@@ -1,5 +1,6 @@
 #include "files/path_resolver.h"
 
+#include "files/access_rules.h"
 #include "files/case_variant_search.h"
 #include "files/exact_lookup.h"
 #include "files/share_roots.h"
@@ -40,7 +41,8 @@ class PathResolver::Walk {
       if (location || !incomplete_directory_key_ || options_.revocable_permit == nullptr ||
           has_waited) {
         const bool is_answer = location || IsUnreachable(location);
-        if (is_answer && !has_met_descriptor_) co_return Fail(Status::kAccessDenied);
+        if (is_answer && !has_met_descriptor_ && !OwnsFilesOfRoot(tree_))
+          co_return Fail(Status::kAccessDenied);
         co_return location;
       }
       name_lock_.reset();

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
@@ -21,8 +22,18 @@ struct TreeOptions {
   bool is_read_only = false;               // Modifications fail with kAccessDenied.
   std::optional<Credentials> credentials;  // nullopt selects the daemon's own.
   VolumeIdentity volume;
+  access::TokenPointer token;  // If null, the user has only the SIDs of `credentials`.
+  const access::IdentityMap* identities = nullptr;  // If null, only those SIDs have Unix IDs.
 
-  friend bool operator==(const TreeOptions&, const TreeOptions&) = default;
+  friend bool operator==(const TreeOptions& left, const TreeOptions& right) {
+    const auto get_values = [](const TreeOptions& options) {
+      return std::tie(options.root_path, options.file_system_id, options.is_read_only,
+                      options.credentials, options.volume, options.identities);
+    };
+    return get_values(left) == get_values(right) &&
+           (left.token == right.token ||
+            (left.token && right.token && *left.token == *right.token));
+  }
 };
 
 struct ShareRoot;
@@ -33,7 +44,6 @@ struct Tree : boost::intrusive_ref_counter<Tree, boost::thread_unsafe_counter> {
   TreeOptions options;
   std::shared_ptr<const ShareRoot> root;
   access::TokenPointer token;  // Never null.
-  const access::IdentityMap* identities = nullptr;
 };
 
 using TreePointer = boost::intrusive_ptr<const Tree>;

@@ -28,6 +28,9 @@ class AccessControl final : public sessions::AccessPolicy {
                                                   std::string share) override;
   Task<sessions::AdminResult> Administer(const sessions::User& user,
                                          const proto::AdminRequest& request) override;
+  const access::IdentityMap& GetIdentityMap() const override {
+    return identities_.GetIdentityMap();
+  }
   std::uint64_t GetVersion() const override { return identities_.GetVersion(); }
 
  private:

@@ -34,6 +34,8 @@ class AccessPolicy {
   // Fails with kAccessDenied unless `user` is an administrator now.
   virtual Task<AdminResult> Administer(const User& user, const proto::AdminRequest& request) = 0;
 
+  virtual const access::IdentityMap& GetIdentityMap() const = 0;
+
   // Returns a number that changes whenever a result of AuthorizeShare may have changed.
   virtual std::uint64_t GetVersion() const = 0;
 };

@@ -158,7 +158,8 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   }
   const HandleId handle_id = AllocateHandleId();
   AddHandle(handle_id, *opened->handle, tree_id, path.size());
-  co_return OpenedFile{handle_id, opened->action, opened->version, opened->info};
+  co_return OpenedFile{handle_id, opened->action, opened->version, opened->info,
+                       opened->maximal_access};
 }
 
 Task<Status> Session::Close(HandleId handle_id) {

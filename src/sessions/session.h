@@ -49,6 +49,7 @@ struct OpenedFile {
   files::CreateAction action{};
   Version version;
   files::FileInfo info;
+  files::AccessMask maximal_access{};
 };
 
 // What a front end adds to a handle. It is destroyed when the handle is closed.
@@ -164,6 +165,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     co_return result;
   }
 
+  const access::IdentityMap& GetIdentityMap() const { return context_.policy.GetIdentityMap(); }
   Result<files::HandleInfo> GetHandleInfo(HandleId handle_id) const;
   std::vector<HandleId> ListHandleIds() const;  // In any order.
   const files::Handle* FindHandle(HandleId handle_id) const;

@@ -1,5 +1,7 @@
 godwit_add_executable(godwit
   SOURCES
+    acl_commands.cc
+    acl_text.cc
     backup_commands.cc
     cluster/generator.cc
     cluster/local_cluster.cc

@@ -32,6 +32,7 @@ constexpr StatusInfo kStatusInfos[] = {
     {Status::kLockNotGranted, 4, "another client holds a conflicting lock"},
     {Status::kDeletePending, 4, "it is deleted, and another client still has it open"},
     {Status::kAccessDenied, 5, "access denied"},
+    {Status::kInvalidOwner, 5, "only an administrator can make another user the owner"},
     {Status::kCannotDelete, 5, "it cannot be deleted"},
     {Status::kLogonFailure, 5, "the user name or password is wrong"},
     {Status::kObjectNameCollision, 6, "the name already exists"},

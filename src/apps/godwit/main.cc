@@ -7,6 +7,7 @@ namespace {
 void AddCommands(Command root) {
   AddFileCommands(root);
   AddTransferCommands(root);
+  AddAclCommands(root);
   AddLockCommands(root);
   AddNodeCommands(root);
   AddSessionCommands(root);

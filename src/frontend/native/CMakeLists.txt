@@ -1,3 +1,4 @@
 godwit_add_library(native_frontend
-  SOURCES client_connection.cc operations.cc request_traits.cc responses.cc server.cc
+  SOURCES acl_operations.cc client_connection.cc operations.cc request_traits.cc
+          responses.cc server.cc
   DEPENDS godwit::client_proto godwit::network godwit::sessions)

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "base/file_time.h"
+#include "frontend/native/acl_operations.h"
 #include "frontend/native/request_traits.h"
 #include "frontend/native/responses.h"
 
@@ -303,6 +304,10 @@ Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
     case proto::Request::kRemove:
       return session.CallOnTree(TreeId{request.remove().tree_id()}, &FileService::DeletePath,
                                 request.remove().path());
+    case proto::Request::kGetAcl:
+      return GetAcl(session, exchange);
+    case proto::Request::kSetAcl:
+      return SetAcl(session, exchange);
     case proto::Request::kTreeConnect:
       return session.ConnectTree(TreeId{request.tree_connect().tree_id()},
                                  request.tree_connect().share());

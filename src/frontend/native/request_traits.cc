@@ -19,6 +19,7 @@ bool IsIdempotent(const proto::Request& request) {
   switch (request.body_case()) {
     case proto::Request::kCancel:
     case proto::Request::kEcho:
+    case proto::Request::kGetAcl:
     case proto::Request::kList:
     case proto::Request::kQueryInfo:
     case proto::Request::kRead:
@@ -44,8 +45,9 @@ sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t re
             sessions::HandleId{request.read().handle_id()}};
   }
   if (request.has_write()) return {request_size, sessions::HandleId{request.write().handle_id()}};
-  return {request_size +
-          (request.has_list() || IsReadOnly(request.admin()) ? kPageSizeEstimate : 0)};
+  return {request_size + (request.has_list() || request.has_get_acl() || IsReadOnly(request.admin())
+                              ? kPageSizeEstimate
+                              : 0)};
 }
 
 }  // namespace godwit::frontend::native

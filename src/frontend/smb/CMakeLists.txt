@@ -1,5 +1,6 @@
 godwit_add_library(smb_frontend
   SOURCES aes_ccm.cc authenticator.cc client_connection.cc commands.cc compound.cc connection_commands.cc
+          create_contexts.cc
           data_commands.cc directory_commands.cc encoding.cc hashes.cc message_protection.cc
           negotiation.cc ntlm.cc open_commands.cc query_info_command.cc response_writer.cc
           security_descriptor.cc

@@ -1,8 +1,8 @@
 // CREATE and CLOSE.
 
 #include "frontend/smb/commands.h"
+#include "frontend/smb/create_contexts.h"
 #include "frontend/smb/file_summary.h"
-#include "frontend/smb/security_descriptor.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -11,52 +11,6 @@ constexpr std::uint32_t kMaxImpersonationLevel = 3;
 constexpr std::uint32_t kSystemSecurityAccess = 0x01000000;
 constexpr std::uint32_t kReservedAccess = 0x0CE0FE00;
 constexpr std::uint32_t kReservedOptions = 0xFF000000;
-
-struct ContextHeader {
-  Le32 next_offset;
-  Extent<Le16, Le16> name;
-  Le16 reserved;
-  Extent<Le16, Le32> data;
-};
-
-struct CreateContexts {
-  std::optional<access::DescriptorUpdate> descriptor;  // For a file that the request creates.
-  bool queries_maximal_access = false;
-};
-
-// Refuses the unsupported contexts that would change the open's result. Omitting the response to
-// any other one declines its feature.
-Status AddContext(std::string_view name, std::string_view data, CreateContexts& contexts) {
-  if (name == "ExtA") return kEasNotSupported;
-  if (name == "TWrp" || name == "DHnC" || name == "DH2C") return Status::kObjectNameNotFound;
-  if (name == "MxAc") contexts.queries_maximal_access = true;
-  if (name == "SecD") {
-    contexts.descriptor = access::DecodeDescriptor(data);
-    if (!contexts.descriptor) return Status::kInvalidParameter;
-    if (HasSystemEntries(contexts.descriptor->values)) return kPrivilegeNotHeld;
-  }
-  return Status::kSuccess;
-}
-
-Status ParseCreateContexts(std::string_view bytes, CreateContexts& contexts) {
-  while (!bytes.empty()) {
-    const auto header = ReadStructure<ContextHeader>(bytes);
-    const auto name = header ? header->name.ReadFrom(bytes) : std::nullopt;
-    const auto data = header ? header->data.ReadFrom(bytes) : std::nullopt;
-    if (!name || name->size() < 4 || !data || header->next_offset % 8 != 0 ||
-        header->next_offset > bytes.size()) {
-      return Status::kInvalidParameter;
-    }
-    // Contexts can overlap, so decoding every descriptor would take quadratic time.
-    if (name == "SecD" && contexts.descriptor) return Status::kInvalidParameter;
-    if (const Status status = AddContext(*name, *data, contexts); status != Status::kSuccess) {
-      return status;
-    }
-    if (header->next_offset == 0) break;
-    bytes.remove_prefix(header->next_offset);
-  }
-  return Status::kSuccess;
-}
 
 Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
   const auto has_option = [&](std::uint32_t option) { return (request.options & option) != 0; };
@@ -120,10 +74,15 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();
-  AppendStructure(exchange.output,
-                  CreateResponse{.action = ToInteger(opened->action),
-                                 .summary = SummarizeFile(opened->info),
-                                 .file_id = chain.session->GetFileId(opened->handle_id)});
+  CreateResponse response{.action = ToInteger(opened->action),
+                          .summary = SummarizeFile(opened->info),
+                          .file_id = chain.session->GetFileId(opened->handle_id)};
+  const std::string encoded_contexts =
+      contexts.queries_maximal_access ? EncodeMaximalAccessContext(opened->maximal_access) : "";
+  if (!encoded_contexts.empty())
+    response.contexts = {kPayloadOffset<CreateResponse>, ToLe32(encoded_contexts.size())};
+  AppendStructure(exchange.output, response);
+  exchange.output.append(encoded_contexts);
   co_return Status::kSuccess;
 }
 

@@ -70,6 +70,17 @@ TEST(InheritanceTest, OnlyAnAdministratorGivesAFileAway) {
   EXPECT_EQ(ApplyUpdate(kAdministratorToken, {.owner = kAlice}, update).value().owner, kBob);
 }
 
+TEST(InheritanceTest, RefusesADenialThatRepeatsAnEarlierGrant) {
+  const auto apply_dacl = [](Acl dacl) {
+    return ApplyUpdate(kAliceToken, {}, {DescriptorParts::kDacl, {.dacl = std::move(dacl)}});
+  };
+  EXPECT_EQ(apply_dacl({MakeAllowEntry(kBob, kFileAll), MakeDenyEntry(kBob, kFileAll)}),
+            Fail(Status::kAccessDenied));
+  EXPECT_TRUE(apply_dacl({MakeDenyEntry(kBob, kFileAll), MakeAllowEntry(kBob, kFileAll)}));
+  EXPECT_TRUE(
+      apply_dacl({MakeAllowEntry(kBob, kFileAll), MakeDenyEntry(kBob, kFileAll, Ace::kInherited)}));
+}
+
 TEST(InheritanceTest, RefusesADaclThatCannotBeEncoded) {
   const DescriptorUpdate update{DescriptorParts::kDacl,
                                 {.dacl = Acl(3000, MakeAllowEntry(kBob, kFileAll))}};

@@ -14,6 +14,13 @@ using files::MakeOptions;
 inline constexpr TreeId kTree{1};
 inline constexpr LockElement kExclusiveLock{{0, 10}, LockElement::kExclusive};
 
+struct EmptyIdentityMap : access::IdentityMap {
+  std::optional<access::UnixId> FindUnixId(const access::Sid&) const override { return {}; }
+  std::optional<access::Sid> FindSidByUnixId(access::UnixId) const override { return {}; }
+  std::optional<std::string> FindName(const access::Sid&) const override { return {}; }
+  std::optional<access::Sid> FindSidByName(std::string_view) const override { return {}; }
+};
+
 // Gives every user the same access to every share.
 class FakePolicy : public AccessPolicy {
  public:
@@ -35,12 +42,14 @@ class FakePolicy : public AccessPolicy {
                                const proto::AdminRequest& /*request*/) override {
     co_return proto::AdminResponse();
   }
+  const access::IdentityMap& GetIdentityMap() const override { return identities_; }
   std::uint64_t GetVersion() const override { return version_; }
 
   int authorization_count = 0;
 
  private:
   Result<files::TreeOptions> access_ = files::TreeOptions{.root_path = "/share"};
+  EmptyIdentityMap identities_;
   std::uint64_t version_ = 0;
 };
 

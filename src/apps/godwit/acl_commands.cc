@@ -1,0 +1,134 @@
+#include "apps/godwit/acl_text.h"
+#include "apps/godwit/commands.h"
+#include "apps/godwit/output.h"
+#include "apps/godwit/remote_path.h"
+
+namespace godwit::cli {
+namespace {
+
+struct SetArguments {
+  std::string path;
+  std::vector<std::string> entries;
+  std::optional<std::string> owner;
+  bool inherits = false;
+  bool is_recursive = false;
+};
+
+const std::string& GetDisplayName(const proto::Principal& principal) {
+  return principal.name().empty() ? principal.sid() : principal.name();
+}
+
+boost::json::object ConvertToJson(const proto::Principal& principal) {
+  return {{"sid", principal.sid()}, {"name", principal.name()}};
+}
+
+void PrintAclJson(const proto::Acl& acl) {
+  boost::json::array entries;
+  for (const proto::AclEntry& entry : acl.entries()) {
+    entries.push_back({{"type", FormatEntryType(entry)},
+                       {"principal", ConvertToJson(entry.principal())},
+                       {"access", entry.access()},
+                       {"flags", entry.flags()}});
+  }
+  PrintJson({{"owner", ConvertToJson(acl.owner())},
+             {"group", ConvertToJson(acl.group())},
+             {"is_protected", acl.is_protected()},
+             {"entries", std::move(entries)}});
+}
+
+void PrintAclTable(const proto::Acl& acl) {
+  PrintTable({{"Owner:", GetDisplayName(acl.owner())}, {"Group:", GetDisplayName(acl.group())}});
+  Table table = {{"TYPE", "PRINCIPAL", "RIGHTS", "FLAGS"}};
+  for (const proto::AclEntry& entry : acl.entries()) {
+    table.push_back({FormatEntryType(entry), GetDisplayName(entry.principal()),
+                     FormatRights(entry.access()), FormatFlags(entry.flags())});
+  }
+  PrintTable(std::move(table));
+}
+
+CommandTask ShowAcl(Context& context, const std::string& path) {
+  const RemotePath remote = RemotePath::Parse(path);
+  const auto acl = co_await remote.GetShare(context.session).GetAcl(remote.path);
+  if (!acl) co_return FailOperation("read the ACL of", path, acl.error());
+  co_return acl.map(context.is_json ? PrintAclJson : PrintAclTable);
+}
+
+CommandTask ApplyRequest(client::Session& session, RemotePath remote,
+                         proto::SetAclRequest request) {
+  const auto result = co_await remote.GetShare(session).SetAcl(remote.path, std::move(request));
+  if (!result) co_return FailOperation("set the ACL of", remote.ToString(), result.error());
+  co_return {};
+}
+
+// Applies `request` to each file below `root`, parents first.
+CommandTask ApplyToDescendants(client::Session& session, RemotePath root,
+                               proto::SetAclRequest request) {
+  for (std::vector<RemotePath> directories{root}; !directories.empty();) {
+    const RemotePath directory = std::move(directories.back());
+    directories.pop_back();
+    const auto entries = co_await directory.GetShare(session).ListDirectory(directory.path);
+    if (!entries) co_return FailOperation("list", directory.ToString(), entries.error());
+    for (const proto::ListResponse::Entry& entry : *entries) {
+      const RemotePath child = directory.GetChild(entry.name());
+      const CommandResult result = co_await ApplyRequest(session, child, request);
+      // A symbolic link or a special file has no ACL.
+      if (!result && result.error().status == Status::kInvalidDeviceRequest) continue;
+      if (!result) co_return result;
+      if (entry.info().is_directory()) directories.push_back(child);
+    }
+  }
+  co_return {};
+}
+
+CommandTask SetAcl(Context& context, const SetArguments& arguments) {
+  proto::SetAclRequest request;
+  if (arguments.owner) request.mutable_owner()->set_name(*arguments.owner);
+  if (arguments.inherits) request.mutable_dacl()->set_inherits(true);
+  // A denial that follows a grant would have no effect.
+  for (const bool is_denying : {true, false}) {
+    for (const std::string& text : arguments.entries) {
+      auto entry = ParseAclEntry(text);
+      if (!entry) co_return Fail(entry.error());
+      if (entry->is_denying() == is_denying)
+        *request.mutable_dacl()->add_entries() = *std::move(entry);
+    }
+  }
+  if (!request.has_owner() && !request.has_dacl()) {
+    co_return FailUsage("nothing to set; expected an ENTRY, --inherit or --owner");
+  }
+  const RemotePath remote = RemotePath::Parse(arguments.path);
+  const CommandResult result = co_await ApplyRequest(context.session, remote, request);
+  if (!result || !arguments.is_recursive) co_return result;
+  const auto info = co_await remote.GetShare(context.session).Stat(remote.path);
+  if (!info) co_return FailOperation("stat", arguments.path, info.error());
+  if (!info->is_directory()) co_return {};
+  if (request.has_dacl()) {
+    request.mutable_dacl()->clear_entries();
+    request.mutable_dacl()->set_inherits(true);
+  }
+  co_return co_await ApplyToDescendants(context.session, remote, request);
+}
+
+}  // namespace
+
+void AddAclCommands(Command root) {
+  Command acl = root.AddCommand("acl", "Show and change who may access a file or directory");
+
+  Command show =
+      acl.AddCommand("show", "Show the owner and the entries", "godwit acl show data/hr");
+  show.AddRequired("PATH", show.SetAction(ShowAcl), "SHARE/PATH");
+
+  Command set = acl.AddCommand("set", "Replace the entries, or the owner",
+                               "godwit acl set data/hr allow:admin:full allow:hanna:modify -r\n"
+                               "godwit acl set data/hr/plan.txt deny:erik:write --inherit");
+  SetArguments& arguments = set.SetAction(SetAcl);
+  set.AddRequired("PATH", arguments.path, "SHARE/PATH");
+  set.AddOption("ENTRY", arguments.entries, DescribeAclEntrySyntax());
+  set.AddOption("--owner PRINCIPAL", arguments.owner,
+                "Yourself; an administrator can name anybody");
+  set.AddFlag("--inherit", arguments.inherits, "Append the entries that the parent passes on");
+  set.AddFlag("-r,--recursive", arguments.is_recursive,
+              "Replace the entries of everything below with the inherited ones, and the owner too");
+}
+
+}  // namespace godwit::cli

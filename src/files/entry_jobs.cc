@@ -46,7 +46,10 @@ SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const
   const auto linked =
       file_system.LinkFile(source.directory, source.name, target.directory, target.name);
   if (linked) return {};
-  return ResolveFailure(linked.error(), RefersToFile(file_system, target, file));
+  const auto has_new_name = RefersToFile(file_system, target, file);
+  // Another host has removed the target's directory, which therefore did not have the new name.
+  if (IsRemovalError(linked.error()) && has_new_name == Fail(kStaleFileError)) return linked;
+  return ResolveFailure(linked.error(), has_new_name);
 }
 
 SystemResult<> RemoveEntry(FileSystem& file_system, const EntryName& entry, FileIdentity file,

@@ -167,6 +167,26 @@ TEST_F(FileClusterTest, RequestsWaitForASlowReplacement) {
   EXPECT_EQ(deletion.GetResult(), kSuccess);
 }
 
+TEST_F(FileClusterTest, SaveRecreatesTheHiddenDirectoryThatAnotherHostRemoves) {
+  volume.EnableStaleHandles();
+  volume.WriteFile("/share/other", "other");
+  OpenFile other = second.Open("other", "rd");
+  volume.WriteFile("/share/next", "next");
+  ASSERT_EQ(simulation.RunTask(second.StartRename("next", "other", /*can_replace=*/true)),
+            kSuccess);
+
+  OpenFile reader = second.Open("file", "rd");
+  const auto stall = StallCalls(0, FileOperation::kLink);
+  Future save(StartSave(first, "new"));
+  RunUntilIdle();
+  EXPECT_EQ(other.Close(), kSuccess);
+  ASSERT_FALSE(volume.FindInode(kHiddenDirectory));
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(save.GetResult(), kSuccess);
+  EXPECT_EQ(reader.Read(), "old");
+}
+
 // Each lookup of the reader is so slow that a save could complete during it.
 TEST_F(FileClusterTest, SavesDoNotStarveAnOpen) {
   const auto is_lookup = [](const FileCall& call) {

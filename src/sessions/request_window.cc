@@ -64,9 +64,10 @@ void RequestWindow::Request::SetState(State state) {
           .first->second;
   if (state == State::kSlow) {
     backlog.byte_count += byte_count;
-  } else if ((backlog.byte_count -= byte_count) == 0) {
+  } else if (backlog.byte_count == byte_count) {
     window_.backlogs_.erase(*cost_.transfer_handle_id);
   } else {
+    backlog.byte_count -= byte_count;
     backlog.progress_time = window_.monitor_.scheduler_.GetTime();
   }
 }

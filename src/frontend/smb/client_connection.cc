@@ -42,7 +42,7 @@ SmbSessionPointer ClientConnection::AddSession() {
       std::ranges::count_if(sessions_, is_unfinished) >= kMaxUnfinishedLogonCount) {
     return nullptr;
   }
-  SmbSessionPointer session(new SmbSession(server_.environment.scheduler));
+  SmbSessionPointer session(new SmbSession);
   session->id = ToInteger(server_.sessions.GenerateSessionId());
   session->preauth_hash = negotiation_.GetPreauthHash();
   sessions_.emplace(session->id, session);

@@ -147,37 +147,23 @@ Result<Enumeration> SelectEnumeration(Exchange& exchange, const QueryDirectoryRe
   return Enumeration{.pattern = std::move(*pattern)};
 }
 
-}  // namespace
-
-Task<Status> ExecuteQueryDirectory(Exchange& exchange, QueryDirectoryRequest request) {
-  if (!exchange.IsPayloadSizeValid(request.max_output_size)) co_return Status::kInvalidParameter;
-  const auto* const layout =
-      std::ranges::find(kEntryLayouts, request.info_class, &EntryLayout::info_class);
-  if (layout == std::end(kEntryLayouts)) co_return kInvalidInfoClass;
-
-  // Pipelined requests on one handle must not return the same entries.
-  OpenState* open = exchange.FindOpen();
-  for (; open != nullptr && open->is_enumerating; open = exchange.FindOpen()) {
-    co_await exchange.chain.session->enumeration_completion.Wait();
-  }
-  if (open == nullptr) co_return Status::kFileClosed;
+Task<Status> ContinueEnumeration(Exchange& exchange, const QueryDirectoryRequest& request,
+                                 const EntryLayout& layout) {
+  if (exchange.FindOpen() == nullptr) co_return Status::kFileClosed;
   auto enumeration = SelectEnumeration(exchange, request);
   if (!enumeration) co_return enumeration.error();
-  open->is_enumerating = true;
 
   const bool is_first = enumeration->phase == Phase::kSelf;
   const std::size_t body_offset = exchange.output.size();
   AppendStructure(exchange.output, QueryResponse{});
-  EntryWriter writer(exchange.output, *layout, request.max_output_size,
+  EntryWriter writer(exchange.output, layout, request.max_output_size,
                      (request.flags & QueryDirectoryRequest::kSingleEntry) != 0);
   Status status = co_await AppendDotEntries(exchange, *enumeration, writer);
   if (status == Status::kSuccess)
     status = co_await AppendStoredEntries(exchange, *enumeration, writer);
 
-  exchange.chain.session->enumeration_completion.NotifyAll();
-  open = exchange.FindOpen();
+  OpenState* const open = exchange.FindOpen();
   if (open == nullptr) co_return Status::kFileClosed;
-  open->is_enumerating = false;
   if (status != Status::kSuccess) co_return status;
   open->enumeration = std::make_unique<Enumeration>(*enumeration);
   if (writer.IsEmpty() && enumeration->phase != Phase::kEnd) co_return kInfoLengthMismatch;
@@ -186,6 +172,24 @@ Task<Status> ExecuteQueryDirectory(Exchange& exchange, QueryDirectoryRequest req
   StoreStructure(exchange.output, body_offset,
                  QueryResponse{.output = {kPayloadOffset<QueryResponse>, size}});
   co_return Status::kSuccess;
+}
+
+}  // namespace
+
+Task<Status> ExecuteQueryDirectory(Exchange& exchange, QueryDirectoryRequest request) {
+  if (!exchange.IsPayloadSizeValid(request.max_output_size)) co_return Status::kInvalidParameter;
+  const auto* const layout =
+      std::ranges::find(kEntryLayouts, request.info_class, &EntryLayout::info_class);
+  if (layout == std::end(kEntryLayouts)) co_return kInvalidInfoClass;
+
+  OpenState* const open = exchange.FindOpen();
+  if (open == nullptr) co_return Status::kInvalidParameter;  // The handle is a pipe.
+  if (!open->enumeration_mutex) {
+    open->enumeration_mutex =
+        std::make_shared<Semaphore>(exchange.connection.GetServer().environment.scheduler, 1);
+  }
+  const std::shared_ptr<Semaphore> mutex = open->enumeration_mutex;  // It outlives a CLOSE.
+  co_return co_await mutex->RunWithPermit(ContinueEnumeration(exchange, request, *layout));
 }
 
 Task<Status> ExecuteChangeNotify(Exchange& /*exchange*/, ChangeNotifyRequest /*request*/) {

@@ -6,6 +6,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "effects/semaphore.h"
 #include "frontend/smb/authenticator.h"
 #include "frontend/smb/negotiation.h"
 #include "platform/tls/random.h"
@@ -24,9 +25,10 @@ struct Enumeration {
 
 // What the protocol adds to a handle.
 struct OpenState final : sessions::HandleExtension {
-  bool is_enumerating = false;
   std::uint64_t position = 0;  // FilePositionInformation; no read or write depends on it.
   std::unique_ptr<Enumeration> enumeration;
+  // Keeps pipelined requests from returning the same entries.
+  std::shared_ptr<Semaphore> enumeration_mutex;
 };
 
 // Clients expect IPC$, but it has no pipes and is no tree of the sessions::Session.
@@ -35,8 +37,6 @@ enum class TreeKind : std::uint8_t { kShare, kIpc };
 // What the protocol adds to a sessions::Session. It exists from the first step of the logon.
 // It outlives a logoff, because the responses to later requests still need its keys.
 struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsafe_counter> {
-  explicit SmbSession(Scheduler& scheduler) : enumeration_completion(scheduler) {}
-
   // True from the end of the logon to the logoff, or to a logon that replaces this session.
   bool IsEstablished() const { return core && !core->HasEnded(); }
 
@@ -63,7 +63,6 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   // Random, because a client can send a lost session's TreeId with the new SessionId.
   std::uint32_t last_tree_id = static_cast<std::uint32_t>(platform::GenerateRandomInteger());
   boost::unordered_flat_map<sessions::TreeId, TreeKind> trees;
-  WaitQueue enumeration_completion;
 };
 
 using SmbSessionPointer = boost::intrusive_ptr<SmbSession>;

@@ -21,9 +21,10 @@ Result<void, std::string_view> SplitRequests(RequestFrame& frame) {
       return Fail("NextCommand is unaligned or out of range");
     }
     frame.requests.push_back({*header, offset, size});
+    credit_charge += header->GetCreditCharge();
     if (header->GetCommand() == Command::kCancel) {
       if (size != frame.bytes.size()) return Fail("CANCEL is part of a compound");
-    } else if ((credit_charge += header->GetCreditCharge()) > Transport::kMaxCompoundCharge) {
+    } else if (credit_charge > Transport::kMaxCompoundCharge) {
       return Fail("the frame's CreditCharge exceeds 128");
     }
     if (is_last) return {};

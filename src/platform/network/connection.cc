@@ -219,7 +219,9 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     const std::span<char> reserved = input_.ReserveBytes(0);
     const bool is_in_place = !tls_ && reserved.size() >= kChunkSize;
     const std::span<char> buffer = is_in_place ? reserved : GetReceiveBuffer();
-    const ssize_t size = recv(*socket_, buffer.data(), std::min(buffer.size(), kChunkSize), 0);
+    // A connection with a small frame limit, as before a logon, must not hold a whole chunk.
+    const std::size_t max_size = std::clamp(max_frame_size_, kMinLargeFrameSize, kChunkSize);
+    const ssize_t size = recv(*socket_, buffer.data(), std::min(buffer.size(), max_size), 0);
     if (size < 0) {
       if (errno != EAGAIN) ReportSocketError(errno);
       return;

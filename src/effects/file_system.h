@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/file_time.h"
 #include "base/status.h"
 #include "base/time.h"
 
@@ -36,8 +37,8 @@ struct FileMetadata {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
   WallTime birth_time;  // The epoch if the storage records none.
-  WallTime access_time;
-  WallTime modification_time;
+  FileTime access_time;
+  FileTime modification_time;
   WallTime change_time;
 };
 
@@ -155,8 +156,9 @@ class FileSystem {
   // nullopt keeps that ID.
   virtual SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
                                   std::optional<std::uint32_t> gid) = 0;
-  virtual SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
-                                  std::optional<WallTime> modification_time) = 0;
+  // The storage keeps the nearest time that it can represent.
+  virtual SystemResult<> SetTimes(Descriptor file, std::optional<FileTime> access_time,
+                                  std::optional<FileTime> modification_time) = 0;
 
   // These access an attribute of `name`, or of `directory` itself, which can then be any file, if
   // `name` is empty. An absent attribute gives no_message_available, and storage without such
@@ -196,6 +198,8 @@ class FileSystem {
 
   // Returns every entry except "." and "..", in any order. `directory` can have any mode.
   virtual SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) = 0;
+  // Reads only the first entries.
+  virtual SystemResult<bool> IsDirectoryEmpty(Descriptor directory) = 0;
   virtual SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                          std::uint32_t mode) = 0;
   virtual SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) = 0;

@@ -62,9 +62,21 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
     lock = co_await context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
-  co_return ToStatus(co_await context_->storage.Run([&](FileSystem& file_system) {
-    return ApplyUpdate(file_system, *(*pin)->descriptor, update);
-  }));
+  const Descriptor file = *(*pin)->descriptor;
+  std::optional<FileTime> fixed_time = update.modification_time;
+  const SystemResult<> applied = co_await context_->storage.Run([&](FileSystem& file_system) {
+    const SystemResult<> result = ApplyUpdate(file_system, file, update);
+    if (!result || fixed_time || update.keeps_modification_time != true) return result;
+    return file_system.GetMetadata(file).map(
+        [&](const FileMetadata& metadata) { fixed_time = metadata.modification_time; });
+  });
+  if (!applied) co_return ToStatus(applied);
+  if (update.keeps_modification_time == false) {
+    handle.fixed_modification_time.reset();
+  } else if (fixed_time) {
+    handle.fixed_modification_time = std::make_unique<FileTime>(*fixed_time);
+  }
+  co_return Status::kSuccess;
 }
 
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {

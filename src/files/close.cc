@@ -1,5 +1,6 @@
 // FileService::Close, AbandonHandle and SetDeletePending.
 
+#include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/hidden_links.h"
@@ -7,13 +8,15 @@
 namespace godwit::files {
 namespace {
 
+constexpr Duration kUnlinkTimeout = 1s;
+
 Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_directory) {
   const auto info = ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
   if (!info) return ToStatus(info);
   if (info->is_read_only) return Status::kCannotDelete;
   if (!is_directory) return Status::kSuccess;
-  const auto entries = file_system.ListDirectory(file);
-  return entries && !entries->empty() ? Status::kDirectoryNotEmpty : ToStatus(entries);
+  const auto is_empty = file_system.IsDirectoryEmpty(file);
+  return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
 }
 
 // Removes the handle's link, if one of `paths` still refers to its file. It opens no descriptor of
@@ -48,6 +51,8 @@ Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std:
 
 // The duty of a link's last handle.
 Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link) {
+  if (RenamesOpenFiles(handle.tree->root->mount.info))
+    co_await context.closer.WaitForEarlierCloses();
   std::vector<std::string> paths = GetCandidatePaths(handle, &link);
   if (link.FindHiddenName() != nullptr) {
     const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
@@ -61,7 +66,17 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
     paths.pop_back();
   }
   if (!link.is_delete_pending) co_return Status::kSuccess;
-  co_return co_await RemoveLink(context, handle, std::move(paths));
+
+  // Another client may have been told that the file is deleted, and cannot learn of a failure.
+  for (AttemptSequence attempts(context, kUnlinkTimeout);;) {
+    const Status status = co_await RemoveLink(context, handle, paths);
+    if (status != Status::kUnexpectedIoError) co_return status;
+    if (!attempts.ShouldRepeat(status)) {
+      context.environment.logger.error("cannot remove the deleted path={:?}", paths.front());
+      co_return status;
+    }
+    co_await attempts.WaitForNextAttempt();
+  }
 }
 
 }  // namespace

@@ -63,20 +63,30 @@ Task<> DescriptorCache::CloseDescriptor(Handle& handle) {
   RemoveDescriptor(handle);
 }
 
-Task<> DescriptorCache::EvictDescriptors(records::RecordKey file) {
-  // Calls in progress can add entries, so the initial count bounds the loop.
-  for (std::size_t count = entries_by_file_.count(file); count > 0; --count) {
+Task<records::ScopedLock> DescriptorCache::SuspendFile(records::RecordKey file) {
+  records::ScopedLock suspension([this, position = suspended_files_.insert(file)] {
+    suspended_files_.erase(position);
+    resumption_.NotifyAll();
+  });
+  const Time deadline = environment_.scheduler.GetTime() + kMaxUnpinTime;
+  while (true) {
     const auto [begin, end] = entries_by_file_.equal_range(file);
     const auto entry =
         std::find_if(begin, end, [](const CachedDescriptor& each) { return each.pin_count == 0; });
-    if (entry == end || entry->handle.tree->root->mount.info.is_local) co_return;
-    co_await SyncAndEvict(entry->handle);
+    if (entry != end) {
+      co_await SyncAndEvict(entry->handle);
+    } else if (begin != end && environment_.scheduler.GetTime() < deadline) {
+      co_await SleepFor(environment_.scheduler, kEvictionDelay);
+    } else {
+      co_return suspension;
+    }
   }
 }
 
 Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& handle,
                                                                       bool has_permit) {
   while (IsCongested() && HasAccess(handle, locking::Access::kWrite)) co_await WaitForSync();
+  while (suspended_files_.contains(GetFileKey(handle))) co_await resumption_.Wait();
   if (handle.cached_descriptor && IsOnOldMount(*handle.cached_descriptor))
     co_await SyncAndEvict(handle);
   if (handle.cached_descriptor) co_return PinDescriptor(*handle.cached_descriptor);

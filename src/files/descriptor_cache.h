@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "effects/environment.h"
 #include "files/handle_table.h"
@@ -37,6 +38,7 @@ class DescriptorCache {
         max_idle_count_(max_idle_count),
         page_cache_(environment, storage),
         sync_completion_(environment.scheduler),
+        resumption_(environment.scheduler),
         eviction_timer_(environment.scheduler) {}
 
   // Takes `location.descriptor`, unless the handle has a descriptor.
@@ -46,10 +48,10 @@ class DescriptorCache {
   // The same for a handle that is being closed and has no call. On network storage it first syncs
   // cached writes, and waits for the close of a written descriptor, whose error fails the handle.
   Task<> CloseDescriptor(Handle& handle);
-  // On network storage, syncs and evicts the descriptors of `file` that no call is using. NFS keeps
-  // a name for a file that is open on the host that unlinks or replaces it. Follow this with
-  // DescriptorCloser::WaitForEarlierCloses.
-  Task<> EvictDescriptors(records::RecordKey file);
+  // Syncs and evicts the descriptors of `file`, and delays AcquireDescriptor for its handles until
+  // the result is destroyed. A descriptor that a blocked call is using stays open.
+  // Requires: the file is on network storage.
+  Task<records::ScopedLock> SuspendFile(records::RecordKey file);
   // Syncs the handle's descriptor in the background, as one of its calls, and then removes it.
   void StartEviction(Handle& handle) { tasks_.Spawn(SyncAndEvict(handle)); }
 
@@ -87,6 +89,7 @@ class DescriptorCache {
 
   static constexpr std::size_t kMaxEvictingCount = 64;
   static constexpr Duration kEvictionDelay = 1ms;
+  static constexpr Duration kMaxUnpinTime = 1s;
 
   Pin PinDescriptor(CachedDescriptor& entry);
   void EvictIdleDescriptors();
@@ -110,6 +113,8 @@ class DescriptorCache {
   boost::intrusive::list<CachedDescriptor> idle_entries_;  // Least recently used first.
   std::size_t evicting_count_ = 0;
   WaitQueue sync_completion_;
+  std::multiset<records::RecordKey> suspended_files_;
+  WaitQueue resumption_;
   Timer eviction_timer_;
   TaskScope tasks_;
 };

@@ -23,6 +23,12 @@ inline EntryName GetEntryName(const Location& location) {
   return {*location.parent.descriptor, location.GetName()};
 }
 
+// If this host unlinks or replaces a file that it has open, NFS and libfuse first rename it to a
+// name of their own. The replacement is then not atomic, and clients see that name.
+inline bool RenamesOpenFiles(const MountInfo& mount) {
+  return !mount.is_local && mount.type.find("ceph") == std::string::npos;
+}
+
 // Returns false if `entry` is absent or refers to another file.
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry, FileIdentity file);
 

@@ -22,6 +22,8 @@ struct Handle : boost::intrusive::list_base_hook<> {
   // Null-terminated and relative to the tree's root. The names in the link state supersede it.
   std::unique_ptr<char[]> opened_path;
   std::unique_ptr<CachedDescriptor> cached_descriptor;
+  // The modification time that its client has set, and that its writes must not change.
+  std::unique_ptr<FileTime> fixed_modification_time;
   AccessMask access = AccessMask::kNone;
   Status sync_status = Status::kSuccess;  // The first failure; see LostWrites.
   std::uint32_t call_count = 0;           // Calls in progress, except pending locks.
@@ -38,10 +40,9 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_unlocking : 1 = false;
   bool is_abandoned : 1 = false;
   bool is_closing : 1 = false;
-  bool reads_stored_attributes : 1 = false;
 };
 
-static_assert(sizeof(Handle) <= 88);
+static_assert(sizeof(Handle) <= 96);
 
 constexpr locking::Access GetAccessClasses(AccessMask mask) {
   using enum AccessMask;

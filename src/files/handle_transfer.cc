@@ -21,7 +21,7 @@ const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
 }
 
 std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
-  constexpr std::size_t kMaxFixedSize = 144;  // Of a handle, and of a link state.
+  constexpr std::size_t kMaxFixedSize = 168;  // Of a handle, and of a link state.
   std::size_t size = kMaxFixedSize + std::strlen(handle.opened_path.get());
   if (const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim)) {
     size += kMaxFixedSize;
@@ -44,7 +44,11 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) con
   state.set_has_set_delete_pending(handle.has_set_delete_pending);
   state.set_is_modified(handle.is_modified);
   state.set_is_name_durable(handle.is_name_durable);
-  state.set_reads_stored_attributes(handle.reads_stored_attributes);
+  if (handle.fixed_modification_time) {
+    const SplitTime time = SplitFileTime(*handle.fixed_modification_time);
+    state.set_fixed_modification_time(time.nanoseconds);
+    state.set_fixed_modification_time_extra_seconds(time.extra_seconds);
+  }
 }
 
 bool HandleTransfer::HasLinkState(const Handle& handle) const {
@@ -82,7 +86,10 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state
   handle.has_set_delete_pending = state.has_set_delete_pending();
   handle.is_modified = state.is_modified();
   handle.is_name_durable = state.is_name_durable();
-  handle.reads_stored_attributes = state.reads_stored_attributes();
+  if (state.has_fixed_modification_time()) {
+    handle.fixed_modification_time = std::make_unique<FileTime>(JoinFileTime(
+        {state.fixed_modification_time(), state.fixed_modification_time_extra_seconds()}));
+  }
   return handle;
 }
 

@@ -86,6 +86,22 @@ Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& en
   co_return written.and_then([&] { return published; }).map([&] { return data.size(); });
 }
 
+// Follows a write or a change of size. A job that finds another time afterwards has raced with
+// SetAttributes, whose time it may have overwritten.
+Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor& entry) {
+  std::optional<FileTime> restored_time;
+  const auto& fixed_time = entry.handle.fixed_modification_time;
+  while (fixed_time && restored_time != *fixed_time) {
+    restored_time = *fixed_time;
+    const auto result =
+        co_await context.storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
+          return file_system.SetTimes(*entry.descriptor, std::nullopt, restored_time);
+        });
+    if (!result) co_return result;
+  }
+  co_return {};
+}
+
 // Awaits `transfer(entry)`, which returns a byte count, while no conflicting lock can be granted on
 // the range of `reservation`.
 template <typename Transfer>
@@ -126,7 +142,11 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
                                         is_first_attempt && !is_write ? &*reserved : nullptr);
     if ((*pin)->cache_use != CacheUse::kForbidden)
       co_await context.descriptors.PrepareTransfer(**pin, range.length);
-    const SystemResult<std::size_t> byte_count = co_await transfer(**pin);
+    SystemResult<std::size_t> byte_count = co_await transfer(**pin);
+    if (is_write && handle.fixed_modification_time) {
+      const SystemResult<> restored = co_await RestoreModificationTime(context, **pin);
+      if (byte_count && !restored) byte_count = Fail(restored.error());
+    }
     if (monitored.IsReservationRevoked()) continue;
     if (!byte_count) co_return Fail(ToStatus(byte_count));
     if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
@@ -204,11 +224,12 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     if (HasAny(handle.share, Access::kWrite))
       end_lock = co_await LockEndOfFile(context_->locks, GetFileKey(handle));
     const DataAccess access(**pin, true);
-    const SystemResult<> truncated = co_await context_->storage.Run([&](FileSystem& file_system) {
+    SystemResult<> truncated = co_await context_->storage.Run([&](FileSystem& file_system) {
       access.SelectCredentials(file_system);
       return file_system.TruncateFile(access.file, size);
     });
     context_->descriptors.MarkWritten(**pin);
+    if (truncated) truncated = co_await RestoreModificationTime(*context_, **pin);
     if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);
   }
   co_return co_await SyncHandle(*context_, handle);

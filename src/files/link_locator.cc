@@ -8,6 +8,11 @@ namespace {
 
 constexpr int kMaxStaleCount = 16;
 
+// After a replacing rename, ceph-fuse 16 can report the old file's other link as absent for some
+// milliseconds. See journal/replacing-open-files.md.
+constexpr Duration kHiddenNameDelay = 20ms;
+constexpr int kMaxHiddenNameDelayCount = 25;
+
 Version GetVersion(const locking::LinkState* link) {
   return link == nullptr ? Version{} : link->version;
 }
@@ -43,14 +48,16 @@ bool IsOutdatedPathError(std::errc error) {
 Task<Result<Location>> LinkLocator::FindLink(const Handle& handle, std::optional<OpenMode> mode) {
   // A new name reaches this node before the rename takes effect, so a search that a rename has
   // defeated finds a new version afterwards.
-  Version version;
-  do {
+  for (int delay_count = 0;;) {
     const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
-    version = GetVersion(link);
+    const Version version = GetVersion(link);
+    const bool has_hidden_name = link != nullptr && link->FindHiddenName() != nullptr;
     auto location = co_await SearchPaths(handle, GetCandidatePaths(handle, link), mode);
     if (location || location.error() != Status::kObjectNameNotFound) co_return location;
-  } while (version != GetVersion(locks_.FindLinkState(*handle.claim)));
-  co_return Fail(Status::kObjectNameNotFound);
+    if (version != GetVersion(locks_.FindLinkState(*handle.claim))) continue;
+    if (!has_hidden_name || ++delay_count > kMaxHiddenNameDelayCount) co_return location;
+    co_await SleepFor(environment_.scheduler, kHiddenNameDelay);
+  }
 }
 
 Task<Result<Location>> LinkLocator::LocateLink(const Handle& handle, std::optional<OpenMode> mode) {

@@ -14,8 +14,8 @@ FileInfo ToFileInfo(const FileMetadata& file) {
           .size = is_directory ? 0 : file.size,
           .allocated_size = is_directory ? 0 : file.allocated_size,
           .creation_time = file.birth_time != WallTime{}
-                               ? file.birth_time
-                               : std::min(file.modification_time, file.change_time),
+                               ? FileTime(file.birth_time)
+                               : std::min<FileTime>(file.modification_time, file.change_time),
           .access_time = file.access_time,
           .modification_time = file.modification_time,
           .change_time = file.change_time};

@@ -68,10 +68,8 @@ SystemResult<Descriptor> OpenIfCreated(FileSystem& file_system, Descriptor paren
   if (!opened) return Fail(std::errc::io_error);
   ScopedDescriptor descriptor(file_system, *opened);
   if (is_directory) {
-    const auto entries = file_system.ListDirectory(*descriptor);
-    if (!entries || !entries->empty()) {
-      return Fail(entries ? std::errc::file_exists : std::errc::io_error);
-    }
+    const auto is_empty = file_system.IsDirectoryEmpty(*descriptor);
+    if (is_empty != true) return Fail(is_empty ? std::errc::file_exists : std::errc::io_error);
   }
   return descriptor.Release();
 }
@@ -155,6 +153,8 @@ Result<FileInfo> PrepareNewFile(FileSystem& file_system, const OpenOptions& opti
       IsDirectory(*location.metadata)
           ? SyncDirectory(file_system, *location.parent.descriptor)
           : file_system.SetMode(file, location.metadata->mode & ~kCreationMarker);
+  // The caller removes a file after a failure, but a directory remains.
+  if (!completed && IsDirectory(*location.metadata)) return Fail(Status::kUnexpectedIoError);
   if (!completed) return Fail(ToStatus(completed));
   if (const auto update = GetAttributeUpdate(options, ToFileInfo(*location.metadata))) {
     return ApplyAttributes(file_system, file, *update);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kBatchSize = 32;
 constexpr Duration kMaxDelay = 10ms;
+constexpr Duration kBlockedBatchAge = 250ms;
 
 }  // namespace
 
@@ -23,10 +24,18 @@ WaitQueue::Awaiter DescriptorCloser::WaitForBatch() {
 }
 
 Task<> DescriptorCloser::WaitForEarlierCloses() {
-  const std::uint64_t end_number = batch_number_ + (batch_.empty() ? 0 : 1);
-  while ((running_batch_numbers_.empty() ? batch_number_ : *running_batch_numbers_.begin()) <
-         end_number) {
-    co_await WaitForBatch();
+  if (!batch_.empty()) {
+    timer_.Cancel();
+    SubmitBatch();
+  }
+  Timer timer(scheduler_);
+  for (const std::uint64_t end_number = batch_number_;;) {
+    const auto later_batch = start_times_.lower_bound(end_number);
+    if (later_batch == start_times_.begin()) co_return;
+    const Duration age = scheduler_.GetTime() - std::prev(later_batch)->second;
+    if (age >= kBlockedBatchAge) co_return;
+    timer.Start(kBlockedBatchAge - age, [this] { batch_completion_.NotifyAll(); });
+    co_await batch_completion_.Wait();
   }
 }
 
@@ -39,13 +48,13 @@ void DescriptorCloser::SubmitBatch() {
   is_batch_due_ = false;
   const std::size_t count = batch_.size();
   const std::uint64_t number = batch_number_++;
-  running_batch_numbers_.insert(number);
+  start_times_.emplace(number, scheduler_.GetTime());
   storage_.SubmitShort(
       [batch = std::exchange(batch_, {})](FileSystem& file_system) {
         for (const Descriptor descriptor : batch) std::ignore = file_system.CloseFile(descriptor);
       },
       [this, count, number] {
-        running_batch_numbers_.erase(number);
+        start_times_.erase(number);
         pending_count_ -= count;
         batch_completion_.NotifyAll();
         budget_.RemoveUsage(count);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -16,7 +16,11 @@ namespace godwit::files {
 class DescriptorCloser {
  public:
   DescriptorCloser(Scheduler& scheduler, Storage& storage, DescriptorBudget& budget)
-      : storage_(storage), budget_(budget), batch_completion_(scheduler), timer_(scheduler) {}
+      : scheduler_(scheduler),
+        storage_(storage),
+        budget_(budget),
+        batch_completion_(scheduler),
+        timer_(scheduler) {}
 
   void CloseLater(Descriptor descriptor);
 
@@ -24,18 +28,20 @@ class DescriptorCloser {
   bool IsCongested() const { return pending_count_ > 0 && budget_.IsExceeded(); }
   WaitQueue::Awaiter WaitForBatch();
   // Completes when the descriptors that were passed to CloseLater before this call are closed.
+  // It does not wait for a batch that the storage blocks, which may concern another file.
   Task<> WaitForEarlierCloses();
 
  private:
   void ScheduleImmediateFlush();
   void SubmitBatch();
 
+  Scheduler& scheduler_;
   Storage& storage_;
   DescriptorBudget& budget_;
   std::vector<Descriptor> batch_;
-  std::size_t pending_count_ = 0;   // In `batch_` and in submitted batches.
-  std::uint64_t batch_number_ = 0;  // That of `batch_`.
-  std::set<std::uint64_t> running_batch_numbers_;
+  std::size_t pending_count_ = 0;              // In `batch_` and in submitted batches.
+  std::uint64_t batch_number_ = 0;             // That of `batch_`.
+  std::map<std::uint64_t, Time> start_times_;  // Of the running batches, by number.
   bool is_batch_due_ = false;
   WaitQueue batch_completion_;
   Timer timer_;

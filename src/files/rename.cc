@@ -267,10 +267,23 @@ class NamingAttempt {
     co_return co_await context_.resolver.ReopenLocation(tree_, target_, std::nullopt);
   }
 
+  // A rename that does not replace can consist of a link and an unlink of the source.
+  Task<records::ScopedLock> CloseDescriptorsOfRemovedName() {
+    const bool removes_name = IsReplacing() || (!request_.is_hard_link && !handle_.is_directory);
+    if (!removes_name || !RenamesOpenFiles(tree_.root->mount.info)) co_return {};
+    source_.descriptor = {};
+    target_.descriptor = {};
+    records::ScopedLock suspension =
+        co_await context_.descriptors.SuspendFile((IsReplacing() ? target_ : source_).GetFileKey());
+    co_await context_.closer.WaitForEarlierCloses();
+    co_return suspension;
+  }
+
   Task<Status> ChangeEntries() {
     if (const Status status = co_await RestoreDescriptors(); status != Status::kSuccess) {
       co_return status;
     }
+    const records::ScopedLock suspension = co_await CloseDescriptorsOfRemovedName();
     // A call that fails may have changed the name, and SyncNames then does not run.
     const bool was_name_durable = std::exchange(handle_.is_name_durable, false);
     NamingJob job{.tree = tree_,

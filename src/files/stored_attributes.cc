@@ -86,8 +86,7 @@ FileInfo ToFileInfo(const FileMetadata& metadata, const StoredAttributes& attrib
   info.is_read_only |= (attributes.value->attributes & kReadOnlyBit) != 0;
   info.dos_attributes = ToDosAttributes(attributes.value->attributes);
   if (attributes.value->creation_time != 0) {
-    info.creation_time = std::clamp<FileTime>(FromWindowsTime(attributes.value->creation_time),
-                                              WallTime::min(), WallTime::max());
+    info.creation_time = FromWindowsTime(attributes.value->creation_time);
   }
   if (!info.is_directory && attributes.archived_time &&
       attributes.archived_time != ToWindowsTime(info.modification_time)) {

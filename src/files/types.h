@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "access/security_descriptor.h"
+#include "base/file_time.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "locking/byte_range.h"
@@ -74,10 +75,10 @@ struct FileInfo {
   std::uint64_t inode = 0;
   std::uint64_t size = 0;  // Zero for a directory, like `allocated_size`.
   std::uint64_t allocated_size = 0;
-  WallTime creation_time;
-  WallTime access_time;
-  WallTime modification_time;
-  WallTime change_time;
+  FileTime creation_time;
+  FileTime access_time;
+  FileTime modification_time;
+  FileTime change_time;
 };
 
 struct OpenOptions {
@@ -117,10 +118,12 @@ struct HandleInfo {
 
 // Absent fields remain unchanged.
 struct AttributeUpdate {
-  std::optional<WallTime> access_time;
-  std::optional<WallTime> modification_time;
+  std::optional<FileTime> access_time;
+  std::optional<FileTime> modification_time;
+  // Whether the handle's later writes leave that time unchanged. Setting the time implies true.
+  std::optional<bool> keeps_modification_time;
   std::optional<bool> is_read_only;
-  std::optional<WallTime> creation_time;
+  std::optional<FileTime> creation_time;
   std::optional<DosAttributes> dos_attributes;
 };
 

@@ -210,8 +210,8 @@ SystemResult<> SimulatedFileSystem::SetOwner(Descriptor file, std::optional<std:
   });
 }
 
-SystemResult<> SimulatedFileSystem::SetTimes(Descriptor file, std::optional<WallTime> access_time,
-                                             std::optional<WallTime> modification_time) {
+SystemResult<> SimulatedFileSystem::SetTimes(Descriptor file, std::optional<FileTime> access_time,
+                                             std::optional<FileTime> modification_time) {
   return RunCall(FileOperation::kSetAttributes, file, "", [&](File& target) -> SystemResult<> {
     if (auto result = CheckOwner(*target.inode); !result) return result;
     FileMetadata& metadata = target.inode->metadata;

@@ -81,8 +81,8 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override;
   SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
                           std::optional<std::uint32_t> gid) override;
-  SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
-                          std::optional<WallTime> modification_time) override;
+  SystemResult<> SetTimes(Descriptor file, std::optional<FileTime> access_time,
+                          std::optional<FileTime> modification_time) override;
   SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
                                                   const char* key) override;
   SystemResult<std::vector<std::string>> ListExtendedAttributes(Descriptor directory,
@@ -101,6 +101,9 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> SyncFile(Descriptor file) override;
   SystemResult<bool> TryLockFile(Descriptor file) override;
   SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) override;
+  SystemResult<bool> IsDirectoryEmpty(Descriptor directory) override {
+    return ListDirectory(directory).map([](const auto& entries) { return entries.empty(); });
+  }
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                  std::uint32_t mode) override;
   SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) override;

@@ -16,15 +16,14 @@ using Entry = proto::ListResponse::Entry;
 std::string FormatTime(FileTime time) {
   // localtime fails for years beyond 32 bits, which some file systems can store.
   const FileTime windows_time = FromWindowsTime(ToWindowsTime(time));
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(windows_time.time_since_epoch());
-  return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(seconds.count()));
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(windows_time.GetSeconds()));
 }
 
 // Returns Unix nanoseconds, as a floating-point number if they exceed 64 bits.
 boost::json::value ConvertToJson(FileTime time) {
   const SplitTime split = SplitFileTime(time);
   if (split.extra_seconds == 0) return split.nanoseconds;
-  return static_cast<double>(time.time_since_epoch().count());
+  return static_cast<double>(time.GetTotalNanoseconds());
 }
 
 const char* GetTypeName(const proto::FileInfo& info) {

@@ -1,18 +1,9 @@
 #include "frontend/smb/encoding.h"
 
-#include <algorithm>
-
 #include <boost/endian/conversion.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
 namespace godwit::frontend::smb {
-namespace {
-
-using FileTimeDuration = std::chrono::duration<std::int64_t, std::ratio<1, 10'000'000>>;
-
-constexpr std::uint64_t kUnixEpochFileTime = 116'444'736'000'000'000;
-
-}  // namespace
 
 std::optional<std::string> DecodeUtf16(std::string_view bytes) {
   namespace utf = boost::locale::utf;
@@ -34,17 +25,6 @@ std::string EncodeUtf16(std::string_view text) {
       boost::locale::conv::utf_to_utf<char16_t>(text.data(), text.data() + text.size());
   for (char16_t& code_unit : code_units) boost::endian::native_to_little_inplace(code_unit);
   return {reinterpret_cast<const char*>(code_units.data()), 2 * code_units.size()};
-}
-
-std::uint64_t ToFileTime(WallTime time) {
-  return kUnixEpochFileTime + floor<FileTimeDuration>(time.time_since_epoch()).count();
-}
-
-WallTime ToWallTime(std::uint64_t file_time) {
-  constexpr std::uint64_t kRange = floor<FileTimeDuration>(Duration::max()).count();
-  const std::uint64_t clamped =
-      std::clamp(file_time, kUnixEpochFileTime - kRange, kUnixEpochFileTime + kRange);
-  return WallTime(FileTimeDuration(static_cast<std::int64_t>(clamped - kUnixEpochFileTime)));
 }
 
 }  // namespace godwit::frontend::smb

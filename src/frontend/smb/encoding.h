@@ -35,8 +35,4 @@ void PadTo8(auto& output) {
 std::optional<std::string> DecodeUtf16(std::string_view bytes);
 std::string EncodeUtf16(std::string_view text);
 
-// A FILETIME counts 100 ns intervals since 1601. ToWallTime saturates.
-std::uint64_t ToFileTime(WallTime time);
-WallTime ToWallTime(std::uint64_t file_time);
-
 }  // namespace godwit::frontend::smb

@@ -18,8 +18,8 @@ inline FileSummary SummarizeFile(const files::FileInfo& info) {
   const std::uint32_t attributes = ToInteger(info.dos_attributes) |
                                    (info.is_read_only ? kReadOnlyAttribute : 0) |
                                    (info.is_directory ? kDirectoryAttribute : 0);
-  return {.times = {ToFileTime(info.creation_time), ToFileTime(info.access_time),
-                    ToFileTime(info.modification_time), ToFileTime(info.change_time)},
+  return {.times = {ToWindowsTime(info.creation_time), ToWindowsTime(info.access_time),
+                    ToWindowsTime(info.modification_time), ToWindowsTime(info.change_time)},
           .allocated_size = info.allocated_size,
           .size = info.size,
           .attributes = attributes == 0 ? kNormalAttribute : attributes};

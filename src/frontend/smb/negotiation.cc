@@ -1,5 +1,6 @@
 #include "frontend/smb/negotiation.h"
 
+#include "base/file_time.h"
 #include "base/ids.h"
 #include "frontend/smb/hashes.h"
 #include "frontend/smb/spnego.h"
@@ -192,7 +193,7 @@ std::string Negotiation::EncodeResponse(const ContextList& contexts, WallTime no
       .max_transact_size = GetMaxPayloadSize(),
       .max_read_size = GetMaxPayloadSize(),
       .max_write_size = GetMaxPayloadSize(),
-      .system_time = ToFileTime(now),
+      .system_time = ToWindowsTime(now),
       .token = {kTokenOffset, ToLe16(token.size())},
       .context_offset = ToLe32(contexts.count == 0 ? 0 : AlignTo8(kTokenOffset + token.size()))};
   std::string body = std::string(GetBytes(response)) + token;

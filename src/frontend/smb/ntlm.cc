@@ -7,6 +7,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <utf8proc.h>
 
+#include "base/file_time.h"
 #include "base/ids.h"
 #include "frontend/smb/encoding.h"
 #include "frontend/smb/hashes.h"
@@ -120,7 +121,7 @@ std::string EncodeTargetInfo(std::string_view name, WallTime now) {
     append_attribute(id, name);
   }
   // A timestamp makes the client protect all three messages with a MIC.
-  append_attribute(kTimestamp, GetBytes(Le64(ToFileTime(now))));
+  append_attribute(kTimestamp, GetBytes(Le64(ToWindowsTime(now))));
   append_attribute(kEnd, "");
   return attributes;
 }

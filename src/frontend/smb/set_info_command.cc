@@ -10,12 +10,17 @@ namespace {
 
 using files::FileService;
 
-// 0, -1 and -2 leave a time unchanged, and lower values are invalid (MS-FSCC 2.4.7).
-bool IsValidTime(std::uint64_t file_time) { return static_cast<std::int64_t>(file_time) >= -2; }
+// These and 0 leave a time unchanged, and lower values are invalid (MS-FSCC 2.4.7).
+constexpr std::int64_t kSuspendTimeUpdates = -1;
+constexpr std::int64_t kResumeTimeUpdates = -2;
 
-std::optional<WallTime> ToTimeUpdate(std::uint64_t file_time) {
-  if (static_cast<std::int64_t>(file_time) <= 0) return std::nullopt;
-  return ToWallTime(file_time);
+bool IsValidTime(std::uint64_t time) {
+  return static_cast<std::int64_t>(time) >= kResumeTimeUpdates;
+}
+
+std::optional<FileTime> ToTimeUpdate(std::uint64_t time) {
+  if (static_cast<std::int64_t>(time) <= 0) return std::nullopt;
+  return FromWindowsTime(time);
 }
 
 Task<Status> SetBasicInformation(Exchange& exchange, std::string_view input) {
@@ -28,6 +33,9 @@ Task<Status> SetBasicInformation(Exchange& exchange, std::string_view input) {
   files::AttributeUpdate update{.access_time = ToTimeUpdate(times->access_time),
                                 .modification_time = ToTimeUpdate(times->modification_time),
                                 .creation_time = ToTimeUpdate(times->creation_time)};
+  if (const auto time = static_cast<std::int64_t>(times->modification_time); time < 0) {
+    update.keeps_modification_time = time == kSuspendTimeUpdates;
+  }
   if (*attributes != 0) {
     update.is_read_only = (*attributes & kReadOnlyAttribute) != 0;
     update.dos_attributes = files::ToDosAttributes(*attributes);

@@ -62,8 +62,8 @@ class LimitedFileSystem final : public FileSystem {
                           std::optional<std::uint32_t> gid) override {
     return RunFileCall(file, [&] { return base_->SetOwner(file, uid, gid); });
   }
-  SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
-                          std::optional<WallTime> modification_time) override {
+  SystemResult<> SetTimes(Descriptor file, std::optional<FileTime> access_time,
+                          std::optional<FileTime> modification_time) override {
     return RunFileCall(file, [&] { return base_->SetTimes(file, access_time, modification_time); });
   }
   SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
@@ -146,6 +146,9 @@ class LimitedFileSystem final : public FileSystem {
   }
   SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) override {
     return limiter_.RunCall([&] { return base_->ListDirectory(directory); });
+  }
+  SystemResult<bool> IsDirectoryEmpty(Descriptor directory) override {
+    return limiter_.RunCall([&] { return base_->IsDirectoryEmpty(directory); });
   }
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                  std::uint32_t mode) override {

@@ -58,15 +58,11 @@ FileType ToFileType(mode_t mode) {
   return S_ISLNK(mode) ? FileType::kSymbolicLink : FileType::kOther;
 }
 
-// Saturates, because a file system can store times beyond WallTime's years 1678 to 2262.
-WallTime ToWallTime(statx_timestamp time) {
-  constexpr auto kLimit = std::chrono::floor<std::chrono::seconds>(Duration::max()) - 1s;
-  return WallTime(std::clamp(std::chrono::seconds(time.tv_sec), -kLimit, kLimit) +
-                  Duration(time.tv_nsec));
-}
+FileTime ToFileTime(statx_timestamp time) { return {time.tv_sec, time.tv_nsec}; }
 
-timespec ToTimeUpdate(std::optional<WallTime> time) {
-  return time ? ToTimespec(time->time_since_epoch()) : timespec{.tv_nsec = UTIME_OMIT};
+timespec ToTimeUpdate(std::optional<FileTime> time) {
+  if (!time) return {.tv_nsec = UTIME_OMIT};
+  return {.tv_sec = time->GetSeconds(), .tv_nsec = time->GetNanoseconds()};
 }
 
 FileMetadata ToFileMetadata(const struct statx& status) {
@@ -81,11 +77,21 @@ FileMetadata ToFileMetadata(const struct statx& status) {
                       .uid = status.stx_uid,
                       .gid = status.stx_gid,
                       .birth_time = (status.stx_mask & STATX_BTIME) != 0
-                                        ? ToWallTime(status.stx_btime)
+                                        ? ToFileTime(status.stx_btime).ToWallTime()
                                         : WallTime(),
-                      .access_time = ToWallTime(status.stx_atime),
-                      .modification_time = ToWallTime(status.stx_mtime),
-                      .change_time = ToWallTime(status.stx_ctime)};
+                      .access_time = ToFileTime(status.stx_atime),
+                      .modification_time = ToFileTime(status.stx_mtime),
+                      .change_time = ToFileTime(status.stx_ctime).ToWallTime()};
+}
+
+// Decodes the result of getdents64, without "." and "..".
+void AppendEntries(std::span<const char> records, std::vector<DirectoryEntry>& entries) {
+  while (!records.empty()) {
+    const auto* entry = reinterpret_cast<const dirent64*>(records.data());
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") entries.push_back({std::string(name), entry->d_ino});
+    records = records.subspan(entry->d_reclen);
+  }
 }
 
 // The kernel locks the directory for one call only. Between two calls, a rename can move an entry
@@ -103,12 +109,7 @@ SystemResult<std::vector<DirectoryEntry>> ReadDirectoryEntries(int directory,
       return ReadDirectoryEntries(directory, {larger_buffer.get(), buffer.size() * 8});
     }
     entries.reserve(size / kMinEntrySize);
-    for (ssize_t offset = 0; offset < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
-      const std::string_view name = entry->d_name;
-      if (name != "." && name != "..") entries.push_back({std::string(name), entry->d_ino});
-      offset += entry->d_reclen;
-    }
+    AppendEntries(buffer.first(size), entries);
   }
   return entries;
 }
@@ -245,8 +246,8 @@ class LinuxFileSystem final : public FileSystem {
     }));
   }
 
-  SystemResult<> SetTimes(Descriptor file, std::optional<WallTime> access_time,
-                          std::optional<WallTime> modification_time) override {
+  SystemResult<> SetTimes(Descriptor file, std::optional<FileTime> access_time,
+                          std::optional<FileTime> modification_time) override {
     const std::string path = GetProcPath(file);
     const std::array times = {ToTimeUpdate(access_time), ToTimeUpdate(modification_time)};
     return CheckResult(
@@ -364,6 +365,20 @@ class LinuxFileSystem final : public FileSystem {
     if (listing < 0) return FailWithErrno();
     alignas(dirent64) std::array<char, std::size_t{96} << 10> buffer;
     return ReadDirectoryEntries(ToInteger(*ScopedDescriptor(*this, Descriptor{listing})), buffer);
+  }
+
+  SystemResult<bool> IsDirectoryEmpty(Descriptor directory) override {
+    const UniqueDescriptor listing(
+        openat(ToInteger(directory), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!listing.IsOpen()) return FailWithErrno();
+    alignas(dirent64) std::array<char, 1024> buffer;
+    while (const ssize_t size = getdents64(*listing, buffer.data(), buffer.size())) {
+      if (size < 0) return FailWithErrno();
+      std::vector<DirectoryEntry> entries;
+      AppendEntries(std::span(buffer).first(size), entries);
+      if (!entries.empty()) return false;
+    }
+    return true;
   }
 
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,

@@ -130,12 +130,12 @@ SmbCompound EncodeNewName(const Request& request, FileClass info_class) {
 
 SmbCompound EncodeSetTime(const Request& request) {
   const smb::BasicInformation input{
-      .times = {.modification_time = smb::ToFileTime(EncodeTime(request.operation.tree.time))}};
+      .times = {.modification_time = ToWindowsTime(EncodeTime(request.operation.tree.time))}};
   return EncodeSetInfo(request, FileClass::kBasic, smb::GetBytes(input));
 }
 
 EntryInfo DecodeInfo(const auto& info) {
-  return SummarizeEntry(info.size, smb::ToWallTime(info.times.modification_time));
+  return SummarizeEntry(info.size, FromWindowsTime(info.times.modification_time).ToWallTime());
 }
 
 // A listing of a kRenamedFile that is concurrent with a rename may contain both names or neither.

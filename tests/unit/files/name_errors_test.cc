@@ -171,6 +171,15 @@ TEST_F(FileClusterTest, OpenIsRepeatedAfterAStaleFileHandle) {
   }
 }
 
+TEST_F(FileClusterTest, AcknowledgedDeletionSurvivesAFailedUnlink) {
+  OpenFile reader = second.Open("file", "r");
+  EXPECT_EQ(first.Delete("file"), kSuccess);
+  const OneFault injection(volume, 0, {}, ChangesNames);
+  EXPECT_EQ(reader.Close(), kSuccess);
+  EXPECT_TRUE(injection.HasOccurred());
+  EXPECT_FALSE(volume.FindInode("/share/file"));
+}
+
 TEST_F(FileClusterTest, RenameKeepsATargetThatAppearedAfterItsCheck) {
   const auto stall = StallCalls(0, FileOperation::kRename);
   Future rename(first.StartRename("file", "new"));

@@ -68,6 +68,7 @@ class FileSystemTest : public testing::TestWithParam<Backend> {
     std::vector<std::string> names;
     const auto entries = file_system.ListDirectory(parent);
     for (const DirectoryEntry& entry : entries.value()) names.push_back(entry.name);
+    EXPECT_EQ(file_system.IsDirectoryEmpty(parent), names.empty());
     return names;
   }
 

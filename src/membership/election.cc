@@ -61,7 +61,7 @@ std::optional<View> Election::PlanTakeover() {
   const auto predecessor = std::ranges::find(view.evicted, context_.self.id, &Member::id);
   if (predecessor == view.evicted.end()) return view;
   // A view lists an ID only once, and only an eviction ends the predecessor's lease.
-  if (!evicted_ids.empty()) return BuildView(evicted_ids, {});
+  if (view.evicted != context_.GetView().evicted) return BuildView(evicted_ids, {});
   if (context_.running_clock.GetElapsed() < 2 * kTakeoverTimeout) return std::nullopt;
   warning_.Log(context_,
                fmt::format("cannot start: this node's previous process is not proven dead; once "

@@ -11,12 +11,16 @@ namespace {
 // An evicted node that still runs exits cleanly within this time, so its host is not fenced.
 constexpr Duration kAgentStartDelay = 500ms;
 constexpr Duration kAgentRetryDelay = 1s;
+// Between the turns of non-members to run an agent. Rebooted hosts prove their death before the
+// first.
+constexpr Duration kNonMemberTurnInterval = 6s;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
 void Fencer::HandleView() {
   const cluster_log::View& view = context_.GetView();
+  view_time_ = context_.GetTime();
   std::erase_if(targets_, [&](const auto& entry) {
     return !view.HasMember(entry.first) && std::ranges::count(view.evicted, entry.first) == 0;
   });
@@ -100,11 +104,18 @@ Task<Result<void, std::string>> Fencer::ConfirmDeath(NodeId id) {
   co_return {};
 }
 
-// Without a master, a node fences its own predecessor, unless the agent would act on this host.
+// After the death of all members, a node can join once its own predecessor is dead. If the agent
+// acts on a host, no node can fence that one, so they take turns to fence another's.
 bool Fencer::IsResponsibleFor(Member member) const {
-  if (context_.IsMaster()) return context_.HasLease();
-  return context_.GetView().members.empty() && member.id == context_.self.id &&
-         context_.options.fencing_method == FencingMethod::kCephFs;
+  const cluster_log::View& view = context_.GetView();
+  if (!view.members.empty()) return context_.IsMaster() && context_.HasLease();
+  if (context_.options.fencing_method == FencingMethod::kCephFs)
+    return member.id == context_.self.id;
+  const auto index =
+      std::ranges::find(view.evicted, context_.self.id, &Member::id) - view.evicted.begin();
+  return member.id != context_.self.id &&
+         member == view.evicted[(index + 1) % view.evicted.size()] &&
+         context_.GetTime() >= view_time_ + (index + 1) * kNonMemberTurnInterval;
 }
 
 void Fencer::StartAgentIfDue(Member member, Target& target) {

@@ -61,6 +61,7 @@ class Fencer {
   LeaseMonitor& leases_;
   Callback handle_fence_;
   std::map<Member, Target> targets_;  // The evicted nodes, and the members whose fencing has begun.
+  Time view_time_;
   int running_agent_count_ = 0;
 };
 

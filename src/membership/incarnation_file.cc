@@ -86,18 +86,22 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
   const auto file = ReadHostFile(directory, target);
   if (!file) return Fail(file.error());
   const bool is_same_kernel = file->boot_id() == registration.identity.boot_id;
-  const bool is_usable =
-      is_same_kernel ? AreWritesCompleteAtExit(registration.mount, registration.fencing_method)
-                     : registration.other_boot_ids.contains(file->boot_id());
+  const bool is_exit_proof =
+      AreWritesCompleteAtExit(registration.mount, registration.fencing_method);
+  // Version 0.1.0 published no proof when a cluster was stopped, and recorded no mounts. An upgrade
+  // stops all nodes, which is assumed to outlast their requests, as a reboot does.
+  const bool is_upgrade = !file->has_hardware_id();
+  const bool is_usable = is_same_kernel ? is_exit_proof || is_upgrade
+                                        : registration.other_boot_ids.contains(file->boot_id());
   if (!is_usable) return DeathEvidence::kNone;
   const auto is_free = IsLockFree(directory, target);
   if (!is_free) return Fail(is_free.error());
   if (!*is_free) return DeathEvidence::kNone;
-  if (!is_same_kernel) {
+  if (!is_same_kernel || !is_exit_proof) {
     // No second kernel has a local file system mounted.
     if (registration.mount.is_local) return DeathEvidence::kProof;
     // Until the old mounts are fenced, CephFS blocks the files that they have used.
-    const bool needs_agent = registration.fencing_method == FencingMethod::kCephFs;
+    const bool needs_agent = registration.fencing_method == FencingMethod::kCephFs && !is_upgrade;
     return needs_agent ? DeathEvidence::kNone : DeathEvidence::kReboot;
   }
   // After the lock is free, because until then `target` can create this file.

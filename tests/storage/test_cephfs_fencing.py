@@ -102,6 +102,11 @@ def test_a_clean_exit_needs_no_fence_and_a_crash_of_all_nodes_no_administrator(
     old_entries = list_blocklist_years(ceph)
     cluster.terminate_node(1)
     cluster.start_node(1)
+    for node_id in (0, 1):
+        cluster.processes[node_id].send_signal(signal.SIGINT)
+    assert [process.wait() for process in cluster.processes.values()] == [0, 0]
+    for node_id in (0, 1):
+        cluster.start_node(node_id)
     assert list_blocklist_years(ceph) == old_entries
 
     cluster.kill_node(0, 1)

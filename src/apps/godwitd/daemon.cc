@@ -28,6 +28,7 @@ namespace godwit::daemon {
 namespace {
 
 constexpr Duration kStopTimeout = 30s;
+constexpr Duration kCleanExitTimeout = 1500ms;
 // By then the peers have acknowledged a recovery's messages, and its backlog has drained.
 constexpr Duration kMemoryReleaseDelay = 2s;
 constexpr Duration kMemoryReleaseInterval = 15s;  // See journal/memory-under-churn.md.
@@ -213,6 +214,9 @@ class Daemon {
       platform::WaitForSignal({SIGINT}, kStopTimeout);
       log_.GetLogger().warn("the handover is incomplete, so the remaining sessions are lost");
     }
+    // LeaveCluster exits first, unless the storage or the record loop blocks it.
+    record_.events.Stop();
+    std::this_thread::sleep_for(kCleanExitTimeout);
     ExitNormally();
   }
 

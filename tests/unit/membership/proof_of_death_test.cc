@@ -112,6 +112,33 @@ TEST(ProofOfDeathTest, NewBootOnOtherHardwareIsNoReboot) {
   EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 30s));
 }
 
+TEST(ProofOfDeathTest, ClusterStartsAfterACrashOfAllDaemonsByFencingEach) {
+  TestCluster cluster(3, kCommand);
+  cluster.StartAllNodes();
+  for (const int index : {0, 1, 2}) cluster.CrashNode(index);
+  for (const int index : {0, 1, 2}) cluster.StartNode(index);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 15s));
+  EXPECT_EQ(cluster.GetCount("membership.fence_agent_success"), 3);
+}
+
+TEST(ProofOfDeathTest, ClusterThatTheFirstVersionStoppedStartsWithoutAnAgent) {
+  for (const FencingMethod method : {kCommand, kCephFs}) {
+    TestCluster cluster(2, method);
+    StartWithFailingAgent(cluster, kKernelMount);
+    for (const Member member : std::vector(cluster.latest_view.members)) {
+      cluster.CrashNode(ToInteger(member.id));
+      const std::string path = "/shared/cluster/incarnations/" + GetIncarnationFileName(member);
+      proto::HostFile host_file;
+      ASSERT_TRUE(host_file.ParseFromString(cluster.GetVolume().ReadFile(path + ".host").value()));
+      host_file.clear_hardware_id();
+      cluster.GetVolume().WriteFile(path + ".host", host_file.SerializeAsString());
+      cluster.GetVolume().WriteFile(path, cluster.GetVolume().ReadFile(path).value().substr(0, 9));
+    }
+    for (const int index : {0, 1}) cluster.StartNode(index);
+    EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 7s));
+  }
+}
+
 TEST(ProofOfDeathTest, ClusterStartsAfterAPowerLossOfAllHostsWithoutRunningAnAgent) {
   TestCluster cluster(3, kCommand);
   StartWithFailingAgent(cluster, kKernelMount);

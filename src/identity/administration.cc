@@ -141,11 +141,19 @@ Task<AdminResult> ExecuteShareSet(Registry& registry, const proto::ShareSetReque
   auto directory = co_await registry.InspectDirectory(path);
   if (!directory) co_return Fail(directory.error());
   const DeviceMap share_devices = co_await registry.ReadShareDevices();
+  SystemResult<bool> is_same_volume = false;
+  if (!request.create()) is_same_volume = co_await registry.CheckShareVolume(*existing, *directory);
+  if (!is_same_volume) {
+    co_return FailRequest(Status::kUnexpectedIoError, "cannot read the volume ID of path={:?}: {}",
+                          path, std::make_error_code(is_same_volume.error()).message());
+  }
   const auto change = [&](Records& records) {
     if (request.create()) return CreateShare(records, request, *directory, share_devices);
-    return UpdateShare(records, request).and_then([&] {
-      return AdoptDirectory(records, request.name(), *directory);
-    });
+    RequestResult<> result = UpdateShare(records, request);
+    if (result) result = AdoptDirectory(records, request.name(), *directory);
+    if (result && !*is_same_volume)
+      result = ReassignFileSystemId(records, request, *directory, share_devices);
+    return result;
   };
   // An invalid request leaves no ID in the directory.
   Records trial_records = co_await registry.ReadRecords();

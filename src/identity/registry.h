@@ -34,6 +34,11 @@ class Registry {
   Task<RequestResult<>> CommitChange(Change change);
 
   Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
+  Task<SystemResult<bool>> CheckShareVolume(const proto::ShareEntry& share,
+                                            const ShareDirectory& directory) {
+    return dependencies_.storage.Run(
+        [&](FileSystem& file_system) { return HasShareVolume(file_system, share, directory); });
+  }
   // Stores a new volume ID in the directory, and in `directory.volume`.
   Task<RequestResult<>> IdentifyDirectory(ShareDirectory& directory);
   Task<DeviceMap> ReadShareDevices();

@@ -115,6 +115,7 @@ RequestResult<std::uint32_t> SelectFileSystemId(const Records& records,
   std::optional<std::uint32_t> unverified_id;  // Of a share that may be on the same file system.
   std::set<std::uint32_t> used_ids;
   records.ScanRecords(kShares, "", [&](const proto::ShareEntry& other) {
+    if (FoldName(other.name()) == FoldName(request.name())) return true;
     const auto device = share_devices.find(other.path());
     const bool is_known = device != share_devices.end();
     if (is_known ? device->second == directory.device : HasOverlap(other.path(), directory.path)) {
@@ -152,6 +153,14 @@ DeviceMap ReadDevices(FileSystem& file_system, const std::vector<std::string>& p
     if (metadata) devices[path] = metadata->device;
   }
   return devices;
+}
+
+SystemResult<bool> HasShareVolume(FileSystem& file_system, const proto::ShareEntry& share,
+                                  const ShareDirectory& directory) {
+  return file_system.OpenRoot(directory.path).and_then([&](Descriptor opened) {
+    return IsOnVolume(file_system, *ScopedDescriptor(file_system, opened), directory.device,
+                      GetVolumeIdentity(share));
+  });
 }
 
 RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
@@ -230,6 +239,17 @@ RequestResult<> AdoptDirectory(Records& records, std::string_view name,
   SetVolume(*share, directory);
   records.PutRecord(kShares, share->name(), *share);
   return {};
+}
+
+RequestResult<> ReassignFileSystemId(Records& records, const proto::ShareSetRequest& request,
+                                     const ShareDirectory& directory,
+                                     const DeviceMap& share_devices) {
+  auto share = GetShare(records, request.name());
+  if (!share) return Fail(share.error());
+  return SelectFileSystemId(records, request, directory, share_devices).map([&](std::uint32_t id) {
+    share->set_file_system_id(id);
+    records.PutRecord(kShares, share->name(), *share);
+  });
 }
 
 RequestResult<> RemoveShare(Records& records, std::string_view name) {

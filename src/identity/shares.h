@@ -37,6 +37,10 @@ DeviceMap ReadDevices(FileSystem& file_system, const std::vector<std::string>& p
 // Returns true if the absolute `path` is on another file system than its parent. Blocks.
 bool IsMountPoint(FileSystem& file_system, const std::string& path);
 
+// Returns true if the directory has the share's volume ID, or the share has none. Blocks.
+SystemResult<bool> HasShareVolume(FileSystem& file_system, const proto::ShareEntry& share,
+                                  const ShareDirectory& directory);
+
 // Verifies that `path` is a directory, is reached without a symbolic link, and neither contains
 // `cluster_directory` nor is inside it. Blocks.
 RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
@@ -50,6 +54,11 @@ RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& requ
 // Ties the share to `directory`. Fails if the share no longer has that path.
 RequestResult<> AdoptDirectory(Records& records, std::string_view name,
                                const ShareDirectory& directory);
+// For a share whose directory is now on another volume: selects its file system ID as for a new
+// one.
+RequestResult<> ReassignFileSystemId(Records& records, const proto::ShareSetRequest& request,
+                                     const ShareDirectory& directory,
+                                     const DeviceMap& share_devices);
 RequestResult<> RemoveShare(Records& records, std::string_view name);
 
 RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request);

@@ -14,7 +14,7 @@ class LostWritesTest : public testing::TestWithParam<int>, public FileCluster {
  protected:
   LostWritesTest() { volume.EnableCloseToOpen(); }
 
-  void FailNextCall(FileOperation operation, std::string path, FileFault fault = {}) {
+  void FailNextCall(FileOperation operation, const std::string& path, FileFault fault = {}) {
     volume.SetFaultInjector([=, has_failed = false](const FileCall& call) mutable {
       const bool matches = call.operation == operation && call.path == path;
       return matches && !std::exchange(has_failed, true) ? std::optional(fault) : std::nullopt;

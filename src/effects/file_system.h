@@ -107,6 +107,9 @@ inline constexpr std::size_t kMaxExtendedAttributeSize = std::size_t{64} << 10;
 // through ".." fails with cross_device_link. A `name` is one component. Neither follows symbolic
 // links: opening through one fails with too_many_symbolic_link_levels. Only OpenMode::kPath can
 // open the link itself.
+//
+// A call on an open file's data, mode, owner or times never fails with no_such_file_or_directory,
+// which would deny that its name exists; it fails with ESTALE instead.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;

@@ -30,6 +30,15 @@ SystemResult<> CheckResult(long result) {
   return {};
 }
 
+// For a call that looks up no name. A fenced ceph-fuse mount fails those with ENOENT.
+std::errc ToDescriptorError(std::errc error) {
+  return error == std::errc::no_such_file_or_directory ? std::errc{ESTALE} : error;
+}
+
+SystemResult<> CheckDescriptorCall(long result) {
+  return CheckResult(result).map_error(ToDescriptorError);
+}
+
 SystemResult<Descriptor> CheckDescriptor(long result) {
   if (result < 0) return FailWithErrno();
   return static_cast<Descriptor>(result);
@@ -201,7 +210,7 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
-    return ReadMetadata(file, "", AT_EMPTY_PATH);
+    return ReadMetadata(file, "", AT_EMPTY_PATH).map_error(ToDescriptorError);
   }
 
   SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override {
@@ -233,15 +242,16 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
-    const auto result = CheckResult(RunWrite([&] { return fchmod(ToInteger(file), mode); }));
+    const auto result =
+        CheckDescriptorCall(RunWrite([&] { return fchmod(ToInteger(file), mode); }));
     if (result || result.error() != std::errc::bad_file_descriptor) return result;
     const std::string path = GetProcPath(file);
-    return CheckResult(RunWrite([&] { return chmod(path.c_str(), mode); }));
+    return CheckDescriptorCall(RunWrite([&] { return chmod(path.c_str(), mode); }));
   }
 
   SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
                           std::optional<std::uint32_t> gid) override {
-    return CheckResult(RunWrite([&] {
+    return CheckDescriptorCall(RunWrite([&] {
       return fchownat(ToInteger(file), "", uid.value_or(-1), gid.value_or(-1), AT_EMPTY_PATH);
     }));
   }
@@ -250,7 +260,7 @@ class LinuxFileSystem final : public FileSystem {
                           std::optional<FileTime> modification_time) override {
     const std::string path = GetProcPath(file);
     const std::array times = {ToTimeUpdate(access_time), ToTimeUpdate(modification_time)};
-    return CheckResult(
+    return CheckDescriptorCall(
         RunWrite([&] { return utimensat(AT_FDCWD, path.c_str(), times.data(), 0); }));
   }
 
@@ -306,11 +316,11 @@ class LinuxFileSystem final : public FileSystem {
     while (total_size < buffer.size()) {
       const ssize_t size = pread(ToInteger(file), buffer.data() + total_size,
                                  buffer.size() - total_size, offset + total_size);
-      if (size < 0) return FailWithErrno();
+      if (size < 0) return Fail(CheckDescriptorCall(size).error());
       total_size += size;
       if (total_size < buffer.size() && !std::exchange(is_size_current, true)) {
         const auto file_size = RevalidateSize(file);
-        if (!file_size) return Fail(file_size.error());
+        if (!file_size) return Fail(ToDescriptorError(file_size.error()));
         if (*file_size <= offset + total_size) break;
       } else if (size == 0) {
         break;
@@ -324,7 +334,7 @@ class LinuxFileSystem final : public FileSystem {
     while (!data.empty()) {
       const ssize_t size =
           RunWrite([&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
-      if (size < 0) return FailWithErrno();
+      if (size < 0) return Fail(CheckDescriptorCall(size).error());
       data.remove_prefix(size);
       offset += size;
     }
@@ -334,7 +344,7 @@ class LinuxFileSystem final : public FileSystem {
   // The kernel calls a file system's flush operation at the close of every duplicate.
   SystemResult<> PublishWrites(Descriptor file) override {
     const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
-    return CheckResult(duplicate < 0 ? duplicate : close(duplicate));
+    return CheckDescriptorCall(duplicate < 0 ? duplicate : close(duplicate));
   }
 
   SystemResult<> DiscardCachedData(Descriptor file) override {
@@ -344,12 +354,14 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
-    return CheckResult(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
+    return CheckDescriptorCall(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
   }
 
   SystemResult<> SyncFile(Descriptor file) override {
     // If its pool is full, ceph-fuse reports the lost writes to a close, and fsync succeeds.
-    return CheckResult(fsync(ToInteger(file))).and_then([&] { return PublishWrites(file); });
+    return CheckDescriptorCall(fsync(ToInteger(file))).and_then([&] {
+      return PublishWrites(file);
+    });
   }
 
   SystemResult<bool> TryLockFile(Descriptor file) override {

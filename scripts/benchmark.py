@@ -24,8 +24,9 @@ from slow_storage import SlowStorage  # noqa: E402
 
 PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "build/release/bin"
 OMITTED_FIELDS = {
-    "client_count", "duration_s", "handle_count", "mix_percent", "offered_requests_per_second",
-    "open_not_found_percent", "request_count", "send_delay_ms", "status_counts"}
+    "client_count", "completed_count", "duration_s", "handle_count", "mix_percent",
+    "offered_requests_per_second", "open_not_found_percent", "request_count", "send_delay_ms",
+    "status_counts"}
 HEADLINE_OPERATIONS = ("open", "lock")
 REJOIN_TIMEOUT_SECONDS = 30
 MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
@@ -136,7 +137,7 @@ def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[
                 if line == "godwit-bench: measuring\n":
                     start = read_usage(process_ids)
                     cluster.take_call_counts()
-                elif line == "godwit-bench: finished\n":
+                elif line in ("godwit-bench: measured\n", "godwit-bench: finished\n") and not end:
                     end, call_counts = read_usage(process_ids), cluster.take_call_counts()
         output.seek(0)
         report = json.loads(output.read() or "null")
@@ -144,9 +145,9 @@ def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[
         print(*diagnostics, sep="", file=sys.stderr)
     if not report:
         return "no result", False
-    # A roofline has no nodes, and prints neither diagnostic.
+    # A roofline has no nodes, and prints none of those diagnostics.
     costs = summarize_costs(start, end or read_usage([]), call_counts,
-                            max(report["request_count"], 1))
+                            max(report["completed_count"], 1))
     stolen_percent = costs.pop("stolen_percent")
     summary = summarize_report(report | costs)
     return f"{summary} stolen_percent={stolen_percent:.1f}", process.returncode == 0

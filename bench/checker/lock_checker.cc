@@ -21,6 +21,9 @@ constexpr HoldKinds kExclusiveLock = 1 << 8;
 constexpr HoldKinds kAnyLock = kSharedLock | kExclusiveLock;
 // A lock kind shifted by this count is a lock request from the time at which it was queued.
 constexpr int kWaiterShift = 2;
+// A read or write in progress. It delays a conflicting lock, but never makes the server refuse it.
+constexpr HoldKinds kPendingRead = 1 << 11;
+constexpr HoldKinds kPendingWrite = 1 << 12;
 
 // The range of every hold that concerns the whole file.
 constexpr Range kWholeFile{0, 1};
@@ -228,10 +231,11 @@ class LockChecker {
       } else if (operation.timeout_ms > 0) {
         add_hold(operation.end_time, ToWaiterKinds(GetGrantedKinds(operation)));
       }
-      if (GetRequiredAccess(operation) == 0) {
-        add_hold(operation.IsError() ? Timestamp::max() : operation.end_time,
-                 kHandle | GetTransientShareKinds(operation));
-      }
+      const Timestamp end = operation.IsError() ? Timestamp::max() : operation.end_time;
+      if (GetRequiredAccess(operation) == 0)
+        add_hold(end, kHandle | GetTransientShareKinds(operation));
+      if (operation.kind == OperationKind::kRead) add_hold(end, kPendingRead);
+      if (operation.kind == OperationKind::kWrite) add_hold(end, kPendingWrite);
     }
     return holds;
   }
@@ -323,6 +327,8 @@ class LockChecker {
           operation.status == Status::kFileLockConflict) {
         HoldKinds kinds = GetConflictingKinds(operation);
         if (operation.kind == OperationKind::kLock) kinds |= ToWaiterKinds(kinds);
+        if (operation.was_cancelled)
+          kinds |= kPendingWrite | (operation.is_exclusive ? kPendingRead : 0);
         queries.push_back({operation.GetInterval(), GetHoldRange(operation), index, kinds});
         if (operation.end_time - operation.send_time < GetMinWaitTime(operation)) {
           violations_.push_back({ViolationKind::kEarlyTimeout, index});

@@ -93,8 +93,10 @@ Task<bool> Client::Lock(Handle handle, Range range, bool is_exclusive, std::uint
     operation.answer_time = Clock::now();
     operation.was_queued = true;
   };
-  RecordOperation(operation, co_await session_->Lock(
-                                 handle.remote, {range, is_exclusive, timeout_ms, handle_queued}));
+  const Status status =
+      co_await session_->Lock(handle.remote, {range, is_exclusive, timeout_ms, handle_queued});
+  operation.was_cancelled = status == Status::kCancelled && operation.was_queued;
+  RecordOperation(operation, operation.was_cancelled ? Status::kLockNotGranted : status);
   if (operation.was_queued) wait_end_time_ = operation.end_time;
   co_return operation.IsSuccess();
 }

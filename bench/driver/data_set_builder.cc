@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -193,8 +194,13 @@ bool DataSetBuilder::CanCreateDirectly(std::span<const PathId> ids) const {
 }
 
 void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {
-  // Inherits the share's permissions, as files that the cluster creates do.
-  umask(~static_cast<mode_t>(std::filesystem::status(share_directory_).permissions()));
+  // Inherits the share's permissions and, for root, its group, as the cluster's new files do.
+  struct stat share_status;
+  if (stat(share_directory_.c_str(), &share_status) != 0) {
+    ExitWithCreationError(share_directory_.native(), std::strerror(errno));
+  }
+  umask(~share_status.st_mode & ACCESSPERMS);
+  setfsgid(share_status.st_gid);
   AclWriter acl_writer(share_directory_);
   for (const PathId id : ids) {
     const std::filesystem::path path = share_directory_ / data_set_.GetPath(id);

@@ -73,10 +73,14 @@ RunResult RunWorkload(Workload& workload, const Target& target, std::size_t work
     RunTasks(loop, task_count, prepare, kMaxConcurrentSetUpTasks);
     if (start_barrier.Arrive()) workload.HandlePrepared();
     const Timestamp start_time = WaitForRelease(loop, start_barrier);
-    Timer warmup_timer(loop);
+    Timer start_timer(loop);
+    Timer end_timer(loop);
     if (worker_index == 0) {
-      warmup_timer.Start(workload.GetMeasuredInterval(start_time).start - Clock::now(),
-                         [] { PrintDiagnostic("measuring"); });
+      const Interval interval = workload.GetMeasuredInterval(start_time);
+      start_timer.Start(interval.start - Clock::now(), [] { PrintDiagnostic("measuring"); });
+      if (interval.end != Timestamp::max()) {
+        end_timer.Start(interval.end - Clock::now(), [] { PrintDiagnostic("measured"); });
+      }
     }
 
     const std::clock_t start_cpu_time = std::clock();

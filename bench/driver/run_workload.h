@@ -16,8 +16,8 @@ struct RunResult {
 };
 
 // Connects, prepares and runs the workload's clients in worker processes. Prints the diagnostics
-// `measuring` when the warm-up ends, and `finished` when the last client has ended.
-// Requires: the workload's files exist.
+// `measuring` and `measured` at the bounds of a timed measurement, and `finished` when the last
+// client has ended. Requires: the workload's files exist.
 RunResult RunWorkload(Workload& workload, const Target& target, std::size_t worker_count,
                       History& history);
 

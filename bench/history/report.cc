@@ -78,10 +78,18 @@ boost::json::object SummarizeRequests(const Measurement& measurement) {
   }
   boost::json::object status_counts;
   for (const auto& [status, count] : counts_by_status) status_counts[GetStatusName(status)] = count;
+  const Interval period{measurement.interval.start, std::min(measurement.interval.end, end_time)};
+  const auto completed_count =
+      std::ranges::count_if(measurement.history, [&](const Operation& entry) {
+        return entry.IsRequest() && entry.end_time >= period.start && entry.end_time <= period.end;
+      });
   const double seconds = ToSeconds(end_time - measurement.interval.start);
   return {{"request_count", request_count},
           {"requests_per_second", static_cast<double>(request_count) / seconds},
           {"duration_s", seconds},
+          {"completed_count", completed_count},
+          {"completed_per_second",
+           static_cast<double>(completed_count) / ToSeconds(period.end - period.start)},
           {"error_count", error_count},
           {"unsent_count", unsent_count},
           {"latency_ms", latencies},

@@ -53,6 +53,7 @@ class ProtocolSession {
 
   // These require a handle of the current epoch.
   virtual Task<Status> Close(RemoteHandle handle) = 0;
+  // Returns kCancelled if the client, not the server, has enforced the timeout.
   virtual Task<Status> Lock(RemoteHandle handle, LockOptions options) = 0;
   virtual Task<Status> Unlock(RemoteHandle handle, Range range) = 0;
   // A transfer has at most 1 MiB.

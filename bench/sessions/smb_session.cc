@@ -158,9 +158,8 @@ class SmbSession final : public ProtocolSession {
         if (handle.epoch == GetEpoch()) connector_->CancelRequest(header);
       });
     };
-    const Status status = FindFirstFailure(co_await connector_->ExecuteCompound(
+    co_return FindFirstFailure(co_await connector_->ExecuteCompound(
         MakeLock(handle, options.range, flags), handle_interim));
-    co_return status == Status::kCancelled ? Status::kLockNotGranted : status;
   }
 
   Task<Status> Unlock(RemoteHandle handle, Range range) override {

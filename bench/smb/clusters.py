@@ -75,7 +75,7 @@ def run_godwit(directory: Path, share_directory: Path, node_count: int) -> Itera
                 "--no-restart", "--set", "smb.encryption=optional")
     try:
         run_command(*client, "user", "add", USER, standard_input=PASSWORD)
-        run_command(*client, "share", "add", SHARE, share_directory, "--guests", "yes")
+        run_command(*client, "share", "add", SHARE, share_directory, "--guests", "write")
         run_command(*client, "share", "access", SHARE, "*", "write")
         status = json.loads(run_command(*client, "status", "--json"))
         yield [node["smb_address"] for node in status["nodes"]]

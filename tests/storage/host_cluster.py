@@ -79,7 +79,8 @@ class HostCluster(LocalCluster):
                        check=True, stdout=subprocess.DEVNULL)
         # Users access a share with the group of its directory.
         for command in (["install", "-d", f"{self._storage_path}/cluster"],
-                        ["install", "-d", "--mode=770", f"{self._storage_path}/data"],
+                        ["install", "-d", "--mode=770", "--group=users",
+                         f"{self._storage_path}/data"],
                         [*self._get_daemon_command(0), "--create-cluster"]):
             exit_code = self._start_command(0, command, self._get_log_path(0)).wait()
             assert exit_code == 0, f"{command} exited with code {exit_code}"

@@ -186,6 +186,20 @@ TEST_F(CheckerTest, DetectsEarlyTimeout) {
   EXPECT_THAT(FindViolations(), IsEmpty());
 }
 
+TEST_F(CheckerTest, AcceptsAWriteInProgressOnlyAsTheCauseOfACancelledWait) {
+  Operation& write = Write(Open(), 1);
+  Operation& waiter = QueueLock(Open());
+  waiter.status = Status::kLockNotGranted;
+  waiter.was_cancelled = true;
+  AdvanceTime(1s);
+  DelayAnswer(waiter);
+  EXPECT_THAT(FindViolations(), IsOnly(kRefusalWithoutCause));
+  DelayAnswer(write);
+  EXPECT_THAT(FindViolations(), IsEmpty());
+  waiter.was_cancelled = false;
+  EXPECT_THAT(FindViolations(), IsOnly(kRefusalWithoutCause));
+}
+
 TEST_F(CheckerTest, DetectsWrongUnlockStatus) {
   Operation& holder = Open();
   Lock(holder);

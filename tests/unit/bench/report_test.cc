@@ -33,5 +33,27 @@ TEST(ReportTest, MeasuresFromScheduledTimeToFirstAnswerAndExcludesTheWarmUp) {
   EXPECT_EQ(report.at_pointer("/send_delay_ms/max"), 3.0);
 }
 
+TEST(ReportTest, CountsAnUnsentRequestInTheLatencyAndAWarmUpRequestAsCompleted) {
+  const auto make_entry = [](OperationKind kind, Duration scheduled_time, Duration end_time) {
+    return Operation{.scheduled_time = Timestamp(scheduled_time),
+                     .send_time = Timestamp(end_time),
+                     .answer_time = Timestamp(end_time),
+                     .end_time = Timestamp(end_time),
+                     .kind = kind,
+                     .unsent_kind = OperationKind::kOpen};
+  };
+  const std::vector history = {make_entry(OperationKind::kOpen, 0s, 2s),
+                               make_entry(OperationKind::kOpen, 1s, 4s),
+                               make_entry(OperationKind::kUnsent, 2s, 8s)};
+
+  const boost::json::value report = SummarizeRequests({history, {Timestamp(1s), Timestamp(3s)}});
+
+  EXPECT_EQ(report.at("request_count"), 1);
+  EXPECT_EQ(report.at("unsent_count"), 1);
+  EXPECT_EQ(report.at("completed_count"), 1);
+  EXPECT_EQ(report.at("completed_per_second"), 0.5);
+  EXPECT_EQ(report.at_pointer("/latency_ms/open/p99"), 6000.0);
+}
+
 }  // namespace
 }  // namespace godwit::bench

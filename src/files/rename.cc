@@ -10,6 +10,7 @@
 #include "files/hidden_links.h"
 #include "files/naming_job.h"
 #include "files/naming_rules.h"
+#include "files/spelling_lock.h"
 
 namespace godwit::files {
 namespace {
@@ -118,6 +119,11 @@ class NamingAttempt {
     }
     if (status != Status::kSuccess) co_return status;
     if (IsOwnName() && GetNewPath() == source_.path) co_return co_await RestoreDescriptors();
+    records::ScopedLock spelling_lock;
+    if (target_.metadata && GetNewPath() != target_.path) {
+      spelling_lock = co_await LockSpellings(context_.locks, tree_, target_.parent.GetKey(),
+                                             locking::RangeMode::kExclusive);
+    }
     co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
   }
 

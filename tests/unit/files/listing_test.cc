@@ -34,6 +34,25 @@ TEST(ListingTest, ReturnsEachFileOnceWhileItsCaseChanges) {
   }
 }
 
+TEST(ListingTest, ChangeOfCaseWaitsForAScanOfNetworkStorage) {
+  FileCluster cluster;
+  cluster.volume.EnableCloseToOpen();
+  cluster.volume.WriteFile("/share/directory/file", "");
+  Client lister = cluster.Connect(0);
+  Client editor = cluster.Connect(1);
+  const auto stall = cluster.StallCalls(0, FileOperation::kList);
+  Future listing(lister.service.ListPath(*lister.tree, "directory", {}));
+  cluster.RunUntilIdle();
+  EXPECT_EQ(editor.Rename("file", "directory/other"), kSuccess);
+  Future rename(editor.StartRename("directory/file", "directory/FILE"));
+  cluster.RunUntilIdle();
+  EXPECT_TRUE(cluster.volume.FindInode("/share/directory/file"));
+  cluster.simulation.EndStall(stall);
+  cluster.RunUntilIdle();
+  EXPECT_EQ(listing.GetResult().value().entries.front().name, "file");
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+}
+
 TEST_F(FileClusterTest, ListsEverySpellingThatTheStorageHas) {
   for (const char* name : {"ab", "aB", "Ab", "AB", "0"}) {
     volume.WriteFile(JoinPath("/share/directory", name), "");

@@ -10,6 +10,7 @@ godwit_add_library(fault_checker
     checker/checker.cc
     checker/fault_schedule.cc
     checker/forced_close_rules.cc
+    checker/isolation_rules.cc
     checker/lifetimes.cc
     checker/lock_rules.cc
     checker/replacement_rules.cc
@@ -39,6 +40,7 @@ godwit_add_executable(godwit-record-history
     recorder/replacing_steps.cc
     recorder/smb_codec.cc
     recorder/smb_session.cc
+    recorder/unrelated_steps.cc
     recorder/workload.cc
   DEPENDS godwit::fault_recording godwit::smb_channel CLI11::CLI11)
 

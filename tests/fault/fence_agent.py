@@ -1,6 +1,7 @@
-"""A fence agent for tests. Usage: fence_agent.py kill|succeed|fail|hang DIRECTORY
+"""A fence agent for tests. Usage: fence_agent.py kill|slow|succeed|fail|hang DIRECTORY
 
-`kill` ends the process in DIRECTORY/nodes/ID/pid and waits for its exit. The others do nothing.
+`kill` ends the process in DIRECTORY/nodes/ID/pid and waits for its exit, and `slow` does that
+after 8 s. The others do nothing.
 """
 
 import contextlib
@@ -25,11 +26,13 @@ def kill_node(node_directory):
 def main():
     behavior, directory = sys.argv[1:]
     parameters = dict(line.rstrip("\n").split("=", 1) for line in sys.stdin)
-    if behavior == "kill":
+    if behavior == "slow":
+        time.sleep(8)
+    if behavior in ("kill", "slow"):
         kill_node(Path(directory) / "nodes" / parameters["nodename"])
     elif behavior == "hang":
         time.sleep(60)
-    sys.exit(0 if behavior in ("kill", "succeed") else "the test agent failed")
+    sys.exit(0 if behavior in ("kill", "slow", "succeed") else "the test agent failed")
 
 
 if __name__ == "__main__":

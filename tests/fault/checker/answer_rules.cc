@@ -32,11 +32,8 @@ bool IsStatusExpected(const CheckContext& context, const Operation& operation) {
       return operation.should_cancel;
     case Status::kDiskFull:
     case Status::kUnexpectedIoError:
-      return std::ranges::any_of(faults, [&](const Fault& fault) {
-        return fault.causes_storage_errors &&
-               fault.AffectsInterval(GetErrorStartTime(context.history, operation),
-                                     operation.receive_time);
-      });
+      return MayHaveStorageError(faults, GetErrorStartTime(context.history, operation),
+                                 operation.receive_time);
     default:
       return operation.IsRefused() || ReportsClosedHandle(operation);
   }

@@ -1,5 +1,6 @@
 #include "fault/checker/checker.h"
 
+#include <algorithm>
 #include <map>
 
 #include "fault/checker/rules.h"
@@ -7,12 +8,13 @@
 
 namespace godwit::fault {
 
-Report CheckHistory(const History& history, const FaultSchedule& faults) {
+Report CheckHistory(const History& history, const FaultSchedule& faults, bool checks_isolation) {
   Report report;
   const std::vector<EndBounds> end_bounds = ComputeEndBounds(history, faults, report);
-  const CheckContext context{history, faults, end_bounds, report};
+  const CheckContext context{history, faults, end_bounds, report, checks_isolation};
   CheckAnswers(context);
   CheckForcedCloses(context);
+  if (checks_isolation) CheckIsolation(context);
 
   std::map<Object, std::vector<OperationIndex>> indices_by_object;
   for (OperationIndex index = 0; index < history.operations.size(); ++index) {
@@ -21,15 +23,20 @@ Report CheckHistory(const History& history, const FaultSchedule& faults) {
   const auto get_release_time = [&](const Operation& operation) {
     return end_bounds[operation.connect_index].latest;
   };
+  const auto may_reset_times = [&](Time start, Time end) {
+    return std::ranges::any_of(faults, [&](const Fault& fault) {
+      return fault.resets_times && fault.AffectsInterval(start, end);
+    });
+  };
   for (const auto& [object, indices] : indices_by_object) {
     if (object.type == ObjectType::kTree) {
-      CheckTree(history.operations, indices, get_release_time, report);
+      CheckTree(history.operations, indices, {get_release_time, may_reset_times}, report);
       continue;
     }
     if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);
     if (object.type == ObjectType::kReplacedFile) {
       CheckReplacements(context, indices);
-    } else if (object.type != ObjectType::kTemporaryFile) {
+    } else if (object.type != ObjectType::kTemporaryFile && object.type != ObjectType::kLargeFile) {
       CheckValues(context, indices);
     }
   }

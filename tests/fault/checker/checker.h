@@ -7,9 +7,11 @@
 namespace godwit::fault {
 
 // Checks a history against docs/guarantees.md, in O(n log n) time for n operations. It shares no
-// logic with the server.
+// logic with the server. `checks_isolation` adds the rules late_release and
+// unrelated_request_delayed.
 //
 // Requires: each handle has at most one lock, and a session pipelines only independent requests.
-Report CheckHistory(const History& history, const FaultSchedule& faults);
+Report CheckHistory(const History& history, const FaultSchedule& faults,
+                    bool checks_isolation = false);
 
 }  // namespace godwit::fault

@@ -114,18 +114,49 @@ class CheckerTest : public testing::Test {
         AddOperation(session, 90'000, 90'001, {.kind = kLogOff});
     }
     std::vector<std::string_view> rules;
-    for (const auto& [rule, entry] : CheckHistory(history_, faults).violations)
+    for (const auto& [rule, entry] : CheckHistory(history_, faults, checks_isolation).violations)
       rules.push_back(rule);
     history_.operations.resize(operation_count);
     return rules;
   }
 
   FaultSchedule faults;
+  bool checks_isolation = false;
 
  private:
   History history_;
   std::set<int> lost_sessions_;
 };
+
+TEST_F(CheckerTest, ReportsAnOldHandleThatReachesAFile) {
+  Operation& read = AddOperation(0, 10, 11, {.kind = kUseOldHandle}, Status::kFileClosed);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  read.status = Status::kSuccess;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("old_handle_accepted"));
+}
+
+TEST_F(CheckerTest, LimitsTheWaitOfAnUnrelatedRequest) {
+  checks_isolation = true;
+  FailFirstNode(100);
+  Operation& flush = AddOperation(1, 200, 701, {.kind = kFlush});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  flush.is_unrelated = true;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unrelated_request_delayed"));
+  flush.receive_time = ToTime(700);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, CountsTheReleaseFromTheHoldersOwnFault) {
+  AddLock(0, 10, 11);
+  Operation& waiter = AddWaiter(1, 20, 18'000);
+  FailFirstNode(100);
+  faults.push_back({ToTime(7000), ToTime(7000), {NodeId{2}}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  checks_isolation = true;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_release"));
+  waiter.receive_time = ToTime(15'100);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
 
 TEST_F(CheckerTest, ComparesShareModesInBothDirections) {
   Operation& first =

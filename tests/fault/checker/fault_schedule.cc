@@ -33,6 +33,8 @@ Fault ParseFault(const std::string& line) {
       fault.causes_storage_errors = value.as_bool();
     } else if (key == "resets_connections") {
       fault.resets_connections = value.as_bool();
+    } else if (key == "resets_times") {
+      fault.resets_times = value.as_bool();
     } else if (key != "name") {
       throw std::invalid_argument(fmt::format("unknown key {:?}", std::string(key)));
     }
@@ -67,6 +69,12 @@ Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path
 bool MayHaveNodeFailure(const FaultSchedule& faults, Time start, Time end) {
   return std::ranges::any_of(faults, [&](const Fault& fault) {
     return !fault.nodes.empty() && fault.AffectsInterval(start, end);
+  });
+}
+
+bool MayHaveStorageError(const FaultSchedule& faults, Time start, Time end) {
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    return fault.causes_storage_errors && fault.AffectsInterval(start, end);
   });
 }
 

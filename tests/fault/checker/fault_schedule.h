@@ -26,6 +26,7 @@ struct Fault {
   bool extends_deadlines = false;
   bool causes_storage_errors = false;
   bool resets_connections = false;
+  bool resets_times = false;
   std::set<std::string> blocked_files;
 };
 
@@ -36,6 +37,8 @@ Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path
 
 // Whether a fault that may end a node's sessions affects the interval.
 bool MayHaveNodeFailure(const FaultSchedule& faults, Time start, Time end);
+
+bool MayHaveStorageError(const FaultSchedule& faults, Time start, Time end);
 
 // Returns start_time + kReleaseTimeout. The timeout restarts at the end of each fault with
 // `extends_deadlines` that interrupts it.

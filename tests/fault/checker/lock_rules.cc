@@ -15,6 +15,8 @@ struct LockMode {
   std::uint64_t excluded_properties = 0;
 };
 
+constexpr Duration kMaxGrantDelay = 250ms;
+
 // The first bit of each group of properties.
 constexpr int kHasAccess = 0;
 constexpr int kDeniesAccess = 3;
@@ -108,6 +110,7 @@ class LockChecker {
       CheckRefusal(index);
     }
     if (operation.queue_time != kNever && IsAnswerLate(context_, index)) CheckLongWait(index);
+    if (operation.queue_time != kNever && context_.checks_isolation) CheckReleaseTime(index);
   }
 
   // Two grants overlap if neither can have ended before the other was acknowledged.
@@ -186,9 +189,27 @@ class LockChecker {
     if (!is_behind_waiter) report_.AddViolation("refusal_without_cause", operation);
   }
 
+  // If the last holder before a waiter has lost its session, P3 counts from that holder's fault.
+  void CheckReleaseTime(OperationIndex index) {
+    const Operation& lock = operations_[index];
+    const Time end = std::min(lock.receive_time, context_.end_bounds[index].earliest);
+    if (end <= GetDeadline(context_.faults, lock.send_time) || !IsSessionSpared(context_, index) ||
+        possible_grants_.FindConflict(index, end, end - kMaxGrantDelay) != nullptr) {
+      return;
+    }
+    const Operation* holder = possible_grants_.FindConflict(index, end, lock.send_time);
+    if (holder == nullptr ||
+        GetLatestEnd(*holder) == context_.end_bounds[holder->connect_index].latest) {
+      report_.AddViolation("late_release", lock, holder);
+    }
+  }
+
+  Time GetLatestEnd(const Operation& operation) const {
+    return context_.end_bounds[&operation - operations_.data()].latest;
+  }
+
   // A wait may have any length, provided that it ends promptly after a conflicting grant.
   void CheckLongWait(OperationIndex index) {
-    constexpr Duration kMaxGrantDelay = 250ms;
     const Operation& lock = operations_[index];
     const Time end = std::min(lock.receive_time, context_.end_bounds[index].earliest);
     if (possible_grants_.FindConflict(index, lock.queue_time, end - kMaxGrantDelay) == nullptr) {

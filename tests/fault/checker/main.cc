@@ -38,7 +38,8 @@ int RejectInput(std::string_view message) {
 }
 
 int CheckFiles(const std::filesystem::path& fault_path,
-               std::span<const std::filesystem::path> history_paths, bool should_print) {
+               std::span<const std::filesystem::path> history_paths, bool should_print,
+               bool checks_isolation) {
   const auto faults = ReadFaultSchedule(fault_path);
   if (!faults) return RejectInput(faults.error());
   const auto history = ReadHistory(history_paths);
@@ -49,7 +50,7 @@ int CheckFiles(const std::filesystem::path& fault_path,
       fmt::print("{} {}\n", FormatTime(operation.send_time), DescribeOperation(operation));
     }
   }
-  const Report report = CheckHistory(*history, *faults);
+  const Report report = CheckHistory(*history, *faults, checks_isolation);
   fmt::print("{}\n", serialize(ConvertToJson(report, history->operations.size())));
   return report.violations.empty() ? EXIT_SUCCESS : kExitViolation;
 }
@@ -67,6 +68,8 @@ int main(int argc, char** argv) {
       ->check(CLI::ExistingFile);
   bool should_print = false;
   app.add_flag("--print", should_print, "Print each operation, for grep and sort -n");
+  bool checks_isolation = false;
+  app.add_flag("--isolation", checks_isolation, "Also check that a failed node delays no others");
   CLI11_PARSE(app, argc, argv);
-  return godwit::fault::CheckFiles(fault_path, history_paths, should_print);
+  return godwit::fault::CheckFiles(fault_path, history_paths, should_print, checks_isolation);
 }

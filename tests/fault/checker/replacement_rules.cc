@@ -167,11 +167,14 @@ class ReplacementChecker {
     }
   }
 
-  // Whether a node's death may have ended `handle` between `start` and `end`.
+  // Whether a node's death, or a close that could not unlink, may have ended `handle` between
+  // `start` and `end`.
   bool MayHaveDied(const Handle& handle, Time start, Time end) const {
     start = std::max(start, GetEnd(handle.index).earliest);
     end = std::min(end, GetEnd(handle.index).latest);
-    return !handle.was_closed && start < end && MayHaveNodeFailure(context_.faults, start, end);
+    return !handle.was_closed && start < end &&
+           (MayHaveNodeFailure(context_.faults, start, end) ||
+            MayHaveStorageError(context_.faults, start, end));
   }
 
   // Returns the time by which some kReplace that was sent after `time` had taken effect, or kNever.

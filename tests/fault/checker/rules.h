@@ -13,6 +13,7 @@ struct CheckContext {
   const FaultSchedule& faults;
   const std::vector<EndBounds>& end_bounds;
   Report& report;
+  bool checks_isolation;
 };
 
 // Each request gets a documented status, by its deadline unless it is a queued lock.
@@ -21,6 +22,12 @@ void CheckAnswers(const CheckContext& context);
 // Whether the final answer came more than kReleaseTimeout after both the request and the latest
 // fault.
 bool IsAnswerLate(const CheckContext& context, OperationIndex index);
+
+// Another node's failure delays no unrelated request, and extends no deadline.
+void CheckIsolation(const CheckContext& context);
+
+// Whether the request's session stays on one node, and no fault has touched that or its client.
+bool IsSessionSpared(const CheckContext& context, OperationIndex index);
 
 // A handle or session ends with its forced close, and a handle is not closed without one.
 void CheckForcedCloses(const CheckContext& context);

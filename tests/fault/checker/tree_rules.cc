@@ -50,11 +50,10 @@ void AddRemovals(Time time, std::vector<TreeState>& states) {
 
 class TreeChecker {
  public:
-  TreeChecker(std::span<const Operation> operations, Report& report)
-      : operations_(operations), report_(report) {}
+  TreeChecker(std::span<const Operation> operations, TreeFaults faults, Report& report)
+      : operations_(operations), faults_(faults), report_(report) {}
 
-  void IndexHandles(std::span<const OperationIndex> indices,
-                    absl::FunctionRef<Time(const Operation&)> get_release_time) {
+  void IndexHandles(std::span<const OperationIndex> indices) {
     for (const OperationIndex index : indices) {
       const Operation& operation = operations_[index];
       // An SMB client opens what it observes.
@@ -62,12 +61,12 @@ class TreeChecker {
           IsObservation(operation) && operation.protocol == Protocol::kSmb;
       const bool is_answered =
           operation.status != Status::kSessionLost && operation.status != Status::kPending;
-      const Handle ended{is_answered ? operation.receive_time : get_release_time(operation),
+      const Handle ended{is_answered ? operation.receive_time : faults_.get_release_time(operation),
                          HasKnownOutcome(operation) || operation.status == Status::kRetry};
       if (operation.kind == kClose) {
         handles_[operation.open_index] = ended;
       } else if (operation.kind == kOpen && operation.IsSuccessful()) {
-        handles_[index] = {get_release_time(operation), false};
+        handles_[index] = {faults_.get_release_time(operation), false};
       } else if (operation.kind == kOpen || is_smb_observation) {
         handles_[index] = ended;
       }
@@ -114,6 +113,7 @@ class TreeChecker {
       states.insert(states.end(), step.states.begin(), step.states.end());
     }
     AddRemovals(operation.send_time, states);
+    ApplyTimeResets(first_step, operation, states);
     if (const char* rule = CheckStatOrListing(operation, states)) {
       report_.AddViolation(rule, operation, GetLastChange(first_step));
     }
@@ -133,6 +133,19 @@ class TreeChecker {
 
   const Operation* GetLastChange(std::size_t step) const {
     return step == 0 ? nullptr : &operations_[steps_[step].index];
+  }
+
+  // Forgets the times that a fault between `step` and the end of `operation` can have reset.
+  void ApplyTimeResets(std::size_t step, const Operation& operation,
+                       std::vector<TreeState>& states) const {
+    const Operation* change = GetLastChange(step);
+    if (change == nullptr || !faults_.may_reset_times(change->send_time, operation.receive_time))
+      return;
+    for (TreeState& state : states) {
+      for (EntryState& entry : state) {
+        if (entry.file.time != kStorageTime) entry.file.time.reset();
+      }
+    }
   }
 
   TreeChange DescribeChange(OperationIndex index) const {
@@ -159,6 +172,7 @@ class TreeChecker {
     std::vector<TreeState> states = steps_.back().states;
     if (operation.status == Status::kRetry) return states;
     AddRemovals(operation.send_time, states);
+    ApplyTimeResets(steps_.size() - 1, operation, states);
     const TreeChange change = DescribeChange(index);
     const bool is_conflict = IsHandleConflict(operation.status);
     const char* rule = is_conflict ? "refusal_without_cause" : "stale_name";
@@ -186,6 +200,7 @@ class TreeChecker {
   }
 
   std::span<const Operation> operations_;
+  TreeFaults faults_;
   Report& report_;
   std::map<OperationIndex, Handle> handles_;  // By the operation that opened it.
   PrefixMaximum<Time> all_handles_;
@@ -198,14 +213,14 @@ class TreeChecker {
 }  // namespace
 
 void CheckTree(std::span<const Operation> operations, std::span<const OperationIndex> indices,
-               absl::FunctionRef<Time(const Operation&)> get_release_time, Report& report) {
+               TreeFaults faults, Report& report) {
   std::vector<OperationIndex> changes;
   std::vector<OperationIndex> observations;
   for (const OperationIndex index : indices) {
     (IsObservation(operations[index]) ? observations : changes).push_back(index);
   }
-  TreeChecker checker(operations, report);
-  checker.IndexHandles(indices, get_release_time);
+  TreeChecker checker(operations, faults, report);
+  checker.IndexHandles(indices);
   if (!checker.CheckChanges(std::move(changes))) return;
   for (const OperationIndex index : observations) checker.CheckObservation(index);
 }

@@ -56,12 +56,17 @@ class TreeRulesTest : public testing::Test {
     std::vector<OperationIndex> indices(operations_.size());
     std::iota(indices.begin(), indices.end(), 0);
     Report report;
-    CheckTree(operations_, indices, [](const Operation&) { return Time(1s); }, report);
+    CheckTree(
+        operations_, indices,
+        {[](const Operation&) { return Time(1s); }, [this](Time, Time) { return may_reset_times; }},
+        report);
     std::vector<std::string_view> rules;
     rules.reserve(report.violations.size());
     for (const auto& [rule, entry] : report.violations) rules.push_back(rule);
     return rules;
   }
+
+  bool may_reset_times = false;
 
  private:
   std::vector<Operation> operations_;
@@ -88,6 +93,14 @@ TEST_F(TreeRulesTest, TimeIsSharedByHardLinksAndEndsWithAWrite) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   stat.infos[0].time = 7;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
+}
+
+TEST_F(TreeRulesTest, TimeIsLostOnlyByAFaultThatResetsTimes) {
+  AddChange({.kind = kSetTime, .tree = {.entry = kFirst, .time = 7}});
+  AddStat(kFirst);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
+  may_reset_times = true;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
 TEST_F(TreeRulesTest, TruncationErasesData) {

@@ -146,17 +146,15 @@ extern "C" ssize_t __wrap_pwrite(int file, const void* data, size_t size, off_t 
 
 extern "C" int __real_fsync(int file);
 extern "C" int __wrap_fsync(int file) {
-  using namespace godwit::fault;
-  BlockOnStorageStall();
-  const bool was_lost = TakeLostWrite(file, LossReport::kSync);
-  return FailIfWriteWasLost(was_lost, __real_fsync(file));
+  godwit::fault::BlockOnStorageStall();
+  const bool was_lost = godwit::fault::TakeLostWrite(file, godwit::fault::LossReport::kSync);
+  return godwit::fault::FailIfWriteWasLost(was_lost, __real_fsync(file));
 }
 
 extern "C" int __real_close(int file);
 extern "C" int __wrap_close(int file) {
-  using namespace godwit::fault;
-  const bool was_lost = TakeLostWrite(file, LossReport::kClose);
-  return FailIfWriteWasLost(was_lost, __real_close(file));
+  const bool was_lost = godwit::fault::TakeLostWrite(file, godwit::fault::LossReport::kClose);
+  return godwit::fault::FailIfWriteWasLost(was_lost, __real_close(file));
 }
 
 extern "C" ssize_t __real_pread(int file, void* data, size_t size, off_t offset);

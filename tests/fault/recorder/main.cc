@@ -21,6 +21,7 @@ struct Arguments {
   std::uint16_t smb_port = 0;
   DataSet data_set;
   WorkloadOptions workload{.total_client_count = 24};
+  bool is_unrelated = false;
   std::uint32_t process_index = 0;
   std::uint32_t process_count = 1;
 };
@@ -85,8 +86,10 @@ class Recorder {
     const auto report_readiness = [&] {
       if (++ready_count == clients_.size()) std::cout << "ready\n" << std::flush;
     };
-    RunClients(
-        [&](WorkloadClient& client) { return client.RunSteps(report_readiness, should_stop); });
+    RunClients([&](WorkloadClient& client) {
+      return arguments_.is_unrelated ? client.RunUnrelatedSteps(report_readiness, should_stop)
+                                     : client.RunSteps(report_readiness, should_stop);
+    });
   }
 
   void ReadFinalValues() {
@@ -149,6 +152,7 @@ void AddWorkloadOptions(CLI::App& command, Arguments& arguments) {
                    "Also replace and delete files, and force closes");
   command.add_flag("--copying", workload.is_copying, "Only read a large file");
   command.add_flag("!--no-hard-links", arguments.data_set.has_hard_links, "Create no hard links");
+  command.add_flag("--unrelated", arguments.is_unrelated, "Conflict with no other client");
   command.add_option("--seed", workload.seed, "Selects the steps");
 }
 

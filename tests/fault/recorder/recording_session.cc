@@ -55,6 +55,7 @@ RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation, Ar
   const std::string path = context_.data_set.GetRequestPath(operation);
   bool is_repetition = false;
   operation.protocol = protocol_;
+  operation.is_unrelated = is_unrelated_;
   operation.connect_index = connect_index_;
   operation.first_send_time = scheduler.GetTime();
   for (Duration delay = kMinRetryDelay; !is_lost_; delay = std::min(2 * delay, kMaxRetryDelay)) {

@@ -57,6 +57,7 @@ class RecordingSession {
                           const std::optional<Success>& open);
 
   const DataSet& GetDataSet() const { return context_.data_set; }
+  void MarkRequestsUnrelated() { is_unrelated_ = true; }
   bool IsLost() const { return is_lost_; }
   bool HasStorageError() const { return has_storage_error_; }
 
@@ -75,6 +76,7 @@ class RecordingSession {
   const Protocol protocol_;
   std::unique_ptr<ProtocolSession> session_;
   OperationIndex connect_index_ = kNoOperation;
+  bool is_unrelated_ = false;
   bool is_lost_ = false;
   bool has_storage_error_ = false;
 };

@@ -10,12 +10,12 @@ using enum OperationKind;
 
 constexpr int kMaxReplaceAttemptCount = 4;
 
+}  // namespace
+
 // Does not use the seed, which the successor of a crashed client shares with it.
-std::uint32_t GenerateUniqueNumber() {
+std::uint32_t WorkloadClient::GenerateUniqueNumber() {
   return static_cast<std::uint32_t>(platform::GenerateRandomInteger());
 }
-
-}  // namespace
 
 // An editor's save: it writes a temporary file, and renames it over the original.
 Task<> WorkloadClient::ReplaceFile(Object file) {

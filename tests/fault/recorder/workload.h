@@ -33,6 +33,9 @@ class WorkloadClient {
   // set, finishes the current step and logs off.
   Task<> RunSteps(Callback ready_handler, const std::atomic<bool>& should_stop);
 
+  // The same with only files that no other client uses, and one that all only read.
+  Task<> RunUnrelatedSteps(Callback ready_handler, const std::atomic<bool>& should_stop);
+
   // Reads every value through the home node.
   Task<> ReadAllValues();
 
@@ -75,7 +78,12 @@ class WorkloadClient {
   Task<> AccessAnySlot() { return AccessUnlockedSlot(*counter_file_, kMaxSlotCount); }
   Task<> LockDocument();
 
+  // In unrelated_steps.cc.
+  Task<> UsePrivateFile();
+  Task<> ReadCommonFile();
+
   // In replacing_steps.cc.
+  static std::uint32_t GenerateUniqueNumber();
   Task<> ReplaceFile(Object file);
   Task<> ReadOrDeleteFile(Object file);
   Task<> RunStepsUntilForcedClose();

@@ -43,6 +43,7 @@ class Scenario:
     settings: tuple[str, ...] = ()
     prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
     required_answers: tuple[str, ...] = ()  # Of each protocol, besides FILE_ANSWERS.
+    checks_isolation: bool = False
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
 
@@ -104,10 +105,13 @@ def record_history(scenario, directory, seed, settings):
     ]
 
 
-def check_history(directory):
+def check_history(scenario, directory):
     checker = PROGRAM_DIRECTORY / "godwit-check-history"
     histories = sorted(directory.glob("*.history"))
-    result = run_command(checker, "--faults", directory / "faults.jsonl", *histories, check=False)
+    options = ["--faults", directory / "faults.jsonl"]
+    if scenario.checks_isolation:
+        options.append("--isolation")
+    result = run_command(checker, *options, *histories, check=False)
     if not result.stdout:
         raise ScenarioFailure(f"the checker exited with code {result.returncode}: {result.stderr}")
     (directory / "report.json").write_text(result.stdout)
@@ -125,7 +129,7 @@ def run_scenario(scenario, directory, seed, settings):
     """Returns a summary line and the list of problems, which is empty if the scenario passed."""
     problems = record_history(scenario, directory, seed, settings)
     try:
-        report = check_history(directory)
+        report = check_history(scenario, directory)
     except ScenarioFailure as failure:
         return "", [*problems, str(failure)]
     violations = report["violations"]

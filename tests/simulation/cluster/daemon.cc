@@ -36,6 +36,7 @@ void Daemon::Kill() {
   Simulation& simulation = cluster_.GetSimulation();
   history_.stop_time = simulation.GetTime();
   process_.Kill();
+  if (is_fenced_) DiscardPendingWrites();
   simulation.Schedule(cluster_.GetScenario().max_network_latency, [this] {
     for (Daemon* peer : cluster_.GetRunningDaemons()) {
       peer->process_.GetEventLoop(Loop::kControl).Post([this, peer] {
@@ -55,8 +56,13 @@ void Daemon::FenceMount() {
   cluster_.RecordEvent("host.mount_fence", GetId());
   Volume& volume = cluster_.GetSimulation().GetVolume();
   cached_log_entries_ = volume.FindInode(kLogDirectory)->entries;
-  volume.DiscardLateWrites(GetId());
   if (!process_.HasExited()) volume.LoseCachedData(GetId());
+  if (!process_.IsRunning()) DiscardPendingWrites();
+}
+
+void Daemon::DiscardPendingWrites() {
+  process_.Crash();
+  cluster_.GetSimulation().GetVolume().DiscardLateWrites(GetId());
 }
 
 // As ceph-fuse does, the mount still answers lookups in the log from its cache.

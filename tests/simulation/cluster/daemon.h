@@ -54,6 +54,8 @@ class Daemon final : membership::Host {
   void StopServing(Callback /*completion*/) override { Kill(); }
   void RestartProcess() override { Kill(); }
   void ExitProcess(const std::string& reason) override;
+  // For a fenced mount whose process has stopped.
+  void DiscardPendingWrites();
   std::string GetMountName() const;
   void FenceMounts(const membership::MountNames& mounts);
 

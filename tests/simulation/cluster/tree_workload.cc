@@ -77,7 +77,8 @@ class TreeWorkload final : public Workload {
     };
     fault::Report report;
     for (const auto& [tree, indices] : trees) {
-      fault::CheckTree(operations, indices, get_release_time, report);
+      fault::CheckTree(operations, indices, {get_release_time, [](Time, Time) { return false; }},
+                       report);
     }
     for (const fault::Operation& operation : operations) {
       if (!report.violations.empty()) cluster_.GetLogger().info(DescribeOperation(operation));

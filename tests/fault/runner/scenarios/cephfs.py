@@ -39,7 +39,7 @@ def run_without_faults(experiment):
     time.sleep(30)
 
 
-@register_cephfs_scenario("cephfs-silent-host")
+@register_cephfs_scenario("cephfs-silent-host", is_quick=True)
 def silence_host(experiment):
     """A host loses power while its ceph-fuse client holds capabilities."""
     for node in experiment.iterate_targets():
@@ -97,7 +97,7 @@ def move_share_to_own_pool(cluster):
     os.setxattr(cluster.storage.get_mount_point(0) / "data", "ceph.dir.layout.pool", b"share")
 
 
-@register_cephfs_scenario("cephfs-full-pool", prepare_cluster=move_share_to_own_pool)
+@register_cephfs_scenario("cephfs-full-pool", is_quick=True, prepare_cluster=move_share_to_own_pool)
 def exceed_pool_quota(experiment):
     """The share's pool reaches its quota, and clients repeat the requests that fail."""
     ceph = experiment.cluster.storage.ceph

@@ -36,7 +36,7 @@ def apply_rules(experiment, rules):
             raise ScenarioFailure("expected a call that fails")
 
 
-@register_fuse_scenario("storage-errors")
+@register_fuse_scenario("storage-errors", is_quick=True)
 def fail_random_calls(experiment):
     """Any call on the share can fail, before or after it takes effect; no session may end."""
     for after_effect in (False, True):
@@ -46,7 +46,7 @@ def fail_random_calls(experiment):
     experiment.wait_until_settled()
 
 
-@register_fuse_scenario("storage-retransmissions")
+@register_fuse_scenario("storage-retransmissions", is_quick=True)
 def retransmit_calls(experiment):
     """A change of a name takes effect and gets the error of its repetition; no request may fail."""
     options = {"after_effect": True, "probability": 0.1}
@@ -57,7 +57,10 @@ def retransmit_calls(experiment):
 
 
 @register_scenario(
-    "lost-writes", load_size=ERROR_LOAD, required_answers=("close DISK_FULL", "flush DISK_FULL")
+    "lost-writes",
+    is_quick=True,
+    load_size=ERROR_LOAD,
+    required_answers=("close DISK_FULL", "flush DISK_FULL"),
 )
 def lose_writes(experiment):
     """Writes succeed and are lost. One sync reports that, or in the second half only one close."""

@@ -23,6 +23,7 @@ from godwit._errors import (
     SessionLost,
     SharingViolation,
     Status,
+    UserRevoked,
 )
 from godwit._handle import Handle, PendingLock
 from godwit._session import Session, connect
@@ -55,5 +56,6 @@ __all__ = [
     "SessionLost",
     "SharingViolation",
     "Status",
+    "UserRevoked",
     "connect",
 ]

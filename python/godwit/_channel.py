@@ -145,7 +145,7 @@ class Channel:
         if self.is_closed:
             call.outcome = make_error(Status.USER_SESSION_DELETED, "the session is closed")
         elif call.handle_epoch not in (None, self.epoch):
-            call.outcome = make_error(Status.USER_SESSION_DELETED, "the handle's session was lost")
+            call.outcome = self._state.get_loss_cause(call.handle_epoch)
         elif call.is_cancelled:
             call.outcome = messages.Response(status=Status.CANCELLED)
         else:
@@ -368,7 +368,7 @@ class Channel:
         if self._has_session and not isinstance(cause, SessionLost):
             cause = make_error(Status.USER_SESSION_DELETED, str(cause))
         self._calls = {}
-        self._state.record_session_loss()
+        self._state.record_session_loss(self.epoch, cause)
         self._has_session = False
         self._sequence_number = 0
         self.epoch += 1

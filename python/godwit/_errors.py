@@ -104,6 +104,10 @@ class SessionLost(Error):
     """The session's handles and locks are lost. The request may or may not have taken effect."""
 
 
+class UserRevoked(SessionLost, AccessDenied):
+    """The session has ended, because its user was removed or disabled."""
+
+
 class Retry(Error):
     """The request had no effect and can be repeated."""
 

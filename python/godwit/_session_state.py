@@ -3,7 +3,7 @@
 import dataclasses
 
 import godwit.proto.client_pb2 as messages
-from godwit._errors import Status
+from godwit._errors import Error, Status, UserRevoked, make_error
 
 _WRITE_ACCESS = messages.ACCESS_RIGHT_WRITE_DATA | messages.ACCESS_RIGHT_APPEND_DATA
 _MAX_REPORTED_PATH_COUNT = 10
@@ -24,6 +24,7 @@ class SessionState:
         self.shares: dict[int, str] = {}  # By tree ID.
         self._files: dict[int, _WritableFile] = {}  # By handle ID.
         self._lost_paths: dict[int, str] = {}  # By handle ID; their writes were not saved.
+        self._revocations: dict[int | None, Error] = {}  # By epoch.
 
     def record_response(
         self, request: messages.Request, response: messages.Response, last_request_id: int
@@ -55,11 +56,19 @@ class SessionState:
                 key: file for key, file in self._files.items() if file.tree_id != tree_id
             }
 
-    def record_session_loss(self) -> None:
+    def record_session_loss(self, epoch: int, cause: Error) -> None:
+        if isinstance(cause, UserRevoked):
+            self._revocations[epoch] = cause
         for handle_id, file in self._files.items():
             if file.unsaved_request_id is not None:
                 self._lost_paths[handle_id] = f"{self.shares.get(file.tree_id)}/{file.path}"
         self._files.clear()
+
+    def get_loss_cause(self, epoch: int | None) -> Error:
+        """Returns the error for the handles of an earlier epoch."""
+        return self._revocations.get(epoch) or make_error(
+            Status.USER_SESSION_DELETED, "the handle's session was lost"
+        )
 
     def record_reported_loss(self, handle_id: int) -> None:
         self._lost_paths.pop(handle_id, None)

@@ -12,7 +12,9 @@ from typing import NamedTuple
 import godwit.proto.client_pb2 as messages
 from godwit._config import Address, Config, parse_address
 from godwit._connection import Connection
-from godwit._errors import ConnectionFailed, Error, Retry, SessionLost, Status, make_error
+from godwit._errors import (
+    ConnectionFailed, Error, Retry, SessionLost, Status, UserRevoked, make_error
+)
 
 _ATTEMPT_TIMEOUT = 2.0
 _ATTEMPT_INTERVAL = 0.1
@@ -92,6 +94,8 @@ def _attach(
             response = connection.wait_for_response(timeout)
             if response.HasField("session_moved"):
                 raise _Redirect(response.session_moved.address)
+            if response.is_user_revoked:
+                raise UserRevoked(response.error_message, Status.USER_SESSION_DELETED)
             if response.status == Status.USER_SESSION_DELETED:
                 raise make_error(response.status, "the session's node failed or ended the session")
             if response.status != Status.SUCCESS:

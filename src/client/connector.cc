@@ -72,14 +72,14 @@ bool Connector::FollowRedirect(const std::string& address) {
   return true;
 }
 
-void Connector::SwitchToNewSession(AttemptSequence& refused_attempts) {
+void Connector::SwitchToNewSession(AttemptSequence& refused_attempts, const std::string& cause) {
   options_.resume_token.clear();
   // The second sequence may still await the answer to a resume, which must not be mistaken for
   // the answer to a set-up.
   AttemptSequence& second = refused_attempts.IsPreferred() ? other_attempts_ : preferred_attempts_;
   if (second.has_started_) second.ScheduleAttempt(kOtherAddressDelay);
   refused_attempts.SendSessionRequest();
-  handler_.HandleResumeRefused();
+  handler_.HandleResumeRefused(cause);
 }
 
 Connector::AttemptSequence::AttemptSequence(Connector& connector)
@@ -147,7 +147,7 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
   if (status == Status::kSuccess) {
     if (response.id() != kSessionRequestId) return;
     connector_.handler_.HandleConnected(std::move(channel_), response.session());
-  } else if (status == Status::kRetry || status == Status::kInsufficientResources) {
+  } else if (status == Status::kRetry) {
     const bool is_redirected = connector_.FollowRedirect(response.session_moved().address());
     if (is_redirected && IsPreferred()) return;
     // Only for one pass: if all nodes are joining, further handshakes would delay their start.
@@ -159,7 +159,7 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     delay_timer_.Start(kRetryDelay * (attempt_timeout_ / kAttemptTimeout),
                        [this] { SendSessionRequest(); });
   } else if (status == Status::kSessionLost && !connector_.options_.resume_token.empty()) {
-    connector_.SwitchToNewSession(*this);
+    connector_.SwitchToNewSession(*this, response.error_message());
   } else {
     connector_.handler_.HandleConnectFailure({status, response.error_message()});
   }

@@ -22,8 +22,9 @@ class Connector {
     virtual ~Handler() = default;
 
     // The session to resume has ended. The connector goes on to start a new one, on the node that
-    // said so, because that node already knows that the old handles are released.
-    virtual void HandleResumeRefused() = 0;
+    // said so, because that node already knows that the old handles are released. `cause` can be
+    // empty.
+    virtual void HandleResumeRefused(const std::string& cause) = 0;
     // These two must destroy the connector.
     virtual void HandleConnected(std::unique_ptr<Channel> channel,
                                  const proto::SessionResponse& session) = 0;
@@ -73,7 +74,7 @@ class Connector {
   platform::Endpoint SelectOtherAddress();
   // Returns false if `address` is empty or already is the preferred one.
   bool FollowRedirect(const std::string& address);
-  void SwitchToNewSession(AttemptSequence& refused_attempts);
+  void SwitchToNewSession(AttemptSequence& refused_attempts, const std::string& cause);
 
   platform::EventLoop& loop_;
   const Configuration& configuration_;

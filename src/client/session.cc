@@ -310,7 +310,8 @@ void Session::HandleConnectFailure(Error error) {
   if (!resume_token_.empty()) HandleLoss();
 }
 
-void Session::HandleLoss() {
+void Session::HandleLoss(const std::string& cause) {
+  loss_cause_ = cause;
   ++loss_count_;
   ReportEvent(SessionEvent::kLost);
   StartNextEpoch();
@@ -323,7 +324,9 @@ void Session::HandleLoss() {
 
 void Session::FailWithLoss(Call& call) {
   if (call.options_.handle) unsaved_writes_.RecordReportedLoss(call.options_.handle->id);
-  call.FinishWithError({Status::kSessionLost, "the session and its handles were lost"});
+  call.FinishWithError({Status::kSessionLost, loss_cause_.empty()
+                                                  ? "the session and its handles were lost"
+                                                  : loss_cause_});
 }
 
 void Session::StartNextEpoch() {

@@ -95,7 +95,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void CheckSilence();
   void StartConnector();
   void ResumeAfterDisconnect();
-  void HandleLoss();
+  void HandleLoss(const std::string& cause = "");
   void FailWithLoss(Call& call);
   void StartNextEpoch();
   void FailAllCalls(const Error& error);
@@ -103,7 +103,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
 
   void HandleResponse(proto::Response& response) override;
   void HandleClosed(const platform::CloseReason& reason) override;
-  void HandleResumeRefused() override { HandleLoss(); }
+  void HandleResumeRefused(const std::string& cause) override { HandleLoss(cause); }
   void HandleConnected(std::unique_ptr<Channel> channel,
                        const proto::SessionResponse& session) override;
   void HandleConnectFailure(Error error) override;
@@ -115,6 +115,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
 
   std::uint32_t epoch_ = 0;
   std::uint32_t loss_count_ = 0;
+  std::string loss_cause_;  // Of the latest loss, if the server has named one.
   std::optional<NodeId> node_id_;
   std::optional<platform::Endpoint> address_;
   std::string resume_token_;  // Empty while the server has no session for this object.

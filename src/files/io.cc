@@ -140,6 +140,7 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
     if (!pin) co_return Fail(pin.error());
     TransferMonitor::Transfer monitored(context.transfers, file,
                                         is_first_attempt && !is_write ? &*reserved : nullptr);
+    if (monitored.MustWait()) co_await monitored.WaitForTurn();
     if ((*pin)->cache_use != CacheUse::kForbidden)
       co_await context.descriptors.PrepareTransfer(**pin, range.length);
     SystemResult<std::size_t> byte_count = co_await transfer(**pin);

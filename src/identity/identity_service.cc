@@ -131,6 +131,16 @@ Task<std::vector<proto::ShareEntry>> IdentityService::ListShares() {
   co_return shares;
 }
 
+Task<std::vector<std::string>> IdentityService::ListReadableShares(const User& user) {
+  const Records records = co_await registry_.ReadRecords();
+  std::vector<std::string> names;
+  records.ScanRecords(kShares, "", [&](const proto::ShareEntry& share) {
+    if (authorizer_.AuthorizeUser(records, user, share.name())) names.push_back(share.name());
+    return true;
+  });
+  co_return names;
+}
+
 Task<bool> IdentityService::IsAdministrator(const User& user) {
   const auto record = FindActiveUser(co_await registry_.ReadRecords(), user);
   co_return record.has_value() && record->is_administrator();

@@ -41,6 +41,8 @@ class IdentityService {
 
   Task<std::optional<proto::ShareEntry>> FindShare(std::string name);
   Task<std::vector<proto::ShareEntry>> ListShares();
+  // Returns the names of those that `user` may read.
+  Task<std::vector<std::string>> ListReadableShares(const User& user);
 
   Task<bool> IsAdministrator(const User& user);
 

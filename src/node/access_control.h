@@ -26,6 +26,9 @@ class AccessControl final : public sessions::AccessPolicy {
   }
   Task<Result<files::TreeOptions>> AuthorizeShare(const sessions::User& user,
                                                   std::string share) override;
+  Task<std::vector<std::string>> ListShares(const sessions::User& user) override {
+    return identities_.ListReadableShares(user);
+  }
   Task<sessions::AdminResult> Administer(const sessions::User& user,
                                          const proto::AdminRequest& request) override;
   const access::IdentityMap& GetIdentityMap() const override {

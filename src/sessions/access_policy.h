@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -30,6 +31,9 @@ class AccessPolicy {
 
   // Fails with kBadNetworkName or kAccessDenied.
   virtual Task<Result<files::TreeOptions>> AuthorizeShare(const User& user, std::string share) = 0;
+
+  // Returns the names of the shares that `user` may read. It does not access their storage.
+  virtual Task<std::vector<std::string>> ListShares(const User& user) = 0;
 
   // Fails with kAccessDenied unless `user` is an administrator now.
   virtual Task<AdminResult> Administer(const User& user, const proto::AdminRequest& request) = 0;

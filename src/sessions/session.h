@@ -183,6 +183,12 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Requires: the handle is open.
   const std::string& GetShareName(HandleId handle_id) const;
 
+  Task<std::vector<std::string>> ListShares() {
+    std::vector<std::string> names = co_await context_.policy.ListShares(user_);
+    co_await context_.lease.WaitUntilValid();
+    co_return names;
+  }
+
   // Returns the time for which the lease remains valid.
   Task<Duration> ConfirmLease();
 

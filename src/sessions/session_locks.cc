@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "effects/work_quota.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
 namespace {
 
-constexpr std::ptrdiff_t kLockBytes = 256;     // An estimate, for the claim and the record's entry.
-constexpr std::size_t kUnlockBatchSize = 256;  // Other connections are served between batches.
+constexpr std::ptrdiff_t kLockBytes = 256;  // An estimate, for the claim and the record's entry.
+constexpr std::size_t kBatchSize = 256;     // Of unlocks and cancellations.
 
 }  // namespace
 
@@ -92,15 +93,14 @@ Task<Result<Version>> Session::Unlock(HandleId handle_id,
   if (elements.size() > context_.limits.max_range_count) {
     co_return Fail(Status::kInsufficientResources);
   }
+  WorkQuota quota(context_.environment.scheduler, kBatchSize);
   for (const files::LockElement& element : elements) {
     if (element.flags != files::LockElement::kUnlock) co_return Fail(Status::kInvalidParameter);
     const auto result =
         co_await CallOnHandle(handle_id, &files::FileService::ChangeLocks, {&element, 1}, nullptr);
     if (!result) co_return result;
     AdjustLockCount(handle_id, -1);
-    if (static_cast<std::size_t>(&element - elements.data() + 1) % kUnlockBatchSize == 0) {
-      co_await SleepFor(context_.environment.scheduler, 1us);
-    }
+    if (quota.Consume()) co_await quota.Yield();
   }
   co_return Version{};
 }
@@ -143,7 +143,11 @@ Task<> Session::CancelOrphanedWaiters() {
   }
   // Latest first: cancelling a waiter can grant those behind it.
   std::ranges::sort(request_ids, std::greater());
-  for (const RequestId request_id : request_ids) CancelLock(request_id);
+  WorkQuota quota(context_.environment.scheduler, kBatchSize);
+  for (const RequestId request_id : request_ids) {
+    CancelLock(request_id);
+    if (quota.Consume()) co_await quota.Yield();
+  }
   const auto is_in_progress = [this](RequestId request_id) {
     const auto entry = waiters_.find(request_id);
     return entry != waiters_.end() && (entry->second.has_request || !entry->second.outcome);

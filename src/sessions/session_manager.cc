@@ -36,6 +36,11 @@ void SessionManager::HandleIdentityChange() {
 Task<> SessionManager::RevokeSession(SessionPointer session) {
   context_.environment.logger.info("ending the session of removed or disabled user={:?} client={}",
                                    session->GetUser().name, session->attachment_.client_address);
+  if (revoked_ids_.insert(session->GetId()).second) revocation_order_.push_back(session->GetId());
+  if (revocation_order_.size() > context_.limits.max_node_session_count) {
+    revoked_ids_.erase(revocation_order_.front());
+    revocation_order_.pop_front();
+  }
   // An administrator's own request, such as a restore, can remove it. The answer is delivered
   // first.
   if (session->admin_request_count_ > 0) {
@@ -147,6 +152,12 @@ std::string SessionManager::GetRedirectForResume(const std::string& resume_token
   const auto node =
       dependencies_.redirect_resolver->FindMovedSession(SessionId{token.session_id()});
   return node ? dependencies_.redirect_resolver->GetClientAddress(*node) : "";
+}
+
+bool SessionManager::WasRevoked(const std::string& resume_token) const {
+  proto::ResumeToken token;
+  return token.ParseFromString(resume_token) &&
+         revoked_ids_.contains(SessionId{token.session_id()});
 }
 
 void SessionManager::AttachSession(Session& session, Attachment attachment) {

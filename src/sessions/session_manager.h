@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -66,6 +68,10 @@ class SessionManager {
   std::string GetRedirectForSetup(std::string_view server_address) const;
   std::string GetRedirectForResume(const std::string& resume_token) const;
 
+  // Returns true if this node has recently ended the token's session because its user was removed
+  // or disabled.
+  bool WasRevoked(const std::string& resume_token) const;
+
   // Moves `session` to a new connection, and closes its previous one.
   void AttachSession(Session& session, Attachment attachment);
 
@@ -122,6 +128,8 @@ class SessionManager {
   Dependencies dependencies_;
   cluster_log::View view_;
   boost::unordered_flat_map<SessionId, SessionPointer> sessions_;
+  std::set<SessionId> revoked_ids_;
+  std::deque<SessionId> revocation_order_;  // Of `revoked_ids_`.
   // Advances only while a client could resume, and a session awaits that.
   Duration serving_time_{};
   std::multimap<Duration, SessionId> expiry_queue_;

@@ -6,6 +6,7 @@ godwit_add_fuzzer(permissions SOURCES permissions_fuzzer.cc DEPENDS godwit::acce
 godwit_add_fuzzer(request
   SOURCES request_fuzzer.cc ../unit/files/file_cluster.cc
   DEPENDS godwit::native_frontend godwit::recovery godwit::simulation GTest::gmock)
+godwit_add_fuzzer(rpc SOURCES rpc_fuzzer.cc DEPENDS godwit::rpc)
 godwit_add_fuzzer(smb
   SOURCES ../unit/files/file_cluster.cc smb_fuzzer.cc
   DEPENDS godwit::recovery godwit::simulation godwit::smb_frontend GTest::gmock)

@@ -4,12 +4,22 @@
 #include <fuzzer/FuzzedDataProvider.h>
 #include <google/protobuf/stubs/logging.h>
 
+#include "frontend/native/field_limit.h"
 #include "frontend/native/operations.h"
 #include "frontend/native/responses.h"
 #include "unit/sessions/session_fixture.h"
 
 namespace godwit::frontend::native {
 namespace {
+
+// Repeats `payload` beyond the size from which FindExcessField examines a request.
+void CheckFieldLimit(const std::string& payload) {
+  if (!payload.starts_with('\x4A')) return;  // Only for a lock request, because it is slow.
+  std::string repeated;
+  while (repeated.size() / 2 <= kMaxFieldCount) repeated += payload;
+  const auto excess = FindExcessField(repeated);
+  GODWIT_CHECK(!excess || excess->offset < repeated.size(), "offset={} is invalid", excess->offset);
+}
 
 class RequestRunner : private sessions::SessionFixture {
  public:
@@ -41,6 +51,7 @@ class RequestRunner : private sessions::SessionFixture {
   }
 
   Task<> ServeRequest(std::string payload) {
+    CheckFieldLimit(payload);
     Exchange exchange;
     if (!exchange.GetRequest().ParseFromString(payload)) co_return;
     TranslateHandleId(exchange.GetRequest());

@@ -63,11 +63,16 @@ class Harness final : public sessions::SessionFixture {
     session_id_ = ReadStructure<Header>(response_)->session_id;
     if (step_count < 3) return;
     SendNtlmMessage('\3');
-    SendRequest(Command::kTreeConnect,
-                TreeConnectRequest{.path = {kPayloadOffset<TreeConnectRequest>, 2}}, "s\0"s);
+    const bool is_ipc = input_.ConsumeIntegralInRange(0, 7) == 7;
+    const std::string share = EncodeUtf16(is_ipc ? "IPC$" : "s");
+    SendRequest(
+        Command::kTreeConnect,
+        TreeConnectRequest{.path = {kPayloadOffset<TreeConnectRequest>, ToLe16(share.size())}},
+        share);
     tree_id_ = ReadStructure<Header>(response_)->tree_id;
-    // The first two handles are one file, and the third is the root.
-    for (const std::string& path : {"f\0"s, "f\0"s, ""s}) {
+    // The first two handles are one file, and the third is the root. In IPC$, all are pipes.
+    for (const char* name : {"f", "f", ""}) {
+      const std::string path = EncodeUtf16(is_ipc ? "srvsvc" : name);
       SendRequest(Command::kCreate,
                   CreateRequest{.access = 0x1F01FF,
                                 .share_access = 7,
@@ -167,7 +172,10 @@ class Harness final : public sessions::SessionFixture {
                MutateRequest(LockRequestElement{0, 1, files::LockElement::kExclusive});
       case kIoctl:
         return MutateRequest(
-            IoctlRequest{.input = {kPayloadOffset<IoctlRequest>, size}, .flags = 1});
+            IoctlRequest{.control_code = 0x0011C017,
+                         .target = {last_handle_id_, last_handle_id_ ^ session_id_},
+                         .input = {kPayloadOffset<IoctlRequest>, size},
+                         .flags = 1});
       case kQueryDirectory:
         return MutateRequest(
             QueryDirectoryRequest{.info_class = 1,

@@ -5,6 +5,7 @@
 
 #include <google/protobuf/stubs/logging.h>
 
+#include "frontend/native/field_limit.h"
 #include "frontend/native/operations.h"
 #include "frontend/native/request_traits.h"
 #include "frontend/native/responses.h"
@@ -17,13 +18,22 @@ constexpr std::size_t kMaxLoggedNameSize = 64;
 
 // After a failure the request has no body, but still has its ID if that preceded the error. This
 // way a path that is not UTF-8 gets an answer.
-bool DecodeRequest(std::string_view payload, Exchange& exchange) {
+Status DecodeRequest(std::string_view payload, Exchange& exchange) {
   const google::protobuf::LogSilencer silencer;  // Otherwise any client could fill the log.
   proto::Request& request = exchange.GetRequest();
-  if (request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return true;
+  const std::optional<ExcessField> excess = FindExcessField(payload);
+  if (excess) payload = payload.substr(0, excess->offset);
+  if (request.ParseFromArray(payload.data(), static_cast<int>(payload.size())) && !excess) {
+    return Status::kSuccess;
+  }
   request.clear_body();
-  exchange.GetResponse().set_error_message("the request is malformed, or a string is not UTF-8");
-  return false;
+  exchange.GetResponse().set_error_message(
+      excess ? fmt::format("the request has too many elements; expected at most {} fields",
+                           kMaxFieldCount)
+             : "the request is malformed, or a string is not UTF-8");
+  const bool has_too_many_ranges = excess && (excess->number == proto::Request::kLockFieldNumber ||
+                                              excess->number == proto::Request::kUnlockFieldNumber);
+  return has_too_many_ranges ? Status::kInsufficientResources : Status::kInvalidParameter;
 }
 
 // A lock request that can wait has its own histogram, because other clients decide its latency.
@@ -124,7 +134,7 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   const sessions::Session::RequestScope request_scope(*session);
   Exchange exchange;
   const proto::Request& request = exchange.GetRequest();
-  const bool is_well_formed = DecodeRequest(payload, exchange);
+  Status status = DecodeRequest(payload, exchange);
   if (request.id() == 0) co_return ResetAfterProtocolError("a frame has no request ID");
 
   sessions::ReplayLog& replay_log = session->GetReplayLog();
@@ -137,7 +147,7 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   }
   if (request.has_logoff()) co_return co_await LogOff(exchange);
 
-  const Status status = co_await RunInWindow(*session, exchange, payload.size(), is_well_formed);
+  if (status == Status::kSuccess) status = co_await RunInWindow(*session, exchange, payload.size());
   if (status == Status::kInsufficientResources && exchange.GetResponse().error_message().empty()) {
     exchange.GetResponse().set_error_message(session->DescribeLimits());
   }
@@ -151,7 +161,7 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
 }
 
 Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange& exchange,
-                                           std::size_t payload_size, bool is_well_formed) {
+                                           std::size_t payload_size) {
   const proto::Request& request = exchange.GetRequest();
   sessions::RequestWindow& window = session.GetRequestWindow();
   const sessions::RequestCost cost = EstimateCost(request, payload_size + exchange.GetArenaSize());
@@ -167,8 +177,7 @@ Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange&
   // A waiting lock request must not keep the unlock or cancel that ends it from being read.
   if (CanWaitForLock(request)) entry.MarkWaiting();
   if (window.IsFull()) transport_->PauseReading();
-  Status status = Status::kInvalidParameter;
-  if (is_well_formed) status = co_await ExecuteRequest(session, exchange);
+  const Status status = co_await ExecuteRequest(session, exchange);
   GetLatencyHistogram(server_, request).AddSample(server_.loop.GetTime() - entry.GetStartTime());
   co_return status;
 }
@@ -176,14 +185,13 @@ Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange&
 Task<> ClientConnection::ServeSetupRequest(std::string_view payload) {
   const ClientConnectionPointer self(this);
   Exchange exchange;
-  const bool is_well_formed = DecodeRequest(payload, exchange);
+  Status status = DecodeRequest(payload, exchange);
   if (exchange.GetRequest().id() == 0)
     co_return ResetAfterProtocolError("a frame has no request ID");
 
   is_changing_session_ = true;
   UpdateFlowControl();
-  Status status = Status::kInvalidParameter;
-  if (is_well_formed) status = co_await ExecuteSetupRequest(exchange);
+  if (status == Status::kSuccess) status = co_await ExecuteSetupRequest(exchange);
   is_changing_session_ = false;
   if (!transport_) co_return;
   SendResponse(EncodeResponse(exchange, status, server_.encoding_buffer), {});
@@ -246,6 +254,9 @@ Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
   if (session == Fail(Status::kRetry)) {
     exchange.GetResponse().set_is_node_joining(!server_.sessions.IsMember());
     SetRedirect(server_.sessions.GetRedirectForResume(token), exchange.GetResponse());
+  } else if (!session && server_.sessions.WasRevoked(token)) {
+    exchange.GetResponse().set_is_user_revoked(true);
+    exchange.GetResponse().set_error_message("the session's user was removed or disabled");
   }
   if (!session) co_return session.error();
   if (!transport_) co_return Status::kSessionLost;
@@ -270,7 +281,7 @@ Task<> ClientConnection::LogOff(Exchange& exchange) {
 // meanwhile, find no session, and report saved data as lost. Any other request waits.
 void ClientConnection::HandleFrameDuringLogoff(std::string_view payload) {
   Exchange exchange;
-  if (DecodeRequest(payload, exchange) && exchange.GetRequest().has_echo()) {
+  if (DecodeRequest(payload, exchange) == Status::kSuccess && exchange.GetRequest().has_echo()) {
     exchange.GetResponse().mutable_echo();
     return SendResponse(EncodeResponse(exchange, Status::kSuccess, server_.encoding_buffer), {});
   }

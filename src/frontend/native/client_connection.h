@@ -58,8 +58,8 @@ class ClientConnection final
   Task<> ServeSessionRequest(std::string_view payload);
   Task<> ServeSetupRequest(std::string_view payload);
 
-  Task<Status> RunInWindow(sessions::Session& session, Exchange& exchange, std::size_t payload_size,
-                           bool is_well_formed);
+  Task<Status> RunInWindow(sessions::Session& session, Exchange& exchange,
+                           std::size_t payload_size);
   Task<Status> ExecuteSetupRequest(Exchange& exchange);
   Status NegotiateVersion(Exchange& exchange);
   Task<Status> StartSession(Exchange& exchange);

@@ -8,6 +8,9 @@ namespace godwit::frontend::native {
 namespace {
 
 constexpr std::size_t kPageSizeEstimate = std::size_t{256} << 10;
+// Above its memory, because a page of a listing also takes milliseconds of processor time. With 64
+// in progress, one client delayed the others by over 0.5 s.
+constexpr std::size_t kListingCost = std::size_t{4} << 20;
 
 bool IsReadOnly(const proto::AdminRequest& request) {
   return platform::GetIdempotency(request) == proto::READ_ONLY;
@@ -44,10 +47,10 @@ sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t re
     return {request_size + std::min<std::size_t>(request.read().length(), kMaxIoSize),
             sessions::HandleId{request.read().handle_id()}};
   }
+  if (request.has_list()) return {request_size + kListingCost};
   if (request.has_write()) return {request_size, sessions::HandleId{request.write().handle_id()}};
-  return {request_size + (request.has_list() || request.has_get_acl() || IsReadOnly(request.admin())
-                              ? kPageSizeEstimate
-                              : 0)};
+  return {request_size +
+          (request.has_get_acl() || IsReadOnly(request.admin()) ? kPageSizeEstimate : 0)};
 }
 
 }  // namespace godwit::frontend::native

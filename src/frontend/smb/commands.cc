@@ -17,6 +17,12 @@ Status CheckScope(const ChainState& chain, Scope scope) {
   return Status::kSuccess;
 }
 
+bool IsIpcTree(const ChainState& chain) {
+  if (!chain.session) return false;
+  const auto tree = chain.session->trees.find(chain.tree_id);
+  return tree != chain.session->trees.end() && tree->second == TreeKind::kIpc;
+}
+
 template <typename Request>
 Task<Status> CallHandler(Exchange& exchange, Scope scope,
                          Task<Status> (*handler)(Exchange&, Request)) {
@@ -40,6 +46,7 @@ Task<Status> ExecuteRequest(Exchange& exchange) {
     exchange.connection.ResetAfterProtocolError("expected one NEGOTIATE, as the first request");
     return ReturnStatus(Status::kInvalidParameter);
   }
+  const bool is_ipc = IsIpcTree(exchange.chain);
   switch (command) {
     case kNegotiate:
       return CallHandler(exchange, kConnection, ExecuteNegotiate);
@@ -52,15 +59,15 @@ Task<Status> ExecuteRequest(Exchange& exchange) {
     case kTreeDisconnect:
       return CallHandler(exchange, kTree, ExecuteTreeDisconnect);
     case kCreate:
-      return CallHandler(exchange, kTree, ExecuteCreate);
+      return CallHandler(exchange, kTree, is_ipc ? ExecutePipeCreate : ExecuteCreate);
     case kClose:
-      return CallHandler(exchange, kTree, ExecuteClose);
+      return CallHandler(exchange, kTree, is_ipc ? ExecutePipeClose : ExecuteClose);
     case kFlush:
       return CallHandler(exchange, kTree, ExecuteFlush);
     case kRead:
-      return CallHandler(exchange, kTree, ExecuteRead);
+      return CallHandler(exchange, kTree, is_ipc ? ExecutePipeRead : ExecuteRead);
     case kWrite:
-      return CallHandler(exchange, kTree, ExecuteWrite);
+      return CallHandler(exchange, kTree, is_ipc ? ExecutePipeWrite : ExecuteWrite);
     case kLock:
       return CallHandler(exchange, kTree, ExecuteLock);
     case kIoctl:
@@ -72,9 +79,9 @@ Task<Status> ExecuteRequest(Exchange& exchange) {
     case kChangeNotify:
       return CallHandler(exchange, kTree, ExecuteChangeNotify);
     case kQueryInfo:
-      return CallHandler(exchange, kTree, ExecuteQueryInfo);
+      return CallHandler(exchange, kTree, is_ipc ? ExecutePipeQueryInfo : ExecuteQueryInfo);
     case kSetInfo:
-      return CallHandler(exchange, kTree, ExecuteSetInfo);
+      return CallHandler(exchange, kTree, is_ipc ? ExecutePipeSetInfo : ExecuteSetInfo);
     default:
       return ReturnStatus(Status::kInvalidParameter);
   }

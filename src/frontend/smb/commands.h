@@ -27,4 +27,14 @@ Task<Status> ExecuteChangeNotify(Exchange& exchange, ChangeNotifyRequest request
 Task<Status> ExecuteQueryInfo(Exchange& exchange, QueryInfoRequest request);
 Task<Status> ExecuteSetInfo(Exchange& exchange, SetInfoRequest request);
 
+// These replace the handlers above in IPC$.
+Task<Status> ExecutePipeCreate(Exchange& exchange, CreateRequest request);
+Task<Status> ExecutePipeClose(Exchange& exchange, CloseRequest request);
+Task<Status> ExecutePipeRead(Exchange& exchange, ReadRequest request);
+Task<Status> ExecutePipeWrite(Exchange& exchange, WriteRequest request);
+Task<Status> ExecutePipeQueryInfo(Exchange& exchange, QueryInfoRequest request);
+Task<Status> ExecutePipeSetInfo(Exchange& exchange, SetInfoRequest request);
+// Requires: the chain's handle is a pipe.
+Task<Status> ExecutePipeTransceive(Exchange& exchange, IoctlRequest request);
+
 }  // namespace godwit::frontend::smb

@@ -9,6 +9,7 @@ enum class ControlCode : std::uint32_t {
   kGetDfsReferrals = 0x00060194,
   kGetDfsReferralsEx = 0x000601B0,
   kWaitForPipe = 0x00110018,
+  kTransceivePipe = 0x0011C017,
   kQueryNetworkInterfaces = 0x001401FC,
   kValidateNegotiateInfo = 0x00140204,
 };
@@ -61,9 +62,16 @@ Task<Status> ExecuteIoctl(Exchange& exchange, IoctlRequest request) {
       co_return Status::kNotSupported;
     case ControlCode::kWaitForPipe:
       co_return Status::kObjectNameNotFound;
+    case ControlCode::kTransceivePipe:
+      break;
   }
   const Status status = exchange.SelectHandle(request.target);
-  co_return status == Status::kSuccess ? Status::kInvalidDeviceRequest : status;
+  if (status != Status::kSuccess) co_return status;
+  if (ControlCode{request.control_code.value()} != ControlCode::kTransceivePipe ||
+      !exchange.chain.session->pipes.contains(*exchange.chain.handle_id)) {
+    co_return Status::kInvalidDeviceRequest;
+  }
+  co_return co_await ExecutePipeTransceive(exchange, request);
 }
 
 }  // namespace godwit::frontend::smb

@@ -12,9 +12,11 @@
 
 #include "base/time.h"
 #include "base/wire_structure.h"
+#include "frontend/utf16.h"
 
 namespace godwit::frontend::smb {
 
+using frontend::DecodeUtf16, frontend::EncodeUtf16;
 using godwit::AppendStructure, godwit::GetBytes, godwit::ReadBytes, godwit::ReadStructure,
     godwit::StoreStructure;
 using godwit::Le16, godwit::Le32, godwit::Le64, godwit::ToLe16, godwit::ToLe32,
@@ -30,9 +32,5 @@ constexpr std::size_t AlignTo8(std::size_t size) { return (size + 7) & ~std::siz
 void PadTo8(auto& output) {
   while (output.size() % 8 != 0) output.push_back('\0');
 }
-
-// Converts UTF-16LE to UTF-8. Returns nullopt for an odd size or an unpaired surrogate.
-std::optional<std::string> DecodeUtf16(std::string_view bytes);
-std::string EncodeUtf16(std::string_view text);
 
 }  // namespace godwit::frontend::smb

@@ -32,8 +32,8 @@ struct Exchange {
       chain.handle_id = handle_id;
     }
     if (!chain.handle_id) return chain.handle_id.error();
-    return GetCoreSession().FindTreeId(*chain.handle_id) == chain.tree_id ? Status::kSuccess
-                                                                          : Status::kFileClosed;
+    return chain.session->FindTreeId(*chain.handle_id) == chain.tree_id ? Status::kSuccess
+                                                                        : Status::kFileClosed;
   }
 
   // For a request with a `file_id`. Returns null if the handle was closed during a suspension.

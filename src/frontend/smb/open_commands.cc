@@ -57,9 +57,6 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   options->needs_maximal_access = contexts.queries_maximal_access;
   const auto path = DecodeUtf16(*encoded_path);
   if (!path) co_return Fail(Status::kObjectNameInvalid);
-  if (exchange.chain.session->trees.at(exchange.chain.tree_id) == TreeKind::kIpc) {
-    co_return Fail(Status::kObjectNameNotFound);
-  }
 
   std::string_view file_path = *path;
   if (file_path.ends_with(kDefaultStreamName)) file_path.remove_suffix(kDefaultStreamName.size());

@@ -1,12 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "effects/semaphore.h"
+#include "frontend/rpc/pipe.h"
 #include "frontend/smb/authenticator.h"
 #include "frontend/smb/negotiation.h"
 #include "platform/tls/random.h"
@@ -31,7 +34,18 @@ struct OpenState final : sessions::HandleExtension {
   std::shared_ptr<Semaphore> enumeration_mutex;
 };
 
-// Clients expect IPC$, but it has no pipes and is no tree of the sessions::Session.
+// A handle in IPC$.
+struct OpenPipe {
+  OpenPipe(sessions::TreeId tree, std::shared_ptr<sessions::NodeBudget> budget,
+           const sessions::User& user)
+      : tree_id(tree), charge(std::move(budget), user) {}
+
+  sessions::TreeId tree_id;
+  rpc::Pipe pipe;
+  sessions::ResourceCharge charge;
+};
+
+// IPC$ is no tree of the sessions::Session.
 enum class TreeKind : std::uint8_t { kShare, kIpc };
 
 // What the protocol adds to a sessions::Session. It exists from the first step of the logon.
@@ -43,6 +57,11 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   // Both halves must match, so an old FileId is refused unless 126 random bits are equal.
   FileId GetFileId(sessions::HandleId handle_id) const {
     return {ToInteger(handle_id), ToInteger(handle_id) ^ id};
+  }
+
+  std::optional<sessions::TreeId> FindTreeId(sessions::HandleId handle_id) const {
+    const auto pipe = pipes.find(handle_id);
+    return pipe != pipes.end() ? pipe->second.tree_id : core->FindTreeId(handle_id);
   }
 
   sessions::TreeId AllocateTreeId() {
@@ -63,6 +82,7 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   // Random, because a client can send a lost session's TreeId with the new SessionId.
   std::uint32_t last_tree_id = static_cast<std::uint32_t>(platform::GenerateRandomInteger());
   boost::unordered_flat_map<sessions::TreeId, TreeKind> trees;
+  std::map<sessions::HandleId, OpenPipe> pipes;
 };
 
 using SmbSessionPointer = boost::intrusive_ptr<SmbSession>;

@@ -77,8 +77,9 @@ Task<Status> ExecuteTreeDisconnect(Exchange& exchange, EmptyBody /*request*/) {
   const TreeKind kind = session.trees.at(tree_id);
   session.trees.erase(tree_id);
   AppendStructure(exchange.output, EmptyBody{});
-  if (kind == TreeKind::kIpc) co_return Status::kSuccess;
-  co_return co_await session.core->DisconnectTree(tree_id);
+  if (kind == TreeKind::kShare) co_return co_await session.core->DisconnectTree(tree_id);
+  std::erase_if(session.pipes, [&](const auto& entry) { return entry.second.tree_id == tree_id; });
+  co_return Status::kSuccess;
 }
 
 }  // namespace godwit::frontend::smb

@@ -8,7 +8,7 @@ from protocol.raw_client import TREE_ID, RawClient
 MIB = 1 << 20
 
 
-@pytest.mark.parametrize("request_count, size", [(64, MIB)])
+@pytest.mark.parametrize("request_count, size", [(64, MIB), (2000, 1)])
 def test_other_requests_pass_blocked_reads(start_slow_cluster, request_count, size):
     cluster, storage = start_slow_cluster(1)
     (cluster.share_directory / "blocked").write_bytes(bytes(MIB))

@@ -24,7 +24,7 @@ def receive_responses(client, count):
 
 
 @pytest.mark.parametrize("operation, request_count, size",
-                         [("read", 40, MIB), ("write", 40, MIB)])
+                         [("read", 40, MIB), ("write", 40, MIB), ("read", 1000, 1)])
 def test_other_requests_pass_blocked_transfers(slow_cluster, connect_smb, operation, request_count,
                                                size):
     cluster, storage = slow_cluster

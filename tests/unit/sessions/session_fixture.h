@@ -38,6 +38,9 @@ class FakePolicy : public AccessPolicy {
     ++authorization_count;
     co_return access_;
   }
+  Task<std::vector<std::string>> ListShares(const User& /*user*/) override {
+    co_return std::vector<std::string>{"share"};
+  }
   Task<AdminResult> Administer(const User& /*user*/,
                                const proto::AdminRequest& /*request*/) override {
     co_return proto::AdminResponse();

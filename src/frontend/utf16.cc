@@ -1,9 +1,11 @@
-#include "frontend/smb/encoding.h"
+#include "frontend/utf16.h"
 
 #include <boost/endian/conversion.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
-namespace godwit::frontend::smb {
+#include "base/wire_structure.h"
+
+namespace godwit::frontend {
 
 std::optional<std::string> DecodeUtf16(std::string_view bytes) {
   namespace utf = boost::locale::utf;
@@ -27,4 +29,4 @@ std::string EncodeUtf16(std::string_view text) {
   return {reinterpret_cast<const char*>(code_units.data()), 2 * code_units.size()};
 }
 
-}  // namespace godwit::frontend::smb
+}  // namespace godwit::frontend

@@ -1,0 +1,219 @@
+#include "frontend/rpc/pipe.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/ids.h"
+#include "base/wire_structure.h"
+#include "frontend/rpc/srvsvc.h"
+
+namespace godwit::frontend::rpc {
+namespace {
+
+using std::string_view_literals::operator""sv;
+
+constexpr std::uint16_t kMinFragmentSize = 1432;  // Every peer must accept it.
+constexpr std::uint16_t kMaxFragmentSize = 4280;
+constexpr std::size_t kMaxInputSize = std::size_t{16} << 10;
+
+// A UUID and a version.
+using Syntax = std::array<char, 20>;
+constexpr std::string_view kServerServiceSyntax =
+    "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"sv;
+constexpr std::string_view kNdrSyntax =
+    "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"sv;
+
+enum class PduType : std::uint8_t {
+  kRequest = 0,
+  kResponse = 2,
+  kFault = 3,
+  kBind = 11,
+  kBindAck = 12,
+  kBindNak = 13,
+  kAlterContext = 14,
+  kAlterContextResponse = 15,
+};
+
+constexpr std::uint8_t kFirstFragment = 0x1;
+constexpr std::uint8_t kLastFragment = 0x2;
+constexpr std::uint8_t kHasObjectUuid = 0x80;
+constexpr std::uint32_t kLittleEndianRepresentation = 0x10;
+
+struct BindParameters {
+  Le16 max_transmit_size;
+  Le16 max_receive_size;
+  Le32 association_group_id;
+};
+
+struct ContextCount {
+  std::uint8_t count;
+  std::array<char, 3> reserved;
+};
+
+// Followed by its transfer syntaxes.
+struct ContextOffer {
+  Le16 id;
+  std::uint8_t transfer_syntax_count;
+  std::uint8_t reserved;
+  Syntax interface;
+};
+
+struct ContextResult {
+  static constexpr std::uint16_t kRejected = 2;
+  static constexpr std::uint16_t kUnknownInterface = 1;
+  static constexpr std::uint16_t kUnknownTransferSyntax = 2;
+
+  Le16 result;
+  Le16 reason;
+  Syntax transfer_syntax;
+};
+
+// Begins a request, a response and a fault.
+struct CallHeader {
+  Le32 remaining_size;
+  Le16 context_id;
+  Le16 operation;  // Zero except in a request.
+};
+
+ContextResult SelectSyntax(const ContextOffer& offer, std::string_view transfer_syntaxes) {
+  if (GetBytes(offer.interface) != kServerServiceSyntax) {
+    return {ContextResult::kRejected, ContextResult::kUnknownInterface};
+  }
+  for (std::size_t offset = 0; offset < transfer_syntaxes.size(); offset += sizeof(Syntax)) {
+    if (transfer_syntaxes.substr(offset).starts_with(kNdrSyntax)) {
+      return {.transfer_syntax = ReadStructure<Syntax>(kNdrSyntax).value()};
+    }
+  }
+  return {ContextResult::kRejected, ContextResult::kUnknownTransferSyntax};
+}
+
+}  // namespace
+
+struct Pipe::PduHeader {
+  std::uint8_t major_version = 5;
+  std::uint8_t minor_version = 0;
+  PduType type{};
+  std::uint8_t flags = kFirstFragment | kLastFragment;
+  Le32 data_representation = kLittleEndianRepresentation;
+  Le16 size;
+  Le16 authentication_size;
+  Le32 call_id;
+};
+
+bool Pipe::WriteBytes(std::string_view bytes, std::span<const std::string> share_names) {
+  is_broken_ |= input_.size() + arguments_.size() + bytes.size() > kMaxInputSize;
+  if (!is_broken_) input_ += bytes;
+  while (!is_broken_) {
+    const auto header = ReadStructure<PduHeader>(input_);
+    if (!header || header->size > input_.size()) break;
+    is_broken_ =
+        header->size < sizeof(PduHeader) || !output_.empty() ||
+        !HandlePdu(*header,
+                   std::string_view(input_).substr(0, header->size).substr(sizeof(PduHeader)),
+                   share_names);
+    input_.erase(0, header->size);
+  }
+  return !is_broken_;
+}
+
+std::optional<Pipe::Message> Pipe::ReadMessage(std::size_t max_size) {
+  if (output_.empty()) return std::nullopt;
+  Message message{output_.front().substr(0, max_size), output_.front().size() <= max_size};
+  output_.front().erase(0, max_size);
+  if (message.is_complete) output_.pop_front();
+  return message;
+}
+
+std::size_t Pipe::GetBufferedByteCount() const {
+  return input_.capacity() + arguments_.capacity() + output_.size() * max_fragment_size_;
+}
+
+bool Pipe::HandlePdu(const PduHeader& header, std::string_view body,
+                     std::span<const std::string> share_names) {
+  if (header.major_version != PduHeader().major_version ||
+      header.data_representation != kLittleEndianRepresentation) {
+    return false;
+  }
+  if (header.authentication_size != 0) {
+    if (header.type != PduType::kBind) return false;
+    // The reason is an unknown authentication type; then follows the one supported version, 5.0.
+    QueuePdu({.type = PduType::kBindNak, .call_id = header.call_id}, "\x08\0\x01\x05\0\0\0\0"sv);
+    return true;
+  }
+  if (header.type == PduType::kRequest) return HandleRequest(header, body, share_names);
+  return (header.type == PduType::kBind || header.type == PduType::kAlterContext) &&
+         HandleBind(header, body);
+}
+
+bool Pipe::HandleBind(const PduHeader& header, std::string_view body) {
+  const auto contexts = ReadStructure<ContextCount>(body, sizeof(BindParameters));
+  if (!contexts) return false;
+  const bool is_bind = header.type == PduType::kBind;
+  const std::uint16_t fragment_size =
+      std::clamp(ReadStructure<BindParameters>(body)->max_receive_size.value(), kMinFragmentSize,
+                 kMaxFragmentSize);
+  max_fragment_size_ = fragment_size;
+  std::string response(GetBytes(BindParameters{fragment_size, fragment_size, 1}));
+  // The endpoint's size and name, padded to a multiple of 4.
+  response += is_bind ? "\x0D\0\\PIPE\\srvsvc\0\0"sv : "\0\0\0\0"sv;
+  AppendStructure(response, ContextCount{contexts->count});
+
+  std::size_t offset = sizeof(BindParameters) + sizeof(ContextCount);
+  for (int index = 0; index < contexts->count; ++index) {
+    const auto offer = ReadStructure<ContextOffer>(body, offset);
+    if (!offer) return false;
+    offset += sizeof(ContextOffer);
+    const auto syntaxes = ReadBytes(body, offset, offer->transfer_syntax_count * sizeof(Syntax));
+    if (!syntaxes) return false;
+    offset += syntaxes->size();
+    const ContextResult result = SelectSyntax(*offer, *syntaxes);
+    if (result.result == 0) context_id_ = offer->id;
+    AppendStructure(response, result);
+  }
+  QueuePdu({.type = is_bind ? PduType::kBindAck : PduType::kAlterContextResponse,
+            .call_id = header.call_id},
+           response);
+  return true;
+}
+
+bool Pipe::HandleRequest(const PduHeader& header, std::string_view body,
+                         std::span<const std::string> share_names) {
+  constexpr std::size_t kUuidSize = 16;
+  const std::size_t offset =
+      sizeof(CallHeader) + ((header.flags & kHasObjectUuid) != 0 ? kUuidSize : 0);
+  if (body.size() < offset) return false;
+  const CallHeader call = ReadStructure<CallHeader>(body).value();
+  if ((header.flags & kFirstFragment) != 0) arguments_.clear();
+  arguments_ += body.substr(offset);
+  if ((header.flags & kLastFragment) == 0) return true;
+
+  Result<std::string, Fault> result = Fail(Fault::kUnknownInterface);
+  if (context_id_ == call.context_id.value()) {
+    result = CallServerService(call.operation, arguments_, share_names);
+  }
+  arguments_.clear();
+  if (!result) {
+    QueuePdu({.type = PduType::kFault, .call_id = header.call_id},
+             std::string(GetBytes(CallHeader{.context_id = call.context_id}))
+                 .append(GetBytes(Le64(ToInteger(result.error())))));
+    return true;
+  }
+  const std::size_t part_size =
+      (max_fragment_size_ - sizeof(PduHeader) - sizeof(CallHeader)) / 8 * 8;
+  for (std::size_t start = 0; start < result->size(); start += part_size) {
+    const std::size_t remaining_size = result->size() - start;
+    const auto flags = static_cast<std::uint8_t>((start == 0 ? kFirstFragment : 0) |
+                                                 (remaining_size <= part_size ? kLastFragment : 0));
+    QueuePdu({.type = PduType::kResponse, .flags = flags, .call_id = header.call_id},
+             std::string(GetBytes(CallHeader{ToLe32(remaining_size), call.context_id}))
+                 .append(*result, start, part_size));
+  }
+  return true;
+}
+
+void Pipe::QueuePdu(PduHeader header, std::string_view body) {
+  header.size = ToLe16(sizeof(header) + body.size());
+  output_.emplace_back(GetBytes(header)).append(body);
+}
+
+}  // namespace godwit::frontend::rpc

@@ -1,0 +1,58 @@
+// Writes to and reads from the named pipe srvsvc. The input selects whether a valid bind precedes
+// it, and whether a write is raw or the arguments of a valid request PDU.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "base/check.h"
+#include "base/wire_structure.h"
+#include "frontend/rpc/pipe.h"
+
+namespace godwit::frontend::rpc {
+namespace {
+
+using std::string_literals::operator""s;
+
+std::string MakePdu(char type, std::uint8_t flags, const std::string& body) {
+  std::string pdu = "\5\0"s + type + static_cast<char>(flags) + "\x10\0\0\0"s;
+  return pdu.append(GetBytes(ToLe16(16 + body.size()))).append(6, '\0').append(body);
+}
+
+std::string MakeBind() {
+  return MakePdu(11, 3,
+                 "\0\0\0\0\0\0\0\0\1\0\0\0\0\0\1\0"
+                 "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"
+                 "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"s);
+}
+
+std::string GenerateWrite(FuzzedDataProvider& input) {
+  if (input.ConsumeBool()) return input.ConsumeRandomLengthString();
+  const char operation = input.PickValueInArray<char>({15, 16, 21, 0});
+  const auto flags = static_cast<std::uint8_t>(3 ^ input.ConsumeIntegral<std::uint8_t>());
+  return MakePdu(0, flags,
+                 std::string(6, '\0') + operation + '\0' + input.ConsumeRandomLengthString());
+}
+
+void RunPipe(FuzzedDataProvider& input) {
+  const std::vector<std::string> share_names(input.PickValueInArray({1, 0, 100}), "data");
+  Pipe pipe;
+  if (!input.ConsumeBool()) {
+    GODWIT_CHECK(pipe.WriteBytes(MakeBind(), share_names) && pipe.ReadMessage(4096),
+                 "a valid bind has no response");
+  }
+  while (input.remaining_bytes() > 0 && pipe.WriteBytes(GenerateWrite(input), share_names)) {
+    const auto max_size = input.PickValueInArray<std::size_t>({4280, 7});
+    for (auto message = pipe.ReadMessage(max_size); message; message = pipe.ReadMessage(max_size)) {
+      GODWIT_CHECK(message->bytes.size() <= max_size, "a read exceeds max_size={}", max_size);
+    }
+    GODWIT_CHECK(pipe.GetBufferedByteCount() < 1 << 17, "the pipe's memory is not bounded");
+  }
+}
+
+}  // namespace
+}  // namespace godwit::frontend::rpc
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider input(data, size);
+  godwit::frontend::rpc::RunPipe(input);
+  return 0;
+}

@@ -50,3 +50,21 @@ With `memory_budget_mib = 1024` and one user:
 
 The estimates are above the measured sizes on one node: 500,000 handles took 170 MiB more than an idle
 node (357 bytes each), a million locks 134 MiB, and 163,840 waiting requests 434 MiB (2.8 KiB each).
+
+## The largest requests
+
+Each request type was sent at ten times its usual size or at its limit, to one node.
+
+| Request | Longest stall | Change |
+|---|---|---|
+| A lock, unlock or transaction with a million empty elements, in 2 MiB | 138 to 193 ms, and 70 MiB | The fields are counted before parsing |
+| 500 pipelined listings of 1,024 names of 200 characters | 640 to 1,063 ms | Four run at once instead of 64 |
+| Logoff or disconnect with 500,000 handles | 313 and 363 ms | None yet: the handles leave the session's table in one step |
+| Disconnect of 10 sessions with 16,384 waiters each | 493 ms | Cancellations yield after 256 |
+| Closing a handle with 880,000 locks | 424 ms | None |
+| Paths, share names and cursors of 1.8 MB; 80,000 create contexts; 65,535 SMB lock elements; compounds of 128 | Up to 13 ms | None |
+| 1,000 tree connects and disconnects beside 500,000 handles | 16 ms | Each disconnect had scanned all handles; they are now indexed by tree |
+
+Reading on past slow requests had a consequence that was not foreseen. In the 1 to 2 s before a transfer
+counts as blocked, one connection started a thousand one-byte reads of the blocked file. They took every
+storage thread, and so blocked the other files after all. A file now has at most 32 transfers running.

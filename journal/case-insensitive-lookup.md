@@ -101,3 +101,9 @@ files to upper case during a listing omitted those not yet returned. Pages are n
 by folded name, and an absent name is searched in its other spellings. The cursor marks the rare entry
 that an equivalent name follows; counting spellings in the next scan instead would skip the second one
 whenever the client had deleted the first.
+
+On network storage the scan itself has several parts, and a rename through another mount between two of
+them omitted 3 of 34 renamed files. Reading the members' change logs after each scan would have cost every
+listing two polls of all nodes. Instead a page holds one shared lock of the directory, which only a change of
+case takes exclusively. Lookups do not take it: their callers hold descriptors that cannot be revoked,
+so a silent node could exhaust them.

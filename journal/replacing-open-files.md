@@ -44,3 +44,23 @@ holds the name lock, shared, so a series of saves cannot starve it either.
   a link now keeps the stored spelling.
 - `ESTALE` during the search for an open file was first taken as "this path is outdated". A test that
   fails each call in turn showed a deletion that was acknowledged and not made. The search is now repeated.
+
+## NFS and ceph-fuse
+
+With a reader on the saving node, the kernel's NFS client first renamed the target to a `.nfs` name, which
+clients then listed. The node now syncs and closes its descriptors of the file, and holds back their
+reopening until the call has returned. A rename that must not replace needs that too, because NFS
+lacks `RENAME_NOREPLACE` and it becomes a link and an unlink. The wait for earlier closes ignores a
+batch that is older than 250 ms; otherwise one blocked file would stop every deletion on its node.
+
+ceph-fuse 16.2.15 loses sight of a file's other links when a rename replaces it. Measured without Godwit:
+
+| Target | The hidden link, on the renaming host |
+|---|---|
+| One link, written by another host | Absent 10 ms later in 6 of 100 tries, and present at the next attempt |
+| One link, written by this host | Present in 100 of 100 |
+| Two links | Absent in 79 of 80 |
+
+An exclusive create, `mkdir` or `link` of that name fails with `EEXIST` and repairs nothing, nor does
+`chmod` of its directory. So the search for a hidden name is repeated for 0.5 s, descriptors stay open on
+CephFS, and the last row is a documented limit.

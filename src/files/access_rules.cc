@@ -142,6 +142,19 @@ Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location) {
   });
 }
 
+access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermissions& file) {
+  if (file.is_stored || file.enforces_posix) return file.descriptor;
+  const auto descriptor = std::make_shared<SecurityDescriptor>(*file.descriptor);
+  descriptor->owner = GetOwnerSid(tree);
+  return descriptor;
+}
+
+bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
+  const std::optional<access::Sid>& owner = directory.descriptor->owner;
+  return HasAny(GetOwnAccess(tree, directory), kExecute) ||
+         (directory.is_stored && owner && tree.token->HasSid(*owner));
+}
+
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory) {
   return HasAny(GetDirectoryAccess(tree, directory), is_directory ? kAppendData : kWriteData);
 }
@@ -152,6 +165,12 @@ std::uint32_t GetInheritedMode(const FilePermissions& parent, bool is_directory)
   return is_directory ? mode : mode & 0666;
 }
 
+Credentials GetNewOwner(const Tree& tree, const FilePermissions& parent) {
+  const access::TokenOptions& user = tree.token->GetOptions();
+  const bool inherits_group = (parent.posix.special_bits & kSetGroupIdBit) != 0;
+  return {user.uid, inherits_group ? parent.posix.gid : user.gid};
+}
+
 Result<std::optional<FilePermissions>> PlanNewPermissions(
     const Tree& tree, const FilePermissions& parent, bool is_directory,
     const access::DescriptorUpdate* requested) {
@@ -159,12 +178,10 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
       (requested == nullptr || requested->parts == access::DescriptorParts::kNone)) {
     return std::nullopt;
   }
-  const access::TokenOptions& user = tree.token->GetOptions();
-  const bool inherits_group = (parent.posix.special_bits & kSetGroupIdBit) != 0;
-  FilePermissions permissions{.posix = {.is_directory = is_directory,
-                                        .uid = user.uid,
-                                        .gid = inherits_group ? parent.posix.gid : user.gid},
-                              .enforces_posix = parent.enforces_posix};
+  const Credentials owner = GetNewOwner(tree, parent);
+  FilePermissions permissions{
+      .posix = {.is_directory = is_directory, .uid = owner.uid, .gid = owner.gid},
+      .enforces_posix = parent.enforces_posix};
   const access::NewFile file{is_directory, GetOwnerSid(tree),
                              access::MakeUnixSid({UnixIdType::kGroup, permissions.posix.gid})};
   auto descriptor =
@@ -176,18 +193,14 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
 
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
                                              const access::DescriptorUpdate& update) {
-  auto descriptor = ApplyUpdate(*tree.token, *current.descriptor, update);
+  const access::DescriptorPointer previous = GetVisibleDescriptor(tree, current);
+  auto descriptor = ApplyUpdate(*tree.token, *previous, update);
   if (!descriptor) return Fail(descriptor.error());
-  if (*descriptor == *current.descriptor && !current.is_stored) return current;
+  if (*descriptor == *previous && !current.is_stored) return current;
   if (!descriptor->owner)
     descriptor->owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});
   if (!descriptor->group)
     descriptor->group = access::MakeUnixSid({UnixIdType::kGroup, current.posix.gid});
-  // The file has belonged to the daemon, and so to no user in particular.
-  if (!current.is_stored && !current.enforces_posix &&
-      descriptor->owner == current.descriptor->owner) {
-    descriptor->owner = GetOwnerSid(tree);
-  }
   return AssignDescriptor(tree, current, *std::move(descriptor));
 }
 

@@ -29,12 +29,22 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
 // Returns what a stat shows, or fails with kAccessDenied. Requires: location.permissions.
 Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location);
 
+// Each user of an unprivileged daemon acts as that daemon, and so as the owner of a file without a
+// stored descriptor.
+access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermissions& file);
+
+// As in Samba, the owner in a stored descriptor needs no entry for it.
+bool CanTraverse(const Tree& tree, const FilePermissions& directory);
+
 // Requires: directory.permissions.
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory);
 
 // Returns the permission bits of a new file without a stored descriptor. It takes them from
 // `parent`, so that those who share a directory share its files, or leaves them to a default ACL.
 std::uint32_t GetInheritedMode(const FilePermissions& parent, bool is_directory);
+
+// Returns the UID and GID of a new file.
+Credentials GetNewOwner(const Tree& tree, const FilePermissions& parent);
 
 // Returns the permissions to store on a new file, or nullopt if GetInheritedMode gives them.
 // `requested` can be null. Fails as access::BuildNewDescriptor does.

@@ -185,7 +185,7 @@ SystemResult<> ExactLookup::CheckTraversal(FileSystem& file_system, Descriptor d
       ExtendedAttributes::List(file_system, directory, "", metadata).and_then(ReadPermissions);
   if (!permissions) return Fail(MapRemovalError(permissions.error()));
   has_met_descriptor_ |= permissions->is_stored;
-  if (HasAny(GetOwnAccess(tree_, *permissions), AccessMask::kExecute)) return {};
+  if (CanTraverse(tree_, *permissions)) return {};
   return Fail(errc::permission_denied);
 }
 

@@ -12,6 +12,9 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_syste
   ExtendedAttributes attributes(file_system, directory, std::move(name), metadata);
   if (!IsDirectory(metadata) && metadata.type != FileType::kRegular) return attributes;
   auto keys = file_system.ListExtendedAttributes(directory, attributes.name_);
+  if (keys == Fail(std::errc::operation_not_supported)) {
+    return attributes.ProbeKeys().map([&] { return std::move(attributes); });
+  }
   if (!keys) return Fail(keys.error());
   attributes.keys_ = *std::move(keys);
   return attributes;
@@ -27,6 +30,21 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::ListAgain() const {
                                       : file_system_->GetMetadataAt(directory_, name_);
   if (!metadata) return Fail(metadata.error());
   return List(*file_system_, directory_, name_, *metadata);
+}
+
+// Storage can have attributes that it cannot list.
+SystemResult<> ExtendedAttributes::ProbeKeys() {
+  for (const char* key : {kNtaclKey, kUnprivilegedNtaclKey, kAccessAclKey, kDefaultAclKey,
+                          kDosAttributeKey, kArchivedTimeKey, kFirstFormatKey}) {
+    const auto value = file_system_->ReadExtendedAttribute(directory_, name_, key);
+    if (value || value.error() == std::errc::permission_denied) {
+      keys_.emplace_back(key);
+    } else if (value.error() != std::errc::no_message_available &&
+               value.error() != std::errc::operation_not_supported) {
+      return Fail(value.error());
+    }
+  }
+  return {};
 }
 
 bool ExtendedAttributes::HasKey(std::string_view key) const {

@@ -11,6 +11,12 @@ namespace godwit::files {
 inline constexpr char kNtaclKey[] = "security.NTACL";
 // For a daemon that cannot write kNtaclKey, which takes precedence.
 inline constexpr char kUnprivilegedNtaclKey[] = "user.NTACL";
+inline constexpr char kAccessAclKey[] = "system.posix_acl_access";
+inline constexpr char kDefaultAclKey[] = "system.posix_acl_default";
+inline constexpr char kDosAttributeKey[] = "user.DOSATTRIB";
+inline constexpr char kArchivedTimeKey[] = "user.godwit.archived_time";
+// Version 0.1.0 wrote this one. It takes precedence until the next change removes it.
+inline constexpr char kFirstFormatKey[] = "user.godwit.attributes";
 
 // The extended attributes of one file, inside a Storage job. One call lists their keys, so an
 // absent attribute costs none. Symbolic links and special files have none.
@@ -47,6 +53,7 @@ class ExtendedAttributes {
         name_(std::move(name)),
         metadata_(metadata) {}
 
+  SystemResult<> ProbeKeys();
   SystemResult<> RunWithWritePermission(const auto& change) const;
 
   FileSystem* file_system_;

@@ -132,11 +132,15 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   }
   file_system.SetCredentials(tree.options.credentials);
   auto opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
-  // The parent's descriptor can allow more than its POSIX permissions. CompleteEntry sets the
-  // owner.
-  if (opened == Fail(std::errc::permission_denied) && parent.is_stored) {
+  // The user may have a right that the kernel does not know of.
+  if (opened == Fail(std::errc::permission_denied) && (parent.is_stored || OwnsFilesOfRoot(tree))) {
     file_system.SetCredentials(std::nullopt);
     opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
+    if (opened && !location.permissions && parent.enforces_posix) {
+      const Credentials owner = GetNewOwner(tree, parent);
+      // Otherwise it remains root's, and so the user's too.
+      std::ignore = file_system.SetOwner(*opened, owner.uid, owner.gid);
+    }
   }
   if (!opened) return Fail(opened.error());
   location.descriptor = OwnedDescriptor(closer, *opened);

@@ -43,9 +43,11 @@ Task<Result<Location>> ReadPathPermissions(Context& context, const Tree& tree,
 }
 
 // Adapts the DACL of `update` to the file at `location`.
-void CompleteDacl(const Location& location, bool inherits, access::DescriptorUpdate& update) {
+void CompleteDacl(const Tree& tree, const Location& location, bool inherits,
+                  access::DescriptorUpdate& update) {
   using access::Ace;
   const FilePermissions& file = location.permissions.value();
+  const access::DescriptorPointer current = GetVisibleDescriptor(tree, file);
   access::Acl& dacl = update.values.dacl.value();
   if (!file.posix.is_directory) {
     for (Ace& ace : dacl) ace.flags &= Ace::kInheritOnly | Ace::kInherited;
@@ -54,8 +56,8 @@ void CompleteDacl(const Location& location, bool inherits, access::DescriptorUpd
   std::erase_if(dacl, [](const Ace& ace) { return ace.HasAnyFlag(Ace::kInherited); });
   const access::NewFile child{
       file.posix.is_directory,
-      update.values.owner.value_or(file.descriptor->owner.value_or(access::kAdministratorsSid)),
-      file.descriptor->group.value_or(access::kAdministratorsSid)};
+      update.values.owner.value_or(current->owner.value_or(access::kAdministratorsSid)),
+      current->group.value_or(access::kAdministratorsSid)};
   for (Ace& ace : InheritEntries(*location.parent.permissions.value().descriptor, child)) {
     ace.flags |= Ace::kInherited;
     dacl.push_back(std::move(ace));
@@ -69,7 +71,7 @@ Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const T
   const auto location = co_await ReadPathPermissions(*context_, tree, path, {});
   if (!location) co_return Fail(location.error());
   co_return GrantAccess(tree, *location, AccessMask::kReadPermissions).map([&](AccessMask) {
-    return location->permissions.value().descriptor;
+    return GetVisibleDescriptor(tree, location->permissions.value());
   });
 }
 
@@ -80,7 +82,7 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
   if (!location) co_return location.error();
   if (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)
     co_return Status::kInvalidDeviceRequest;
-  if (update.values.dacl) CompleteDacl(*location, inherits, update);
+  if (update.values.dacl) CompleteDacl(tree, *location, inherits, update);
   const auto opened = co_await Open(tree, path, {.access = GetRequiredAccess(update)});
   if (!opened) co_return opened.error();
   const Status status = co_await SetDescriptor(*opened->handle, std::move(update));
@@ -93,7 +95,7 @@ Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& han
   const HandleTable::Call call(context_->handles, handle);
   const auto permissions = co_await ReadHandlePermissions(*context_, handle);
   if (!permissions) co_return Fail(permissions.error());
-  co_return permissions->descriptor;
+  co_return GetVisibleDescriptor(*handle.tree, *permissions);
 }
 
 Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate update) {

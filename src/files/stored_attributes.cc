@@ -8,11 +8,6 @@
 namespace godwit::files {
 namespace {
 
-constexpr char kDosAttributeKey[] = "user.DOSATTRIB";
-constexpr char kArchivedTimeKey[] = "user.godwit.archived_time";
-// Version 0.1.0 wrote this one. It takes precedence until the next change removes it.
-constexpr char kFirstFormatKey[] = "user.godwit.attributes";
-
 constexpr std::uint32_t kReadOnlyBit = 0x1;
 constexpr std::uint32_t kDirectoryBit = 0x10;
 constexpr std::uint32_t kNormalBit = 0x80;  // Means that no other is set.

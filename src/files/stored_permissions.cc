@@ -13,9 +13,6 @@ using access::PosixPermissions;
 using access::SecurityDescriptor;
 using std::errc;
 
-constexpr char kAccessAclKey[] = "system.posix_acl_access";
-constexpr char kDefaultAclKey[] = "system.posix_acl_default";
-
 constexpr int kMaxReadCount = 4;
 constexpr std::size_t kDescriptorTableSize = 64 << 10;
 
@@ -94,10 +91,11 @@ SystemResult<const char*> WriteNtacl(const ExtendedAttributes& file, std::string
 
 // Returns what the storage has afterwards.
 SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& file,
-                                                     PosixPermissions posix) {
+                                                     const FilePermissions& permissions) {
+  PosixPermissions posix = permissions.posix;
   FileSystem& file_system = file.GetFileSystem();
   SystemResult<FileMetadata> metadata = file.GetMetadata();
-  if (posix.uid != metadata->uid || posix.gid != metadata->gid) {
+  if (permissions.enforces_posix && (posix.uid != metadata->uid || posix.gid != metadata->gid)) {
     // It clears the set-ID bits of a regular file.
     metadata = file_system.SetOwner(file.GetFile(), posix.uid, posix.gid).and_then([&] {
       return file_system.GetMetadata(file.GetFile());
@@ -151,13 +149,13 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
 SystemResult<> WritePermissions(const ExtendedAttributes& file,
                                 const FilePermissions& permissions) {
   if (!permissions.is_stored) {
-    return WritePosixPermissions(file, permissions.posix)
+    return WritePosixPermissions(file, permissions)
         .and_then([&](const PosixPermissions&) { return file.RemoveValue(kUnprivilegedNtaclKey); })
         .and_then([&] { return file.RemoveValue(kNtaclKey); });
   }
   const auto key = WriteNtacl(file, access::EncodeNtacl(*permissions.descriptor, std::nullopt));
   if (!key) return Fail(key.error());
-  const auto posix = WritePosixPermissions(file, permissions.posix);
+  const auto posix = WritePosixPermissions(file, permissions);
   // Such a daemon relies on no POSIX permission, and may not own the file.
   if (!permissions.enforces_posix) return {};
   if (!posix) return Fail(posix.error());

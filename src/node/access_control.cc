@@ -12,14 +12,14 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
   auto grant = co_await identities_.AuthorizeShare(user, std::move(share));
   if (!grant) co_return Fail(grant.error());
   const access::TokenOptions& token = grant->token->GetOptions();
-  co_return files::TreeOptions{.root_path = grant->share->path(),
-                               .file_system_id = grant->share->file_system_id(),
-                               .is_read_only = grant->is_read_only,
-                               .credentials = Credentials{token.is_administrator ? 0 : token.uid,
-                                                          token.gid, token.supplementary_gids},
-                               .volume = identity::GetVolumeIdentity(*grant->share),
-                               .token = grant->token,
-                               .identities = &GetIdentityMap()};
+  co_return files::TreeOptions{
+      .root_path = grant->share->path(),
+      .file_system_id = grant->share->file_system_id(),
+      .is_read_only = grant->is_read_only,
+      .credentials = Credentials{token.uid, token.gid, token.supplementary_gids},
+      .volume = identity::GetVolumeIdentity(*grant->share),
+      .token = grant->token,
+      .identities = &GetIdentityMap()};
 }
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,

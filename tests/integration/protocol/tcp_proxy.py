@@ -9,9 +9,9 @@ from protocol.raw_client import reset_socket
 
 
 class TcpProxy:
-    def __init__(self, target_address):
+    def __init__(self, target_address, listen_address=("127.0.0.1", 0)):
         self._target_address = target_address
-        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._listener = socket.create_server(listen_address)
         self.port = self._listener.getsockname()[1]
         self.relays = []
         threading.Thread(target=self._accept_connections, daemon=True).start()

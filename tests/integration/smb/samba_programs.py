@@ -1,7 +1,11 @@
 """Runs Samba's client programs against a cluster."""
 
+import contextlib
+import os
 import subprocess
 import tomllib
+
+from protocol.tcp_proxy import TcpProxy
 
 
 def get_credentials(cluster):
@@ -17,9 +21,17 @@ def run_samba_program(program, cluster, *arguments, address=None, credentials=No
     """The result's `stdout` includes the standard error."""
     host, port = (address or get_smb_address(cluster)).rsplit(":", 1)
     user = "%".join(credentials or get_credentials(cluster))
-    command = [program, "-s", "/dev/null", f"//{host}/{share}", "-p", port, "-U", user, *arguments]
-    return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-                          encoding="utf-8", errors="replace")
+    options = ["-s", "/dev/null", "-U", user]
+    with contextlib.ExitStack() as stack:
+        if program == "smbcacls":  # It has no option for the port.
+            target_address = (host, int(port))
+            host = "127.{}.{}.{}".format(*(1 + byte % 254 for byte in os.urandom(3)))
+            stack.callback(TcpProxy(target_address, (host, 445)).close)
+        else:
+            options += ["-p", port]
+        return subprocess.run([program, *options, f"//{host}/{share}", *arguments],
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                              encoding="utf-8", errors="replace")
 
 
 def run_smbclient(cluster, commands, *arguments, **options):

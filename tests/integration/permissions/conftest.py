@@ -1,0 +1,73 @@
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster, get_program_path, run_program
+from permissions.share_site import GID, PASSWORD, UIDS, Site
+
+UNPRIVILEGED_ID = 20100
+
+
+class UnprivilegedCluster(LocalCluster):
+    """Runs copies of the programs, which may be in a private directory, as UNPRIVILEGED_ID."""
+
+    def __init__(self, directory):
+        super().__init__(directory / "cluster", node_count=2)
+        self._program_directory = directory
+        for name in ("godwit", "godwitd"):
+            shutil.copy(get_program_path(name), directory)
+        os.chown(directory, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+
+    def _run_cluster_command(self, *arguments):
+        run_program(self._program_directory / "godwit", "cluster", *arguments,
+                    "--dir", self.directory, cwd="/",
+                    user=UNPRIVILEGED_ID, group=UNPRIVILEGED_ID, extra_groups=[])
+
+
+def run_site_cluster(is_privileged):
+    if os.geteuid() != 0:
+        pytest.skip("files of several users need root")
+    # Unlike pytest's temporary directories, other users can reach this one.
+    with tempfile.TemporaryDirectory(prefix="godwit-") as name:
+        directory = Path(name)
+        directory.chmod(0o755)
+        try:
+            os.setxattr(directory, "user.test", b"")
+        except OSError as error:
+            pytest.skip(f"the temporary directory has no extended attributes: {error}")
+        cluster = (LocalCluster(directory / "cluster", node_count=2) if is_privileged
+                   else UnprivilegedCluster(directory))
+        try:
+            cluster.start()
+            for user, uid in UIDS.items():
+                cluster.run_cli("user", "add", user, "--uid", uid, input=PASSWORD)
+            yield cluster
+        finally:
+            cluster.print_logs()
+            cluster.stop()
+
+
+@pytest.fixture(scope="package")
+def root_cluster():
+    yield from run_site_cluster(is_privileged=True)
+
+
+@pytest.fixture(scope="package")
+def unprivileged_cluster():
+    yield from run_site_cluster(is_privileged=False)
+
+
+@pytest.fixture
+def root_site(root_cluster, exit_stack):
+    """A new share of a daemon that runs as root."""
+    return Site(root_cluster, exit_stack, 0, GID)
+
+
+@pytest.fixture(params=["root", "unprivileged"])
+def site(request, exit_stack):
+    """A new share of a daemon that runs as root, and then of one that does not."""
+    owner = (0, GID) if request.param == "root" else (UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+    return Site(request.getfixturevalue(f"{request.param}_cluster"), exit_stack, *owner)

@@ -1,0 +1,200 @@
+"""Windows ACLs through the clients, the command and smbcacls."""
+
+import json
+import os
+import re
+import struct
+import subprocess
+
+import pytest
+
+import godwit
+from godwit import AclEntry, Inheritance, Rights
+from permissions.share_site import GID, PASSWORD, SOURCE, UIDS, get_sid
+from smb.raw_client import Command, RawClient, Status, encode_create
+from smb.samba_programs import get_smb_address, run_samba_program
+
+
+def test_directory_acl_holds_for_both_protocols(site):
+    hanna, erik = site.sessions["hanna"], site.sessions["erik"]
+    hanna.mkdir(site.share, "hr")
+    site.create_file("hanna", "hr/old")
+    hanna.set_acl(site.share, "hr", [AclEntry("hanna", Rights.FULL), AclEntry("erik", Rights.READ)])
+    site.create_file("hanna", "hr/new")
+    hanna.mkdir(site.share, "hr/2027")
+    site.create_file("hanna", "hr/2027/new")
+
+    assert site.list_readers("hr/old") == site.list_readers("hr/new") == ["hanna", "erik"]
+    assert site.list_readers("hr/2027/new") == ["hanna", "erik"]
+    assert erik.get_acl(site.share, "hr/new").owner == "hanna"
+    assert erik.get_acl(site.share, "hr/new").entries == [
+        AclEntry("hanna", Rights.FULL, inheritance=Inheritance.INHERITED),
+        AclEntry("erik", Rights.READ, inheritance=Inheritance.INHERITED),
+    ]
+    for command in ["del hr/new", "mkdir hr/a", "rename hr/new new", f"put {SOURCE} hr/new"]:
+        assert "NT_STATUS_ACCESS_DENIED" in site.run_smbclient("erik", command), command
+    assert "NT_STATUS_ACCESS_DENIED" in site.run_smbclient("lena", "ls hr/*")
+    with pytest.raises(godwit.AccessDenied):
+        erik.set_acl(site.share, "hr/new", [AclEntry("erik", Rights.FULL)])
+    with pytest.raises(godwit.AccessDenied):
+        site.sessions["lena"].listdir(site.share, "hr")
+
+
+def test_smbcacls_sets_and_shows_entries(site):
+    site.create_file("hanna", "file")
+    entries = [f"ACL:{get_sid('erik')}:1/0x0/0x00000001", "ACL:S-1-1-0:0/0x0/0x001f01ff"]
+    site.run_smbcacls("hanna", "file", "--set", ",".join(["REVISION:1", *entries]))
+    assert site.run_smbcacls("hanna", "file").splitlines()[-2:] == entries
+    assert site.list_readers("file") == ["hanna", "lena"]
+
+
+def test_group_membership_applies_to_an_existing_session(site):
+    group = f"group-{site.share}"
+    site.cluster.run_cli("group", "add", group)
+    site.create_file("hanna", "file")
+    site.sessions["hanna"].set_acl(site.share, "file", [AclEntry(group, Rights.READ)])
+    assert site.list_readers("file") == []
+    site.cluster.run_cli("group", "add-member", group, "lena")
+    assert site.list_readers("file") == ["lena"]
+
+
+def test_administrator_repairs_an_undecodable_descriptor(site):
+    site.create_file("hanna", "file")
+    os.setxattr(site.directory / "file", "user.NTACL", b"\4\0\4\0")
+    assert site.list_readers("file") == []
+    with pytest.raises(godwit.AccessDenied):
+        site.administrator.open(site.share, "file")
+    site.administrator.set_acl(site.share, "file", [AclEntry("hanna", Rights.FULL)])
+    assert site.list_readers("file") == ["hanna"]
+
+
+def test_only_an_administrator_gives_a_file_away(root_site):
+    root_site.create_file("hanna", "file")
+    with pytest.raises(godwit.AccessDenied) as failure:
+        root_site.sessions["hanna"].set_owner(root_site.share, "file", "erik")
+    assert failure.value.status == godwit.Status.INVALID_OWNER
+    root_site.administrator.set_owner(root_site.share, "file", "erik")
+    assert (root_site.directory / "file").stat().st_uid == UIDS["erik"]
+
+
+def test_command_sets_a_tree_without_following_links(site):
+    def show_entries(path):
+        output = site.cluster.run_cli("acl", "show", f"{site.share}/{path}").stdout
+        return [line.split() for line in output.splitlines()[3:]]
+
+    site.cluster.run_cli("mkdir", "-p", f"{site.share}/hr/2027")
+    site.create_file("lena", "hr/2027/plan")
+    site.create_file("lena", "public")
+    (site.directory / "hr/link").symlink_to("../public")
+    site.cluster.run_cli("acl", "set", f"{site.share}/hr", "allow:admin:full",
+                         "ALLOW:Everyone:Read", "deny:ERIK:0x1:files,inherit-only", "--recursive")
+    assert show_entries("hr/2027/plan") == [["deny", "erik", "0x1", "inherited"],
+                                            ["allow", "admin", "full", "inherited"],
+                                            ["allow", "Everyone", "read", "inherited"]]
+    assert site.list_readers("hr/2027/plan") == ["hanna", "lena"]
+    assert site.list_readers("public") == list(UIDS)
+    acl = json.loads(site.cluster.run_cli("acl", "show", f"{site.share}/hr", "--json").stdout)
+    assert acl["is_protected"] and acl["entries"][2]["principal"]["sid"] == "S-1-1-0"
+
+
+@pytest.mark.parametrize("entries, expected_message", [
+    (["allow:nobody-known:full"], 'principal="nobody-known" is unknown'),
+    (["allow:erik:everything"], 'ENTRY="allow:erik:everything" is invalid'),
+    (["allow:erik:0x1000000"], "access=0x1000000"),
+    (["allow:erik:read"] * 2000, "entry_count=2000 is too large"),
+    ([], "nothing to set"),
+])
+def test_command_names_an_invalid_entry(root_site, entries, expected_message):
+    result = root_site.cluster.run_cli("acl", "set", root_site.share, *entries, check=False)
+    assert result.returncode == 2 and expected_message in result.stderr
+    assert "security.NTACL" not in os.listxattr(root_site.directory)
+
+
+def test_put_keeps_the_permissions_of_the_replaced_file(site):
+    path = f"{site.share}/file"
+    site.cluster.run_cli("put", "-", path, input="old")
+    site.cluster.run_cli("acl", "set", path, "allow:admin:full", "allow:erik:read")
+    site.cluster.run_cli("put", "-", path, input="new")
+    assert (site.directory / "file").read_text() == "new"
+    assert site.list_readers("file") == ["erik"]
+
+
+def test_save_copies_a_colleagues_dacl_and_learns_its_access(site, exit_stack):
+    def encode_context(name, data, is_last):
+        data += bytes(-len(data) % 8)
+        next_offset = 0 if is_last else 24 + len(data)
+        return struct.pack("<IHH2xHI4s4x", next_offset, 16, 4, 24, len(data), name) + data
+
+    site.create_file("hanna", "book")
+    site.sessions["hanna"].set_acl(
+        site.share, "book", [AclEntry("hanna", Rights.FULL), AclEntry("erik", Rights.MODIFY)])
+    client = RawClient(get_smb_address(site.cluster))
+    exit_stack.callback(client.close)
+    assert client.log_on("erik", PASSWORD) == client.connect_tree(site.share) == Status.SUCCESS
+    dacl = client.query_info(client.open_file("book", "*"), info_class=0, info_type=3, parts=4)
+
+    request = bytearray(encode_create("save"))
+    contexts = encode_context(b"SecD", dacl, False) + encode_context(b"MxAc", b"", True)
+    struct.pack_into("<II", request, 48, 64 + len(request), len(contexts))
+    response = client.execute_request(Command.CREATE, bytes(request) + contexts)
+    assert response.status == Status.SUCCESS
+    assert struct.unpack("<16x4s4xII", response.body[88:]) == (
+        b"MxAc", 0, Rights.MODIFY | Rights.WRITE_ACL)
+    assert site.list_readers("save") == ["hanna", "erik"]
+
+
+def test_posix_acls_are_enforced_shown_and_inherited(root_site):
+    directory = root_site.directory / "project"
+    directory.mkdir()
+    os.chown(directory, UIDS["hanna"], GID)
+    acl = f"u::rwx,u:{UIDS['erik']}:rx,g::-,o::-"
+    for options in (["--set"], ["--default", "--set"]):
+        subprocess.run(["setfacl", *options, acl, directory], check=True)
+    root_site.create_file("hanna", "project/file")
+
+    assert root_site.list_readers("project/file") == ["hanna", "erik"]
+    entries = root_site.sessions["erik"].get_acl(root_site.share, "project/file").entries
+    assert [entry.principal for entry in entries] == ["hanna", "erik"]
+    assert entries[1] == AclEntry("erik", Rights.READ, inheritance=Inheritance.NONE)
+    assert "NT_STATUS_ACCESS_DENIED" in root_site.run_smbclient("erik", "del project/file")
+
+
+def test_administrator_owns_roots_files_and_no_others(root_site):
+    (root_site.directory / "system").mkdir(0o700)
+    (root_site.directory / "system/file").touch(0o600)
+    root_site.create_file("hanna", "private")
+    (root_site.directory / "private").chmod(0o600)
+    administrator, share = root_site.administrator, root_site.share
+    administrator.open(share, "system/file", "rw").close()
+    administrator.open(share, "system/new", "rw", disposition="create").close()
+    assert (root_site.directory / "system/new").stat().st_uid != 0
+    administrator.rename(share, "system/new", "system/file", replace=True)
+    administrator.delete(share, "system/file")
+    with pytest.raises(godwit.AccessDenied):
+        administrator.open(share, "private")
+
+
+def test_storage_without_extended_attributes_refuses_what_it_cannot_keep(root_site, exit_stack):
+    directory = root_site.directory / "ramfs"
+    directory.mkdir()
+    if subprocess.run(["mount", "-t", "ramfs", "-o", "mode=777", "ramfs", directory]).returncode:
+        pytest.skip("mounting a ramfs needs CAP_SYS_ADMIN")
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+    root_site.share += "-ramfs"
+    root_site.cluster.run_cli("share", "add", root_site.share, directory, "--write", "*")
+    root_site.create_file("hanna", "file")
+
+    assert "NT_STATUS_NOT_SUPPORTED" in root_site.run_smbclient("hanna", "setmode file +h")
+    with pytest.raises(godwit.Error, match="NOT_SUPPORTED"):
+        root_site.sessions["hanna"].set_acl(root_site.share, "file", [])
+    assert "NT_STATUS" not in root_site.run_smbclient("hanna", "setmode file +r")
+    assert root_site.sessions["erik"].stat(root_site.share, "file").is_read_only
+
+
+def test_smbtorture_acl_suite_passes(site, tmp_path):
+    output = run_samba_program("smbtorture", site.cluster, f"--basedir={tmp_path}", "smb2.acls",
+                               credentials=("hanna", PASSWORD), share=site.share).stdout
+    matches = re.findall(r"^(success|failure|error|skip): (\S+)", output, re.MULTILINE)
+    # That test needs a share that hides unreadable files.
+    results = [result for result, name in matches if name != "ACCESSBASED"]
+    assert len(results) >= 12 and set(results) == {"success"}, output

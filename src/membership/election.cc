@@ -31,7 +31,7 @@ void Election::ProposeIfDue() {
   if (context_.is_stopped || context_.is_record_loop_stuck) return;
   std::optional<View> view = context_.IsMember() ? PlanSuccessor() : PlanTakeover();
   const bool must_repeat_state =
-      round_.has_been_suspended && context_.IsMaster() && context_.HasLease();
+      round_.has_been_suspended && context_.IsMember() && context_.HasLease();
   if (CanAppend() && (view || must_repeat_state)) tasks_.Spawn(AppendState(std::move(view)));
 }
 
@@ -222,8 +222,8 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
   return view;
 }
 
-// A non-member may have begun a takeover while the master was suspended, and a pause can delay its
-// append indefinitely. Any later state voids it, and a repeated one causes no recovery.
+// While this node was suspended, another may have begun to evict it, and a pause or a stall can
+// delay that append indefinitely. Any later state voids it, and a repeated one causes no recovery.
 Task<> Election::AppendState(std::optional<View> view) {
   append_start_time_ = context_.GetTime();
   const bool has_been_suspended = std::exchange(round_.has_been_suspended, false);

@@ -5,6 +5,11 @@
 #include "membership/timing.h"
 
 namespace godwit::membership {
+namespace {
+
+constexpr Duration kMaxRetransmissionTimeout = 120s;  // Of Linux's TCP.
+
+}  // namespace
 
 void FailureDetector::HandleView() {
   const cluster_log::View& view = context_.GetView();
@@ -19,7 +24,15 @@ void FailureDetector::HandleView() {
 }
 
 void FailureDetector::HandleTick() {
-  if (!context_.HasLease()) own_suspension_time_ = context_.running_clock.GetElapsed();
+  if (context_.HasLease()) return;
+  own_suspension_time_ = context_.running_clock.GetElapsed();
+  if (context_.lease_expiry == Time::min()) return;
+  // A client of the storage doubles its delay between attempts. So after an outage, one host can
+  // return as much later than another as the outage has lasted.
+  const Duration outage_duration = context_.GetTime() - context_.lease_expiry + kLeaseDuration;
+  outage_grace_end_ =
+      std::max(outage_grace_end_,
+               own_suspension_time_ + std::min(outage_duration, kMaxRetransmissionTimeout));
 }
 
 bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMessage& message) {
@@ -90,10 +103,7 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
   if (member == context_.self) return GetOwnHealth();
   const Peer& peer = peers_.at(member);
   MemberHealth health{.id = member.id};
-  // A peer's suspension counts only for the time during which this node had a lease.
-  health.has_failed =
-      peer.suspended_since &&
-      peer.heard_at - std::max(*peer.suspended_since, own_suspension_time_) >= kSuspicionTimeout;
+  health.has_failed = HasLostStorage(peer);
   health.has_report = peer.was_heard && GetSilence(peer) < kSilenceTimeout;
   if (health.has_report) {
     const Generation generation{peer.message.generation()};
@@ -103,6 +113,15 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
     health.suspected_ids = FilterReport(peer.message.heartbeat().suspected_node_ids(), generation);
   }
   return health;
+}
+
+// A peer's suspension counts only for the time during which this node had a lease.
+bool FailureDetector::HasLostStorage(const Peer& peer) const {
+  if (!peer.suspended_since) return false;
+  const Duration start = *peer.suspended_since > own_suspension_time_
+                             ? *peer.suspended_since
+                             : std::max(own_suspension_time_, outage_grace_end_);
+  return peer.heard_at - start >= kSuspicionTimeout;
 }
 
 bool FailureDetector::IsHeartbeatOverdue(const Peer& peer) const {

@@ -45,6 +45,7 @@ class FailureDetector {
   MemberHealth GetHealth(Member member) const;
 
  private:
+  bool HasLostStorage(const Peer& peer) const;
   bool IsHeartbeatOverdue(const Peer& peer) const;
   std::vector<NodeId> FilterReport(const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
                                    Generation report_generation) const;
@@ -53,6 +54,7 @@ class FailureDetector {
   std::map<Member, Peer> peers_;
   Generation own_first_generation_{};
   Duration own_suspension_time_{};  // When this node last had no lease.
+  Duration outage_grace_end_{};     // For the peers that were suspended together with this node.
 };
 
 }  // namespace godwit::membership

@@ -225,6 +225,42 @@ TEST_P(ElectionTest, OutageOfWholeStorageOnlySuspends) {
   ExpectSurvivors(all_, 100ms);
 }
 
+TEST(OutageTest, NodeMayReturnAsMuchLaterAsTheOutageHasLasted) {
+  for (const Duration lateness : {20s, 26s}) {
+    TestCluster cluster(3, kCommand);
+    cluster.StartAllNodes();
+    const Member member = cluster.GetDaemon(2).process.GetMember();
+    const auto stall = cluster.StallStorage();
+    const auto last_stall = cluster.StallStorage(member.id);
+    cluster.RunFor(20s);
+    cluster.EndStall(stall);
+    cluster.RunFor(lateness);
+    cluster.EndStall(last_stall);
+    cluster.RunFor(5s);
+    EXPECT_EQ(cluster.latest_view.HasMember(member), lateness == 20s);
+  }
+}
+
+TEST(OutageTest, DelayedEvictionDoesNotHitMemberThatHasRecovered) {
+  TestCluster cluster(3, kCommand);
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) {
+    completion(Fail("failed"));
+  };
+  cluster.StartAllNodes();
+  const cluster_log::View view = cluster.latest_view;
+  const auto append_stall = cluster.StallStorage([&](const simulation::FileCall& call) {
+    return call.caller.id == view.recovery_master &&
+           call.operation == simulation::FileOperation::kLink;
+  });
+  const auto stall = cluster.StallStorage(view.members.back().id);
+  cluster.RunFor(8s);
+  cluster.EndStall(stall);
+  cluster.RunFor(2s);
+  cluster.EndStall(append_stall);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.latest_view, view);
+}
+
 TEST_P(ElectionTest, EvictsMasterWhoseStorageStalls) {
   // A stalled write would keep its process from exiting.
   cluster_.StallStorage([master = cluster_.latest_view.recovery_master](const auto& call) {

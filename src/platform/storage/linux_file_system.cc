@@ -284,9 +284,8 @@ class LinuxFileSystem final : public FileSystem {
       return (name.empty() ? listxattr : llistxattr)(GetProcPath(directory, name).c_str(),
                                                      buffer.data(), buffer.size());
     });
-    std::vector<std::string> keys;
-    if (!list && list.error() == std::errc::operation_not_supported) return keys;
     if (!list) return Fail(list.error());
+    std::vector<std::string> keys;
     for (std::size_t offset = 0; offset < list->size(); offset += keys.back().size() + 1) {
       keys.emplace_back(list->c_str() + offset);
     }

@@ -1,5 +1,6 @@
 """Windows ACLs through the clients, the command and smbcacls."""
 
+import errno
 import json
 import os
 import re
@@ -189,6 +190,18 @@ def test_storage_without_extended_attributes_refuses_what_it_cannot_keep(root_si
         root_site.sessions["hanna"].set_acl(root_site.share, "file", [])
     assert "NT_STATUS" not in root_site.run_smbclient("hanna", "setmode file +r")
     assert root_site.sessions["erik"].stat(root_site.share, "file").is_read_only
+
+
+def test_acls_hold_on_storage_that_cannot_list_attributes(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    session.open("data", "file", "w", disposition="create").close()
+    rule = storage.add_rule("listxattr", error=errno.EOPNOTSUPP)
+    session.set_acl("data", "file", [AclEntry("Everyone", Rights.READ)])
+    session.open("data", "file", "r").close()
+    with pytest.raises(godwit.AccessDenied):
+        session.open("data", "file", "w")
+    assert rule.get_fault_count() > 0
 
 
 def test_smbtorture_acl_suite_passes(site, tmp_path):

@@ -51,7 +51,8 @@ class Server:
 
     def read_answers(self):
         def find_field(path, pattern):
-            output = self.check_program("smbclient", "lena", "-c", f"allinfo {path}")
+            # Its query for a short name fails.
+            output = self.run_program("smbclient", "lena", "-c", f"allinfo {path}")[1]
             return re.search(pattern, output)[1]
 
         answers = {path: find_field(path, r"attributes: (\w*)")

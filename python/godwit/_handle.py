@@ -19,6 +19,7 @@ from godwit._values import (
     HandleInfo,
     decode_fencing_token,
     decode_file_info,
+    split_time,
 )
 
 _PIPELINE_DEPTH = 4
@@ -196,11 +197,15 @@ class Handle:
         is_delete_pending: bool | None = None,
     ) -> None:
         """Changes the given properties. Times are nanoseconds since the Unix epoch."""
+        access_time, access_extra_seconds = split_time(access_time)
+        modification_time, modification_extra_seconds = split_time(modification_time)
         body = messages.SetInfoRequest(
             handle_id=self.id,
             size=size,
             access_time=access_time,
+            access_time_extra_seconds=access_extra_seconds,
             modification_time=modification_time,
+            modification_time_extra_seconds=modification_extra_seconds,
             is_read_only=is_read_only,
             is_delete_pending=is_delete_pending,
         )

@@ -60,6 +60,14 @@ def decode_file_info(info: messages.FileInfo) -> FileInfo:
     )
 
 
+def split_time(time: int | None) -> tuple[int | None, int]:
+    """Returns nanoseconds that fit in 64 bits, and the seconds to add to them."""
+    if time is None or -(2**63) <= time < 2**63:
+        return time, 0
+    extra_seconds, nanoseconds = divmod(time, _SECOND)
+    return nanoseconds, extra_seconds
+
+
 def decode_fencing_token(
     response: messages.OpenResponse | messages.LockResponse,
 ) -> FencingToken | None:

@@ -189,9 +189,12 @@ Task<Status> QueryInfo(Session& session, Exchange& exchange) {
 Task<Status> SetInfo(Session& session, const proto::SetInfoRequest& request) {
   const HandleId handle_id{request.handle_id()};
   files::AttributeUpdate update;
-  if (request.has_access_time()) update.access_time = WallTime(Duration(request.access_time()));
+  if (request.has_access_time()) {
+    update.access_time = JoinFileTime({request.access_time(), request.access_time_extra_seconds()});
+  }
   if (request.has_modification_time()) {
-    update.modification_time = WallTime(Duration(request.modification_time()));
+    update.modification_time =
+        JoinFileTime({request.modification_time(), request.modification_time_extra_seconds()});
   }
   if (request.has_is_read_only()) update.is_read_only = request.is_read_only();
 

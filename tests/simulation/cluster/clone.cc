@@ -12,7 +12,8 @@ Environment ReplaceNodeId(Environment environment, NodeId id) {
 
 Clone::Clone(Simulation& simulation, NodeId host, NodeId original,
              membership::ProcessIdentity identity, const membership::Options& options)
-    : identity_(std::move(identity)),
+    : original_(original),
+      identity_(std::move(identity)),
       process_(simulation, host),
       membership_(ReplaceNodeId(process_.GetEnvironment(), original), options,
                   process_.GetStorage(), *this, *this, process_.GetEventLoop(),

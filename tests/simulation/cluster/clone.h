@@ -14,6 +14,7 @@ class Clone final : membership::Host, DatagramTransport {
         const membership::Options& options);
   ~Clone() override { PowerOff(); }
 
+  Member GetMember() const { return {original_, process_.GetMember().incarnation}; }
   bool IsRunning() const { return process_.IsRunning(); }
   void PowerOff() { process_.Crash(); }
 
@@ -34,6 +35,7 @@ class Clone final : membership::Host, DatagramTransport {
 
   void PostCallback(Callback callback) { process_.GetEventLoop().Post(std::move(callback)); }
 
+  NodeId original_;
   membership::ProcessIdentity identity_;
   Process process_;
   membership::Membership membership_;

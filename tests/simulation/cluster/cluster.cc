@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/incarnation_file.h"
+
 namespace godwit::simulation {
 namespace {
 
@@ -76,14 +78,22 @@ void Cluster::RunClone(NodeId original, Duration duration) {
 bool Cluster::HasRunningClone() const { return std::ranges::any_of(clones_, &Clone::IsRunning); }
 
 void Cluster::ConfirmDeaths() {
+  const auto confirm_death = [this](Member member) {
+    const std::string path = fmt::format("{}/incarnations/{}", kClusterDirectory,
+                                         membership::GetIncarnationFileName(member));
+    Volume& volume = simulation_.GetVolume();
+    if (!volume.FindInode(path) || volume.FindInode(path + ".dead")) return;
+    RecordEvent("host.confirmed_death", member.id);
+    volume.WriteFile(path + ".dead", "");
+  };
   for (Daemon& daemon : daemons_) {
-    if (simulation_.GetTime() - kMaxLateWriteDelay < daemon.GetHistory().stop_time) continue;
-    RecordEvent("host.confirmed_death", daemon.GetId());
-    const Member member = daemon.GetProcess().GetMember();
-    simulation_.GetVolume().WriteFile(
-        fmt::format("{}/incarnations/{}.{:016x}.dead", kClusterDirectory, member.id,
-                    ToInteger(member.incarnation)),
-        "");
+    if (daemon.GetHistory().stop_time <= simulation_.GetTime() - kMaxLateWriteDelay) {
+      confirm_death(daemon.GetProcess().GetMember());
+    }
+  }
+  // A clone takes over a cluster whose members are all dead.
+  for (const Clone& clone : clones_) {
+    if (!clone.IsRunning()) confirm_death(clone.GetMember());
   }
 }
 

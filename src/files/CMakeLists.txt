@@ -6,6 +6,7 @@ godwit_add_library(files
     attributes.cc
     close.cc
     coherence_probe.cc
+    deletion.cc
     descriptor_budget.cc
     descriptor_cache.cc
     directory_cache.cc

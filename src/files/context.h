@@ -1,7 +1,10 @@
 #pragma once
 
+#include <functional>
+
 #include "files/abandoned_handles.h"
 #include "files/activity_profiler.h"
+#include "files/deletion.h"
 #include "files/descriptor_cache.h"
 #include "files/directory_cache.h"
 #include "files/end_of_file.h"
@@ -27,7 +30,9 @@ struct Context {
         storage(node_storage),
         locks(lock_service),
         options(service_options),
-        poll(environment.scheduler, std::move(send)) {}
+        poll(environment.scheduler, std::move(send)) {
+    locks.SetOrphanRemover(std::bind_front(RemoveOrphanedLink, std::ref(*this)), orphan_removals);
+  }
 
   Environment environment;
   Storage& storage;
@@ -60,6 +65,7 @@ struct Context {
   PathResolver resolver{storage, closer, directories, locks};
   RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};
+  TaskScope orphan_removals;
 };
 
 }  // namespace godwit::files

@@ -3,6 +3,7 @@
 #include "files/access_rules.h"
 #include "files/attempt_sequence.h"
 #include "files/context.h"
+#include "files/deletion.h"
 #include "files/end_of_file.h"
 #include "files/entry_jobs.h"
 #include "files/open_jobs.h"
@@ -111,7 +112,8 @@ class OpenAttempt {
   Task<Result<OpenResult>> OpenExistingFile() {
     has_abandoned_handle_ = context_.abandoned.HasHandle(location_.GetFileKey());
     records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata),
-                                 .needs_versions = options_.needs_versions};
+                                 .needs_versions = options_.needs_versions,
+                                 .session = options_.session};
     if (options_.disposition == Disposition::kCreate) {
       const Status status = co_await context_.locks.ProbeOpen(location_.GetFileKey(), request);
       co_return Fail(co_await VerifyRefusal(
@@ -185,7 +187,8 @@ class OpenAttempt {
 
     const records::OpenRequest request{.mode = {GetAccessClasses(options_.access), options_.share},
                                        .name = location_.GetLinkHash(*location_.metadata),
-                                       .needs_versions = options_.needs_versions};
+                                       .needs_versions = options_.needs_versions,
+                                       .session = options_.session};
     const auto grant = co_await OpenNewRecord(request);
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
@@ -260,7 +263,8 @@ class OpenAttempt {
       permit_.AllowRevocation();
       // The name lock has kept other opens away from the new file.
       if (action == CreateAction::kCreated && !handle.is_directory) {
-        std::ignore = co_await context_.locks.UpdateLink(*grant.claim, {.is_delete_pending = true});
+        std::ignore =
+            co_await context_.locks.UpdateLinkBeforeClose(*grant.claim, MakeDeletion(handle));
       }
       name_lock_ = {};
       std::ignore = co_await service_.Close(handle);

@@ -94,6 +94,7 @@ struct OpenOptions {
   // For a file that the open creates. If null, it inherits. The caller keeps it alive.
   const access::DescriptorUpdate* descriptor = nullptr;
   bool needs_maximal_access = false;
+  std::optional<SessionId> session;  // See records::OpenRequest.
 };
 
 struct OpenResult {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -20,9 +21,14 @@ using ClientAddresses = std::map<NodeId, std::string>;
 // What the parts of the HandoverService share. Only that class modifies it.
 struct Context : Environment {
   void SendMessage(NodeId recipient, std::uint64_t transfer_id, Message message) {
-    message.set_generation(ToInteger(freeze_generation));
+    message.set_generation(ToInteger(view.generation));
     message.set_transfer_id(transfer_id);
     send(recipient, std::move(message));
+  }
+
+  // Returns true for a member, or an evicted node that is not yet declared dead.
+  bool IsLive(NodeId node) const {
+    return view.HasNode(node) || std::ranges::count(view.evicted, node, &Member::id) > 0;
   }
 
   // Returns "" for a node that this node's configuration lacks. Its clients then search for it.
@@ -35,8 +41,9 @@ struct Context : Environment {
   sessions::SessionTransfer transfer;
   ClientAddresses client_addresses;
   cluster_log::View view;
-  Generation freeze_generation{};  // Of the latest settled view.
-  bool is_frozen = true;
+  Generation settled_generation{};  // Of the latest settled view.
+  Generation freeze_generation{};   // Of the latest view that rebuilt all buckets.
+  bool is_frozen = true;            // During a recovery.
 };
 
 }  // namespace godwit::handover

@@ -9,9 +9,8 @@ constexpr Duration kPreparationPollInterval = 1ms;
 
 }  // namespace
 
-void Destination::HandleFreeze() {
-  std::erase_if(transfers_,
-                [this](const auto& entry) { return !context_.view.HasNode(entry.first); });
+void Destination::HandleView() {
+  std::erase_if(transfers_, [this](const auto& entry) { return !context_.IsLive(entry.first); });
 }
 
 void Destination::HandleThaw() {

@@ -12,7 +12,7 @@ class Destination {
  public:
   explicit Destination(Context& context) : context_(context) {}
 
-  void HandleFreeze();
+  void HandleView();
   void HandleThaw();
   void HandleMessage(NodeId sender, const Message& message);
 

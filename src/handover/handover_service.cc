@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "records/protocol/bucket_map.h"
+
 namespace godwit::handover {
 namespace {
 
@@ -35,15 +37,20 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(context_.view.members, view.members)) {
     join_start_time_ = context_.scheduler.GetTime();
   }
+  const bool is_rebuild = records::IsRebuildRequest(context_.view, view);
   context_.view = view;
   placement_.HandleView();
-  if (!view.AreEvictedNodesFenced()) return;
-  context_.freeze_generation = view.generation;
-  context_.is_frozen = true;
-  has_reported_claims_ = false;
-  moved_sessions_.clear();
-  destination_.HandleFreeze();
-  source_.HandleFreeze();
+  destination_.HandleView();
+  source_.HandleView();
+  if (view.AreEvictedNodesFenced()) {
+    context_.settled_generation = view.generation;
+    context_.is_frozen = true;
+    moved_sessions_.clear();
+  }
+  if (is_rebuild) {
+    context_.freeze_generation = view.generation;
+    source_.HandleFreeze();
+  }
   ReportClaimsIfDecided();
 }
 
@@ -61,7 +68,7 @@ void HandoverService::HandleThaw() {
 
 void HandoverService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_moved_sessions()) {
-    if (Generation{message.generation()} != context_.freeze_generation) return;
+    if (Generation{message.generation()} < context_.settled_generation) return;
     for (const std::uint64_t id : message.moved_sessions().ids()) {
       moved_sessions_[sessions::SessionId{id}] = sender;
     }
@@ -75,8 +82,10 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
 
 // The announcement precedes this node's report, so every member has it before it thaws.
 void HandoverService::ReportClaimsIfDecided() {
-  if (has_reported_claims_ || source_.IsUndecided() || destination_.IsUndecided()) return;
-  has_reported_claims_ = true;
+  if (reported_generation_ == context_.view.generation) return;
+  const bool can_claims_move = reported_generation_ < context_.freeze_generation;
+  if (can_claims_move && (source_.IsUndecided() || destination_.IsUndecided())) return;
+  reported_generation_ = context_.view.generation;
   Message message;
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     if (!session.IsMoveUnconfirmed()) return;

@@ -70,7 +70,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   Placement placement_;
   Source source_;
   Destination destination_;
-  bool has_reported_claims_ = true;
+  Generation reported_generation_{};
   boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // Since the freeze.
   std::optional<Time> join_start_time_;                                    // Until the thaw.
   Time failback_time_ = Time::min();

@@ -102,14 +102,21 @@ Task<> Source::WaitForDecisions() {
   }
 }
 
+void Source::HandleView() {
+  for (const NodeId destination : ListDestinations()) {
+    if (context_.IsLive(destination)) continue;
+    if (transfers_.at(destination).state == State::kCommitted) {
+      context_.counters.Increment("handover.reverted");
+    }
+    AbortTransfer(destination);
+  }
+}
+
 void Source::HandleFreeze() {
   for (const NodeId destination : ListDestinations()) {
     Transfer& transfer = transfers_.at(destination);
-    if (transfer.state == State::kCommitted) {
-      if (context_.view.HasNode(destination)) continue;
-      context_.counters.Increment("handover.reverted");
-      AbortTransfer(destination);
-    } else if (!context_.view.GetServingNodes().contains(destination)) {
+    if (transfer.state == State::kCommitted) continue;
+    if (!context_.view.GetServingNodes().contains(destination)) {
       AbortTransfer(destination);
     } else if (transfer.state == State::kPrepared) {
       CommitTransfer(destination, transfer);
@@ -123,7 +130,8 @@ void Source::HandleFreeze() {
 }
 
 void Source::HandleMessage(NodeId sender, const Message& message) {
-  // The import of an evicted node is void, because no recovery with that node can complete now.
+  // The import of an evicted node is void, because that node cannot serve its sessions before it
+  // has this node's report.
   if (message.transfer_id() != transfer_id_ || !transfers_.contains(sender) ||
       !context_.view.HasNode(sender)) {
     return;

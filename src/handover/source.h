@@ -13,9 +13,10 @@ using Moves = std::map<NodeId, SessionList>;  // By destination.
 
 // The sending side of transfers.
 //
-// It quiesces sessions and copies them while the cluster serves, and commits at the next freeze. It
+// It quiesces sessions and copies them while the cluster serves, and commits at the next view that
+// rebuilds all buckets. It
 // keeps the sessions until the destination confirms the import, and reports no claims meanwhile, so
-// no recovery completes. The sessions therefore count on exactly one node: on this one if the
+// no bucket is served. The sessions therefore count on exactly one node: on this one if the
 // destination is declared dead first, and otherwise on the destination.
 class Source {
  public:
@@ -29,6 +30,9 @@ class Source {
   // transfer failed or timed out. Requires: no other call is in progress.
   Task<SessionList> MoveSessions(Moves moves);
 
+  // Ends the transfers to dead nodes.
+  void HandleView();
+  // Follows HandleView if the view rebuilds all buckets.
   void HandleFreeze();
   void HandleThaw() { poll_timer_.Expire(); }
   void HandleMessage(NodeId sender, const Message& message);

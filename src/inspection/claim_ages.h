@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "effects/scheduler.h"
-#include "records/claim_table.h"
+#include "records/origin/claim_table.h"
 
 namespace godwit::inspection {
 

@@ -48,20 +48,19 @@ Task<Report> ReportHotFiles(const Context& context, Duration duration) {
 
 // The location master reports too, because no node has a record while it migrates.
 Report ReportRecord(const Context& context, const records::RecordKey& key) {
-  records::Router& router = context.records.GetRouter();
+  records::RecordManager& records = context.records;
   Report report;
-  if (router.IsFrozen()) return report;
+  if (records.IsFrozen()) return report;
   Report::Record& entry = *report.mutable_record();
   entry.set_file_system_id(key.file_system_id);
   entry.set_inode(key.inode);
-  entry.set_generation(ToInteger(router.GetGeneration()));
-  entry.set_location_master(ToInteger(router.GetLocator().GetLocationMaster(key)));
-  if (const auto* record = router.GetStore().Find(key)) {
+  entry.set_generation(ToInteger(records.GetBuckets().GetGeneration()));
+  entry.set_location_master(ToInteger(records.GetBuckets().GetMaster(key)));
+  if (const auto* record = records.GetStore().Find(key)) {
     entry.set_data_master(context.GetNodeId());
     entry.set_sequence_number(ToInteger(record->sequence_number));
-  } else if (const auto* location = router.GetLocator().GetDirectory().Find(key)) {
-    entry.set_data_master(ToInteger(location->data_master));
-    entry.set_sequence_number(ToInteger(location->sequence_number));
+  } else if (const auto user = records.GetLocationMaster().FindUser(key)) {
+    entry.set_data_master(ToInteger(*user));
   }
   return report;
 }

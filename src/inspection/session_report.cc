@@ -100,10 +100,8 @@ class SessionSearch {
   bool AddWaiters(const records::HandleClaim& claim, Report::Handle& entry) {
     if (claim.pending_request_count == 0) return true;
     for (auto [next, end] = GetWaiters().equal_range(claim.open.id); next != end; ++next) {
-      const auto& [version, arrival_time] = next->second.position;
-      const std::uint64_t position[] = {ToInteger(version.generation),
-                                        ToInteger(version.sequence_number),
-                                        static_cast<std::uint64_t>(arrival_time.count())};
+      const auto& [generation, sequence_number] = next->second.request.version;
+      const std::uint64_t position[] = {ToInteger(generation), ToInteger(sequence_number)};
       if (!AddLock(next->second.request.GetEntry(0), position, entry)) return false;
     }
     return true;

@@ -1,7 +1,5 @@
 #include "locking/delegation_set.h"
 
-#include <algorithm>
-
 #include "locking/range_set.h"
 
 namespace godwit::locking {
@@ -29,9 +27,16 @@ NodeId DelegationSet::GetHolder(EntryId id) const {
   return open != opens_.end() ? open->second.holder : ranges_.at(id).holder;
 }
 
-bool DelegationSet::HasOtherHolder(NodeId holder) const {
-  const auto is_other = [holder](const auto& entry) { return entry.second.holder != holder; };
-  return std::ranges::any_of(opens_, is_other) || std::ranges::any_of(ranges_, is_other);
+std::vector<EntryId> DelegationSet::FindHeldBy(NodeId holder) const {
+  std::vector<EntryId> ids;
+  const auto append_ids = [&](const auto& delegations) {
+    for (const auto& [id, delegation] : delegations) {
+      if (delegation.holder == holder) ids.push_back(id);
+    }
+  };
+  append_ids(opens_);
+  append_ids(ranges_);
+  return ids;
 }
 
 std::optional<EntryId> DelegationSet::FindCovering(NodeId holder,
@@ -63,10 +68,6 @@ void DelegationSet::AppendConflicts(std::span<const RangeLock> requested,
 
 void DelegationSet::AppendOpenDelegations(std::vector<EntryId>& ids) const {
   for (const auto& [id, delegation] : opens_) ids.push_back(id);
-}
-
-void DelegationSet::AppendRangeDelegations(std::vector<EntryId>& ids) const {
-  for (const auto& [id, delegation] : ranges_) ids.push_back(id);
 }
 
 std::optional<EntryId> DelegationSet::FindCoveringOpen(NodeId holder,

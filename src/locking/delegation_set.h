@@ -33,7 +33,7 @@ class DelegationSet {
 
   std::size_t GetSize() const { return opens_.size() + ranges_.size(); }
   NodeId GetHolder(EntryId id) const;
-  bool HasOtherHolder(NodeId holder) const;
+  std::vector<EntryId> FindHeldBy(NodeId holder) const;
 
   // Returns a delegation of `holder` that covers `requested`.
   std::optional<EntryId> FindCovering(NodeId holder, const DelegationScope& requested) const;
@@ -43,7 +43,6 @@ class DelegationSet {
   void AppendConflicts(std::span<const RangeLock> requested, std::vector<EntryId>& ids) const;
 
   void AppendOpenDelegations(std::vector<EntryId>& ids) const;
-  void AppendRangeDelegations(std::vector<EntryId>& ids) const;
 
  private:
   template <typename Scope>

@@ -47,6 +47,8 @@ struct LinkState {
   // Empty if the link still has the name through which it was opened. During a rename, and after
   // one whose node died, it lists every name that the link might have. A hidden name is the last.
   std::vector<LinkName> names;
+  // While it is delete-pending: what a node without a handle needs to remove it. Opaque here.
+  std::string removal_target;
 
   friend bool operator==(const LinkState&, const LinkState&) = default;
 };
@@ -55,6 +57,7 @@ struct LinkState {
 struct LinkUpdate {
   std::optional<bool> is_delete_pending;
   std::vector<LinkName> names;  // Empty leaves the names unchanged.
+  std::string removal_target;   // Counts only with `is_delete_pending`.
 };
 
 }  // namespace godwit::locking

@@ -1,5 +1,7 @@
 #include "locking/lock_table.h"
 
+#include <algorithm>
+
 namespace godwit::locking {
 
 RangeTable& LockTable::GetRanges() {
@@ -26,6 +28,20 @@ void LockTable::ImportContents(const TableContents& contents) {
   for (const LinkState& link : contents.links) opens_.Restore(link);
   if (!contents.ranges.empty()) GetRanges().Restore(contents.ranges);
   for (const RangeRequest& waiter : contents.waiters) GetRanges().Restore(waiter);
+}
+
+void LockTable::EraseEntries(absl::FunctionRef<bool(EntryId)> is_selected) {
+  TableContents contents = ExportContents();
+  const auto is_erased = [&](const auto& entry) { return is_selected(entry.id); };
+  const std::size_t erased_count = std::erase_if(contents.opens, is_erased) +
+                                   std::erase_if(contents.ranges, is_erased) +
+                                   std::erase_if(contents.waiters, is_erased);
+  if (erased_count == 0) return;
+  std::erase_if(contents.links, [&](const LinkState& link) {
+    return std::ranges::count(contents.opens, link.id, &OpenEntry::link) == 0;
+  });
+  *this = {};
+  ImportContents(contents);
 }
 
 }  // namespace godwit::locking

@@ -3,6 +3,8 @@
 #include <memory>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "locking/open_table.h"
 #include "locking/range_table.h"
 
@@ -36,6 +38,9 @@ class LockTable {
 
   // Adds `contents` to the table, which can leave work for it. Aborts if an entry conflicts.
   void ImportContents(const TableContents& contents);
+
+  // Removes the selected opens, ranges and waiters, and the link states that no open then uses.
+  void EraseEntries(absl::FunctionRef<bool(EntryId)> is_selected);
 
  private:
   OpenTable opens_;

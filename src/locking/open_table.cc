@@ -88,7 +88,10 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
     if (HasActiveOpen(ResolveLink(name.hash))) return Status::kRetry;
   }
   state.version = version;
-  state.is_delete_pending = update.is_delete_pending.value_or(state.is_delete_pending);
+  if (update.is_delete_pending) {
+    state.is_delete_pending = *update.is_delete_pending;
+    state.removal_target = std::move(update.removal_target);
+  }
   if (!update.names.empty()) {
     const LinkName* hidden_name = state.FindHiddenName();
     if (hidden_name != nullptr && !update.names.back().IsHidden()) {

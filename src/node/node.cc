@@ -59,7 +59,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = std::bind_front(
                      &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
-                 .is_frozen = [this] { return records_.IsFrozen(); },
+                 .is_frozen = [this] { return recovery_.IsRecovering(); },
                  .redirect_resolver = &handover_,
                  .send = dispatcher_.ConnectModule<proto::SessionsMessage>(PeerEnvelope::SESSIONS,
                                                                            &sessions_)}),
@@ -77,7 +77,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
 Statistics Node::GetStatistics() {
   return {.session_count = sessions_.GetSessionCount(),
           .handle_count = files_.GetHandleCount(),
-          .record_count = records_.GetRouter().GetStore().GetSize(),
+          .record_count = records_.GetStore().GetSize(),
           .address_count = addresses_.ListAddresses(environment_.self.id).size()};
 }
 
@@ -134,9 +134,6 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
     sessions_.HandleThaw();
     control_scheduler.Post([=, this] { membership_.HandleRecoveryCompletion(generation); });
     if (handle_recovery_) environment_.scheduler.Post(handle_recovery_);
-  };
-  handlers.request_new_view = [this, &control_scheduler](Generation generation) {
-    control_scheduler.Post([=, this] { membership_.RequestNewView(generation, std::nullopt); });
   };
   return handlers;
 }

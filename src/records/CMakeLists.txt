@@ -1,27 +1,30 @@
 godwit_add_library(records
   SOURCES
-    claim_table.cc
     claim_transfer.cc
     codec.cc
-    data_master.cc
-    delegate.cc
-    delegation_policy.cc
-    delegator.cc
-    hand_offs.cc
-    link_propagator.cc
-    location_directory.cc
-    location_map.cc
+    link_updates.cc
     lock_service.cc
-    migration_policy.cc
-    outbox.cc
-    pause_detector.cc
-    range_requests.cc
-    record.cc
+    master/data_master.cc
+    master/delegation_policy.cc
+    master/delegator.cc
+    master/location_master.cc
+    master/migration_policy.cc
+    master/pause_detector.cc
+    master/record.cc
+    master/record_store.cc
+    master/takeover.cc
+    origin/claim_table.cc
+    origin/delegate.cc
+    origin/deletion_backups.cc
+    origin/hand_offs.cc
+    origin/link_propagator.cc
+    origin/range_requests.cc
+    origin/refusal_verifier.cc
+    origin/router.cc
+    origin/waiter_recovery.cc
+    protocol/bucket_map.cc
+    protocol/outbox.cc
     record_key.cc
-    record_locator.cc
     record_manager.cc
-    record_store.cc
-    refusal_verifier.cc
-    router.cc
-    waiter_recovery.cc
-  DEPENDS godwit::effects godwit::handover_proto godwit::locking godwit::records_proto PkgConfig::xxhash)
+  DEPENDS godwit::cluster_log godwit::effects godwit::handover_proto godwit::locking
+    godwit::records_proto PkgConfig::xxhash)

@@ -3,16 +3,16 @@
 #include <algorithm>
 
 #include "godwit/proto/handover.pb.h"
-#include "records/claim_table.h"
 #include "records/codec.h"
 #include "records/lock_service.h"
-#include "records/range_requests.h"
+#include "records/origin/claim_table.h"
+#include "records/origin/deletion_backups.h"
+#include "records/origin/range_requests.h"
 
 namespace godwit::records {
 
 void LockService::ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const {
   Encode(handle.file->key, *state.mutable_key());
-  Encode(handle.file->highest_version, *state.mutable_highest_version());
   Encode(handle.open, *state.mutable_open());
   state.set_needs_versions(handle.needs_versions);
   state.set_session(ToInteger(handle.session));
@@ -30,13 +30,16 @@ void LockService::ExportClaim(const HandleClaim& handle, proto::handover::Claim&
 void LockService::ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const {
   const WaiterClaim waiter = ranges_.GetWaiterClaim(wait);
   Encode(waiter.request.GetEntry(0), *state.mutable_range());
-  Encode(waiter.position, *state.mutable_position());
+  if (waiter.request.version != QueuePosition{}) {
+    Encode(waiter.request.version, *state.mutable_position());
+  }
   if (const auto time = ranges_.GetRemainingTime(wait)) state.set_remaining_time(time->count());
 }
 
 HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
   HandleClaim& handle = claims_.AddHandle(Decode(state.key()));
   FileClaims& file = *handle.file;
+  router_.DiscardMigratedRecord(file.key);
   locking::OpenEntry open = Decode(state.open());
   open.id = handle.open.id;
   // A copy that no handle of this node uses can belong to an earlier use of the link ID.
@@ -47,7 +50,6 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
            });
   });
   if (state.has_link()) file.StoreLink(Decode(state.link()));
-  file.ObserveVersion(Decode(state.highest_version()));
   handle.open = open;
   handle.is_open_granted = true;
   handle.needs_versions = state.needs_versions();
@@ -56,19 +58,21 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
     handle.AddRange({claims_.AllocateIds(1), open.id, Decode(lock.range()).lock, handle.session,
                      Decode(lock.version())});
   }
+  backups_.UpdateBackups(file.key);
   return handle;
 }
 
 Task<Result<Version>> LockService::ImportWaiter(HandleClaim& handle,
                                                 const proto::handover::QueuedLock& state,
                                                 LockWait& wait) {
-  wait.imported_position_ = Decode(state.position());
+  if (state.has_position()) wait.imported_position_ = Decode(state.position());
   if (state.has_remaining_time()) wait.timeout_ = Duration(state.remaining_time());
   const locking::RangeLock lock = Decode(state.range()).lock;
   co_return co_await Lock(handle, {&lock, 1}, &wait);
 }
 
 void LockService::DiscardClaim(HandleClaim& handle) {
+  router_.DiscardMigratedRecord(handle.file->key);  // This node is no longer its only user.
   handle.ranges.reset();
   ranges_.ReleaseAll(handle);
   claims_.RemoveHandle(handle);

@@ -36,6 +36,7 @@ void Encode(const locking::LinkState& link, wire::LinkState& message) {
   Encode(link.version, *message.mutable_version());
   message.set_is_delete_pending(link.is_delete_pending);
   EncodeAll(link.names, *message.mutable_names());
+  message.set_removal_target(link.removal_target);
 }
 
 locking::LinkState Decode(const wire::LinkState& message) {
@@ -43,7 +44,8 @@ locking::LinkState Decode(const wire::LinkState& message) {
           .original_name = locking::NameHash{message.original_name()},
           .version = Decode(message.version()),
           .is_delete_pending = message.is_delete_pending(),
-          .names = DecodeAll(message.names())};
+          .names = DecodeAll(message.names()),
+          .removal_target = message.removal_target()};
 }
 
 void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message) {
@@ -101,15 +103,6 @@ std::vector<locking::RangeEntry> Decode(const wire::RangeList& message) {
                                          SequenceNumber{message.grant_sequence_numbers(index)}}});
   }
   return entries;
-}
-
-void Encode(const QueuePosition& position, wire::QueuePosition& message) {
-  Encode(position.version, *message.mutable_version());
-  message.set_arrival_time(position.arrival_time.count());
-}
-
-QueuePosition Decode(const wire::QueuePosition& message) {
-  return {Decode(message.version()), Duration(message.arrival_time())};
 }
 
 void Encode(const locking::RangeRequest& request, wire::RangeRequest& message) {

@@ -6,7 +6,6 @@
 #include "godwit/proto/records.pb.h"
 #include "locking/delegation_set.h"
 #include "locking/lock_table.h"
-#include "records/queue_position.h"
 #include "records/record_key.h"
 
 // Conversions between lock state and its peer messages. Peers are trusted, so nothing is validated.
@@ -21,7 +20,6 @@ void Encode(const locking::LinkState& link, wire::LinkState& message);
 void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message);
 void Encode(const locking::RangeEntry& entry, wire::RangeEntry& message);
 void Encode(std::span<const locking::RangeEntry> entries, wire::RangeList& message);
-void Encode(const QueuePosition& position, wire::QueuePosition& message);
 void Encode(const locking::RangeRequest& request, wire::RangeRequest& message);
 void Encode(const locking::TableContents& contents, wire::TableContents& message);
 void Encode(const locking::Resolution& resolution, wire::Resolution& message);
@@ -34,11 +32,14 @@ locking::LinkState Decode(const wire::LinkState& message);
 locking::OpenEntry Decode(const wire::OpenEntry& message);
 locking::RangeEntry Decode(const wire::RangeEntry& message);
 std::vector<locking::RangeEntry> Decode(const wire::RangeList& message);
-QueuePosition Decode(const wire::QueuePosition& message);
 locking::RangeRequest Decode(const wire::RangeRequest& message);
 locking::TableContents Decode(const wire::TableContents& message);
 locking::Resolution Decode(const wire::Resolution& message);
 locking::DelegationScope Decode(const wire::Delegation& message);
+
+inline Version GetVersion(const wire::OperationResult& result) {
+  return {Generation{result.generation()}, SequenceNumber{result.sequence_number()}};
+}
 
 template <typename Message>
 void EncodeShareMode(locking::ShareMode mode, Message& message) {

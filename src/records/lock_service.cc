@@ -1,10 +1,11 @@
 #include "records/lock_service.h"
 
-#include "records/claim_table.h"
-#include "records/delegate.h"
-#include "records/link_propagator.h"
-#include "records/range_requests.h"
-#include "records/router.h"
+#include "records/origin/claim_table.h"
+#include "records/origin/delegate.h"
+#include "records/origin/deletion_backups.h"
+#include "records/origin/link_propagator.h"
+#include "records/origin/range_requests.h"
+#include "records/origin/router.h"
 
 namespace godwit::records {
 namespace {
@@ -38,7 +39,6 @@ Task<ProbeResult> ExecuteProbe(Router& router, RecordKey key, OpenRequest reques
 void StoreOpen(HandleClaim& handle, locking::LinkId link_id, bool has_link_state, Version version) {
   handle.is_open_granted = true;
   handle.open.link = link_id;
-  handle.file->ObserveVersion(version);
   if (has_link_state) return;
   // An older copy belongs to an earlier use of the link ID. A newer one overtook this grant.
   handle.file->links.remove_if([&](const LinkClaim& link) {
@@ -68,14 +68,17 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   EncodeOpen(request, *operation.mutable_open());
   operation.mutable_open()->set_id(ToInteger(handle.open.id));
   std::optional<locking::EntryId> blocker;
-  const Generation generation = router_.GetGeneration();
+  Generation generation{};
+  bool has_link_state = false;
   verifier_.AddPendingRequest(handle.open.id, 1);
   const Status status =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         verifier_.RemovePendingRequest(handle.open.id);
+        generation = router_.GetGeneration();
+        has_link_state = result.has_link_state();
         blocker = DecodeBlocker(result);
         if (Status{result.status()} != Status::kSuccess) return;
-        const Version version = router_.GetVersion(result);
+        const Version version = GetVersion(result);
         if (handle.needs_versions) grant.version = version;
         StoreOpen(handle, locking::LinkId{result.link()}, result.has_link_state(), version);
         links_.StartPropagation(*grant.claim, result);
@@ -87,7 +90,10 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
     }
     co_return Fail(status);
   }
-  if (links_.IsPropagating(handle)) co_await links_.WaitUntilPropagated(handle);
+  if (has_link_state && !co_await links_.WaitUntilPropagated(handle, generation)) {
+    std::ignore = co_await UpdateLink(handle, {});
+  }
+  if (!handle.file->links.empty()) co_await CompleteBackups(key);
   co_return grant;
 }
 
@@ -102,10 +108,11 @@ Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
 
 Task<std::optional<locking::EntryId>> LockService::FindConflictingOpen(RecordKey key,
                                                                        OpenRequest request) {
-  co_return (co_await ExecuteProbe(router_, key, request)).blocker;
+  const auto [status, blocker] = co_await ExecuteProbe(router_, key, request);
+  co_return status == Status::kDeletePending ? std::nullopt : blocker;
 }
 
-// A freeze can also come between a result and the resumption of the task that awaits it.
+// A view can also come between a result and the resumption of the task that awaits it.
 Task<bool> LockService::VerifyBlocker(locking::EntryId blocker, Generation request_generation) {
   if (request_generation != router_.GetGeneration()) co_return false;
   co_return co_await verifier_.VerifyBlocker(blocker);
@@ -160,6 +167,8 @@ Task<Status> LockService::Close(HandleClaim& handle,
     std::ignore = co_await UpdateLink(handle, {.is_delete_pending = false});
   }
   claims_.RemoveHandle(handle);
+  // While the record has the entry, every later update of the link waits for this too.
+  co_await CompleteBackups(key);
   wire::Operation remove;
   remove.set_remove(id);
   std::ignore = co_await router_.Execute(key, std::move(remove));
@@ -203,8 +212,6 @@ Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,
 }
 
 Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode) {
-  // A recovery queues waiters only for the keys that were claimed when it began.
-  co_await ranges_.WaitUntilThawed();
   HandleClaim& handle = claims_.AddHandle(key);
   LockWait wait(/*timeout=*/std::nullopt, /*on_queued=*/nullptr);
   const locking::RangeLock lock{kNameLock.range, mode};
@@ -213,7 +220,6 @@ Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode) {
 }
 
 Task<Result<ScopedLock>> LockService::TryLockName(RecordKey key) {
-  co_await ranges_.WaitUntilThawed();
   HandleClaim& handle = claims_.AddHandle(key);
   const auto grant = co_await ranges_.Acquire(handle, {&kNameLock, 1}, nullptr);
   ScopedLock lock = ReleaseOnExit(handle);
@@ -226,25 +232,6 @@ ScopedLock LockService::ReleaseOnExit(HandleClaim& name_handle) {
     ranges_.ReleaseAll(name_handle);
     claims_.RemoveHandle(name_handle);
   });
-}
-
-Task<Status> LockService::UpdateLink(HandleClaim& handle, locking::LinkUpdate update) {
-  wire::Operation operation;
-  wire::Operation::UpdateLink& message = *operation.mutable_update_link();
-  message.set_id(ToInteger(handle.open.id));
-  if (update.is_delete_pending) message.set_is_delete_pending(*update.is_delete_pending);
-  EncodeAll(update.names, *message.mutable_names());
-  const Status status = co_await router_.Execute(
-      handle.file->key, std::move(operation), [this, &handle](const wire::OperationResult& result) {
-        links_.StartPropagation(handle, result);
-      });
-  co_await links_.WaitUntilPropagated(handle);
-  co_return status;
-}
-
-const locking::LinkState* LockService::FindLinkState(const HandleClaim& handle) const {
-  const LinkClaim* link = handle.file->FindLink(handle.open.link);
-  return link == nullptr ? nullptr : &link->state;
 }
 
 }  // namespace godwit::records

@@ -25,10 +25,12 @@ struct HandleClaim;
 
 class ClaimTable;
 class Delegate;
+class DeletionBackups;
 class LinkPropagator;
 class RangeRequests;
 class RefusalVerifier;
 class Router;
+struct PendingDeletion;
 
 struct OpenRequest {
   locking::ShareMode mode;
@@ -69,18 +71,19 @@ class [[nodiscard]] ScopedLock {
 };
 
 // The cluster-wide lock table, as the sessions of one node use it. Operations are linearizable.
-// Overlapping ones of one handle take effect in call order, unless a recovery interrupts them: it
-// applies releases first, then blocking requests. During a recovery operations wait. The service
+// Overlapping ones of one handle take effect in call order, unless their bucket moves: its releases
+// then take effect first. Operations wait while their bucket is being taken over. The service
 // does not check the lease: the caller does, before it answers a client.
 class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
-              LinkPropagator& links, RefusalVerifier& verifier)
+              LinkPropagator& links, DeletionBackups& backups, RefusalVerifier& verifier)
       : router_(router),
         delegate_(delegate),
         claims_(claims),
         ranges_(ranges),
         links_(links),
+        backups_(backups),
         verifier_(verifier) {}
 
   // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing describes.
@@ -126,10 +129,24 @@ class LockService {
   // Locks exclusively, or fails instead of waiting.
   Task<Result<ScopedLock>> TryLockName(RecordKey key);
 
-  // Completes when every node that has the file open knows the update. Fails with kDeletePending
-  // if it adds a name to a delete-pending link, and with kRetry while an open that will fail its
-  // verification still uses that name.
+  // Completes when every node that has the file open knows the update, and two nodes know a
+  // deletion. Fails with kDeletePending if it adds a name to a delete-pending link, and with kRetry
+  // while an open that will fail its verification still uses that name.
   Task<Status> UpdateLink(HandleClaim& handle, locking::LinkUpdate update);
+  // The same if Close follows before the client is answered. The last handle then needs no witness.
+  Task<Status> UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update);
+
+  // `remover` removes a delete-pending link whose last handle was lost with its node. Its calls run
+  // in `tasks`, so that they are destroyed before the state that they use.
+  using OrphanRemover = Function<Task<Status>(RecordKey, const locking::LinkState&)>;
+  void SetOrphanRemover(OrphanRemover remover, TaskScope& tasks) {
+    remove_orphan_ = std::move(remover);
+    orphan_tasks_ = &tasks;
+  }
+
+  // Claims a closing handle of the link and closes it, so this node removes the link if no other
+  // handle remains. The caller must put the claim in the record. Requires: this node is frozen.
+  const HandleClaim& AdoptDeletion(const PendingDeletion& deletion);
 
   // Returns this node's copy, which includes every completed update, or null if there was none.
   // The pointer is valid until the caller suspends.
@@ -139,7 +156,7 @@ class LockService {
   void ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const;
 
   // These move claims between nodes, and give them new entry IDs. They require that this node is
-  // frozen and has not reported its claims, so that every record has the new IDs only.
+  // frozen by a view that rebuilds all buckets, so that every record has the new IDs only.
 
   // Requires: the request has no outcome.
   void ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const;
@@ -152,8 +169,12 @@ class LockService {
   void DiscardClaim(HandleClaim& handle);
 
  private:
-  // Returns false if a freeze requires that the refused request be repeated.
+  // Returns false if a view requires that the refused request be repeated.
   Task<bool> VerifyBlocker(locking::EntryId blocker, Generation request_generation);
+  Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
+                                 bool needs_backup);
+  Task<> CompleteBackups(RecordKey key);
+  Task<> CloseAdoptedHandle(HandleClaim& handle);
   ScopedLock ReleaseOnExit(HandleClaim& name_handle);
 
   Router& router_;
@@ -161,7 +182,10 @@ class LockService {
   ClaimTable& claims_;
   RangeRequests& ranges_;
   LinkPropagator& links_;
+  DeletionBackups& backups_;
   RefusalVerifier& verifier_;
+  OrphanRemover remove_orphan_;
+  TaskScope* orphan_tasks_ = nullptr;
 };
 
 }  // namespace godwit::records

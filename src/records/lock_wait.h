@@ -8,9 +8,12 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "locking/entry_id.h"
-#include "records/queue_position.h"
 
 namespace godwit::records {
+
+// A waiter's position in its queue: the record's version when the request was queued. Its origin
+// keeps it, so the order survives any failure.
+using QueuePosition = Version;
 
 // Makes one lock request blocking, and lets its creator cancel it. Outlives the request.
 class LockWait {
@@ -29,7 +32,7 @@ class LockWait {
   }
 
   // Returns the request's result once it is decided, which precedes the resumption of its task. An
-  // undecided request that is cancelled has the outcome that a freeze would give it.
+  // undecided request that is cancelled has the outcome that a move of its bucket would give it.
   std::optional<Result<Version>> GetOutcome() const {
     if (!outcome_ && is_cancelled_) return Fail(Status::kCancelled);
     return outcome_;

@@ -1,8 +1,7 @@
 #include "records/record_manager.h"
 
+#include <algorithm>
 #include <functional>
-
-#include "base/check.h"
 
 namespace godwit::records {
 
@@ -12,61 +11,87 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       sender_(std::move(sender)),
       clock_(environment.scheduler),
       outbox_(environment.scheduler, std::bind_front(&RecordManager::SendMessage, this)),
-      policy_(environment, options),
       claims_(environment.self.id),
-      delegate_(environment, options, outbox_),
-      router_(environment, options, claims_, clock_, outbox_, policy_,
-              std::bind_front(&RangeRequests::HandleResolution, &ranges_)),
-      verifier_(environment, claims_, outbox_),
-      ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, clock_),
-      links_(environment, claims_, outbox_),
-      lock_service_(router_, delegate_, claims_, ranges_, links_, verifier_) {}
+      data_master_(environment, options, claims_, buckets_, outbox_,
+                   {std::bind_front(&RangeRequests::HandleResolution, &ranges_),
+                    std::bind_front(&LocationMaster::ResumeWork, &location_master_)}),
+      location_master_(environment, options, buckets_, clock_, outbox_, data_master_),
+      delegate_(environment, options, buckets_, outbox_),
+      router_(environment, options, buckets_, clock_, outbox_, data_master_, location_master_),
+      verifier_(environment, claims_, buckets_, outbox_),
+      ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, buckets_),
+      backups_(environment, claims_, GetStore(), buckets_, outbox_),
+      links_(environment, claims_, backups_, buckets_, outbox_),
+      lock_service_(router_, delegate_, claims_, ranges_, links_, backups_, verifier_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
-  // The generation is never a later one: no member thaws before all have frozen.
-  if (Generation{message.generation()} != router_.GetGeneration()) {
-    environment_.counters.Increment("records.stale_message_dropped");
-    return;
-  }
-  if (IsFrozen()) {
-    held_messages_.emplace_back(sender, message);
-    environment_.counters.Increment("records.message_held_until_thaw");
-    return;
-  }
-  clock_.ObserveTime(Duration(message.clock()));
-  policy_.SetPeerLoad(sender, message.load());
+  const Generation generation{message.generation()};
+  if (!buckets_.IsFromParticipant(sender, generation)) return;
+  ObserveSendTime(Duration(message.clock()));
   verifier_.HandleMessage(sender, message);
-  links_.HandleMessage(sender, message);
-  delegate_.HandleMessage(sender, message);
-  router_.HandleMessage(sender, message);
-  for (const wire::HandOff& hand_off : message.hand_offs()) ranges_.HandleHandOff(hand_off);
+  if (generation == buckets_.GetGeneration()) links_.HandleMessage(sender, message);
+  backups_.HandleMessage(sender, message);
+  delegate_.HandleMessage(message);
+  router_.HandleReplies(message);
+  ranges_.HandleMessage(message);
+  // After the replies, of which one can have brought the record.
+  for (const wire::RecordKey& recalled : message.recalled_records()) {
+    const RecordKey key = Decode(recalled);
+    if (buckets_.IsCurrent(key, generation)) data_master_.ReturnRecord(key);
+  }
+  location_master_.HandleMessage(sender, message);
 }
 
-void RecordManager::Freeze(Generation generation, std::span<const Member> members) {
-  held_messages_.clear();
-  outbox_.Clear();
-  delegate_.HandleFreeze();
-  router_.Freeze(generation, members);
-  verifier_.HandleFreeze();  // First, because a request that the freeze ends confirms nothing.
-  ranges_.HandleFreeze();
+void RecordManager::ObserveSendTime(Duration send_time) {
+  clock_.ObserveTime(send_time);
+  location_master_.ObserveMessage(send_time);
+}
+
+bool RecordManager::HandleView(const cluster_log::View& view) {
+  outbox_.Flush();  // Its items belong to the previous generation.
+  const std::vector<NodeId> dead_nodes = buckets_.ApplyView(view);
+  if (!buckets_.IsInitialized()) return false;
+  router_.Freeze();
+  std::vector<PendingDeletion> deletions = backups_.HandleView(dead_nodes);
+  std::ranges::move(location_master_.FindEndangeredDeletions(dead_nodes),
+                    std::back_inserter(deletions));
+  if (buckets_.GetLastMoveGeneration() == view.generation) {
+    delegate_.HandleMove();
+    router_.HandleMove(location_master_.DiscardMovedBuckets(),
+                       std::bind_front(&RangeRequests::IsObsolete, &ranges_));
+  }
+  for (const PendingDeletion& deletion : deletions) AdoptDeletion(deletion);
+  for (const NodeId node : dead_nodes) location_master_.EraseNode(node);
+  // The verifier is first, because a request that the view ends confirms nothing.
+  verifier_.HandleView(dead_nodes);
+  ranges_.HandleView();
+  links_.HandleView();
+  return true;
 }
 
 void RecordManager::Thaw() {
-  links_.HandleThaw();
+  thawed_generation_ = buckets_.GetGeneration();
+  backups_.UpdateAllBackups();
   router_.Thaw();
   ranges_.HandleThaw();
-  for (const auto& [sender, message] : std::exchange(held_messages_, {})) {
-    HandleMessage(sender, message);
-  }
+  location_master_.ResumeAllWork();
+  outbox_.Flush();
+}
+
+void RecordManager::AdoptDeletion(const PendingDeletion& deletion) {
+  environment_.counters.Increment("records.deletions_adopted");
+  // If the bucket has moved, the next report takes the claim to the record. Otherwise that is here.
+  const bool has_moved = buckets_.GetMoveGeneration(deletion.key) > thawed_generation_;
+  Record* record = has_moved ? nullptr : &GetStore().FindOrCreate(deletion.key);
+  const HandleClaim& handle = lock_service_.AdoptDeletion(deletion);
+  if (has_moved) return;
+  record->table.ImportContents({.opens = {handle.open}, .links = {deletion.link}});
 }
 
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {
-  // The recipient may take the message as proof that the recovery is complete.
-  GODWIT_CHECK(!IsFrozen(), "a frozen node has a record message for node {}", recipient);
-  message.set_generation(ToInteger(router_.GetGeneration()));
+  message.set_generation(ToInteger(buckets_.GetGeneration()));
   message.set_clock(clock_.GetTime().count());
   message.set_lowest_pending_id(ToInteger(verifier_.GetLowestPendingId()));
-  message.set_load(policy_.GetLoad());
   sender_(recipient, std::move(message));
 }
 

@@ -1,19 +1,17 @@
 #pragma once
 
-#include <span>
-#include <utility>
 #include <vector>
 
 #include "effects/environment.h"
 #include "effects/transport.h"
-#include "records/claim_table.h"
-#include "records/cluster_clock.h"
-#include "records/delegate.h"
-#include "records/link_propagator.h"
 #include "records/lock_service.h"
+#include "records/master/location_master.h"
 #include "records/options.h"
-#include "records/range_requests.h"
-#include "records/router.h"
+#include "records/origin/claim_table.h"
+#include "records/origin/delegate.h"
+#include "records/origin/link_propagator.h"
+#include "records/origin/range_requests.h"
+#include "records/origin/router.h"
 
 namespace godwit::records {
 
@@ -26,39 +24,45 @@ class RecordManager {
   LockService& GetLockService() { return lock_service_; }
   bool IsFrozen() const { return router_.IsFrozen(); }
 
-  // Drops a message of an earlier generation, and holds one of the current generation until Thaw.
+  // Requires: HandleView was called for the sender's view or a later one.
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
-  // Returns true only if another member has thawed in the current generation.
-  bool HasHeldMessages() const { return !held_messages_.empty(); }
+  // For the messages of a recovery, which carry GetClock's time like those above.
+  void ObserveSendTime(Duration send_time);
 
-  // Only claims, pending requests and the keys of this node's records survive a freeze. It can be
-  // repeated without a thaw. A frozen node sends no record message.
-  void Freeze(Generation generation, std::span<const Member> members);
+  // Releases the entries of the nodes that `view` declares dead, discards what this node has of
+  // the buckets that it moves, and freezes this node, so that it can report its claims on those.
+  // Can be repeated without a thaw. Returns false if this node does not participate yet.
+  bool HandleView(const cluster_log::View& view);
+  // Sends the unanswered operations, so that they precede any later message.
   void Thaw();
 
-  // The parts from which, and into which, a recovery rebuilds the records.
+  const BucketMap& GetBuckets() const { return buckets_; }
   const ClaimTable& GetClaims() const { return claims_; }
-  ClusterClock& GetClock() { return clock_; }
-  LinkPropagator& GetLinkPropagator() { return links_; }
+  const ClusterClock& GetClock() const { return clock_; }
+  LocationMaster& GetLocationMaster() { return location_master_; }
   RangeRequests& GetRangeRequests() { return ranges_; }
-  Router& GetRouter() { return router_; }
+  RecordStore& GetStore() { return data_master_.GetStore(); }
 
  private:
+  void AdoptDeletion(const PendingDeletion& deletion);
   void SendMessage(NodeId recipient, wire::RecordMessage message);
 
   Environment environment_;
   PeerSender<wire::RecordMessage> sender_;
+  BucketMap buckets_;
   ClusterClock clock_;
   Outbox outbox_;
-  MigrationPolicy policy_;
   ClaimTable claims_;
+  DataMaster data_master_;
+  LocationMaster location_master_;
   Delegate delegate_;
   Router router_;
   RefusalVerifier verifier_;
   RangeRequests ranges_;
+  DeletionBackups backups_;
   LinkPropagator links_;
   LockService lock_service_;
-  std::vector<std::pair<NodeId, wire::RecordMessage>> held_messages_;
+  Generation thawed_generation_{};
 };
 
 }  // namespace godwit::records

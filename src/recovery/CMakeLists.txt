@@ -1,3 +1,3 @@
 godwit_add_library(recovery
-  SOURCES exchange.cc rebuild.cc recovery.cc
+  SOURCES recovery.cc report.cc
   DEPENDS godwit::records godwit::recovery_proto)

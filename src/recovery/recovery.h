@@ -2,24 +2,25 @@
 
 #include <array>
 #include <deque>
-#include <memory>
+#include <map>
+#include <optional>
+#include <set>
 
 #include "cluster_log/view.h"
 #include "effects/environment.h"
 #include "records/record_manager.h"
-#include "recovery/exchange.h"
 #include "recovery/options.h"
+#include "recovery/report.h"
 
 namespace godwit::recovery {
 
-// A member leaves each of the first four steps when every member has sent it that step's items.
-// It then tells the recovery master, which thaws all members once all have done so.
+// What a node does for the buckets that a view moves. It keeps serving all others.
 enum class Step : std::uint8_t {
-  kFreeze,  // Discard the records' contents, and retain or report the claimed keys.
-  kSelect,  // Announce each key's data master.
-  kMerge,   // Send claims to the data masters.
-  kQueue,   // Send the waiters, including those that arrived during the freeze.
-  kThaw,    // Wait for the recovery master.
+  kFreeze,  // Discard their records and delegations, and erase the entries of dead nodes.
+  kSelect,  // Select its claims on them, and report those to the new masters.
+  kMerge,   // As a new master, merge the reports until every live node has sent its marker.
+  kQueue,   // Queue the waiters by position.
+  kThaw,    // Execute the operations that arrived meanwhile.
 };
 inline constexpr std::size_t kStepCount = 5;
 
@@ -27,35 +28,38 @@ inline constexpr std::size_t kStepCount = 5;
 struct RecoverySummary {
   cluster_log::View view;
   WallTime end_time;
-  Duration frozen_time{};  // Includes abandoned attempts.
+  // From the first view in which all evicted nodes were fenced, until it served all of its buckets.
+  Duration frozen_time{};
   std::array<Duration, kStepCount> step_times{};
-  std::size_t record_count = 0;  // Of which this node became the data master.
+  std::size_t record_count = 0;  // Of which this node is the data master.
 };
 
-// Rebuilds the records from the members' claims whenever a view is settled.
+// Rebuilds the buckets that each view moves to this node, from the claims of all live nodes. Each
+// such *takeover* ends by itself, whatever else fails. A *recovery* lasts from a settled view until
+// no takeover remains. The recovery master evicts the members that keep one from ending.
 class Recovery {
  public:
   struct Handlers {
     // Asks membership to evict a member that stalls the recovery of this recovery master.
     Function<void(Generation, NodeId)> evict_member;
     Function<void(Generation)> on_thawed;
-    // Asks membership for a view with the same members.
-    Function<void(Generation)> request_new_view;
   };
 
   Recovery(Environment environment, records::RecordManager& records,
            PeerSender<wire::RecoveryMessage> sender, Handlers handlers, const Options& options);
-  ~Recovery();
 
-  // A settled view that includes this node freezes it, and abandons an unfinished attempt.
+  // Freezes this node. Requires: it is given every view since its admission.
   void HandleView(const cluster_log::View& view);
 
-  // Lets the attempt that HandleView started proceed; does nothing if it already has. Between the
-  // two calls, claims can move between nodes.
+  // Reports this node's claims and thaws it; does nothing if it already has. Between HandleView and
+  // this call, claims can move between nodes if the view rebuilds all buckets.
   void ReportClaims();
 
   // Requires: HandleView was called for the sender's view or a later one.
   void HandleMessage(NodeId sender, const wire::RecoveryMessage& message);
+
+  // Is also true until the first recovery has ended.
+  bool IsRecovering() const { return start_time_.has_value() || history_.empty(); }
 
   // See effects/overload.h.
   void SetOverloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
@@ -64,31 +68,38 @@ class Recovery {
   const std::deque<RecoverySummary>& GetHistory() const { return history_; }
 
  private:
-  struct Attempt;
-
-  bool IsRecoveryMaster() const;
-  // Returns the members whose mark for the current step has not arrived.
-  std::vector<Member> GetAwaitedMembers() const;
-  // Returns the members to evict when the attempt makes no progress.
-  std::vector<Member> FindStalledMembers() const;
+  void SendMessage(NodeId recipient, wire::RecoveryMessage message);
   void StartStep(Step step);
-  void FinishStep();
+  void HandleMarker(NodeId sender, Generation generation);
+  void FinishTakeovers();
   void FinishRecovery();
+  // Returns the members to evict when the recovery makes no progress.
+  std::set<NodeId> FindStalledMembers() const;
   void RestartProgressTimer(int expiry_number = 1);
-  void HandleModeMismatch(NodeId sender);
-  void OfferLateWaiter(const records::WaiterClaim& waiter);
-  void HandleLateWaiter(NodeId sender, const wire::RecoveryMessage& message);
 
   Environment environment_;
   records::RecordManager& records_;
   PeerSender<wire::RecoveryMessage> sender_;
   Handlers handlers_;
   Options options_;
-  std::unique_ptr<Attempt> attempt_;
-  Time freeze_time_;
+
+  cluster_log::View view_;
+  Generation reported_generation_{};
+  Timer report_timer_;
+  // The nodes whose markers each takeover still needs.
+  std::map<Generation, std::set<NodeId>> awaited_nodes_;
+
+  std::optional<Time> start_time_;  // Of the current recovery.
+  Step step_ = Step::kThaw;
+  Time step_start_time_;
+  std::array<Duration, kStepCount> step_times_{};
+  std::deque<RecoverySummary> history_;
+
+  // As the recovery master.
+  std::set<NodeId> unrecovered_members_;
+  std::set<NodeId> withholding_members_;
   Timer progress_timer_;
   bool is_overloaded_ = false;
-  std::deque<RecoverySummary> history_;
 };
 
 }  // namespace godwit::recovery

@@ -146,6 +146,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     co_return Fail(Status::kInsufficientResources);
   }
   const OperationTracker::Scope change(path_changes_);
+  options.session = GetId();
   const auto opened = co_await context_.files.Open(**tree, path, options);
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   if (!opened) co_return Fail(opened.error());

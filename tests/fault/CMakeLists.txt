@@ -63,9 +63,10 @@ function(godwit_add_test_daemon name)
   endforeach()
 endfunction()
 
-foreach(file files/close.cc files/rename.cc inspection/force_close.cc
+foreach(file files/deletion.cc files/rename.cc inspection/force_close.cc
              membership/fencer.cc persistent/coordinator.cc persistent/submitter.cc
-             records/delegate.cc records/hand_offs.cc recovery/rebuild.cc)
+             records/master/takeover.cc records/origin/delegate.cc records/origin/hand_offs.cc
+             recovery/report.cc)
   set(source ${PROJECT_SOURCE_DIR}/src/${file})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/defective/${file})
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/daemon/defects.cmake)

@@ -7,11 +7,9 @@ import pytest
 
 MUTATIONS = {
     "records": [
-        "NO_GENERATION_CHECK", "DROPPED_CLAIM", "UNORDERED_NOTICES", "NO_HIGH_WATER_MARK",
-        "VACUUM_NONEMPTY", "RETAINED_KEY_REASSIGNED"],
-    "waiter_order": [
-        "LATE_WAITER_HELD_UNTIL_THAW", "UNCONFIRMED_TICKET", "LOCAL_THAWED_GENERATION",
-        "NO_THAW_ON_REJECTION", "NO_THAW_ON_HELD_MESSAGE"],
+        "NO_GENERATION_CHECK", "EVICTED_NODE_NOT_AWAITED", "RELEASE_AT_EVICTION",
+        "NO_RELEASE_AT_DEATH", "SHARED_RECORD_MIGRATES", "RETAINED_RECORD_NOT_REPORTED",
+        "WAITERS_NOT_SORTED", "OPERATION_NOT_REPEATED"],
     "delegation": [
         "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
         "DELEGATION_SURVIVES_FREEZE"],
@@ -38,9 +36,8 @@ def run_verifier(directory, model, definitions):
 
 
 @pytest.mark.parametrize("model, definitions", [
-    ("records", ["LOCK_COUNT=3", "RECOVERY_COUNT=1"]),
-    ("records", ["LOCK_COUNT=2", "RECOVERY_COUNT=2"]),
-    ("waiter_order", []),
+    ("records", ["LOCK_COUNT=3", "FAULT_COUNT=1"]),
+    ("records", ["LOCK_COUNT=2", "FAULT_COUNT=2"]),
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),

@@ -159,23 +159,11 @@ BootstrapSettings ReadBootstrap(const Setting& bootstrap) {
 }
 
 void ReadRecords(const Setting& table, records::Options& options) {
-  if (const Setting mode = table["migration"]; mode.IsPresent()) {
-    options.migration_mode = mode.GetEnumerator<records::MigrationMode>(kMigrationModeNames);
-  }
-  if (const Setting time = table["pindown_ms"]; time.IsPresent()) {
-    options.pindown_time = time.GetMilliseconds();
-  }
   if (const Setting depth = table["pipeline_depth"]; depth.IsPresent()) {
     options.pipeline_depth = depth.GetInteger(1, 64);
   }
   if (const Setting delegations = table["delegations"]; delegations.IsPresent()) {
     options.has_delegations = delegations.GetBoolean();
-  }
-}
-
-void ReadRecovery(const Setting& table, recovery::Options& options) {
-  if (const Setting mode = table["selection"]; mode.IsPresent()) {
-    options.selection_mode = mode.GetEnumerator<recovery::SelectionMode>(kSelectionModeNames);
   }
 }
 
@@ -260,7 +248,6 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
     configuration.bootstrap = ReadBootstrap(bootstrap);
   }
   ReadRecords(root["records"], configuration.node.records);
-  ReadRecovery(root["recovery"], configuration.node.recovery);
   ReadSmb(root["smb"], configuration);
   ReadMonitoring(root, configuration);
   ReadTesting(root["testing"], configuration.host);

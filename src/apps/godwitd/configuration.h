@@ -31,13 +31,9 @@ struct HookSettings {
   Duration timeout = 30s;
 };
 
-// The values of records.migration and recovery.selection, by enumerator.
-inline constexpr std::initializer_list<std::string_view> kMigrationModeNames = {"always", "sticky",
-                                                                                "adaptive"};
+// The values of smb.encryption, by enumerator.
 inline constexpr std::initializer_list<std::string_view> kEncryptionModeNames = {
     "optional", "preferred", "required"};
-inline constexpr std::initializer_list<std::string_view> kSelectionModeNames = {"centralized",
-                                                                                "distributed"};
 
 // One node's configuration file; see docs/configuration.md. Paths are absolute.
 struct Configuration {

@@ -54,9 +54,7 @@ std::map<std::string, std::string> ListSharedSettings(const Configuration& confi
       {"cluster.directory",
        std::filesystem::weakly_canonical(node.membership.cluster_directory, ignored_error)},
       {"cluster.secret_file", compute_digest("")},
-      {"records.migration", GetName(kMigrationModeNames, node.records.migration_mode)},
-      {"records.pindown_ms", fmt::to_string(node.records.pindown_time / 1ms)},
-      {"recovery.selection", GetName(kSelectionModeNames, node.recovery.selection_mode)},
+      {"records.pipeline_depth", fmt::to_string(node.records.pipeline_depth)},
       {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""},
       {"smb.signing", configuration.smb.requires_signing ? "required" : "optional"},
       {"smb.encryption", GetName(kEncryptionModeNames, configuration.smb.encryption_mode)}};

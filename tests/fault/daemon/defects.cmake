@@ -19,7 +19,7 @@ insert_defect(membership/fencer.cc
   "if (deaths_.IsProvenDead(member)) return true;"
   [[if (HasDefect("no-fencing-wait")) return true;]])
 
-insert_defect(recovery/rebuild.cc
+insert_defect(recovery/report.cc
   "records_.GetClaims().VisitFiles("
   [[static bool has_dropped_claim = false;
     if (HasDefect("dropped-claim") && self_ == NodeId{0} && !has_dropped_claim) {
@@ -41,11 +41,11 @@ insert_defect(recovery/rebuild.cc
       if (has_dropped_claim) holder->RemoveRange(oldest);
     }]])
 
-insert_defect(recovery/rebuild.cc
-  "for (records::WaiterClaim& waiter : waiters_)"
-  [[if (HasDefect("reordered-waiters")) std::ranges::reverse(waiters_);]])
+insert_defect(records/master/takeover.cc
+  "for (RestoredWaiter& waiter : waiters) {"
+  [[if (HasDefect("reordered-waiters")) std::ranges::reverse(waiters);]])
 
-insert_defect(records/delegate.cc
+insert_defect(records/origin/delegate.cc
   "Encode(grants,"
   [[if (HasDefect("incomplete-return")) {
       std::erase_if(grants.ranges, [](const locking::RangeEntry& entry) {
@@ -53,7 +53,7 @@ insert_defect(records/delegate.cc
       });
     }]])
 
-insert_defect(records/hand_offs.cc
+insert_defect(records/origin/hand_offs.cc
   "EncodeSuccessors("
   [[if (HasDefect("skipped-successor") && successors.size() > 1) {
       std::swap(entry->second.successors.at(0), entry->second.successors.at(1));
@@ -75,7 +75,7 @@ insert_defect(files/rename.cc
   "const records::OpenRequest request{"
   [[if (HasDefect("open-target-replaced")) co_return co_await AssignName();]])
 
-insert_defect(files/close.cc
+insert_defect(files/deletion.cc
   "context.environment.counters.Increment(\"files.deletions\");"
   [[if (HasDefect("skipped-deletion")) co_return Status::kSuccess;]])
 

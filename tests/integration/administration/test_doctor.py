@@ -107,8 +107,8 @@ def test_low_descriptor_limit(degraded_cluster, start_daemon):
 
 
 def test_different_setting(start_cluster):
-    cluster = start_cluster(arguments=make_set_arguments("0:records.migration=sticky"))
-    assert_only_problem(cluster, "configuration", 0, 'records.migration is "sticky", but')
+    cluster = start_cluster(arguments=make_set_arguments("0:records.pipeline_depth=2"))
+    assert_only_problem(cluster, "configuration", 0, 'records.pipeline_depth is "2", but')
 
 
 def test_different_cluster_secret(degraded_cluster, start_daemon):

@@ -15,22 +15,15 @@ constexpr std::array kRecoveryTriggers = {
     "recovery.freeze",      "recovery.select",         "recovery.merge",
     "recovery.queue",       "recovery.thaw",           "recovery.completed",
     "addresses.assignment", "addresses.release"};
-constexpr std::array kRequestTriggers = {"records.migrated",
-                                         "records.vacuumed",
-                                         "records.pinned",
-                                         "records.delegated_grants",
-                                         "records.recalls",
-                                         "records.forwarded_operations",
-                                         "records.link_notices",
-                                         "files.creations",
-                                         "files.renames_announced",
-                                         "files.renames",
-                                         "files.deletions",
-                                         "persistent.batch_prepared",
-                                         "persistent.group_prepared",
-                                         "persistent.group_appended",
-                                         "persistent.batch_applied",
-                                         "persistent.group_applied"};
+constexpr std::array kRequestTriggers = {
+    "records.migrated",          "records.vacuumed",
+    "records.returned",          "records.delegated_grants",
+    "records.recalls",           "records.forwarded_operations",
+    "records.link_notices",      "files.creations",
+    "files.renames_announced",   "files.renames",
+    "files.deletions",           "persistent.batch_prepared",
+    "persistent.group_prepared", "persistent.group_appended",
+    "persistent.batch_applied",  "persistent.group_applied"};
 
 constexpr std::array kHandoverTriggers = {"handover.quiesced", "handover.copied",
                                           "handover.prepared", "handover.committed",

@@ -125,9 +125,22 @@ bool MayBlockWaiter(const Acquisition& request, const Acquisition& waiter, Durat
   });
 }
 
+// Returns true if `request` is for a shared lock within an exclusive lock of its own handle.
+bool MayBeDowngrade(const Acquisition& request, FileHistory history) {
+  return request.type == Type::kSharedLock &&
+         std::ranges::any_of(history, [&](const Acquisition* own) {
+           return own->type == Type::kExclusiveLock && HasSameHandle(*own, request) &&
+                  own->offset <= request.offset &&
+                  __uint128_t{request.offset} + request.length <=
+                      __uint128_t{own->offset} + own->length &&
+                  IsPossiblyPresent(*own, request);
+         });
+}
+
 // A request passes the waiters that its session has blocked since before they were queued.
 bool MayOvertake(const Acquisition& request, const Acquisition& waiter, FileHistory history) {
-  return MayBlockWaiter(request, waiter, waiter.queued_time, history);
+  return MayBlockWaiter(request, waiter, waiter.queued_time, history) ||
+         MayBeDowngrade(request, history);
 }
 
 // It is refused instead of waiting for other waiters that its session blocks.

@@ -28,29 +28,23 @@ node::Options DrawNodeOptions(Random& random) {
     options.client_addresses[id] = fmt::format("198.51.100.{}:4455", id);
   }
 
-  using enum records::MigrationMode;
-  options.records.migration_mode =
-      random.DrawOneOf({kAlways, kSticky, kAdaptive, kAdaptive, kAdaptive});
-  options.records.pindown_time = random.DrawOneOf({1ms, 50ms});
+  options.records.min_migration_time = random.DrawOneOf({0ms, 100ms});
   options.records.has_delegations = random.DrawBool(0.8);
   options.records.recall_penalty = random.DrawOneOf({0, 0, 2, 64});
   options.records.min_consecutive_release_count = random.DrawOneOf({1, 1, 3});
   options.records.delegation_idle_time = random.DrawOneOf({20ms, 500ms, 5000ms});
-  using enum recovery::SelectionMode;
-  options.recovery.selection_mode = random.DrawOneOf({kCentralized, kDistributed});
   options.persistent.max_compaction_interval = random.DrawOneOf({1, 50'000, 1'000'000});
   options.persistent.replica_write_delay = random.DrawOneOf({1ms, 100ms, 5000ms});
 
   const auto shrink_limit = [&random]<typename Limit>(Limit& limit) {
     if (random.DrawBool(0.5)) limit = static_cast<Limit>(random.DrawBetween(1, 3));
   };
-  shrink_limit(options.records.dominance_threshold);
+  shrink_limit(options.records.min_consecutive_batch_count);
   shrink_limit(options.records.pipeline_depth);
   shrink_limit(options.records.delegation_threshold);
   shrink_limit(options.records.release_count_capacity);
-  shrink_limit(options.records.load_imbalance_threshold);
+  shrink_limit(options.records.max_migration_size);
   shrink_limit(options.records.recent_record_capacity);
-  shrink_limit(options.records.location_cache_capacity);
   shrink_limit(options.recovery.chunk_size);
   shrink_limit(options.files.max_idle_descriptor_count);
   options.files.operation_descriptor_count = options.files.max_idle_descriptor_count + 6;
@@ -83,12 +77,11 @@ std::string FormatScenario(const Scenario& scenario) {
   const node::Options& options = scenario.node_options;
   return fmt::format(
       "node_count={} client_count={} fencing_method={} has_kill_timer={} is_fence_agent_inert={} "
-      "has_network_storage={} migration_mode={} selection_mode={} max_network_latency_ms={} "
+      "has_network_storage={} max_network_latency_ms={} "
       "max_storage_latency_ms={}",
       options.membership.node_ids.size(), scenario.client_count,
       ToInteger(options.membership.fencing_method), scenario.has_kill_timer,
       scenario.is_fence_agent_inert, scenario.has_network_storage,
-      ToInteger(options.records.migration_mode), ToInteger(options.recovery.selection_mode),
       ToMilliseconds(scenario.max_network_latency), ToMilliseconds(scenario.max_storage_latency));
 }
 

@@ -40,7 +40,7 @@ peer_address = "127.0.0.1:1"
 control_address = "127.0.0.1:2"
 client_address = "127.0.0.1:3"
 [records]
-migration = "sticky"
+pipeline_depth = 2
 )";
 
 class ConfigurationTest : public testing::Test {
@@ -71,7 +71,7 @@ TEST_F(ConfigurationTest, ReadsTheSameValuesWithAByteOrderMarkAndCrlf) {
     EXPECT_EQ(configuration->state_directory, directory.GetPath() / "state");
     EXPECT_EQ(configuration->node.membership.cluster_directory, "/storage/cluster");
     EXPECT_EQ(configuration->node.membership.fencing_method, membership::FencingMethod::kCommand);
-    EXPECT_EQ(configuration->node.records.migration_mode, records::MigrationMode::kSticky);
+    EXPECT_EQ(configuration->node.records.pipeline_depth, 2);
     EXPECT_THAT(configuration->node.membership.node_ids, ElementsAre(NodeId{0}, NodeId{1}));
     EXPECT_THAT(configuration->host.fence_agent,
                 ElementsAre(directory.GetPath() / "agent", "--verbose"));

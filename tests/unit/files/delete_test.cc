@@ -107,5 +107,34 @@ TEST_F(FileClusterTest, SurvivorCompletesTheDeletionOfADeadNode) {
   EXPECT_EQ(second.Stat("file"), kObjectNameNotFound);
 }
 
+TEST_F(FileClusterTest, SurvivorRemovesTheFilesOfACrashedReader) {
+  constexpr int kFileCount = 12;  // Their records have different masters.
+  Client survivor = Connect(1);
+  Client reader = Connect(0);
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string name = fmt::format("directory/{}", index);
+    volume.WriteFile("/share/" + name, "old");
+    reader.Open(name, "r");
+    ASSERT_EQ((index % 2 == 0 ? survivor : reader).Delete(name), kSuccess);
+  }
+  CrashNode(0);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_EQ(survivor.ListNames("directory"), std::vector<std::string>());
+}
+
+TEST_F(FileClusterTest, SurvivorKeepsAnotherFileThatHasTakenTheName) {
+  Client survivor = Connect(1);
+  Connect(0).Open("file", "r");
+  ASSERT_EQ(survivor.Delete("file"), kSuccess);
+  CrashNode(0);
+  volume.CreateHardLink("/share/directory/old", "/share/file");  // Its inode is not reused.
+  volume.FindInode("/share")->entries.erase("file");
+  volume.WriteFile("/share/file", "new");
+  PublishView();
+  RunUntilIdle();
+  EXPECT_EQ(survivor.Open("file", "r").Read(), "new");
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -1,3 +1,4 @@
+#include "files/handle.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -74,9 +75,19 @@ TEST_F(DescriptorLimitTest, OperationsThatWaitForASilentNodeDoNotBlockOtherFiles
 TEST_F(DescriptorLimitTest, RevokedOpenDoesNotPrecedeTheCreatorOfAFileWithTheSameInodeNumber) {
   volume.DisableBirthTimes();
   Client third = Connect(2);
-  OpenFile old_file = third.Open("name", MakeOptions("r", "rwd", Disposition::kCreate));
+  // The first node's open is held on its way to the file's master, which the third does not need.
+  records::BucketMap buckets;
+  buckets.ApplyView({.members = {{NodeId{0}}, {NodeId{1}}, {NodeId{2}}}});
+  for (int index = 0;; ++index) {
+    OpenFile file = third.Open("name", MakeOptions("rd", "rwd", Disposition::kCreate));
+    const bool is_suitable = buckets.GetMaster(GetFileKey(file.handle)) == NodeId{1};
+    if (!is_suitable) ASSERT_EQ(file.Rename(fmt::format("unused{}", index)), Status::kSuccess);
+    ASSERT_EQ(file.Close(), Status::kSuccess);
+    if (is_suitable) break;
+  }
+  OpenFile old_file = third.Open("name", "r");
   const auto inode = volume.FindInode("/share/name")->metadata.inode;
-  simulation.GetNetwork().HoldLink(NodeId{0}, NodeId{2});
+  simulation.GetNetwork().HoldLink(NodeId{0}, NodeId{1});
   Future open(first.StartOpen("name", MakeOptions("rw")));
   RunUntilIdle();
   StartEdits();
@@ -86,11 +97,11 @@ TEST_F(DescriptorLimitTest, RevokedOpenDoesNotPrecedeTheCreatorOfAFileWithTheSam
   ASSERT_EQ(simulation.RunTask(third.service.DeletePath(*third.tree, "name")), Status::kSuccess);
   RunUntilIdle();
 
-  Future creation(second.StartOpen("name", MakeOptions("rw", "", Disposition::kCreate)));
+  Future creation(third.StartOpen("name", MakeOptions("rw", "", Disposition::kCreate)));
   ASSERT_TRUE(simulation.RunUntil([&] { return volume.ReadFile("/share/name").has_value(); }));
   ASSERT_EQ(volume.FindInode("/share/name")->metadata.inode, inode);
-  const auto stall = simulation.StallStorage(NodeId{1});
-  simulation.GetNetwork().ReleaseLink(NodeId{0}, NodeId{2});
+  const auto stall = simulation.StallStorage(NodeId{2});
+  simulation.GetNetwork().ReleaseLink(NodeId{0}, NodeId{1});
   simulation.RunFor(10s);
   simulation.EndStall(stall);
   ASSERT_TRUE(

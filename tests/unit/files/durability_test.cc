@@ -79,6 +79,7 @@ bool InterruptSave(SaveMethod method, bool is_power_loss, int event_count) {
     cluster.volume.LoseCachedData(NodeId{0});
   }
   cluster.PublishView();
+  cluster.RunUntilIdle();  // A survivor may still complete a deletion.
 
   Client survivor = cluster.Connect(1);
   const auto read = [&](const char* path) {

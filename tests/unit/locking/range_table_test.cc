@@ -177,6 +177,7 @@ TEST_F(RangeTableTest, RemovesTheCausesOfManyWaitersInEitherOrder) {
     table = {};
     step_count = 0;
     std::vector<RangeEntry> causes;
+    causes.reserve(2 * kLargeCount);
     for (std::uint64_t offset = 0; offset < kLargeCount; ++offset) {
       causes.push_back(Try(1, kExclusive, kGranted, {offset, 1}));
     }

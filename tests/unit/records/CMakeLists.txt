@@ -1,3 +1,3 @@
 godwit_add_test(records
-  SOURCES location_test.cc migration_policy_test.cc
+  SOURCES bucket_map_test.cc
   DEPENDS godwit::records godwit::simulation)

@@ -42,9 +42,7 @@ class DelegationTest : public RecordCluster {
     return handle;
   }
 
-  bool HasDelegations() {
-    return GetRecords(0).GetRouter().GetStore().Find(key)->delegations != nullptr;
-  }
+  bool HasDelegations() { return GetRecords(0).GetStore().Find(key)->delegations != nullptr; }
 };
 
 TEST_F(DelegationTest, ConflictingLockFindsTheDelegatedGrant) {
@@ -137,14 +135,13 @@ TEST_F(DelegationTest, IdleDelegationIsReturnedWithItsGrants) {
   EXPECT_FALSE(TryLock(Open(0)));
 }
 
-TEST_F(DelegationTest, CloseThatOvertakesTheReturnWaitsForIt) {
+TEST_F(DelegationTest, CloseFollowsTheReturnOfItsDelegation) {
   const Handle handle = LockDelegated(1);
   HoldLink(1, 0);
   simulation.RunFor(2 * kIdleTime);
-  GetRecords(1).GetRouter().GetLocator().GetCache().Erase(key);
   Future close(StartClose(handle));
   RunUntilIdle();
-  EXPECT_EQ(GetCounters(1).GetCount("records.recall_crossed_return"), 2U);
+  EXPECT_FALSE(close.IsReady());
   ReleaseLink(1, 0);
   RunUntilIdle();
   EXPECT_EQ(close.GetResult(), Status::kSuccess);
@@ -161,19 +158,6 @@ TEST_F(DelegationTest, HandleThatNeedsVersionsUsesTheDataMaster) {
     Unlock(handle);
   }
   EXPECT_EQ(std::ranges::adjacent_find(versions, std::greater_equal()), versions.end());
-}
-
-TEST_F(DelegationTest, DominantNodeGetsTheRecordWithAllGrants) {
-  LockDelegated(1);
-  const Handle handle = Open(2);
-  for (std::uint64_t offset = 100; !IsDataMaster(2); ++offset) {
-    ASSERT_LT(offset, 300U);
-    const RangeLock lock{{offset, 0}, RangeMode::kExclusive};
-    ASSERT_TRUE(simulation.RunTask(handle.service.Lock(handle.claim, {&lock, 1})));
-    ASSERT_EQ(simulation.RunTask(handle.service.Unlock(handle.claim, lock.range)),
-              Status::kSuccess);
-  }
-  EXPECT_FALSE(TryLock(handle));
 }
 
 class DelegationPolicyTest : public RecordCluster {

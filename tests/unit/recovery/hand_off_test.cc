@@ -45,15 +45,21 @@ TEST_F(HandOffTest, GrantSurvivesADataMasterThatNeverKnewIt) {
   ExpectGrantOrder({successor, last});
 }
 
-// A member would take such a message as proof that its sender has thawed.
-TEST_F(HandOffTest, FrozenHolderSendsNoHandOff) {
-  StartRecovery();
-  RunUntilIdle();
-  ASSERT_TRUE(GetRecords(1).IsFrozen());
-  StartUnlock();
-  EXPECT_FALSE(GetRecords(2).HasHeldMessages());
+// The successor's next incarnation would take it for one of its own requests.
+TEST_F(HandOffTest, NoHandOffFollowsAView) {
+  CrashNode(2);
   ReleaseLink(1, 0);
-  RunUntilIdle();
+  Recover();
+  StartUnlock();
+  EXPECT_EQ(GetCounters(3).GetCount("records.hand_offs"), 0U);
+  ExpectGrantOrder({last});
+}
+
+TEST_F(HandOffTest, GrantSurvivesAPredecessorWhoseReleaseIsLost) {
+  StartUnlock();
+  ASSERT_EQ(successor->GetStatus(), Status::kSuccess);
+  CrashNode(1);
+  Recover();
   ExpectGrantOrder({successor, last});
 }
 

@@ -19,19 +19,19 @@ class RandomRun : public RecordCluster {
   }
 
   void TestBody() override {
-    using enum records::MigrationMode;
-    StartCluster({.migration_mode = random_.DrawOneOf({kAlways, kAdaptive, kAdaptive, kAdaptive}),
-                  .dominance_threshold = random_.DrawOneOf({1U, 32U}),
+    StartCluster({.min_consecutive_batch_count = random_.DrawOneOf({1U, 8U}),
+                  .max_migration_size = random_.DrawOneOf({1U, 1024U}),
                   .delegation_threshold = 1,
                   .recall_penalty = random_.DrawOneOf({0, 8}),
                   .min_consecutive_release_count = 1,
                   .delegation_idle_time = random_.DrawOneOf<Duration>({1ms, 5s}),
                   .recent_record_capacity = random_.DrawBelow(2)});
+    SelectKeyOf(DrawNode());
     for (int step = 0; step < 3000; ++step) {
       const int node = DrawNode();
       if (random_.DrawBool(fault_probability_)) {
         InjectFault(node);
-      } else if (IsRunning(node)) {
+      } else if (IsRunning(node) && node < user_count_) {
         AdvanceClient(GetRecords(node).GetLockService(), random_.DrawElement(clients_[node]));
       }
       std::uint64_t event_count = random_.DrawBelow(max_event_count_);
@@ -163,6 +163,7 @@ class RandomRun : public RecordCluster {
   std::vector<std::pair<int, int>> held_links_;
   double same_lock_probability_ = random_.DrawOneOf({0.1, 0.6, 0.95});
   double fault_probability_ = random_.DrawOneOf({0.01, 0.05, 0.2});
+  int user_count_ = random_.DrawOneOf({2, 3, kNodeCount});  // With few, the record migrates often.
   std::uint64_t max_event_count_ = random_.DrawOneOf({4U, 8U, 24U});  // Between two steps.
   std::array<std::vector<Client>, kNodeCount> clients_;
 };

@@ -4,14 +4,13 @@ namespace godwit::recovery {
 namespace {
 
 using simulation::Future;
-using LinkStateTest = RecordClusterInEveryMode;
-INSTANTIATE_TEST_SUITE_P(, LinkStateTest, LinkStateTest::GetModes());
+using LinkStateTest = EagerRecordCluster;
 
 Task<Status> SetDeletePending(Handle handle, bool is_delete_pending) {
   return handle.service.UpdateLink(handle.claim, {.is_delete_pending = is_delete_pending});
 }
 
-TEST_P(LinkStateTest, ClosingHandleInheritsTheDutyToUnlink) {
+TEST_F(LinkStateTest, ClosingHandleInheritsTheDutyToUnlink) {
   const Handle dead = Open(0);
   const Handle survivor = Open(1);
   ASSERT_EQ(simulation.RunTask(SetDeletePending(dead, true)), Status::kSuccess);
@@ -25,7 +24,7 @@ TEST_P(LinkStateTest, ClosingHandleInheritsTheDutyToUnlink) {
   EXPECT_EQ(Probe(2), Status::kSuccess);
 }
 
-TEST_P(LinkStateTest, ExactlyOneOfConcurrentClosesUnlinks) {
+TEST_F(LinkStateTest, ExactlyOneOfConcurrentClosesUnlinks) {
   const Handle first = Open(0);
   const Handle second = Open(1);
   ASSERT_EQ(simulation.RunTask(SetDeletePending(first, true)), Status::kSuccess);
@@ -37,12 +36,12 @@ TEST_P(LinkStateTest, ExactlyOneOfConcurrentClosesUnlinks) {
   EXPECT_EQ(unlink_count, 1);
 }
 
-TEST_P(LinkStateTest, UnfinishedUpdateThatAnOpenObservedIsNotReverted) {
+TEST_F(LinkStateTest, UnfinishedUpdateThatAnOpenObservedIsNotReverted) {
   const Handle dead = Open(0);
-  const Handle survivor = Open(1);
+  const Handle survivor = Open(3);
   ASSERT_EQ(simulation.RunTask(SetDeletePending(dead, true)), Status::kSuccess);
   RunUntilIdle();
-  HoldLink(0, 1);
+  HoldLink(0, 3);
   const Future update(SetDeletePending(dead, false));
   Close(Open(2));
   ASSERT_FALSE(update.IsReady());
@@ -50,6 +49,68 @@ TEST_P(LinkStateTest, UnfinishedUpdateThatAnOpenObservedIsNotReverted) {
   Recover();
   Close(survivor);
   EXPECT_EQ(unlink_count, 0);
+}
+
+TEST_F(LinkStateTest, RefusalWaitsUntilTheDeletionIsDurable) {
+  const Handle deleter = Open(0);
+  HoldLink(0, 1);  // Node 1 is its witness.
+  const Future update(SetDeletePending(deleter, true));
+  Future probe(GetRecords(2).GetLockService().ProbeOpen(key, {}));
+  RunUntilIdle();
+  EXPECT_FALSE(update.IsReady());
+  EXPECT_FALSE(probe.IsReady());
+  CrashNode(0);
+  Recover();
+  EXPECT_EQ(probe.GetResult(), Status::kSuccess);
+}
+
+// The parameters are the nodes of the deleter and of the last reader, and whether all buckets are
+// rebuilt before the reader's node crashes. Node 0 is the location master.
+class LastReaderCrashTest : public EagerRecordCluster,
+                            public testing::WithParamInterface<std::tuple<int, int, bool>> {
+ protected:
+  void DeleteAndCrash(bool is_undeleted) {
+    const auto [deleter_node, reader_node, has_rebuild] = GetParam();
+    Open(reader_node);
+    const Handle deleter = Open(deleter_node);
+    ASSERT_EQ(simulation.RunTask(SetDeletePending(deleter, true)), Status::kSuccess);
+    if (has_rebuild) Recover();
+    if (is_undeleted) {
+      ASSERT_EQ(simulation.RunTask(SetDeletePending(deleter, false)), Status::kSuccess);
+    }
+    Close(deleter);
+    ASSERT_EQ(unlink_count, 0);
+    for (int node = 0; node < kNodeCount; ++node) HoldLink(reader_node, node);
+    CrashNode(reader_node);
+    Recover();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, LastReaderCrashTest,
+                         testing::Combine(testing::Range(0, 3), testing::Range(0, 3),
+                                          testing::Bool()));
+
+TEST_P(LastReaderCrashTest, SurvivorRemovesTheLinkOnce) {
+  DeleteAndCrash(/*is_undeleted=*/false);
+  EXPECT_EQ(unlink_count, 1);
+  EXPECT_EQ(Probe(3), Status::kSuccess);
+  Recover();
+  EXPECT_EQ(unlink_count, 1);
+}
+
+TEST_P(LastReaderCrashTest, WithdrawnDeletionRemovesNothing) {
+  DeleteAndCrash(/*is_undeleted=*/true);
+  EXPECT_EQ(unlink_count, 0);
+  EXPECT_EQ(Probe(3), Status::kSuccess);
+}
+
+TEST_F(LinkStateTest, DeletionGetsANewWitnessAfterTheFirstHasCrashed) {
+  ASSERT_EQ(simulation.RunTask(SetDeletePending(Open(0), true)), Status::kSuccess);
+  for (const int node : {1, 0}) {
+    EXPECT_EQ(unlink_count, 0);
+    CrashNode(node);
+    Recover();
+  }
+  EXPECT_EQ(unlink_count, 1);
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ class LongWorkTest : public RecordCluster {
   // The first of them conflicts with kLock.
   void LockManyRanges(Handle handle) {
     std::vector<RangeLock> locks;
+    locks.reserve(kLockCount);
     for (std::uint64_t offset = 0; offset < kLockCount; ++offset) {
       locks.push_back({{offset * kLock.range.length, 1}, RangeMode::kExclusive});
     }
@@ -29,7 +30,7 @@ class LongWorkTest : public RecordCluster {
   }
 
   std::size_t GetRecordSize(int node) {
-    return GetRecords(node).GetRouter().GetStore().Find(key)->table.GetSize();
+    return GetRecords(node).GetStore().Find(key)->table.GetSize();
   }
 };
 
@@ -55,8 +56,8 @@ TEST_F(LongWorkTest, RecoveryIndexesALargeRecordAfterTheThawAndGrantsNothingBefo
   Waiter& waiter = StartWaiter(other);
 
   StartRecovery();
-  ASSERT_TRUE(simulation.RunUntil([this] { return !GetRecords(0).IsFrozen(); }));
-  EXPECT_FALSE(GetRecords(0).GetRouter().GetStore().Find(key)->IsReady());
+  ASSERT_TRUE(simulation.RunUntil([this] { return !GetRecovery(0).IsRecovering(); }));
+  EXPECT_FALSE(GetRecords(0).GetStore().Find(key)->IsReady());
   const RangeLock last{{(kLockCount - 1) * kLock.range.length, 1}, RangeMode::kShared};
   EXPECT_EQ(Lock(other, {last}), Status::kLockNotGranted);
   EXPECT_EQ(waiter.GetStatus(), Status::kPending);

@@ -10,9 +10,11 @@ RecordCluster::Node::Node(RecordCluster& cluster, NodeId id)
           process.GetEnvironment(), records, cluster.recovery_bus_.CreateSender(process),
           {.evict_member = [&cluster](Generation,
                                       NodeId node) { cluster.eviction_requests.push_back(node); },
-           .on_thawed = [](Generation) {},
-           .request_new_view = [&cluster](Generation) { ++cluster.view_request_count; }},
+           .on_thawed = [](Generation) {}},
           cluster.recovery_options) {
+  records.GetLockService().SetOrphanRemover(
+      [&cluster](records::RecordKey, const locking::LinkState&) { return cluster.CountUnlink(); },
+      orphan_removals);
   cluster.record_bus_.Attach(process, records);
   cluster.recovery_bus_.Attach(process, recovery);
 }
@@ -23,8 +25,18 @@ void RecordCluster::StartCluster(const records::Options& record_options, const O
   record_bus_.SetObserver([this](NodeId, NodeId, const auto&) { ++record_message_count; });
   for (int node = 0; node < kNodeCount; ++node) StartNode(node);
   Recover();
-  while (GetRecords(0).GetRouter().GetLocator().GetLocationMaster(key) != NodeId{kLocationMaster})
+  SelectKeyOf(kLocationMaster);
+}
+
+void RecordCluster::SelectKeyOf(int node) {
+  do {
     ++key.inode;
+  } while (GetLocationMaster(node) != node);
+}
+
+void RecordCluster::EvictNode(int node) {
+  nodes_[node]->process.Pause();
+  nodes_[node]->is_evicted = true;
 }
 
 void RecordCluster::StartNode(int node) {
@@ -34,7 +46,8 @@ void RecordCluster::StartNode(int node) {
 void RecordCluster::StartRecovery() {
   view_ = {.generation = Generation{ToInteger(view_.generation) + 1}};
   for (const Node* node : nodes_) {
-    if (node->process.IsRunning()) view_.members.push_back(node->process.GetMember());
+    if (!node->process.IsRunning()) continue;
+    (node->is_evicted ? view_.evicted : view_.members).push_back(node->process.GetMember());
   }
   view_.recovery_master = view_.members.front().id;
   for (const Member& member : view_.members) {
@@ -47,7 +60,7 @@ void RecordCluster::Recover() {
   StartRecovery();
   RunUntilIdle();
   for (const Member& member : view_.members)
-    EXPECT_FALSE(GetRecords(ToInteger(member.id)).IsFrozen());
+    EXPECT_FALSE(GetRecovery(ToInteger(member.id)).IsRecovering());
 }
 
 void RecordCluster::HoldLink(int sender, int recipient) {
@@ -74,10 +87,13 @@ Status RecordCluster::Probe(int node, locking::ShareMode mode) {
 }
 
 Task<Status> RecordCluster::StartClose(Handle handle) {
-  return handle.service.Close(handle.claim, [this](const locking::LinkState&) -> Task<Status> {
-    ++unlink_count;
-    co_return Status::kSuccess;
-  });
+  return handle.service.Close(handle.claim,
+                              [this](const locking::LinkState&) { return CountUnlink(); });
+}
+
+Task<Status> RecordCluster::CountUnlink() {
+  ++unlink_count;
+  co_return Status::kSuccess;
 }
 
 void RecordCluster::Close(Handle handle) {

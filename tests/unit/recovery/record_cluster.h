@@ -39,17 +39,19 @@ struct Waiter {
   simulation::Future<Result<Version>> result;
 };
 
-// Five nodes' records and recovery, on one file whose location master is node 4. The test takes
+// Five nodes' records and recovery, on one file whose location master is node 0. The test takes
 // the role of membership.
 class RecordCluster : public testing::Test {
  protected:
   static constexpr int kNodeCount = 5;
-  static constexpr int kLocationMaster = 4;
+  static constexpr int kLocationMaster = 0;
 
   void StartCluster(const records::Options& record_options, const Options& options = {});
   void StartNode(int node);
   void CrashNode(int node) { nodes_[node]->process.Crash(); }
   bool IsRunning(int node) { return nodes_[node]->process.IsRunning(); }
+  // Makes a node silent. Later views list it as evicted, until CrashNode declares it dead.
+  void EvictNode(int node);
   // Gives all running nodes a view of themselves, with the lowest as recovery master.
   void StartRecovery();
   void Recover();
@@ -59,9 +61,12 @@ class RecordCluster : public testing::Test {
 
   Recovery& GetRecovery(int node) { return nodes_[node]->recovery; }
   records::RecordManager& GetRecords(int node) { return nodes_[node]->records; }
-  bool IsDataMaster(int node) {
-    return GetRecords(node).GetRouter().GetStore().Find(key) != nullptr;
+  bool IsDataMaster(int node) { return GetRecords(node).GetStore().Contains(key); }
+  int GetLocationMaster(int observer) {
+    return ToInteger(GetRecords(observer).GetBuckets().GetMaster(key));
   }
+  // Changes `key` to one of the buckets of `node`.
+  void SelectKeyOf(int node);
   Counters& GetCounters(int node) { return nodes_[node]->process.GetCounters(); }
 
   Handle Open(int node, locking::ShareMode mode = kShareAll);
@@ -80,7 +85,6 @@ class RecordCluster : public testing::Test {
   std::optional<SessionId> session;  // For the next Open.
   int record_message_count = 0;
   int unlink_count = 0;
-  int view_request_count = 0;
   Options recovery_options;  // For the next StartNode.
   std::vector<NodeId> eviction_requests;
 
@@ -91,7 +95,11 @@ class RecordCluster : public testing::Test {
     simulation::Process process;
     records::RecordManager records;
     Recovery recovery;
+    TaskScope orphan_removals;
+    bool is_evicted = false;
   };
+
+  Task<Status> CountUnlink();
 
   simulation::PeerBus<records::wire::RecordMessage> record_bus_{simulation};
   simulation::PeerBus<wire::RecoveryMessage> recovery_bus_{simulation};
@@ -102,23 +110,10 @@ class RecordCluster : public testing::Test {
   std::deque<Waiter> waiters_;
 };
 
-// Runs a test with every migration mode and selection mode.
-class RecordClusterInEveryMode
-    : public RecordCluster,
-      public testing::WithParamInterface<std::tuple<records::MigrationMode, SelectionMode>> {
- public:
-  static auto GetModes() {
-    using enum records::MigrationMode;
-    return testing::Combine(
-        testing::Values(kAlways, kSticky, kAdaptive),
-        testing::Values(SelectionMode::kCentralized, SelectionMode::kDistributed));
-  }
-
+// Vacuums at every opportunity, and sends each item of a report in its own message.
+class EagerRecordCluster : public RecordCluster {
  protected:
-  void SetUp() override {
-    StartCluster({.migration_mode = std::get<0>(GetParam()), .recent_record_capacity = 0},
-                 {.selection_mode = std::get<1>(GetParam()), .chunk_size = 1});
-  }
+  void SetUp() override { StartCluster({.recent_record_capacity = 0}, {.chunk_size = 1}); }
 };
 
 }  // namespace godwit::recovery

@@ -3,8 +3,8 @@
 namespace godwit::recovery {
 namespace {
 
-// Node 0 is the data master. It refuses an open of node 2 because of a handle of node 1, and node 2
-// freezes after that result has arrived, but before the task of the open has resumed.
+// Node 0 is the data master. It refuses an open of node 2 because of a handle of node 1, which has
+// not confirmed it yet.
 class RefusalTest : public RecordCluster {
  protected:
   void SetUp() override {
@@ -15,8 +15,9 @@ class RefusalTest : public RecordCluster {
 
   void RunUntilRefusal() {
     open.emplace(GetRecords(2).GetLockService().Open(key, {kDenyAll}));
-    const records::RecordLocator& locator = GetRecords(2).GetRouter().GetLocator();
-    ASSERT_TRUE(simulation.RunUntil([&] { return locator.FindCachedDataMaster(key).has_value(); }));
+    HoldLink(1, 2);
+    RunUntilIdle();
+    ASSERT_EQ(GetCounters(2).GetCount("records.blocker_queries"), 1U);
   }
 
   std::optional<simulation::Future<Result<records::OpenGrant>>> open;
@@ -30,51 +31,24 @@ TEST_F(RefusalTest, OpenDoesNotWaitForADeadBlocker) {
   EXPECT_TRUE(open->GetResult());
 }
 
-// A data master takes a record message as proof that the recovery is complete.
-TEST_F(RefusalTest, LateWaitersDoNotThawADataMasterThatLacksClaims) {
-  const records::RecordKey refused_key = key;
-  const records::RecordLocator& locator = GetRecords(0).GetRouter().GetLocator();
-  while (locator.GetLocationMaster(key) != NodeId{0}) ++key.inode;
-  const Handle contender = Open(1);
-  ASSERT_TRUE(TryLock(Open(3)));
-  const Handle late_handle = Open(4);
-  key = refused_key;
-  RunUntilRefusal();
-
-  // Node 3 gets its assignment late, so only its claims and later messages to node 1 are held.
-  GetCounters(0).SetObserver([this](std::string_view name) {
-    if (name == "recovery.select") HoldLink(0, 3);
-  });
-  StartRecovery();
-  RunUntilIdle();
-  HoldLink(3, 1);
-  ReleaseLink(0, 3);
-  RunUntilIdle();
-  Waiter& waiter = StartWaiter(contender);
-  for (int index = 0; index < 3; ++index) StartWaiter(late_handle);
-  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
-  EXPECT_TRUE(GetRecords(1).IsFrozen());
-}
-
 using PendingRefusalTest = RecordCluster;
 
-// Ending a granted waiter confirms the refusals that it caused, which ends those requests too.
+// The grant of the first request, and the refusal that it caused, arrive after the close.
 TEST_F(PendingRefusalTest, CloseEndsEachRequestOnce) {
-  StartCluster({.migration_mode = records::MigrationMode::kAlways});
+  StartCluster({});
   const Handle holder = Open(0);
   ASSERT_TRUE(TryLock(holder));
   const Handle handle = Open(1);
-  StartWaiter(handle);
-  ASSERT_EQ(Probe(0), Status::kSharingViolation);
-  RunUntilIdle();
+  Waiter& first = StartWaiter(handle);
+  Waiter& last = StartWaiter(handle, 1s);
   HoldLink(0, 1);
   Unlock(holder);
-  ASSERT_EQ(Probe(2), Status::kSharingViolation);
-  Waiter& refused = StartWaiter(handle, 1ms);
-  Waiter& last = StartWaiter(handle);
-  ASSERT_EQ(refused.GetStatus(), Status::kPending);
-  Close(handle);
+  simulation.RunFor(2s);
+  const simulation::Future close(StartClose(handle));
+  ReleaseLink(0, 1);
   RunUntilIdle();
+  EXPECT_TRUE(close.IsReady());
+  EXPECT_EQ(first.GetStatus(), Status::kRangeNotLocked);
   EXPECT_EQ(last.GetStatus(), Status::kRangeNotLocked);
 }
 

@@ -4,50 +4,28 @@ namespace godwit::recovery {
 namespace {
 
 // Every node has the file open. Node 0 holds the lock and is the data master.
-class WaiterOrderTest : public RecordClusterInEveryMode {
+class WaiterOrderTest : public EagerRecordCluster {
  protected:
   void SetUp() override {
-    RecordClusterInEveryMode::SetUp();
+    EagerRecordCluster::SetUp();
     for (int node = 0; node < kNodeCount; ++node) handles.push_back(Open(node));
     ASSERT_TRUE(TryLock(handles[0]));
     RunUntilIdle();
   }
 
-  void MoveRecordToHolder() {
-    ASSERT_EQ(Probe(0), Status::kSharingViolation);
-    RunUntilIdle();
-    ASSERT_TRUE(IsDataMaster(0));
-  }
-
-  // Starts a recovery in which the link is held from when `observed_node` enters the last step.
-  void StartRecoveryAndHoldThaw(int observed_node, int sender, int recipient) {
-    GetCounters(observed_node).SetObserver([=, this](std::string_view name) {
-      if (name == "recovery.thaw") HoldLink(sender, recipient);
-    });
+  // Starts to rebuild the bucket, whose master then lacks only the report of node 1.
+  void StartIncompleteTakeover() {
+    HoldLink(1, 0);
     StartRecovery();
     RunUntilIdle();
-    GetCounters(observed_node).SetObserver(nullptr);
-    ASSERT_TRUE(GetRecords(observed_node).IsFrozen());
-  }
-
-  // Afterwards the recovery master, node 0, does not use the file.
-  void PassLockTo(int node) {
-    for (const Handle& handle : handles) Close(handle);
-    handles.clear();
-    const Handle holder = Open(node);
-    handles.push_back(holder);
-    for (int other = 1; other < kNodeCount; ++other) handles.push_back(Open(other));
-    ASSERT_TRUE(TryLock(holder));
-    ASSERT_TRUE(IsDataMaster(node));
+    ASSERT_TRUE(GetRecovery(0).IsRecovering());
   }
 
   std::vector<Handle> handles;  // The first holds the lock.
 };
-INSTANTIATE_TEST_SUITE_P(, WaiterOrderTest, WaiterOrderTest::GetModes());
 
-TEST_P(WaiterOrderTest, KeepsRequestOrderBeforeAndDuringOutageAndFreeze) {
+TEST_F(WaiterOrderTest, KeepsRequestOrderBeforeAndDuringOutageAndFreeze) {
   std::vector<Waiter*> waiters = {&StartWaiter(handles[3]), &StartWaiter(handles[1])};
-  MoveRecordToHolder();
   CrashNode(0);
   for (const int node : {4, 2, 3}) waiters.push_back(&StartWaiter(handles[node]));
   HoldLink(2, 1);
@@ -60,21 +38,10 @@ TEST_P(WaiterOrderTest, KeepsRequestOrderBeforeAndDuringOutageAndFreeze) {
   ExpectGrantOrder(waiters);
 }
 
-TEST_P(WaiterOrderTest, DeadLocationMasterDelaysNoLockRequest) {
-  CrashNode(kLocationMaster);
-  const std::vector<Waiter*> waiters = {&StartWaiter(handles[1]), &StartWaiter(handles[2]),
-                                        &StartWaiter(handles[1])};
-  for (const Waiter* waiter : waiters) EXPECT_EQ(waiter->interim_answer_count, 1);
-  Recover();
-  Unlock(handles[0]);
-  ExpectGrantOrder(waiters);
-}
-
-TEST_P(WaiterOrderTest, KeepsRequestOrderAfterTheQueueStep) {
+TEST_F(WaiterOrderTest, KeepsRequestOrderDuringATakeover) {
   std::vector<Waiter*> waiters = {&StartWaiter(handles[2])};
-  MoveRecordToHolder();
-  StartRecoveryAndHoldThaw(1, 1, 0);
-  for (const int node : {4, 0, 2, 3, 4, 0}) waiters.push_back(&StartWaiter(handles[node]));
+  StartIncompleteTakeover();
+  for (const int node : {4, 0, 1, 2, 3, 1, 4, 0}) waiters.push_back(&StartWaiter(handles[node]));
   ReleaseLink(1, 0);
   RunUntilIdle();
   for (const Waiter* waiter : waiters) EXPECT_EQ(waiter->interim_answer_count, 1);
@@ -84,8 +51,8 @@ TEST_P(WaiterOrderTest, KeepsRequestOrderAfterTheQueueStep) {
   ExpectGrantOrder(waiters);
 }
 
-TEST_P(WaiterOrderTest, KeepsRequestOrderWhenTheDataMasterFailsAfterTheQueueStep) {
-  StartRecoveryAndHoldThaw(1, 1, 0);
+TEST_F(WaiterOrderTest, KeepsRequestOrderWhenTheDataMasterFailsDuringATakeover) {
+  StartIncompleteTakeover();
   std::vector<Waiter*> waiters;
   for (const int node : {3, 1, 2}) waiters.push_back(&StartWaiter(handles[node]));
   CrashNode(0);
@@ -94,40 +61,8 @@ TEST_P(WaiterOrderTest, KeepsRequestOrderWhenTheDataMasterFailsAfterTheQueueStep
   ExpectGrantOrder(waiters);
 }
 
-TEST_P(WaiterOrderTest, NodeThatThawsLateKeepsItsWaitersPositions) {
-  PassLockTo(2);
-  StartRecoveryAndHoldThaw(1, 0, 1);
-  std::vector<Waiter*> waiters;
-  for (const int node : {2, 1, 3, 1}) waiters.push_back(&StartWaiter(handles[node]));
-  ReleaseLink(0, 1);
-  Recover();
-  Unlock(handles[0]);
-  ExpectGrantOrder(waiters);
-}
-
-TEST_P(WaiterOrderTest, DataMasterThatThawsLateKeepsRequestOrder) {
-  PassLockTo(1);
-  StartRecoveryAndHoldThaw(1, 0, 1);
-  std::vector<Waiter*> waiters;
-  for (const int node : {1, 2, 1, 3}) waiters.push_back(&StartWaiter(handles[node]));
-  ReleaseLink(0, 1);
-  Unlock(handles[0]);
-  ExpectGrantOrder(waiters);
-}
-
-TEST_P(WaiterOrderTest, NodeThatMissedAThawOvertakesNoWaiterOfThatGeneration) {
-  StartRecoveryAndHoldThaw(1, 0, 1);
-  std::vector<Waiter*> waiters = {&StartWaiter(handles[2]), &StartWaiter(handles[1])};
-  StartRecovery();
-  waiters.push_back(&StartWaiter(handles[1]));
-  ReleaseLink(0, 1);
-  RunUntilIdle();
-  Unlock(handles[0]);
-  ExpectGrantOrder(waiters);
-}
-
-TEST_P(WaiterOrderTest, LateWaiterCanBeCancelledOrClosed) {
-  StartRecoveryAndHoldThaw(1, 1, 0);
+TEST_F(WaiterOrderTest, WaiterOfATakeoverCanBeCancelledOrClosed) {
+  StartIncompleteTakeover();
   Waiter& cancelled = StartWaiter(handles[2]);
   Waiter& closed = StartWaiter(handles[3]);
   cancelled.wait.Cancel();
@@ -140,9 +75,8 @@ TEST_P(WaiterOrderTest, LateWaiterCanBeCancelledOrClosed) {
   EXPECT_TRUE(TryLock(handles[4]));
 }
 
-TEST_P(WaiterOrderTest, GrantThatRacesWithCancelIsHeld) {
+TEST_F(WaiterOrderTest, GrantThatRacesWithCancelIsHeld) {
   Waiter& waiter = StartWaiter(handles[1]);
-  MoveRecordToHolder();
   Unlock(handles[0]);
   waiter.wait.Cancel();
   RunUntilIdle();
@@ -150,9 +84,8 @@ TEST_P(WaiterOrderTest, GrantThatRacesWithCancelIsHeld) {
   EXPECT_FALSE(TryLock(handles[2]));
 }
 
-TEST_P(WaiterOrderTest, GrantThatARecoveryDiscardsRefusesNobody) {
+TEST_F(WaiterOrderTest, GrantThatARecoveryDiscardsRefusesNobody) {
   Waiter& waiter = StartWaiter(handles[1]);
-  MoveRecordToHolder();
   HoldLink(0, 1);
   HoldLink(1, 0);
   Unlock(handles[0]);
@@ -167,9 +100,8 @@ TEST_P(WaiterOrderTest, GrantThatARecoveryDiscardsRefusesNobody) {
   EXPECT_TRUE(lock.GetResult());
 }
 
-TEST_P(WaiterOrderTest, GrantForAClosedHandleIsNotClaimed) {
+TEST_F(WaiterOrderTest, GrantForAClosedHandleIsNotClaimed) {
   Waiter& waiter = StartWaiter(handles[1]);
-  MoveRecordToHolder();
   Unlock(handles[0]);
   Close(handles[1]);
   EXPECT_EQ(waiter.GetStatus(), Status::kRangeNotLocked);
@@ -179,7 +111,7 @@ TEST_P(WaiterOrderTest, GrantForAClosedHandleIsNotClaimed) {
   EXPECT_FALSE(TryLock(handles[3]));
 }
 
-TEST_P(WaiterOrderTest, CancelBeforeTheQueuePositionTakesEffectAfterRecovery) {
+TEST_F(WaiterOrderTest, CancelBeforeTheQueuePositionTakesEffectAfterRecovery) {
   HoldLink(1, 0);
   Waiter& waiter = StartWaiter(handles[1]);
   waiter.wait.Cancel();
@@ -190,9 +122,8 @@ TEST_P(WaiterOrderTest, CancelBeforeTheQueuePositionTakesEffectAfterRecovery) {
   EXPECT_TRUE(TryLock(handles[2]));
 }
 
-TEST_P(WaiterOrderTest, RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied) {
+TEST_F(WaiterOrderTest, RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied) {
   Waiter& waiter = StartWaiter(handles[1]);
-  MoveRecordToHolder();
   for (int sender = 0; sender < kNodeCount; ++sender) HoldLink(sender, 1);
   waiter.wait.Cancel();
   RunUntilIdle();
@@ -203,24 +134,25 @@ TEST_P(WaiterOrderTest, RecoveryDoesNotRestoreWaiterWhoseCancelWasApplied) {
   EXPECT_EQ(waiter.GetStatus(), Status::kCancelled);
 }
 
-TEST_P(WaiterOrderTest, GrantLostToSecondRecoveryIsNoRefusal) {
+TEST_F(WaiterOrderTest, GrantLostToATakeoverIsNoRefusal) {
+  Waiter& waiter = StartWaiter(handles[1], 1s);
+  HoldLink(0, 1);
+  Unlock(handles[0]);
+  simulation.RunFor(1s);
   CrashNode(0);
-  Waiter& waiter = StartWaiter(handles[1], 1ms);
-  StartRecovery();
-  ASSERT_TRUE(simulation.RunUntil([this] { return !GetRecords(1).IsFrozen(); }));
   Recover();
   EXPECT_EQ(waiter.GetStatus(), Status::kRetry);
 }
 
-TEST_P(WaiterOrderTest, WaiterThatIsQueuedAfterItsTimeoutGetsItsInterimAnswer) {
-  CrashNode(0);
+TEST_F(WaiterOrderTest, WaiterThatIsQueuedAfterItsTimeoutGetsItsInterimAnswer) {
+  StartIncompleteTakeover();
   Waiter& waiter = StartWaiter(handles[1], 1ms);
-  StartRecovery();
-  ASSERT_TRUE(simulation.RunUntil([this] { return !GetRecords(1).IsFrozen(); }));
+  ReleaseLink(1, 0);
+  RunUntilIdle();
   EXPECT_EQ(waiter.interim_answer_count, 1);
 }
 
-TEST_P(WaiterOrderTest, TimeoutDuringOutageIsNoRefusalWithoutConflict) {
+TEST_F(WaiterOrderTest, TimeoutDuringOutageIsNoRefusalWithoutConflict) {
   CrashNode(0);
   Waiter& first = StartWaiter(handles[1], 1ms);
   Waiter& second = StartWaiter(handles[2], 1ms);

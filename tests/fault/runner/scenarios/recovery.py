@@ -102,7 +102,6 @@ def kill_node_in_migration(experiment):
     is_quick=True,
     node_count=4,
     load_size=QUEUING_LOAD,
-    settings=("records.migration=adaptive",),
 )
 @register_scenario(
     "defect-reordered-waiters",
@@ -115,7 +114,7 @@ def kill_node_in_migration(experiment):
 def kill_data_masters_with_waiters(experiment):
     """Each node is killed while the contended records hold other nodes' grants and waiters.
 
-    All nodes have the counter files open, so their records are pinned. Some of the clients are
+    All nodes have the counter files open, so their records are shared. Some of the clients are
     paused with the locks that they hold, so the others are queued.
     """
     paused_clients = experiment.load.clients[::3]

@@ -1,0 +1,107 @@
+#include "files/deletion.h"
+
+#include "base/check.h"
+#include "files/attempt_sequence.h"
+#include "files/context.h"
+#include "files/hidden_links.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr Duration kUnlinkTimeout = 1s;
+
+// Removes the handle's link, if one of `paths` still refers to its file. It opens no descriptor of
+// the file, for which NFS would keep a name.
+Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths) {
+  Location location;
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount,
+                                  [&location] { location.CloseDescriptors(); });
+  co_await permit.Acquire();
+  auto found = co_await context.locator.SearchPaths(handle, std::move(paths), std::nullopt);
+  if (!found) co_return found.error();
+  location = std::move(*found);
+
+  permit.AllowRevocation();
+  const records::ScopedLock name_lock = co_await context.locks.LockName(location.GetNameKey());
+  co_await permit.Acquire();
+  if (!location.parent.descriptor.IsOpen()) {
+    found =
+        co_await context.locator.SearchPaths(handle, std::vector(1, location.path), std::nullopt);
+    if (!found) co_return found.error();
+    location = std::move(*found);
+  }
+  context.environment.counters.Increment("files.deletions");
+  std::vector<NameChangeLog::Change> changes{{.directory = &location.parent}};
+  // Runs as the daemon: the permission is that of the handle that requested the deletion.
+  co_return ToStatus(
+      co_await context.changes.ApplyChange(std::move(changes), [&](FileSystem& file_system) {
+        return RemoveEntry(file_system, GetEntryName(location), handle.identity,
+                           handle.is_directory);
+      }));
+}
+
+}  // namespace
+
+locking::LinkUpdate MakeDeletion(const Handle& handle) {
+  proto::RemovalTarget target;
+  target.set_opened_path(GetCandidatePaths(handle, nullptr).front());
+  target.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
+  target.set_is_directory(handle.is_directory);
+  return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
+}
+
+Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link) {
+  if (RenamesOpenFiles(handle.tree->root->mount.info))
+    co_await context.closer.WaitForEarlierCloses();
+  std::vector<std::string> paths = GetCandidatePaths(handle, &link);
+  if (link.FindHiddenName() != nullptr) {
+    const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
+      return RemoveHiddenLink(file_system, paths.back(), handle.identity);
+    });
+    // No client knows this name, and the HiddenLinkSweeper tries again.
+    if (!removed) {
+      context.environment.logger.warn("cannot remove the hidden link path={:?}: {}", paths.back(),
+                                      std::make_error_code(removed.error()).message());
+    }
+    paths.pop_back();
+  }
+  if (!link.is_delete_pending) co_return Status::kSuccess;
+
+  // Another client may have been told that the file is deleted, and cannot learn of a failure.
+  for (AttemptSequence attempts(context, kUnlinkTimeout);;) {
+    const Status status = co_await RemoveLink(context, handle, paths);
+    if (status != Status::kUnexpectedIoError) co_return status;
+    if (!attempts.ShouldRepeat(status)) {
+      context.environment.logger.error("cannot remove the deleted path={:?}", paths.front());
+      co_return status;
+    }
+    co_await attempts.WaitForNextAttempt();
+  }
+}
+
+Task<Status> RemoveOrphanedLink(Context& context, records::RecordKey key,
+                                const locking::LinkState& link) {
+  proto::RemovalTarget target;
+  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
+  // This node need not have the share connected. The path is absolute, so any root will do.
+  const boost::intrusive_ptr<Tree> tree(new Tree());
+  tree->options.file_system_id = key.file_system_id;
+  tree->root = std::make_shared<ShareRoot>();
+  Handle handle;
+  handle.tree = tree;
+  handle.identity = {key.inode, WallTime(Duration(target.birth_time()))};
+  handle.is_directory = target.is_directory();
+  locking::LinkState named_link = link;
+  if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};
+
+  const RenameBarriers::Operation operation(context.barriers);
+  const Status status = co_await RemoveNames(context, handle, named_link);
+  context.environment.counters.Increment("files.orphaned_deletions");
+  if (status != Status::kSuccess && status != Status::kObjectNameNotFound) {
+    context.environment.logger.warn("cannot complete the deletion of path={:?}: {}",
+                                    named_link.names.front().path, GetStatusName(status));
+  }
+  co_return status;
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "files/handle.h"
+
+namespace godwit::files {
+
+struct Context;
+
+// Returns the update that makes the handle's link delete-pending.
+locking::LinkUpdate MakeDeletion(const Handle& handle);
+
+// The duty of a link's last handle: removes the names in `link` that still refer to its file.
+Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link);
+
+// Does the same for a link whose last handle was lost with its node.
+Task<Status> RemoveOrphanedLink(Context& context, records::RecordKey key,
+                                const locking::LinkState& link);
+
+}  // namespace godwit::files

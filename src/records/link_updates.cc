@@ -1,0 +1,77 @@
+// The methods of LockService that change a link's state, and keep it through failures.
+
+#include "records/lock_service.h"
+#include "records/origin/link_propagator.h"
+#include "records/origin/refusal_verifier.h"
+#include "records/origin/router.h"
+
+namespace godwit::records {
+
+Task<Status> LockService::UpdateLink(HandleClaim& handle, locking::LinkUpdate update) {
+  return ExecuteLinkUpdate(handle, std::move(update), /*needs_backup=*/true);
+}
+
+Task<Status> LockService::UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update) {
+  return ExecuteLinkUpdate(handle, std::move(update), /*needs_backup=*/false);
+}
+
+const locking::LinkState* LockService::FindLinkState(const HandleClaim& handle) const {
+  const LinkClaim* link = handle.file->FindLink(handle.open.link);
+  return link == nullptr ? nullptr : &link->state;
+}
+
+const HandleClaim& LockService::AdoptDeletion(const PendingDeletion& deletion) {
+  HandleClaim& handle = claims_.AddHandle(deletion.key);
+  handle.is_open_granted = true;
+  handle.open.link = deletion.link.id;
+  handle.open.state = locking::OpenState::kClosing;
+  handle.file->StoreLink(deletion.link);
+  backups_.UpdateBackups(deletion.key);
+  orphan_tasks_->Spawn(CloseAdoptedHandle(handle));
+  return handle;
+}
+
+Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
+                                            bool needs_backup) {
+  const RecordKey key = handle.file->key;
+  // An open that this update refuses is not answered before the update is durable.
+  const locking::EntryId request_id = claims_.AllocateIds(1);
+  verifier_.AddPendingRequest(request_id, 1);
+  wire::Operation operation;
+  wire::Operation::UpdateLink& message = *operation.mutable_update_link();
+  message.set_id(ToInteger(handle.open.id));
+  message.set_request_id(ToInteger(request_id));
+  if (update.is_delete_pending) message.set_is_delete_pending(*update.is_delete_pending);
+  message.set_removal_target(std::move(update.removal_target));
+  EncodeAll(update.names, *message.mutable_names());
+
+  Generation generation{};
+  const Status status =
+      co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
+        generation = router_.GetGeneration();
+        links_.StartPropagation(handle, result);
+      });
+  const bool is_propagated = co_await links_.WaitUntilPropagated(handle, generation);
+  if (!is_propagated && FindLinkState(handle) != nullptr) {
+    std::ignore = co_await ExecuteLinkUpdate(handle, {}, /*needs_backup=*/false);
+  }
+  if (needs_backup) co_await CompleteBackups(key);
+  verifier_.RemovePendingRequest(request_id);
+  co_return status;
+}
+
+Task<> LockService::CompleteBackups(RecordKey key) {
+  backups_.UpdateBackups(key);
+  return backups_.WaitUntilAcknowledged(key);
+}
+
+Task<> LockService::CloseAdoptedHandle(HandleClaim& handle) {
+  const RecordKey key = handle.file->key;
+  // A client's close that the takeover repeats must come first. Otherwise this handle would get the
+  // duty to unlink, and that close would be acknowledged while the name still exists.
+  std::ignore = co_await FindConflictingOpen(key, {});
+  std::ignore = co_await Close(
+      handle, [this, key](const locking::LinkState& link) { return remove_orphan_(key, link); });
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,106 @@
+#include "records/master/delegator.h"
+
+namespace godwit::records {
+namespace {
+
+using locking::EntryId;
+
+// Of one record. Bounds the recalls that one operation can cause.
+constexpr std::size_t kMaxDelegationCount = 4096;
+
+// Returns the delegations on whose grants the result of `operation` can depend.
+std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& operation) {
+  const locking::DelegationSet& delegations = record.delegations->scopes;
+  std::vector<EntryId> ids;
+  switch (operation.kind_case()) {
+    case wire::Operation::kOpen:
+    case wire::Operation::kProbe: {
+      const auto& open = operation.has_open() ? operation.open() : operation.probe();
+      if (open.is_replacing()) {
+        delegations.AppendOpenDelegations(ids);
+      } else {
+        delegations.AppendConflicts(DecodeShareMode(open), ids);
+      }
+      break;
+    }
+    case wire::Operation::kUpdateLink:
+      delegations.AppendOpenDelegations(ids);
+      break;
+    case wire::Operation::kAcquire: {
+      const locking::RangeRequest request = Decode(operation.acquire());
+      delegations.AppendConflicts({request.locks.data(), request.locks.size()}, ids);
+      break;
+    }
+    case wire::Operation::kReduceAccess:
+    case wire::Operation::kClose:
+    case wire::Operation::kRelease:
+    case wire::Operation::kRemove:
+    case wire::Operation::kCancel:
+    case wire::Operation::kExpire:
+    case wire::Operation::kHandOff:
+    case wire::Operation::KIND_NOT_SET:
+      break;
+  }
+  return ids;
+}
+
+// An open of a link with state must learn that state, which only the data master can ensure.
+bool CanDelegate(Record& record, NodeId node, const locking::DelegationScope& scope) {
+  const auto* open = std::get_if<locking::OpenScope>(&scope);
+  const auto* lock = std::get_if<locking::RangeLock>(&scope);
+  if (record.delegations) {
+    const locking::DelegationSet& delegations = record.delegations->scopes;
+    if (delegations.GetSize() == kMaxDelegationCount || delegations.FindCovering(node, scope))
+      return false;
+    std::vector<EntryId> conflicts;
+    if (open != nullptr) delegations.AppendConflicts(open->mode, conflicts);
+    if (lock != nullptr) delegations.AppendConflicts({lock, 1}, conflicts);
+    if (!conflicts.empty()) return false;
+  }
+  if (open == nullptr) return record.table.GetRanges().IsUncontended(*lock);
+  const locking::OpenTable& opens = record.table.GetOpens();
+  return opens.GetLinkStates().empty() &&
+         opens.CheckOpen(open->name, open->mode, locking::OpenState::kOpen) == Status::kSuccess;
+}
+
+}  // namespace
+
+void Delegator::OfferDelegations(const RecordKey& key, Record& record, NodeId requester,
+                                 const wire::Operation& operation) {
+  for (const auto& scope : policy_.SelectScopes(key, *record.usage, requester, operation)) {
+    if (!CanDelegate(record, requester, scope)) continue;
+    record.IncrementSequenceNumber();
+    if (!record.delegations) record.delegations = std::make_unique<RecordDelegations>();
+    record.delegations->scopes.Insert(EntryId{ToInteger(record.sequence_number)}, requester, scope);
+
+    wire::Delegation& message = *outbox_.GetMessage(requester).add_delegations();
+    Encode(key, *message.mutable_key());
+    message.set_sequence_number(ToInteger(record.sequence_number));
+    Encode(scope, message);
+    environment_.counters.Increment("records.delegations");
+  }
+}
+
+void Delegator::RecallConflicts(const RecordKey& key, Record& record,
+                                const wire::Operation& operation) {
+  if (record.delegations) SendRecalls(key, record, FindConflicts(record, operation));
+}
+
+void Delegator::HandleReturn(Record& record, const wire::DelegationReturn& message) {
+  record.table.ImportContents(Decode(message.grants()));
+  record.EraseDelegation(EntryId{message.id()});
+}
+
+void Delegator::SendRecalls(const RecordKey& key, Record& record, std::span<const EntryId> ids) {
+  auto& [scopes, recalled_ids] = *record.delegations;
+  for (const EntryId id : ids) {
+    if (!recalled_ids.insert(id).second) continue;
+    wire::Recall& recall = *outbox_.GetMessage(scopes.GetHolder(id)).add_recalls();
+    Encode(key, *recall.mutable_key());
+    recall.set_id(ToInteger(id));
+    policy_.CountRecall(*record.usage);
+    environment_.counters.Increment("records.recalls");
+  }
+}
+
+}  // namespace godwit::records

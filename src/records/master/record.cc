@@ -1,0 +1,172 @@
+#include "records/master/record.h"
+
+#include "base/check.h"
+#include "records/protocol/entry_origin.h"
+
+namespace godwit::records {
+namespace {
+
+using locking::EntryId;
+
+std::optional<NodeId> FindNextOpener(const Record& record, unsigned first_node) {
+  const auto id =
+      record.table.GetOpens().FindNextOpen(MakeEntryId(static_cast<NodeId>(first_node), 0));
+  return id ? std::optional(GetOrigin(*id)) : std::nullopt;
+}
+
+locking::OpenState GetOpenState(const wire::Operation::Open& open) {
+  return open.is_replacing() ? locking::OpenState::kReplacing : locking::OpenState::kOpen;
+}
+
+void DescribeLink(const Record& record, EntryId id, wire::OperationResult& result) {
+  const locking::LinkState* link = record.table.GetOpens().FindLinkState(id);
+  if (link == nullptr) return;
+  Encode(*link, *result.mutable_link_state());
+  for (const NodeId node : GetOpenerNodes(record)) result.add_opener_nodes(ToInteger(node));
+}
+
+Status ApplyProbe(const Record& record, const wire::Operation::Open& open,
+                  wire::OperationResult& result) {
+  const locking::OpenTable& opens = record.table.GetOpens();
+  const locking::NameHash name{open.name()};
+  const Status status = opens.CheckOpen(name, DecodeShareMode(open), GetOpenState(open));
+  if (status == Status::kDeletePending && record.deletion_request != EntryId{}) {
+    EncodeBlocker(record.deletion_request, result);
+  } else if (status == Status::kSharingViolation || status == Status::kAccessDenied ||
+             status == Status::kOtherLinkConflict) {
+    const auto blocker_name =
+        status == Status::kOtherLinkConflict ? std::nullopt : std::optional(name);
+    EncodeBlocker(opens.FindConflictingOpen(blocker_name, DecodeShareMode(open)), result);
+  }
+  return status;
+}
+
+Status ApplyOpen(Record& record, Version version, const wire::Operation::Open& open,
+                 wire::OperationResult& result) {
+  const EntryId id{open.id()};
+  const auto link = record.table.GetOpens().Open(
+      id, locking::NameHash{open.name()}, DecodeShareMode(open), GetOpenState(open), version);
+  if (!link) return ApplyProbe(record, open, result);
+  result.set_link(ToInteger(*link));
+  DescribeLink(record, id, result);
+  return Status::kSuccess;
+}
+
+Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::UpdateLink& message,
+                       wire::OperationResult& result) {
+  const EntryId id{message.id()};
+  locking::LinkUpdate update{.names = DecodeAll(message.names()),
+                             .removal_target = message.removal_target()};
+  if (message.is_delete_pending()) record.deletion_request = EntryId{message.request_id()};
+  if (message.has_is_delete_pending()) update.is_delete_pending = message.is_delete_pending();
+  const Status status = record.table.GetOpens().UpdateLink(id, std::move(update), version);
+  DescribeLink(record, id, result);
+  return status;
+}
+
+Status ApplyAcquire(Record& record, Version version, const wire::RangeRequest& message,
+                    wire::OperationResult& result) {
+  locking::RangeTable& ranges = record.table.GetRanges();
+  locking::RangeRequest request = Decode(message);
+  request.version = version;
+  const locking::RangeOutcome outcome = ranges.Acquire(std::move(request));
+  if (outcome == locking::RangeOutcome::kGranted) return Status::kSuccess;
+  if (outcome == locking::RangeOutcome::kWaiting) return Status::kPending;
+  EncodeBlocker(ranges.FindConflictingLock(Decode(message)), result);
+  return Status::kLockNotGranted;
+}
+
+}  // namespace
+
+void Record::EraseDelegation(EntryId id) {
+  delegations->scopes.Erase(id);
+  delegations->recalled_ids.erase(id);
+  if (delegations->scopes.GetSize() == 0) delegations.reset();
+}
+
+wire::OperationResult ApplyOperation(Record& record, Generation generation,
+                                     const wire::Operation& operation,
+                                     std::vector<locking::Resolution>& resolutions) {
+  record.IncrementSequenceNumber();
+  const Version version{generation, record.sequence_number};
+  locking::OpenTable& opens = record.table.GetOpens();
+  wire::OperationResult result;
+  Status status = Status::kSuccess;
+  switch (operation.kind_case()) {
+    case wire::Operation::kOpen:
+      status = ApplyOpen(record, version, operation.open(), result);
+      break;
+    case wire::Operation::kProbe:
+      status = ApplyProbe(record, operation.probe(), result);
+      break;
+    case wire::Operation::kReduceAccess:
+      opens.ReduceAccess(EntryId{operation.reduce_access().id()},
+                         static_cast<locking::Access>(operation.reduce_access().access()));
+      break;
+    case wire::Operation::kUpdateLink:
+      status = ApplyUpdateLink(record, version, operation.update_link(), result);
+      break;
+    case wire::Operation::kClose:
+      if (const auto state = opens.Close(EntryId{operation.close()})) {
+        result.set_retained_state(ToInteger(*state));
+        DescribeLink(record, EntryId{operation.close()}, result);
+      }
+      break;
+    case wire::Operation::kRemove:
+      opens.Remove(EntryId{operation.remove()});
+      break;
+    case wire::Operation::kAcquire:
+      status = ApplyAcquire(record, version, operation.acquire(), result);
+      break;
+    case wire::Operation::kRelease:
+      record.table.GetRanges().Release(Decode(operation.release()));
+      break;
+    case wire::Operation::kCancel:
+      if (record.table.GetRanges().Cancel(EntryId{operation.cancel()})) {
+        status = Status::kCancelled;
+      }
+      break;
+    case wire::Operation::kExpire:
+      record.table.GetRanges().Expire(EntryId{operation.expire()});
+      break;
+    case wire::Operation::kHandOff:
+      record.table.GetRanges().CompleteHandOff(EntryId{operation.hand_off()}, version, resolutions);
+      break;
+    case wire::Operation::KIND_NOT_SET:
+      GODWIT_CHECK(false, "the operation has no known kind");
+  }
+  result.set_status(ToInteger(status));
+  result.set_generation(ToInteger(generation));
+  result.set_sequence_number(ToInteger(record.sequence_number));
+  return result;
+}
+
+void EraseOrigin(Record& record, NodeId origin) {
+  const std::size_t open_count = record.table.GetOpens().GetSize();
+  if (record.table.GetSize() > open_count || HasOpener(record, origin)) {
+    record.table.EraseEntries([origin](EntryId id) { return GetOrigin(id) == origin; });
+  }
+  if (GetOrigin(record.deletion_request) == origin) record.deletion_request = {};
+  if (!record.delegations) return;
+  for (const EntryId id : record.delegations->scopes.FindHeldBy(origin)) record.EraseDelegation(id);
+}
+
+std::vector<NodeId> GetOpenerNodes(const Record& record) {
+  std::vector<NodeId> nodes;
+  for (auto node = FindNextOpener(record, 0); node;
+       node = FindNextOpener(record, ToInteger(*node) + 1)) {
+    nodes.push_back(*node);
+  }
+  return nodes;
+}
+
+bool HasOpener(const Record& record, NodeId node) {
+  return FindNextOpener(record, ToInteger(node)) == node;
+}
+
+bool HasOtherOpener(const Record& record, NodeId node) {
+  return FindNextOpener(record, 0).value_or(node) != node ||
+         FindNextOpener(record, ToInteger(node) + 1).has_value();
+}
+
+}  // namespace godwit::records

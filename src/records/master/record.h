@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "locking/lock_table.h"
+#include "records/codec.h"
+
+namespace godwit::records {
+
+struct RecordDelegations {
+  locking::DelegationSet scopes;
+  boost::unordered_flat_set<locking::EntryId> recalled_ids;
+};
+
+// The recent traffic of a shared record. See MigrationPolicy and DelegationPolicy.
+struct RecordUsage {
+  NodeId last_requester{};
+  std::uint32_t consecutive_batch_count = 0;
+  std::int32_t delegation_credit = 0;
+};
+
+// A file's lock state on its data master.
+struct Record {
+  locking::LockTable table;
+  SequenceNumber sequence_number{};
+  // The latest that made a link delete-pending here, or zero. It is the cause of such refusals.
+  locking::EntryId deletion_request{};
+  std::unique_ptr<RecordUsage> usage;              // Null until the record is shared.
+  std::unique_ptr<RecordDelegations> delegations;  // Null while there are none.
+  bool is_recent = false;                          // Awaits a visit by RecordStore::Vacuum.
+
+  bool HasRecalls() const { return delegations && !delegations->recalled_ids.empty(); }
+  // Returns false while operations must be deferred.
+  bool IsReady() const { return !HasRecalls() && table.IsComplete(); }
+  void EraseDelegation(locking::EntryId id);
+  void IncrementSequenceNumber() {
+    sequence_number = SequenceNumber{ToInteger(sequence_number) + 1};
+  }
+};
+
+// Appends the waiters that `operation` resolves to `resolutions`. It can leave work for the table.
+wire::OperationResult ApplyOperation(Record& record, Generation generation,
+                                     const wire::Operation& operation,
+                                     std::vector<locking::Resolution>& resolutions);
+
+// Erases the entries and delegations of a node that is declared dead.
+void EraseOrigin(Record& record, NodeId origin);
+
+// Returns the nodes that have the file open, in ascending order.
+std::vector<NodeId> GetOpenerNodes(const Record& record);
+
+bool HasOpener(const Record& record, NodeId node);
+
+// Returns true if a node other than `node` has the file open.
+bool HasOtherOpener(const Record& record, NodeId node);
+
+}  // namespace godwit::records

@@ -1,0 +1,95 @@
+#include "records/master/record_store.h"
+
+#include <algorithm>
+
+namespace godwit::records {
+namespace {
+
+// Large enough to amortize one message per location master, and small enough not to delay requests.
+constexpr std::size_t kVacuumBatchSize = 256;
+
+}  // namespace
+
+Record* RecordStore::Find(const RecordKey& key) {
+  const auto entry = records_.find(key);
+  if (entry == records_.end()) return nullptr;
+  std::unique_ptr<Record>& record = entry->second;
+  if (!record) record = BuildFromClaims(key);
+  MarkRecent(key, *record);
+  return record.get();
+}
+
+Record& RecordStore::FindOrCreate(const RecordKey& key) {
+  if (Record* record = Find(key)) return *record;
+  Record& record = *(records_[key] = std::make_unique<Record>());
+  record.sequence_number = first_sequence_number_;
+  MarkRecent(key, record);
+  return record;
+}
+
+void RecordStore::DiscardRecords(KeyFilter is_selected, KeyFilter may_be_retained) {
+  boost::unordered::erase_if(records_, [&](auto& entry) {
+    auto& [key, record] = entry;
+    if (!is_selected(key)) return false;
+    if (!may_be_retained(key)) return true;
+    if (!record) return false;
+    if (record->table.GetSize() == 0 || !CanBeImplied(*record)) return true;
+    MakeImplied(record);
+    return false;
+  });
+}
+
+void RecordStore::VisitRecords(absl::FunctionRef<void(const RecordKey&, Record&)> visitor) {
+  for (auto& [key, record] : records_) {
+    if (record) visitor(key, *record);
+  }
+}
+
+std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
+  std::vector<std::pair<RecordKey, SequenceNumber>> removed;
+  const std::size_t target_size =
+      recent_record_capacity_ - std::min(recent_record_capacity_ / 2, kVacuumBatchSize);
+  for (; recent_keys_.size() > target_size; recent_keys_.pop_front()) {
+    const auto entry = records_.find(recent_keys_.front());
+    if (entry == records_.end() || !entry->second) continue;
+    auto& [key, record] = *entry;
+    record->is_recent = false;
+    if (record->delegations) continue;
+    if (record->table.GetSize() == 0) {
+      ObserveSequenceNumber(record->sequence_number);
+      removed.emplace_back(key, record->sequence_number);
+      records_.erase(entry);
+    } else if (CanBeImplied(*record)) {
+      MakeImplied(record);
+    }
+  }
+  return removed;
+}
+
+std::unique_ptr<Record> RecordStore::BuildFromClaims(const RecordKey& key) {
+  auto record = std::make_unique<Record>();
+  record->sequence_number = first_sequence_number_;
+  if (const FileClaims* file = claims_.Find(key)) {
+    file->ExportContents(exported_claims_);
+    record->table.ImportContents(exported_claims_);
+  }
+  return record;
+}
+
+void RecordStore::MarkRecent(const RecordKey& key, Record& record) {
+  if (!std::exchange(record.is_recent, true)) recent_keys_.push_back(key);
+}
+
+void RecordStore::MakeImplied(std::unique_ptr<Record>& record) {
+  ObserveSequenceNumber(record->sequence_number);
+  record.reset();
+}
+
+// The claims lack the queue, and can lag behind a range or a link state of the record.
+bool RecordStore::CanBeImplied(const Record& record) const {
+  const locking::OpenTable& opens = record.table.GetOpens();
+  return record.table.GetSize() == opens.GetSize() && opens.GetLinkStates().empty() &&
+         !HasOtherOpener(record, claims_.GetNodeId());
+}
+
+}  // namespace godwit::records

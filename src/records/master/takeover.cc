@@ -1,0 +1,114 @@
+// The methods of LocationMaster that follow a view.
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.h"
+#include "records/master/location_master.h"
+#include "records/protocol/entry_origin.h"
+
+namespace godwit::records {
+
+std::vector<PendingDeletion> LocationMaster::FindEndangeredDeletions(
+    std::span<const NodeId> dead_nodes) {
+  std::vector<PendingDeletion> deletions;
+  store_.VisitRecords([&](const RecordKey& key, const Record& record) {
+    for (const locking::LinkState& link : record.table.GetOpens().GetLinkStates()) {
+      if (!link.is_delete_pending) continue;
+      const auto is_opener = [&](NodeId node) { return HasOpener(record, node); };
+      if (buckets_.HasJustMoved(key) || std::ranges::any_of(dead_nodes, is_opener)) {
+        deletions.push_back({key, link});
+      }
+    }
+  });
+  return deletions;
+}
+
+std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMovedBuckets() {
+  const auto has_moved = [this](const RecordKey& key) { return buckets_.HasJustMoved(key); };
+  // A migrated record stays with its user, unless that becomes its location master.
+  store_.DiscardRecords(has_moved, [this](const RecordKey& key) {
+    return buckets_.GetPreviousMaster(key) != environment_.self.id &&
+           buckets_.GetMaster(key) != environment_.self.id;
+  });
+  boost::unordered::erase_if(migrations_,
+                             [&](const auto& entry) { return has_moved(entry.first); });
+  for (auto& [generation, waiters] : takeovers_) {
+    std::erase_if(waiters, [&](const RestoredWaiter& waiter) { return has_moved(waiter.key); });
+  }
+
+  std::vector<std::pair<RecordKey, PendingOperation>> own_operations;
+  for (auto& [key, items] : deferred_work_) {
+    if (!has_moved(key)) continue;
+    for (DeferredWork& work : items) {
+      if (auto* pending = std::get_if<PendingOperation>(&work)) {
+        own_operations.emplace_back(key, std::move(*pending));
+      }
+    }
+  }
+  std::erase_if(deferred_work_, [&](const auto& entry) { return has_moved(entry.first); });
+  return own_operations;
+}
+
+void LocationMaster::EraseNode(NodeId node) {
+  boost::unordered::erase_if(migrations_,
+                             [node](const auto& entry) { return entry.second.user == node; });
+  for (auto& [generation, waiters] : takeovers_) {
+    std::erase_if(waiters, [node](const RestoredWaiter& waiter) {
+      return GetOrigin(waiter.request.id) == node;
+    });
+  }
+  for (auto& [key, items] : deferred_work_) {
+    items.remove_if([node](const DeferredWork& work) {
+      const auto* batch = std::get_if<RemoteBatch>(&work);
+      return batch != nullptr && batch->requester == node;
+    });
+  }
+  store_.VisitRecords([&](const RecordKey& key, Record& record) {
+    EraseOrigin(record, node);
+    if (record.table.HasWork()) data_master_.ScheduleWork(key);
+  });
+  environment_.counters.Increment("records.nodes_released");
+}
+
+void LocationMaster::AddUser(const RecordKey& key, NodeId user) {
+  const auto [entry, is_new] = migrations_.try_emplace(key, Migration{Time::min(), user});
+  GODWIT_CHECK(is_new && !store_.Contains(key), "a record that node {} retains has another user",
+               user);
+}
+
+void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents contents) {
+  GODWIT_CHECK(!migrations_.contains(key), "a record that node {} retains has another user",
+               migrations_.at(key).user);
+  for (locking::RangeRequest& waiter : std::exchange(contents.waiters, {})) {
+    takeovers_.at(buckets_.GetMoveGeneration(key)).push_back({key, std::move(waiter)});
+  }
+  if (contents != locking::TableContents()) store_.FindOrCreate(key).table.ImportContents(contents);
+}
+
+void LocationMaster::MergeOwnClaims(const FileClaims& file) {
+  const bool has_grant = std::ranges::any_of(file.handles, [](const HandleClaim& handle) {
+    return handle.is_open_granted || handle.ranges;
+  });
+  if (!has_grant) return;
+  if (!store_.Contains(file.key) && !migrations_.contains(file.key)) {
+    return store_.AddImplied(file.key);
+  }
+  locking::TableContents contents;
+  file.ExportContents(contents);
+  MergeClaims(file.key, std::move(contents));
+}
+
+void LocationMaster::FinishTakeover(Generation generation) {
+  std::vector<RestoredWaiter> waiters = std::move(takeovers_.extract(generation).mapped());
+  std::ranges::sort(waiters, {}, [](const RestoredWaiter& waiter) {
+    return std::tie(waiter.request.version, waiter.request.id);
+  });
+  for (RestoredWaiter& waiter : waiters) {
+    Record& record = store_.FindOrCreate(waiter.key);
+    record.table.GetRanges().Restore(std::move(waiter.request));
+    data_master_.StartWork(waiter.key, record);
+  }
+}
+
+}  // namespace godwit::records

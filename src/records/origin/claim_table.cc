@@ -1,0 +1,85 @@
+#include "records/origin/claim_table.h"
+
+#include <algorithm>
+
+#include "records/protocol/entry_origin.h"
+
+namespace godwit::records {
+
+void HandleClaim::AddRange(const locking::RangeEntry& entry) {
+  if (!ranges) ranges = std::make_unique<locking::RangeSet>();
+  ranges->Insert(entry);
+}
+
+void HandleClaim::RemoveRange(const locking::RangeEntry& entry) {
+  ranges->Erase(entry);
+  if (ranges->GetSize() == 0) ranges.reset();
+}
+
+LinkClaim* FileClaims::FindLink(locking::LinkId id) {
+  const auto link =
+      std::ranges::find(links, id, [](const LinkClaim& claim) { return claim.state.id; });
+  return link == links.end() ? nullptr : &*link;
+}
+
+LinkClaim& FileClaims::StoreLink(const locking::LinkState& state) {
+  LinkClaim* link = FindLink(state.id);
+  if (link == nullptr) return links.emplace_front(state);
+  if (link->state.version < state.version) *link = {state};
+  return *link;
+}
+
+void FileClaims::ExportContents(locking::TableContents& contents) const {
+  contents.opens.clear();
+  contents.links.clear();
+  contents.ranges.clear();
+  for (const HandleClaim& handle : handles) {
+    if (handle.is_open_granted) contents.opens.push_back(handle.open);
+    if (handle.ranges) handle.ranges->AppendEntries(contents.ranges);
+  }
+  for (const LinkClaim& link : links) {
+    if (std::ranges::find(contents.opens, link.state.id, &locking::OpenEntry::link) !=
+        contents.opens.end()) {
+      contents.links.push_back(link.state);
+    }
+  }
+}
+
+locking::EntryId ClaimTable::AllocateIds(std::size_t count) {
+  return MakeEntryId(self_, std::exchange(next_serial_number_, next_serial_number_ + count));
+}
+
+locking::EntryId ClaimTable::GetNextId() const { return MakeEntryId(self_, next_serial_number_); }
+
+HandleClaim& ClaimTable::AddHandle(const RecordKey& key) {
+  std::unique_ptr<FileClaims>& file = files_[key];
+  if (!file) file = std::make_unique<FileClaims>(key);
+  auto handle = std::make_unique<HandleClaim>();
+  handle->file = file.get();
+  handle->open.id = AllocateIds(1);
+  file->handles.push_back(*handle.release());
+  return file->handles.back();
+}
+
+void ClaimTable::RemoveHandle(HandleClaim& handle) {
+  FileClaims& file = *handle.file;
+  file.handles.erase_and_dispose(file.handles.iterator_to(handle),
+                                 std::default_delete<HandleClaim>());
+  if (file.handles.empty()) {
+    files_.erase(RecordKey(file.key));
+    return;
+  }
+  // A pending open may turn out to use any link, whose update can overtake the grant.
+  file.links.remove_if([&](const LinkClaim& link) {
+    return std::ranges::all_of(file.handles, [&](const HandleClaim& other) {
+      return other.is_open_granted && other.open.link != link.state.id;
+    });
+  });
+}
+
+FileClaims* ClaimTable::Find(const RecordKey& key) const {
+  const auto entry = files_.find(key);
+  return entry == files_.end() ? nullptr : entry->second.get();
+}
+
+}  // namespace godwit::records

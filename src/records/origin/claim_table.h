@@ -1,0 +1,81 @@
+#pragma once
+
+#include <forward_list>
+#include <memory>
+
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "locking/lock_table.h"
+#include "records/record_key.h"
+
+namespace godwit::records {
+
+struct FileClaims;
+
+// What one handle or name lock of this node holds.
+struct HandleClaim : boost::intrusive::list_base_hook<> {
+  FileClaims* file = nullptr;
+  locking::OpenEntry open;
+  std::unique_ptr<locking::RangeSet> ranges;  // Null while it would be empty.
+  SessionId session{};                        // Zero for a name lock.
+  std::uint32_t pending_request_count = 0;
+  bool is_open_granted = false;  // False for a pending open and for a name lock.
+  bool needs_versions = false;   // See OpenRequest.
+
+  void AddRange(const locking::RangeEntry& entry);
+  void RemoveRange(const locking::RangeEntry& entry);
+};
+
+struct LinkClaim {
+  locking::LinkState state;
+  bool is_propagated = false;  // Every node that has the file open is known to have this version.
+};
+
+// This node's claims on one key.
+struct FileClaims {
+  explicit FileClaims(const RecordKey& record_key) : key(record_key) {}
+  ~FileClaims() { handles.clear_and_dispose(std::default_delete<HandleClaim>()); }
+
+  LinkClaim* FindLink(locking::LinkId id);
+  // Keeps the state with the higher version.
+  LinkClaim& StoreLink(const locking::LinkState& state);
+  // Replaces `contents` with the granted claims.
+  void ExportContents(locking::TableContents& contents) const;
+
+  RecordKey key;
+  // Owns its elements.
+  boost::intrusive::list<HandleClaim, boost::intrusive::constant_time_size<false>> handles;
+  std::forward_list<LinkClaim> links;
+};
+
+// The authority for what this node's sessions hold. A grant is stored here before its client is
+// answered, and removed before its release is sent. So the claims of any set of surviving nodes
+// never conflict, and contain every grant that those nodes acknowledged.
+class ClaimTable {
+ public:
+  explicit ClaimTable(NodeId self) : self_(self) {}
+
+  NodeId GetNodeId() const { return self_; }
+
+  // Returns the first of `count` consecutive IDs.
+  locking::EntryId AllocateIds(std::size_t count);
+  locking::EntryId GetNextId() const;
+
+  HandleClaim& AddHandle(const RecordKey& key);
+  void RemoveHandle(HandleClaim& handle);
+
+  FileClaims* Find(const RecordKey& key) const;
+
+  template <typename Visitor>
+  void VisitFiles(const Visitor& visitor) const {
+    for (const auto& [key, file] : files_) visitor(key, *file);
+  }
+
+ private:
+  NodeId self_;
+  std::uint64_t next_serial_number_ = 1;
+  boost::unordered_flat_map<RecordKey, std::unique_ptr<FileClaims>> files_;
+};
+
+}  // namespace godwit::records

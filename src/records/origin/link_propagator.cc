@@ -1,0 +1,63 @@
+#include "records/origin/link_propagator.h"
+
+namespace godwit::records {
+
+void LinkPropagator::StartPropagation(const HandleClaim& handle,
+                                      const wire::OperationResult& result) {
+  if (!result.has_link_state()) return;
+  const locking::LinkState state = Decode(result.link_state());
+  if (handle.file->StoreLink(state).is_propagated) return;
+  for (const std::uint32_t opener : result.opener_nodes()) {
+    const auto node = static_cast<NodeId>(opener);
+    if (node == environment_.self.id || !buckets_.IsParticipant(node)) continue;
+    wire::LinkNotice& notice = *outbox_.GetMessage(node).add_link_notices();
+    Encode(handle.file->key, *notice.mutable_key());
+    *notice.mutable_state() = result.link_state();
+    notice.set_notice_id(ToInteger(handle.open.id));
+    Propagation& propagation = propagations_[handle.open.id];
+    propagation = {&handle, state.version, propagation.unacknowledged_count + 1};
+    environment_.counters.Increment("records.link_notices");
+  }
+}
+
+Task<bool> LinkPropagator::WaitUntilPropagated(const HandleClaim& handle, Generation generation) {
+  while (generation == buckets_.GetGeneration() && IsPropagating(handle)) {
+    co_await completion_.Wait();
+  }
+  co_return generation == buckets_.GetGeneration();
+}
+
+void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
+  for (const wire::LinkNotice& notice : message.link_notices()) {
+    const RecordKey key = Decode(notice.key());
+    if (FileClaims* file = claims_.Find(key)) file->StoreLink(Decode(notice.state()));
+    tasks_.Spawn(AcknowledgeNotice(sender, key, notice.notice_id()));
+  }
+  for (const std::uint64_t id : message.acknowledged_notice_ids()) {
+    HandleAcknowledgement(locking::EntryId{id});
+  }
+}
+
+void LinkPropagator::HandleView() {
+  propagations_.clear();
+  completion_.NotifyAll();
+}
+
+Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id) {
+  const Generation generation = buckets_.GetGeneration();
+  backups_.UpdateBackups(key);
+  co_await backups_.WaitUntilAcknowledged(key);
+  if (generation != buckets_.GetGeneration()) co_return;
+  outbox_.GetMessage(sender).add_acknowledged_notice_ids(notice_id);
+}
+
+void LinkPropagator::HandleAcknowledgement(locking::EntryId handle_id) {
+  auto& [handle, version, unacknowledged_count] = propagations_.at(handle_id);
+  if (--unacknowledged_count > 0) return;
+  LinkClaim& link = *handle->file->FindLink(handle->open.link);
+  if (link.state.version == version) link.is_propagated = true;
+  propagations_.erase(handle_id);
+  completion_.NotifyAll();
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "effects/environment.h"
+#include "effects/wait_queue.h"
+#include "records/origin/claim_table.h"
+#include "records/origin/deletion_backups.h"
+#include "records/protocol/bucket_map.h"
+#include "records/protocol/outbox.h"
+
+namespace godwit::records {
+
+// Copies a link's state, which has no single owner, into the claims of every node that has the
+// file open, so that it survives as long as any of them does.
+class LinkPropagator {
+ public:
+  LinkPropagator(Environment environment, ClaimTable& claims, DeletionBackups& backups,
+                 const BucketMap& buckets, Outbox& outbox)
+      : environment_(environment),
+        claims_(claims),
+        backups_(backups),
+        buckets_(buckets),
+        outbox_(outbox),
+        completion_(environment.scheduler) {}
+
+  // Stores the link state in `result`, if it has any, and sends it to the other nodes unless they
+  // are known to have it. An open does this too: its grant may depend on an update whose own
+  // origin fails before it has told everyone.
+  void StartPropagation(const HandleClaim& handle, const wire::OperationResult& result);
+
+  bool IsPropagating(const HandleClaim& handle) const {
+    return propagations_.contains(handle.open.id);
+  }
+  // Returns false if a view has interrupted the propagation that was started in `generation`. The
+  // caller then starts another, with the record's current state.
+  Task<bool> WaitUntilPropagated(const HandleClaim& handle, Generation generation);
+
+  void HandleMessage(NodeId sender, const wire::RecordMessage& message);
+
+  // Interrupts all propagations. A node that has already reported its claims to a new master drops
+  // older notices, because it would acknowledge a state that this master lacks.
+  void HandleView();
+
+ private:
+  struct Propagation {
+    const HandleClaim* handle = nullptr;
+    Version version;
+    int unacknowledged_count = 0;
+  };
+
+  Task<> AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id);
+  void HandleAcknowledgement(locking::EntryId handle_id);
+
+  Environment environment_;
+  ClaimTable& claims_;
+  DeletionBackups& backups_;
+  const BucketMap& buckets_;
+  Outbox& outbox_;
+  std::map<locking::EntryId, Propagation> propagations_;  // By handle.
+  WaitQueue completion_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::records

@@ -1,0 +1,275 @@
+#include "records/origin/range_requests.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace godwit::records {
+namespace {
+
+using locking::EntryId;
+
+// The ranges that one iteration of the event loop releases for one handle.
+constexpr std::size_t kPortionSize = 512;
+
+wire::Operation MakeRelease(const locking::RangeEntry& entry) {
+  wire::Operation operation;
+  Encode(entry, *operation.mutable_release());
+  return operation;
+}
+
+}  // namespace
+
+Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
+                                                          std::span<const locking::RangeLock> locks,
+                                                          LockWait* wait) {
+  const bool is_blocking = wait != nullptr;
+  if (is_blocking && wait->is_cancelled_) co_return Fail(Status::kCancelled);
+  const EntryId id = claims_.AllocateIds(locks.size());
+  const SessionId session = IsReservation(locks.front().mode) ? SessionId{} : handle.session;
+  // A delegation conflicts with no waiter, so a grant under it precedes all: its version is zero.
+  if (const locking::RangeEntry entry{id, handle.open.id, locks.front(), session};
+      locks.size() == 1 && delegate_.TryAcquire(handle, entry)) {
+    handle.AddRange(entry);
+    if (is_blocking) wait->outcome_ = Version{};
+    co_return Grant{id};
+  }
+  hand_offs_.ReportHandOff(handle);
+  Scheduler& scheduler = environment_.scheduler;
+  Request request{
+      .handle = handle,
+      .ranges = {id, handle.open.id, {locks.begin(), locks.end()}, is_blocking, session},
+      .wait = wait,
+      .completion = WaitQueue(scheduler),
+      .timeout = Timer(scheduler)};
+  requests_.emplace(request.ranges.id, &request);
+  ++handle.pending_request_count;
+  if (is_blocking) request.position = wait->imported_position_;
+  if (!request.position) Submit(request);
+  if (request.result) co_return *request.result;
+
+  request_ids_by_handle_.emplace(handle.open.id, id);
+  verifier_.AddPendingRequest(request.ranges.id, locks.size());
+  if (is_blocking) StartWait(request);
+  // At shutdown this task is destroyed while it waits, and destroying another can release a lock.
+  const absl::Cleanup unregister = [&] { requests_.erase(request.ranges.id); };
+  co_await request.completion.Wait();
+  co_return *request.result;
+}
+
+std::optional<wire::Operation> RangeRequests::PrepareRelease(HandleClaim& handle,
+                                                             const locking::RangeEntry& entry) {
+  handle.RemoveRange(entry);
+  if (delegate_.TryRelease(entry)) return std::nullopt;
+  hand_offs_.HandleRelease(handle, entry.id);
+  return MakeRelease(entry);
+}
+
+bool RangeRequests::ReleaseAll(HandleClaim& handle) {
+  std::vector<locking::RangeEntry> entries = EndRequests(handle);
+  if (const auto ranges = std::move(handle.ranges)) ranges->AppendEntries(entries);
+  hand_offs_.ReportHandOff(handle);
+  hand_offs_.RemoveHandle(handle);
+  std::erase_if(entries, [this](const auto& entry) { return delegate_.TryRelease(entry); });
+  for (const locking::RangeEntry& entry : entries) {
+    router_.Submit(handle.file->key, MakeRelease(entry));
+  }
+  return !entries.empty();
+}
+
+bool RangeRequests::HasManyRanges(const HandleClaim& handle) {
+  return handle.pending_request_count + (handle.ranges ? handle.ranges->GetSize() : 0) >
+         kPortionSize;
+}
+
+Task<> RangeRequests::ReleaseInPortions(HandleClaim& handle) {
+  const RecordKey key = handle.file->key;
+  hand_offs_.ReportHandOff(handle);
+  hand_offs_.RemoveHandle(handle);
+  for (const locking::RangeEntry& entry : EndRequests(handle)) {
+    router_.Submit(key, MakeRelease(entry));
+  }
+  do {
+    std::vector<locking::RangeEntry> entries;
+    if (handle.ranges) handle.ranges->AppendEntries(entries, kPortionSize);
+    for (const locking::RangeEntry& entry : entries) {
+      if (auto release = PrepareRelease(handle, entry)) router_.Submit(key, *std::move(release));
+    }
+    wire::Operation probe;  // Its answer follows those of the releases.
+    probe.mutable_probe();
+    std::ignore = co_await router_.Execute(key, std::move(probe));
+    co_await YieldToEventLoop();
+  } while (handle.ranges);
+}
+
+bool RangeRequests::IsYieldDue() { return ++unlock_count_ % kPortionSize == 0; }
+
+Task<> RangeRequests::YieldToEventLoop() { return SleepFor(environment_.scheduler, 1us); }
+
+// The latest request comes first, because the removal of a waiter can grant those behind it.
+std::vector<locking::RangeEntry> RangeRequests::EndRequests(HandleClaim& handle) {
+  std::vector<locking::RangeEntry> entries;
+  while (handle.pending_request_count > 0) {
+    const auto next_handle = std::pair(EntryId{ToInteger(handle.open.id) + 1}, EntryId{});
+    Request& request =
+        *FindRequest(std::prev(request_ids_by_handle_.lower_bound(next_handle))->second);
+    // A release removes the waiter, or the grant that is already on its way here.
+    for (std::size_t index = 0; index < request.ranges.locks.size(); ++index) {
+      entries.push_back(request.ranges.GetEntry(index));
+    }
+    Complete(request, Fail(Status::kRangeNotLocked));
+  }
+  return entries;
+}
+
+void RangeRequests::HandleResolution(locking::Resolution resolution, Version version) {
+  Request* request = FindRequest(resolution.id);
+  if (request == nullptr) {
+    environment_.counters.Increment("records.resolution_after_end");
+    return;
+  }
+  if (!resolution.is_granted) return HandleRefusal(*request, resolution.blocker);
+  if (!resolution.successors.empty()) {
+    hand_offs_.AddLock(request->handle, {request->handle.file->key, resolution.id,
+                                         std::move(resolution.successors), /*is_in_record=*/true});
+  }
+  HandleGrant(*request, version);
+}
+
+void RangeRequests::HandleGrant(Request& request, Version grant_version) {
+  HandleClaim& handle = request.handle;
+  for (std::size_t index = 0; index < request.ranges.locks.size(); ++index) {
+    handle.AddRange(request.ranges.GetEntry(index, grant_version));
+  }
+  Complete(request, Grant{request.ranges.id, handle.needs_versions ? grant_version : Version{}});
+}
+
+void RangeRequests::HandleMessage(const wire::RecordMessage& message) {
+  const Generation generation{message.generation()};
+  const bool may_hand_off = generation == buckets_.GetGeneration();  // See HandOffs::HandleView.
+  for (const wire::Resolution& item : message.resolutions()) {
+    locking::Resolution resolution = Decode(item);
+    const Request* request = FindRequest(resolution.id);
+    if (request != nullptr && !buckets_.IsCurrent(request->handle.file->key, generation)) continue;
+    if (!may_hand_off) resolution.successors.clear();
+    HandleResolution(std::move(resolution), {generation, SequenceNumber{item.sequence_number()}});
+  }
+  if (!may_hand_off) return;
+  for (const wire::HandOff& hand_off : message.hand_offs()) HandleHandOff(hand_off);
+}
+
+void RangeRequests::HandleHandOff(const wire::HandOff& message) {
+  std::vector<EntryId> successors = DecodeSuccessors(message);
+  const EntryId id = successors.front();
+  successors.erase(successors.begin());
+  Request* request = FindRequest(id);
+  // After a cancel or a timeout, the data master may have given the lock to another waiter.
+  if (request == nullptr || request->cancel_status || request->handle.needs_versions ||
+      !hand_offs_.AddLock(request->handle,
+                          {request->handle.file->key, id, std::move(successors)})) {
+    environment_.counters.Increment("records.hand_off_ignored");
+    return;
+  }
+  // Only the data master knows the version of this grant. The request's own is a lower bound, with
+  // which the lock precedes only the waiters that were behind it.
+  HandleGrant(*request, request->position.value_or(QueuePosition{}));
+  environment_.counters.Increment("records.hand_offs");
+}
+
+void RangeRequests::StartWait(Request& request) {
+  LockWait& wait = *request.wait;
+  request.arrival_time = environment_.scheduler.GetTime();
+  wait.request_id_ = request.ranges.id;
+  wait.on_cancel_ = [this, &request] { StartCancel(request, Status::kCancelled); };
+  if (wait.timeout_) {
+    request.timeout.Start(*wait.timeout_,
+                          [this, &request] { StartCancel(request, Status::kLockNotGranted); });
+  }
+}
+
+void RangeRequests::Submit(Request& request) {
+  wire::Operation operation;
+  Encode(request.ranges, *operation.mutable_acquire());
+  router_.Submit(request.handle.file->key, std::move(operation),
+                 [this, id = request.ranges.id](const wire::OperationResult& result) {
+                   HandleResult(id, result);
+                 });
+}
+
+void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result) {
+  const Status status{result.status()};
+  const Version version = GetVersion(result);
+  if (status != Status::kPending) {
+    HandleResolution({id, status == Status::kSuccess, DecodeBlocker(result)}, version);
+  } else if (Request* request = FindRequest(id)) {
+    if (request->wait != nullptr) request->position = version;
+    HandleQueued(*request);
+  }
+}
+
+void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> blocker) {
+  const Status status =
+      request.ranges.IsReservation() ? Status::kFileLockConflict : Status::kLockNotGranted;
+  if (!blocker) return Complete(request, Fail(status));
+  verifier_.VerifyBlocker(*blocker, [this, id = request.ranges.id, status](bool is_confirmed) {
+    Request* refused = FindRequest(id);
+    if (refused == nullptr) return;
+    is_confirmed ? Complete(*refused, Fail(status)) : RestartRequest(*refused);
+  });
+}
+
+// A waiter that has already timed out is reported too: until it is removed, it can cause refusals.
+void RangeRequests::HandleQueued(Request& request) {
+  const bool was_queued = std::exchange(request.is_queued, true);
+  if (request.cancel_status == Status::kCancelled) return SubmitCancel(request);
+  const bool has_expired = request.cancel_status.has_value();
+  if (!was_queued && request.wait != nullptr && request.wait->on_queued_)
+    request.wait->on_queued_();
+  if (has_expired) SubmitCancel(request);
+}
+
+// The cancel is sent only once the request is queued. A request that timed out on its way to the
+// data master is therefore still granted if nothing conflicts with it.
+void RangeRequests::StartCancel(Request& request, Status status) {
+  if (request.cancel_status) return;
+  request.cancel_status = status;
+  if (request.is_queued) SubmitCancel(request);
+}
+
+// If the waiter was granted first, its resolution is on its way.
+void RangeRequests::SubmitCancel(const Request& request) {
+  wire::Operation operation;
+  if (request.cancel_status == Status::kLockNotGranted) {
+    operation.set_expire(ToInteger(request.ranges.id));
+    router_.Submit(request.handle.file->key, std::move(operation));
+    return;
+  }
+  operation.set_cancel(ToInteger(request.ranges.id));
+  router_.Submit(request.handle.file->key, std::move(operation),
+                 [this, id = request.ranges.id](const wire::OperationResult& result) {
+                   if (Status{result.status()} != Status::kCancelled) {
+                     environment_.counters.Increment("records.cancel_lost_race");
+                   } else if (Request* cancelled = FindRequest(id)) {
+                     Complete(*cancelled, Fail(*cancelled->cancel_status));
+                   }
+                 });
+}
+
+void RangeRequests::Complete(Request& request, Result<Grant> result) {
+  requests_.erase(request.ranges.id);
+  request_ids_by_handle_.erase({request.ranges.owner, request.ranges.id});
+  --request.handle.pending_request_count;
+  request.timeout.Cancel();
+  if (request.wait != nullptr) {
+    request.wait->on_cancel_ = nullptr;
+    request.wait->outcome_ = result.map(&Grant::version);
+  }
+  request.result = result;
+  request.completion.NotifyAll();
+  verifier_.RemovePendingRequest(request.ranges.id);
+}
+
+RangeRequests::Request* RangeRequests::FindRequest(EntryId id) const {
+  const auto entry = requests_.find(id);
+  return entry == requests_.end() ? nullptr : entry->second;
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,182 @@
+#include "records/origin/router.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "effects/wait_queue.h"
+
+namespace godwit::records {
+namespace {
+
+// Bounds the time for which one batch occupies its master.
+constexpr std::size_t kMaxBatchSize = 1024;
+// A master orders batches, not operations, so the waiters of one batch arrived within this time.
+constexpr Duration kMaxWaiterTimeSpan = 1ms;
+
+auto FindFirstWaiter(std::span<const PendingOperation> operations) {
+  return std::ranges::find_if(operations, IsWaiter, &PendingOperation::operation);
+}
+
+}  // namespace
+
+void Router::Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler) {
+  PendingOperation pending{std::move(operation), std::move(handler)};
+  if (!is_frozen_ && TrySubmitLocally(key, pending)) return;
+  pending.arrival_time = environment_.scheduler.GetTime();
+  const bool is_waiter = IsWaiter(pending.operation);
+  OperationQueue& queue = queues_[key];
+  queue.operations.push_back(std::move(pending));
+  if (is_waiter || queue.operations.size() == queue.sent_count + 1) ScheduleBatches(key);
+}
+
+Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHandler handler) {
+  struct {
+    ResultHandler handler;
+    WaitQueue completion;
+    std::optional<Status> status;
+  } call{std::move(handler), WaitQueue(environment_.scheduler)};
+  Submit(key, std::move(operation), [&call](const wire::OperationResult& result) {
+    if (call.handler) call.handler(result);
+    call.status = Status{result.status()};
+    call.completion.NotifyAll();
+  });
+  if (!call.status) co_await call.completion.Wait();
+  co_return *call.status;
+}
+
+void Router::HandleReplies(const wire::RecordMessage& message) {
+  for (const wire::BatchReply& reply : message.replies()) {
+    const RecordKey key = Decode(reply.has_record() ? reply.record().key() : reply.key());
+    if (!buckets_.IsCurrent(key, Generation{message.generation()})) {
+      environment_.counters.Increment("records.stale_message_dropped");
+    } else if (reply.has_record()) {
+      HandleRecord(key, reply.record());
+    } else {
+      HandleResults(key, reply);
+    }
+  }
+}
+
+void Router::HandleMove(std::vector<std::pair<RecordKey, PendingOperation>> local_operations,
+                        absl::FunctionRef<bool(const wire::Operation&)> is_obsolete) {
+  for (auto& [key, pending] : local_operations)
+    queues_[key].operations.push_back(std::move(pending));
+  boost::unordered::erase_if(queues_, [&](auto& entry) {
+    auto& [key, queue] = entry;
+    if (!buckets_.HasJustMoved(key)) return false;
+    queue.sent_count = queue.batch_count = 0;
+    std::erase_if(queue.operations,
+                  [&](const PendingOperation& pending) { return is_obsolete(pending.operation); });
+    return queue.operations.empty();
+  });
+}
+
+void Router::Thaw() {
+  is_frozen_ = false;
+  const auto queued_keys = std::views::keys(queues_);
+  for (const RecordKey& key : std::vector(queued_keys.begin(), queued_keys.end())) {
+    if (buckets_.GetMaster(key) != environment_.self.id && !data_master_.GetStore().Contains(key)) {
+      SendBatches(key);
+      continue;
+    }
+    std::vector<PendingOperation> operations = std::move(queues_.at(key).operations);
+    queues_.erase(key);
+    for (PendingOperation& pending : operations) TrySubmitLocally(key, pending);
+  }
+}
+
+void Router::DiscardMigratedRecord(const RecordKey& key) {
+  if (buckets_.GetMaster(key) != environment_.self.id) data_master_.GetStore().Erase(key);
+}
+
+bool Router::HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const {
+  if (location_master_.HasDeferredWork(key)) return true;
+  const auto queue = queues_.find(key);
+  return queue != queues_.end() &&
+         std::ranges::any_of(queue->second.operations, [owner](const PendingOperation& pending) {
+           return pending.operation.release().owner() == ToInteger(owner);
+         });
+}
+
+bool Router::TrySubmitLocally(const RecordKey& key, PendingOperation& pending) {
+  if (buckets_.GetMaster(key) == environment_.self.id) {
+    location_master_.SubmitOperation(key, std::move(pending));
+    return true;
+  }
+  Record* record = data_master_.GetStore().Find(key);
+  if (record == nullptr) return false;
+  const wire::OperationResult result =
+      data_master_.ExecuteOperation(key, *record, pending.operation);
+  if (pending.handler) pending.handler(result);
+  return true;
+}
+
+// Sending from the scheduler lets the operations of one event loop iteration share a batch.
+void Router::ScheduleBatches(const RecordKey& key) {
+  unsent_keys_.push_back(key);
+  if (unsent_keys_.size() > 1) return;
+  environment_.scheduler.Post([this] {
+    for (const RecordKey& unsent_key : std::exchange(unsent_keys_, {})) SendBatches(unsent_key);
+  });
+}
+
+void Router::SendBatches(const RecordKey& key) {
+  const auto entry = queues_.find(key);
+  if (is_frozen_ || entry == queues_.end()) return;
+  OperationQueue& queue = entry->second;
+  for (auto batch = SelectBatch(queue); !batch.empty(); batch = SelectBatch(queue)) {
+    wire::BatchRequest& request = *outbox_.GetMessage(buckets_.GetMaster(key)).add_requests();
+    Encode(key, *request.mutable_key());
+    for (const PendingOperation& pending : batch) *request.add_operations() = pending.operation;
+    const auto waiter = FindFirstWaiter(batch);
+    const Time arrival_time = (waiter != batch.end() ? *waiter : batch.back()).arrival_time;
+    request.set_arrival_time(clock_.ConvertTime(arrival_time).count());
+    queue.sent_count += batch.size();
+    ++queue.batch_count;
+  }
+}
+
+std::span<const PendingOperation> Router::SelectBatch(const OperationQueue& queue) const {
+  if (queue.sent_count >= kMaxBatchSize * pipeline_depth_) return {};
+  std::span batch = std::span(queue.operations).subspan(queue.sent_count);
+  batch = batch.first(std::min(batch.size(), kMaxBatchSize));
+  const auto waiter = FindFirstWaiter(batch);
+  if (waiter == batch.end())
+    return batch.first(queue.batch_count < pipeline_depth_ ? batch.size() : 0);
+  // A waiter does not wait for a free pipeline stage: if its master is paused, it must be among the
+  // requests that this sorts when it resumes.
+  return {batch.begin(), std::find_if(waiter, batch.end(), [&](const PendingOperation& later) {
+            return later.arrival_time > waiter->arrival_time + kMaxWaiterTimeSpan &&
+                   IsWaiter(later.operation);
+          })};
+}
+
+void Router::HandleResults(const RecordKey& key, const wire::BatchReply& reply) {
+  // A handler can submit operations, which invalidates references into `queues_`.
+  for (int index = 0; index < reply.results_size(); ++index) {
+    ResultHandler handler = std::move(queues_.at(key).operations[index].handler);
+    if (handler) handler(reply.results(index));
+  }
+  OperationQueue& queue = queues_.at(key);
+  --queue.batch_count;
+  queue.sent_count -= reply.results_size();
+  queue.operations.erase(queue.operations.begin(), queue.operations.begin() + reply.results_size());
+  if (queue.operations.empty()) {
+    queues_.erase(key);
+  } else if (queue.operations.size() > queue.sent_count) {
+    ScheduleBatches(key);
+  }
+}
+
+// The operations that asked for the record run before it can leave again.
+void Router::HandleRecord(const RecordKey& key, const wire::Record& message) {
+  OperationQueue queue = std::move(queues_.at(key));
+  queues_.erase(key);
+  // The master drops the later batches only while it sees the record here. If one shared a message
+  // with the record's return, which the master handles first, it would be executed twice.
+  if (queue.batch_count > 1) outbox_.Flush();
+  data_master_.ImportRecord(message);
+  for (PendingOperation& pending : queue.operations) TrySubmitLocally(key, pending);
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/task.h"
+#include "records/master/location_master.h"
+
+namespace godwit::records {
+
+// Brings this node's operations to their record. If that has not migrated here, they go to its
+// location master in batches, which it answers in order: with their results, or with the record.
+class Router {
+ public:
+  Router(Environment environment, const Options& options, const BucketMap& buckets,
+         const ClusterClock& clock, Outbox& outbox, DataMaster& data_master,
+         LocationMaster& location_master)
+      : environment_(environment),
+        pipeline_depth_(options.pipeline_depth),
+        buckets_(buckets),
+        clock_(clock),
+        outbox_(outbox),
+        data_master_(data_master),
+        location_master_(location_master) {}
+
+  // Operations on one key are applied in submission order. `handler` can run inside this call.
+  void Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler = nullptr);
+
+  // Submits `operation` and returns its status, after `handler` has run.
+  Task<Status> Execute(RecordKey key, wire::Operation operation, ResultHandler handler = nullptr);
+
+  void HandleReplies(const wire::RecordMessage& message);
+
+  // A frozen router only collects operations, so that no claim is granted. It starts frozen.
+  void Freeze() { is_frozen_ = true; }
+  // The unanswered operations on the buckets that have just moved will be sent again, except those
+  // that `is_obsolete` selects. `local_operations` are those that this node had as their master.
+  void HandleMove(std::vector<std::pair<RecordKey, PendingOperation>> local_operations,
+                  absl::FunctionRef<bool(const wire::Operation&)> is_obsolete);
+  // Puts all batches in the outbox before it returns.
+  void Thaw();
+  bool IsFrozen() const { return is_frozen_; }
+
+  // Requires: the router is frozen, and the key's bucket has moved since its last thaw.
+  void DiscardMigratedRecord(const RecordKey& key);
+
+  // Returns false only if the data master has applied every release by the handle `owner`.
+  bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
+
+  Generation GetGeneration() const { return buckets_.GetGeneration(); }
+
+ private:
+  // This node's unanswered operations on a record that is elsewhere.
+  struct OperationQueue {
+    std::vector<PendingOperation> operations;
+    std::size_t sent_count = 0;  // The batches in flight are a prefix of `operations`.
+    std::size_t batch_count = 0;
+  };
+
+  // Returns false, and leaves `pending` unchanged, if the operation needs another node.
+  bool TrySubmitLocally(const RecordKey& key, PendingOperation& pending);
+  void ScheduleBatches(const RecordKey& key);
+  void SendBatches(const RecordKey& key);
+  // Returns the operations of the next batch, if one can be sent.
+  std::span<const PendingOperation> SelectBatch(const OperationQueue& queue) const;
+  void HandleResults(const RecordKey& key, const wire::BatchReply& reply);
+  void HandleRecord(const RecordKey& key, const wire::Record& message);
+
+  Environment environment_;
+  std::size_t pipeline_depth_;
+  const BucketMap& buckets_;
+  const ClusterClock& clock_;
+  Outbox& outbox_;
+  DataMaster& data_master_;
+  LocationMaster& location_master_;
+  bool is_frozen_ = true;
+
+  // While the router is thawed, no record of these keys is on this node.
+  boost::unordered_flat_map<RecordKey, OperationQueue> queues_;
+  std::vector<RecordKey> unsent_keys_;
+};
+
+}  // namespace godwit::records

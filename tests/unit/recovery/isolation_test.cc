@@ -1,0 +1,144 @@
+// A failed node affects only its own entries and buckets.
+
+#include "unit/recovery/record_cluster.h"
+
+namespace godwit::recovery {
+namespace {
+
+using simulation::Future;
+
+class IsolationTest : public RecordCluster {
+ protected:
+  static constexpr int kSilentNode = 4;
+
+  void SetUp() override {
+    needs_versions = false;
+    StartCluster(
+        {.delegation_threshold = 1, .recall_penalty = 0, .min_consecutive_release_count = 1});
+  }
+
+  void PublishView() {
+    StartRecovery();
+    RunUntilIdle();
+  }
+
+  // Declares node 1 dead while another node is evicted and cannot be fenced.
+  void CrashBesideUnfencedNode() {
+    EvictNode(kSilentNode);
+    PublishView();
+    CrashNode(1);
+    PublishView();
+  }
+};
+
+TEST_F(IsolationTest, DeadNodesLockIsReleasedWhileAnotherNodeIsUnfenced) {
+  const std::array handles = {Open(1), Open(2), Open(3)};
+  ASSERT_TRUE(TryLock(handles[0]));
+  Waiter& first = StartWaiter(handles[2]);
+  StartWaiter(handles[0]);
+  Waiter& second = StartWaiter(handles[1]);
+  CrashBesideUnfencedNode();
+  ExpectGrantOrder({&first, &second});
+}
+
+TEST_F(IsolationTest, DeadNodesMigratedRecordIsReleasedWithAHigherVersion) {
+  needs_versions = true;
+  const Handle dead = Open(1, kDenyAll);
+  ASSERT_TRUE(IsDataMaster(1));
+  CrashBesideUnfencedNode();
+  EXPECT_GT(Open(2, kDenyAll).version, dead.version);
+}
+
+TEST_F(IsolationTest, DeadNodesDelegationIsReleased) {
+  const Handle other = Open(2);
+  const Handle dead = Open(1);
+  ASSERT_TRUE(TryLock(dead));
+  Unlock(dead);
+  record_message_count = 0;
+  ASSERT_TRUE(TryLock(dead));
+  ASSERT_EQ(record_message_count, 0);
+  CrashBesideUnfencedNode();
+  EXPECT_TRUE(TryLock(other));
+}
+
+TEST_F(IsolationTest, DeadNodesLockIsReleasedWhileAMemberIsSilent) {
+  ASSERT_TRUE(TryLock(Open(1)));
+  Waiter& waiter = StartWaiter(Open(2));
+  for (int node = 0; node < kSilentNode; ++node) HoldLink(kSilentNode, node);
+  CrashNode(1);
+  PublishView();
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+}
+
+TEST_F(IsolationTest, UnfencedNodeKeepsItsLockUntilItIsDead) {
+  ASSERT_TRUE(TryLock(Open(kSilentNode)));
+  Waiter& waiter = StartWaiter(Open(2));
+  CrashBesideUnfencedNode();
+  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+  CrashNode(kSilentNode);
+  Recover();
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+}
+
+TEST_F(IsolationTest, TakeoverThatHasANodesReportDoesNotWaitForItsLaterFailure) {
+  SelectKeyOf(1);
+  ASSERT_TRUE(TryLock(Open(1)));
+  const Handle handle = Open(2);
+  Waiter& waiter = StartWaiter(handle);
+  EvictNode(1);
+  PublishView();
+  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+
+  EvictNode(GetLocationMaster(2) == kSilentNode ? 3 : kSilentNode);
+  PublishView();
+  CrashNode(1);
+  PublishView();
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+}
+
+TEST_F(IsolationTest, TakeoverWaitsForAnUnfencedNodeWhoseClaimsNobodyKnows) {
+  SelectKeyOf(1);
+  Open(kSilentNode, kDenyAll);
+  CrashBesideUnfencedNode();
+  Future open(GetRecords(2).GetLockService().Open(key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_FALSE(open.IsReady());
+  CrashNode(kSilentNode);
+  Recover();
+  EXPECT_TRUE(open.GetResult());
+}
+
+TEST_F(IsolationTest, JoinPausesOnlyTheBucketsThatItMoves) {
+  CrashNode(3);
+  Recover();
+  const std::array handles = {Open(1), Open(2)};
+  StartNode(3);
+  for (int node = 0; node < kSilentNode; ++node) HoldLink(kSilentNode, node);
+  PublishView();
+  ASSERT_TRUE(GetRecovery(0).IsRecovering());
+  EXPECT_TRUE(TryLock(handles[0]));
+  EXPECT_FALSE(TryLock(handles[1]));
+}
+
+TEST_F(IsolationTest, MigratedRecordIsServedWhileItsLocationMasterIsUnfenced) {
+  const Handle handle = Open(2);
+  EvictNode(kLocationMaster);
+  PublishView();
+  ASSERT_NE(GetLocationMaster(2), 2);
+  EXPECT_TRUE(TryLock(handle));
+  CrashNode(kLocationMaster);
+  Recover();
+  EXPECT_FALSE(TryLock(Open(3)));
+}
+
+TEST_F(IsolationTest, LinkUpdateDoesNotWaitForADeadOpener) {
+  Open(1);
+  const Handle handle = Open(2);
+  CrashNode(1);
+  Future update(handle.service.UpdateLink(handle.claim, {.is_delete_pending = true}));
+  CrashBesideUnfencedNode();
+  EXPECT_EQ(update.GetResult(), Status::kSuccess);
+}
+
+}  // namespace
+}  // namespace godwit::recovery

@@ -10,8 +10,9 @@ using std::errc;
 // Returns the result of a call that failed with `error`.
 SystemResult<> ResolveFailure(errc error, SystemResult<bool> has_taken_effect) {
   if (has_taken_effect == true) return {};
-  // A caller that cannot search the directory cannot have changed it.
-  const bool is_known = has_taken_effect || has_taken_effect.error() == errc::permission_denied;
+  // A name that the storage refuses to look up cannot have been changed.
+  const bool is_known = has_taken_effect || has_taken_effect.error() == errc::permission_denied ||
+                        has_taken_effect.error() == errc::filename_too_long;
   return Fail(is_known ? error : errc::io_error);
 }
 

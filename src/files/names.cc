@@ -129,7 +129,8 @@ bool IsValidName(std::string_view name) {
 
 bool IsInternalName(std::string_view name) {
   constexpr std::string_view kPrefix = ".godwit:";
-  return name.starts_with(kPrefix) && name.rfind(':') == kPrefix.size() - 1;
+  return name.starts_with(kPrefix) &&
+         name.find_first_not_of("0123456789abcdef:", kPrefix.size()) != std::string_view::npos;
 }
 
 std::string EscapeName(std::string_view name) {

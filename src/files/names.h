@@ -19,7 +19,8 @@ inline constexpr std::size_t kMaxPathSize = 4095;
 bool IsValidName(std::string_view name);
 
 // Returns true for the stored names that the daemon keeps for itself, which no client can reach:
-// ".godwit:" followed by text without a colon.
+// ".godwit:" and a word. Version 0.1.0 could leave links with numbers there, which users may
+// delete.
 bool IsInternalName(std::string_view name);
 
 // Returns the form in which clients see a stored name or path. Each character that Windows forbids,

@@ -150,7 +150,7 @@ class FileCluster {
 
 class FileClusterTest : public testing::Test, public FileCluster {
  protected:
-  explicit FileClusterTest(FileServiceOptions options = {}) : FileCluster(options) {}
+  explicit FileClusterTest(FileServiceOptions options = {}) : FileCluster(std::move(options)) {}
 
   Client first = Connect(0);
   Client second = Connect(1);

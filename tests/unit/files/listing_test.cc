@@ -68,6 +68,21 @@ TEST_F(FileClusterTest, PagesOfAnUnchangedDirectoryNeedOneScan) {
   EXPECT_EQ(first.GetCount("files.directory_scans"), 1);
 }
 
+TEST_F(FileClusterTest, ReachesNoInternalName) {
+  for (const char* name : {".godwit:links", ".godwit:volume:00ab", ".godwit:probe:1f:2"}) {
+    volume.WriteFile(JoinPath("/share/directory", name), "");
+    EXPECT_EQ(first.Delete(JoinPath("directory", EscapeName(name))), kObjectNameNotFound) << name;
+  }
+  EXPECT_THAT(first.ListNames("directory"), ElementsAre());
+}
+
+TEST_F(FileClusterTest, RefusesANewNameWhoseEscapesExceedTheLimit) {
+  const std::string name = EscapeName(std::string(100, ':'));
+  EXPECT_EQ(first.Create(name), kObjectNameInvalid);
+  EXPECT_EQ(first.Rename("file", name), kObjectNameInvalid);
+  EXPECT_EQ(first.Link("file", name), kObjectNameInvalid);
+}
+
 TEST_P(SemanticsTest, ReachesEveryStoredName) {
   const std::string stored_names[] = {
       "11:05.jpg", "why?", "a\\b", "new\nline", "pl\xE4n", ".godwit:1:2", std::string(255, '\xFF')};

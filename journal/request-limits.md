@@ -57,10 +57,10 @@ Each request type was sent at ten times its usual size or at its limit, to one n
 
 | Request | Longest stall | Change |
 |---|---|---|
-| A lock, unlock or transaction with a million empty elements, in 2 MiB | 138 to 193 ms, and 70 MiB | The fields are counted before parsing |
-| 500 pipelined listings of 1,024 names of 200 characters | 640 to 1,063 ms | Four run at once instead of 64 |
-| Logoff or disconnect with 500,000 handles | 313 and 363 ms | None yet: the handles leave the session's table in one step |
-| Disconnect of 10 sessions with 16,384 waiters each | 493 ms | Cancellations yield after 256 |
+| A lock, unlock or transaction with a million empty elements, in 2 MiB | 138 to 193 ms, and 70 MiB | The fields are counted before parsing: 5 to 50 ms |
+| 500 pipelined listings of 1,024 names of 200 characters | 640 to 1,063 ms | Four run at once instead of 64: 107 ms |
+| Logoff or disconnect with 500,000 handles | 313 and 363 ms | The removal yields after 4,096: 36 and 252 ms. The cause of the 252 ms is unknown |
+| Disconnect of 10 sessions with 16,384 waiters each | 493 ms | Cancellations yield after 256: 48 ms |
 | Closing a handle with 880,000 locks | 424 ms | None |
 | Paths, share names and cursors of 1.8 MB; 80,000 create contexts; 65,535 SMB lock elements; compounds of 128 | Up to 13 ms | None |
 | 1,000 tree connects and disconnects beside 500,000 handles | 16 ms | Each disconnect had scanned all handles; they are now indexed by tree |

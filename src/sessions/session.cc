@@ -2,11 +2,14 @@
 
 #include <utility>
 
+#include "effects/work_quota.h"
+
 namespace godwit::sessions {
 namespace {
 
 // Bounds the closes in progress, and those that one iteration of the event loop starts.
 constexpr std::size_t kCloseBatchSize = 512;
+constexpr std::size_t kRemovalBatchSize = 4096;
 
 // Estimates of memory, including a connection's state, and a handle's claim and record.
 constexpr std::ptrdiff_t kSessionBytes = 64 << 10;
@@ -28,10 +31,11 @@ Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles)
   };
 
   TaskScope closes;
-  for (std::size_t index = 0; index < handles.size(); ++index) {
-    if ((index + 1) % kCloseBatchSize == 0) co_await SleepFor(context.environment.scheduler, 1us);
+  WorkQuota quota(context.environment.scheduler, kCloseBatchSize);
+  for (files::Handle* handle : handles) {
+    if (quota.Consume()) co_await quota.Yield();
     while (running_count >= kCloseBatchSize) co_await completion.Wait();
-    closes.Spawn(close_handle(handles[index]));
+    closes.Spawn(close_handle(handle));
   }
   while (running_count > 0) co_await completion.Wait();
   co_return first_error;
@@ -230,7 +234,9 @@ std::optional<TreeId> Session::FindTreeId(HandleId handle_id) const {
 }
 
 const std::string& Session::GetShareName(HandleId handle_id) const {
-  return trees_.at(handles_.at(handle_id).tree_id).share;
+  static const std::string kNoName;  // While CloseOrphanedHandles yields.
+  const auto tree = trees_.find(handles_.at(handle_id).tree_id);
+  return tree == trees_.end() ? kNoName : tree->second.share;
 }
 
 Task<Duration> Session::ConfirmLease() {
@@ -247,15 +253,21 @@ Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
 }
 
 Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode) {
+  std::optional<OperationTracker::Scope> close(std::in_place, closes_);
   std::vector<files::Handle*> handles;
   handles.reserve(handle_ids.size());
-  for (const HandleId handle_id : handle_ids) handles.push_back(&RemoveHandle(handle_id));
-  std::optional<OperationTracker::Scope> close(std::in_place, closes_);
+  WorkQuota quota(context_.environment.scheduler, kRemovalBatchSize);
+  for (const HandleId handle_id : handle_ids) {
+    if (quota.Consume()) co_await quota.Yield();
+    // During a yield, a request can close one of the remaining handles.
+    if (handles_.contains(handle_id)) handles.push_back(&RemoveHandle(handle_id));
+  }
   // A lock on one file can protect others, as a database's lock protects its journal. If it were
   // released first, a change in progress could land after the next holder has read the journal.
   // An open can wait for an abandoned handle, so AbandonHandle follows the wait for path_changes_.
   co_await path_changes_.WaitForEarlierOperations();
   for (files::Handle* handle : handles) {
+    if (quota.Consume()) co_await quota.Yield();
     if (mode == CloseMode::kUnconfirmed) context_.files.AbandonHandle(*handle);
   }
   // Otherwise closing one of these handles could grant a lock to another of them.

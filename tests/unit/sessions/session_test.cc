@@ -177,6 +177,21 @@ TEST_F(SessionTest, HandlesOfAllSessionsCountTowardTheNodesLimit) {
   }
 }
 
+TEST_F(SessionTest, DisconnectOfManyHandlesYieldsToAClose) {
+  Context default_context{environment, lease, first.service, policy};
+  session = new Session(default_context, SessionId{1}, {}, "", 0);
+  ASSERT_EQ(simulation.RunTask(session->ConnectTree(kTree, "share")), Status::kSuccess);
+  for (int index = 0; index < 5000; ++index) OpenHandle();
+  Future disconnect(session->DisconnectTree(kTree));
+  ASSERT_GT(session->GetHandleCount(), 0);
+  const HandleId remaining_id = session->ListHandleIds().front();
+  EXPECT_EQ(session->GetShareName(remaining_id), "");
+  EXPECT_EQ(simulation.RunTask(session->Close(remaining_id)), Status::kSuccess);
+  ASSERT_TRUE(simulation.RunUntil([&] { return disconnect.IsReady(); }));
+  EXPECT_EQ(first.service.GetHandleCount(), 0);
+  session = nullptr;
+}
+
 TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {
   const auto stall = StallCalls(0, files::FileOperation::kWrite);
   const Future write(session->CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new"));

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <boost/algorithm/string/predicate.hpp>
 #include <fmt/format.h>
 
 #include "base/ids.h"
@@ -19,7 +19,7 @@ constexpr std::uint64_t kUnixAuthority = 22;
 }  // namespace
 
 std::optional<Sid> ParseSid(std::string_view text) {
-  if (!absl::StartsWithIgnoreCase({text.data(), text.size()}, kSidPrefix.data())) {
+  if (!boost::istarts_with(text, kSidPrefix)) {
     return std::nullopt;
   }
   const std::vector<std::string> parts =

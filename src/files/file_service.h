@@ -31,8 +31,6 @@ struct FileServiceOptions {
   // From this size on, asking every member for a directory's changes replaces scanning it again.
   std::size_t large_directory_entry_count = 4096;
   MountGuard admit_mount;
-  const access::IdentityMap* identities =
-      nullptr;  // If null, only the SIDs of Unix IDs are mapped.
 };
 
 // Files with Windows semantics, consistent across the cluster; see docs/file-semantics.md.

@@ -21,13 +21,14 @@ constexpr Duration kReusedInodeTimeout = 30s;
 class OpenAttempt {
  public:
   OpenAttempt(FileService& service, Context& context, AttemptSequence& attempts, const Tree& tree,
-              const std::string& path, const OpenOptions& options)
+              const std::string& path, const OpenOptions& options, AccessMask access_limit)
       : service_(service),
         context_(context),
         attempts_(attempts),
         tree_(tree),
         path_(path),
         options_(options),
+        access_limit_(access_limit),
         operation_(context.barriers),
         permit_(context.budget, Location::kDescriptorCount,
                 [this] { location_.CloseDescriptors(); }) {}
@@ -122,7 +123,7 @@ class OpenAttempt {
     const auto access = CheckExistingFile(tree_, location_, options_);
     if (!access) co_return Fail(access.error());
     const OpenMode requested_mode = GetOpenMode(GetInitialAccess(options_));
-    options_.access = *access;
+    options_.access = *access & access_limit_;
     if (GetOpenMode(GetInitialAccess(options_)) != requested_mode) location_.CloseDescriptors();
     if (options_.needs_maximal_access) maximal_access_ = GetMaximalAccess(tree_, location_);
 
@@ -315,6 +316,7 @@ class OpenAttempt {
   const Tree& tree_;
   const std::string& path_;
   OpenOptions options_;  // Its access becomes the granted one.
+  AccessMask access_limit_;
   RenameBarriers::Operation operation_;
   DescriptorBudget::Permit permit_;
   Location location_;
@@ -339,10 +341,21 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   while (options.disposition != Disposition::kOpen && context.descriptors.IsCongested()) {
     co_await context.descriptors.WaitForSync();
   }
+  // Storage can refuse to write a file whatever its permissions: on a read-only mount, or while the
+  // file is being executed. An open for the maximum then does without.
+  const AccessMask reduced_limit =
+      ~(AccessMask::kWriteData | AccessMask::kAppendData) | options.access;
+  AccessMask access_limit = ~AccessMask::kNone;
   AttemptSequence attempts(context);
   while (true) {
-    const auto result =
-        co_await OpenAttempt(*this, context, attempts, tree, *normalized_path, options).Run();
+    const auto result = co_await OpenAttempt(*this, context, attempts, tree, *normalized_path,
+                                             options, access_limit)
+                            .Run();
+    if (!result && result.error() == Status::kAccessDenied &&
+        HasAny(options.access, AccessMask::kMaximumAllowed) &&
+        std::exchange(access_limit, reduced_limit) != reduced_limit) {
+      continue;
+    }
     if (result || !attempts.ShouldRepeat(result.error())) co_return result;
     co_await attempts.WaitForNextAttempt();
   }

@@ -64,11 +64,12 @@ TEST(SambaFormatsTest, DecodesEveryDosAttributeVersion) {
   const std::string sizes(40, '0');
   const std::string times = "88776655443322110000000000000000";
   const std::string version_3 = "3078323300000300030000001100000023000000" + sizes + times;
-  for (const std::string& value :
-       {"30783233000001000100000023000000" + sizes + times,
-        "3078323300000200020000000000000023000000" + sizes + times + "00000000000000007800",
-        version_3, std::string("0000040004000000110000002300000000000000000000008877665544332211"),
-        std::string("000005000500000011000000230000008877665544332211")}) {
+  const std::string values[] = {
+      "30783233000001000100000023000000" + sizes + times,
+      "3078323300000200020000000000000023000000" + sizes + times + "00000000000000007800",
+      version_3, "0000040004000000110000002300000000000000000000008877665544332211",
+      "000005000500000011000000230000008877665544332211"};
+  for (const std::string& value : values) {
     EXPECT_EQ(DecodeDosAttribute(DecodeHex(value)), expected) << value;
   }
   EXPECT_EQ(DecodeDosAttribute("0x23"), DosAttribute{0x23});

@@ -130,6 +130,21 @@ TEST_F(PermissionsTest, MaximumAllowedOpensWithTheGrantedRights) {
   EXPECT_EQ(file.Write("x"), kAccessDenied);
 }
 
+TEST_F(PermissionsTest, MaximumAllowedOmitsWritingIfTheStorageRefusesIt) {
+  // The first open is the lookup, and the next two are for data, as the user and as the daemon.
+  volume.SetFaultInjector(
+      [count = 0](const FileCall& call) mutable -> std::optional<simulation::FileFault> {
+        if (call.operation != FileOperation::kOpen || call.path != "/share/file")
+          return std::nullopt;
+        return ++count == 2 || count == 3
+                   ? std::optional(simulation::FileFault{std::errc::read_only_file_system})
+                   : std::nullopt;
+      });
+  OpenFile file = alice.Open("file", {.access = kMaximumAllowed});
+  EXPECT_FALSE(HasAny(file.GetInfo().access, kWriteData));
+  EXPECT_EQ(file.Read(), "old");
+}
+
 TEST_F(PermissionsTest, DescriptorOfAnOpenAppliesOnlyToANewFile) {
   const DescriptorUpdate update{DescriptorParts::kDacl,
                                 {.dacl = Acl{MakeAllowEntry(kAlice, kFileAll)}}};

@@ -10,9 +10,10 @@ namespace {
 constexpr Duration kReachabilityProbeInterval = 400ms;
 constexpr Duration kReachabilityTimeout = 1s;
 
-// A master that loses power loses its unsynced challenge, also on coherent storage. A failed proof
-// therefore counts only if that master still answers this much later.
-constexpr Duration kRefusalDelay = 500ms;
+// A master that loses power or is fenced loses its unsynced challenge, also on coherent storage. A
+// failed proof therefore counts only once that master's lease counter has advanced this far. The
+// first values can be from renewals that began before the failure.
+constexpr std::uint64_t kRefusalRenewalCount = 4;
 
 }  // namespace
 
@@ -65,7 +66,7 @@ void Joiner::HandleChallenge(Member sender, const proto::JoinChallenge& challeng
                         sender.id));
   } else if (!proof_->incoherence) {
     tasks_.Spawn(VerifyProof());
-  } else if (context_.running_clock.GetElapsed() >= proof_->refusal_time) {
+  } else if (GetLeaseCounter(sender) >= proof_->refusal_counter) {
     refuse_(*proof_->incoherence);
   }
 }
@@ -75,6 +76,11 @@ std::optional<NodeId> Joiner::FindUnreachableMember() const {
     if (!peer.was_heard || detector_.GetSilence(peer) >= kReachabilityTimeout) return member.id;
   }
   return std::nullopt;
+}
+
+std::uint64_t Joiner::GetLeaseCounter(Member master) const {
+  const auto peer = detector_.GetPeers().find(master);
+  return peer == detector_.GetPeers().end() ? 0 : peer->second.message.heartbeat().lease_counter();
 }
 
 Task<> Joiner::PrepareProof(Member master) {
@@ -95,9 +101,10 @@ Task<> Joiner::VerifyProof() {
   });
   has_job_in_flight_ = false;
   if (!incoherence) co_return warning_.Log(context_, incoherence.error().message);
+  if (*incoherence && !detector_.GetPeers().contains(proof_->master)) co_return;
   if (*incoherence) {
     proof_->incoherence = *incoherence;
-    proof_->refusal_time = context_.running_clock.GetElapsed() + kRefusalDelay;
+    proof_->refusal_counter = GetLeaseCounter(proof_->master) + kRefusalRenewalCount;
     co_return;
   }
   DiscardProof();

@@ -27,10 +27,11 @@ class Joiner {
     Member master;
     Descriptor file;
     std::optional<std::string> incoherence;
-    Duration refusal_time{};  // On the running clock.
+    std::uint64_t refusal_counter = 0;  // A value of the master's lease counter.
   };
 
   std::optional<NodeId> FindUnreachableMember() const;
+  std::uint64_t GetLeaseCounter(Member master) const;
   Task<> PrepareProof(Member master);
   Task<> VerifyProof();
   void DiscardProof();

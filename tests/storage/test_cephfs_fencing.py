@@ -164,16 +164,18 @@ def test_the_agent_refuses_what_it_cannot_fence(ceph, mount_client, tmp_path):
     assert list_blocklist_years(ceph) == old_entries
 
 
-def test_the_agent_replaces_a_fenced_mount(ceph, mount_client, tmp_path):
+def test_the_agent_has_systemd_replace_a_fenced_mount(ceph, mount_client, tmp_path):
     mount_point = mount_client()
     run_agent(ceph, "action=off", run_agent(ceph, "action=identify", f"path={mount_point}").stdout)
     (tmp_path / "fstab").write_text(f"none {mount_point} fuse.ceph _netdev 0 0\n")
-    (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >{tmp_path}/arguments\n')
-    (tmp_path / "systemctl").chmod(0o755)
+    for name in ("umount", "systemctl"):
+        (tmp_path / name).write_text(f'#!/bin/sh\necho {name} "$@" >>{tmp_path}/commands\n')
+        (tmp_path / name).chmod(0o755)
     environment = os.environ | {"LIBMOUNT_FSTAB": str(tmp_path / "fstab"),
                                 "PATH": f"{tmp_path}:{os.environ['PATH']}"}
     result = run_agent(ceph, "action=remount", f"path={mount_point}/cluster",
                        environment=environment)
     assert result.returncode == 0, result.stderr
-    assert not any(mount_point.iterdir())
-    assert (tmp_path / "arguments").read_text() == f"start {mount_point}\n"
+    assert (tmp_path / "commands").read_text().splitlines() == [
+        f"umount --namespace=1 --lazy --no-canonicalize {mount_point}",
+        f"systemctl start {mount_point}"]

@@ -222,7 +222,9 @@ def remount_paths(paths: list[str]) -> None:
         mount_points.add(mount["target"])
     for mount_point in sorted(mount_points):
         if find_mount(mount_point)["target"] == mount_point:
-            subprocess.run(["umount", "--lazy", "--no-canonicalize", mount_point], check=True)
+            # Even the unit's privileged commands have a mount namespace of their own.
+            subprocess.run(["umount", "--namespace=1", "--lazy", "--no-canonicalize", mount_point],
+                           check=True)
         # As a child of this process, ceph-fuse would be killed with godwitd's unit.
         subprocess.run(["systemctl", "start", mount_point], check=True)
 

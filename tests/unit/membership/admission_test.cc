@@ -150,7 +150,8 @@ TEST(AdmissionTest, RefusesMountThatCachesData) {
   EXPECT_THAT(GetJoinRefusal(cluster), HasSubstr("caches file data"));
 }
 
-TEST(AdmissionTest, MasterPowerLossAfterChallengeIsNoIncoherence) {
+// `fail_master` also ends the master's access to the storage.
+void ExpectNoRefusalAfterLostChallenge(absl::FunctionRef<void(TestCluster&)> fail_master) {
   TestCluster cluster(2, kCephFs);
   cluster.StartNode(0);
   ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
@@ -161,11 +162,21 @@ TEST(AdmissionTest, MasterPowerLossAfterChallengeIsNoIncoherence) {
   cluster.StartNode(1);
   const TestDaemon& joiner = cluster.GetDaemon(1);
   cluster.RunFor(500ms);
-  cluster.PowerOffNode(0);
+  fail_master(cluster);
   cluster.GetVolume().LoseCachedData(NodeId{0});
   cluster.EndStall(stall);
+  cluster.RunFor(3s);
+  cluster.PowerOffNode(0);
   EXPECT_TRUE(cluster.WaitForMembers({1}, 10s));
   EXPECT_EQ(joiner.exit_reason, "");
+}
+
+TEST(AdmissionTest, MasterPowerLossAfterChallengeIsNoIncoherence) {
+  ExpectNoRefusalAfterLostChallenge([](TestCluster& cluster) { cluster.PowerOffNode(0); });
+}
+
+TEST(AdmissionTest, MasterFenceAfterChallengeIsNoIncoherence) {
+  ExpectNoRefusalAfterLostChallenge([](TestCluster& cluster) { cluster.StallStorage(NodeId{0}); });
 }
 
 TEST(AdmissionTest, ViewIsDurableBeforeAnyNodeActsOnIt) {

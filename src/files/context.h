@@ -29,7 +29,7 @@ struct Context {
       : environment(node_environment),
         storage(node_storage),
         locks(lock_service),
-        options(service_options),
+        options(std::move(service_options)),
         poll(environment.scheduler, std::move(send)) {
     locks.SetOrphanRemover(std::bind_front(RemoveOrphanedLink, std::ref(*this)), orphan_removals);
   }
@@ -62,7 +62,7 @@ struct Context {
   NameChangeLog changes{environment.scheduler, storage, poll};
   DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
                              options.large_directory_entry_count};
-  PathResolver resolver{storage, closer, directories, locks};
+  PathResolver resolver{environment.scheduler, storage, closer, directories, locks};
   RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};
   TaskScope orphan_removals;

@@ -16,6 +16,22 @@ SystemResult<> ResolveFailure(errc error, SystemResult<bool> has_taken_effect) {
   return Fail(is_known ? error : errc::io_error);
 }
 
+SystemResult<> CallRename(FileSystem& file_system, const EntryName& source, const EntryName& target,
+                          RenameMode mode) {
+  const bool changes_only_case =
+      source.directory == target.directory && FoldName(source.name) == FoldName(target.name);
+  if (mode == RenameMode::kNoReplace && !changes_only_case) {
+    return RenameWithoutReplacing(file_system, source.directory, source.name, target.directory,
+                                  target.name);
+  }
+  const auto renamed =
+      file_system.RenameFile(source.directory, source.name, target.directory, target.name, mode);
+  if (mode == RenameMode::kReplace || renamed != Fail(errc::invalid_argument)) return renamed;
+  // A link and an unlink would give the directory two equivalent names, and a crash could keep
+  // them.
+  return file_system.RenameFile(source.directory, source.name, target.directory, target.name);
+}
+
 }  // namespace
 
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
@@ -28,11 +44,7 @@ SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
 
 SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
                            const EntryName& target, FileIdentity file, RenameMode mode) {
-  const auto renamed =
-      mode == RenameMode::kReplace
-          ? file_system.RenameFile(source.directory, source.name, target.directory, target.name)
-          : RenameWithoutReplacing(file_system, source.directory, source.name, target.directory,
-                                   target.name);
+  const auto renamed = CallRename(file_system, source, target, mode);
   if (renamed) return {};
   const auto has_new_name = RefersToFile(file_system, target, file);
   // RenameWithoutReplacing can fail between its two steps.

@@ -59,7 +59,10 @@ SystemResult<> NamingJob::Run(FileSystem& file_system) {
   const EntryName new_entry{*target.parent.descriptor, new_name};
   if (!is_replacing) {
     if (is_hard_link) return LinkEntry(file_system, GetEntryName(source), new_entry, file);
-    return RenameEntry(file_system, GetEntryName(source), new_entry, file, RenameMode::kNoReplace);
+    EntryName old_entry = GetEntryName(source);
+    // RenameEntry recognizes a change of case by one descriptor of the directory.
+    if (source.parent.GetKey() == target.parent.GetKey()) old_entry.directory = new_entry.directory;
+    return RenameEntry(file_system, old_entry, new_entry, file, RenameMode::kNoReplace);
   }
 
   const EntryName old_entry = GetEntryName(target);

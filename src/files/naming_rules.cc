@@ -1,8 +1,18 @@
 #include "files/naming_rules.h"
 
 #include "files/access_rules.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
+namespace {
+
+// After a rename over a file, ceph-fuse reports that file's other links as absent on this host.
+bool WouldHideOtherLinks(const Tree& tree, const FileMetadata& target) {
+  return !IsDirectory(target) && target.link_count > 1 &&
+         tree.root->mount.info.type == "fuse.ceph-fuse";
+}
+
+}  // namespace
 
 Task<Result<std::optional<FilePermissions>>> AuthorizeNaming(Storage& storage, const Tree& tree,
                                                              const Location& source,
@@ -13,6 +23,8 @@ Task<Result<std::optional<FilePermissions>>> AuthorizeNaming(Storage& storage, c
       (is_replacing && !GrantAccess(tree, target, AccessMask::kDelete))) {
     co_return Fail(Status::kAccessDenied);
   }
+  if (is_replacing && WouldHideOtherLinks(tree, target.metadata.value()))
+    co_return Fail(Status::kNotSupported);
   const bool is_save = is_replacing && source.parent.GetKey() == target.parent.GetKey() &&
                        metadata.type == FileType::kRegular && metadata.link_count == 1 &&
                        target.metadata.value().type == FileType::kRegular;

@@ -11,6 +11,7 @@ namespace {
 using Outcome = ExactLookup::Outcome;
 
 constexpr int kMaxSymbolicLinkCount = 16;
+constexpr Duration kMaxLockWaitWithDescriptors = 5ms;
 
 }  // namespace
 
@@ -136,6 +137,12 @@ class PathResolver::Walk {
           resolver_.directories_.FindCachedEquivalents(location.parent, lookup.GetName());
       if (names && names->size() == 1 && names->front() != lookup.GetName()) name = names->front();
     }
+    // A scan of network storage can miss a name whose case changes during it; see LockSpellings.
+    // That rename holds the name's lock. So does a caller that passes no permit.
+    if (!name && !tree_.root->mount.info.is_local && CanLockName()) {
+      co_await LockName(location);
+      if (!location.parent.descriptor.IsOpen()) co_return Status::kSuccess;
+    }
     if (!name) {
       auto equivalents =
           co_await resolver_.directories_.FindEquivalents(location.parent, lookup.GetName());
@@ -150,15 +157,24 @@ class PathResolver::Walk {
 
     path_.replace(directory_size_ + 1, lookup.GetName().size(), *name);
     if (search_->HasLostRace()) ++race_count_;
-    if (search_->HasLostRace() && !name_lock_ && options_.revocable_permit != nullptr) {
-      location.CloseDescriptors();
-      options_.revocable_permit->AllowRevocation();
-      name_lock_ =
-          co_await resolver_.locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
-      co_await options_.revocable_permit->Acquire();
-    }
+    if (search_->HasLostRace() && CanLockName()) co_await LockName(location);
     directory_ = std::move(location.parent);
     co_return Status::kSuccess;
+  }
+
+  bool CanLockName() const { return !name_lock_ && options_.revocable_permit != nullptr; }
+
+  // If the wait is long, it closes the descriptors, and the next lookup starts at the root.
+  Task<> LockName(Location& location) {
+    Timer timer(resolver_.scheduler_);
+    timer.Start(kMaxLockWaitWithDescriptors, [&] {
+      location.CloseDescriptors();
+      options_.revocable_permit->AllowRevocation();
+    });
+    name_lock_ =
+        co_await resolver_.locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
+    timer.Cancel();
+    co_await options_.revocable_permit->Acquire();
   }
 
   PathResolver& resolver_;

@@ -23,7 +23,8 @@ struct ResolveOptions {
   // If false, an absent entry may still exist under a last name that differs in case.
   bool needs_proof_of_absence = true;
   // The caller's permit, if it holds no name lock and no descriptor. A lookup that loses a race
-  // with a rename then waits for the name lock, so further renames cannot starve it.
+  // with a rename then waits for the name lock, so further renames cannot starve it. On network
+  // storage it takes that lock before any scan.
   DescriptorBudget::Permit* revocable_permit = nullptr;
 };
 
@@ -35,9 +36,13 @@ bool IsUnreachable(const Result<Location>& location);
 // and without symbolic links takes one storage job, and any other calls in proportion to its depth.
 class PathResolver {
  public:
-  PathResolver(Storage& storage, DescriptorCloser& closer, DirectoryCache& directories,
-               records::LockService& locks)
-      : storage_(storage), closer_(closer), directories_(directories), locks_(locks) {}
+  PathResolver(Scheduler& scheduler, Storage& storage, DescriptorCloser& closer,
+               DirectoryCache& directories, records::LockService& locks)
+      : scheduler_(scheduler),
+        storage_(storage),
+        closer_(closer),
+        directories_(directories),
+        locks_(locks) {}
 
   // `path` is from NormalizePath. Succeeds if the entry's parent exists.
   // Requires: a permit for Location::kDescriptorCount descriptors.
@@ -50,6 +55,7 @@ class PathResolver {
  private:
   class Walk;
 
+  Scheduler& scheduler_;
   Storage& storage_;
   DescriptorCloser& closer_;
   DirectoryCache& directories_;

@@ -53,6 +53,37 @@ TEST(ListingTest, ChangeOfCaseWaitsForAScanOfNetworkStorage) {
   EXPECT_EQ(rename.GetResult(), kSuccess);
 }
 
+TEST(ListingTest, ChangeOfCaseWaitsForALookupThatScansNetworkStorage) {
+  FileCluster cluster;
+  cluster.volume.EnableCloseToOpen();
+  cluster.volume.WriteFile("/share/directory/file", "");
+  Client reader = cluster.Connect(0);
+  Client editor = cluster.Connect(1);
+  const auto stall = cluster.StallCalls(0, FileOperation::kList);
+  Future stat(reader.service.StatPath(*reader.tree, "directory/File"));
+  cluster.RunUntilIdle();
+  Future rename(editor.StartRename("directory/file", "directory/FILE"));
+  cluster.RunUntilIdle();
+  EXPECT_TRUE(cluster.volume.FindInode("/share/directory/file"));
+  cluster.simulation.EndStall(stall);
+  cluster.RunUntilIdle();
+  EXPECT_EQ(GetStatus(stat.GetResult()), kSuccess);
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+}
+
+TEST_F(FileClusterTest, ChangeOfCaseNeverStoresTwoSpellings) {
+  volume.DisableNoReplaceRename();
+  volume.WriteFile("/share/directory/file", "");
+  volume.SetFaultInjector([this](const FileCall&) {
+    EXPECT_EQ(volume.FindInode("/share/directory")->entries.size(), 1);
+    return std::nullopt;
+  });
+  EXPECT_EQ(first.Rename("directory/file", "directory/FILE"), kSuccess);
+  EXPECT_EQ(first.Rename("file", "directory/File", /*can_replace=*/true), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/directory/File"), "old");
+  volume.SetFaultInjector(nullptr);
+}
+
 TEST_F(FileClusterTest, ListsEverySpellingThatTheStorageHas) {
   for (const char* name : {"ab", "aB", "Ab", "AB", "0"}) {
     volume.WriteFile(JoinPath("/share/directory", name), "");

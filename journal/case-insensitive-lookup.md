@@ -105,5 +105,6 @@ whenever the client had deleted the first.
 On network storage the scan itself has several parts, and a rename through another mount between two of
 them omitted 3 of 34 renamed files. Reading the members' change logs after each scan would have cost every
 listing two polls of all nodes. Instead a page holds one shared lock of the directory, which only a change of
-case takes exclusively. Lookups do not take it: their callers hold descriptors that cannot be revoked,
-so a silent node could exhaust them.
+case takes exclusively. A lookup needs only the lock of its own name, which ignores case. It costs one
+round trip per absent name on such storage. Its descriptors are closed if the wait exceeds 5 ms, since otherwise
+a silent node could exhaust them.

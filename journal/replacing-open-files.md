@@ -63,4 +63,12 @@ ceph-fuse 16.2.15 loses sight of a file's other links when a rename replaces it.
 
 An exclusive create, `mkdir` or `link` of that name fails with `EEXIST` and repairs nothing, nor does
 `chmod` of its directory. So the search for a hidden name is repeated for 0.5 s, descriptors stay open on
-CephFS, and the last row is a documented limit.
+CephFS, and the last row is refused.
+
+At first that row was only documented. The recorder on four machines then found existing names reported
+as absent. Unlinking the target before the rename avoids the fault, but a crash between the two
+would leave the name absent, and a replacement is promised to be atomic.
+
+**Renames without `RENAME_NOREPLACE`.** A link and an unlink protect a file that a program creates
+directly on the storage during the request, but a crash between them leaves both names. They are used only
+if the client forbids replacing, and never for a change of case, which would leave two spellings.

@@ -32,12 +32,16 @@ class CoherenceProbe {
 
   // After this host's first round: the mode in which its shared handles transfer data.
   IoMode GetIoMode() const { return io_mode_; }
+  // After round 0; see Mount::sees_direct_writes.
+  bool SeesDirectWrites() const { return sees_direct_writes_; }
 
  private:
   SystemResult<> CreateFiles(FileSystem& file_system);
   SystemResult<> OpenFiles(FileSystem& file_system);
   SystemResult<Finding> CheckNames(FileSystem& file_system, std::uint32_t round);
   SystemResult<Finding> CheckData(FileSystem& file_system, std::uint32_t round);
+  SystemResult<bool> HasCachedContent(FileSystem& file_system, std::uint32_t round);
+  SystemResult<> TestOwnWrites(FileSystem& file_system);
   SystemResult<> MakeChanges(FileSystem& file_system, std::uint32_t round);
   SystemResult<> WriteContent(FileSystem& file_system, std::uint32_t round);
 
@@ -47,6 +51,7 @@ class CoherenceProbe {
   OwnedDescriptor directory_;
   OwnedDescriptor file_;
   IoMode io_mode_ = IoMode::kDirect;
+  bool sees_direct_writes_ = false;
 };
 
 }  // namespace godwit::files

@@ -27,7 +27,8 @@ DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& lo
     handle.cached_descriptor = std::make_unique<CachedDescriptor>(
         handle, std::move(location.descriptor), location.metadata->device, GetFileKey(handle));
     if (!handle.tree->root->mount.info.is_local) entries_by_file_.insert(*handle.cached_descriptor);
-    page_cache_.AddDescriptor(*handle.cached_descriptor);
+    const bool is_new = HasCreationMarker(*location.metadata) && location.metadata->size == 0;
+    page_cache_.AddDescriptor(*handle.cached_descriptor, is_new);
     handle.cached_descriptor->has_set_id_bit = HasSetIdBit(*location.metadata);
     idle_entries_.push_back(*handle.cached_descriptor);
     budget_.AddUsage(1);

@@ -10,9 +10,14 @@ using locking::Access;
 // Up to this size, one direct transfer costs less than opening the file again.
 constexpr std::uint64_t kMaxSingleTransferSize = 64 << 10;
 
+// True if a buffered read could miss a direct write that this host has ever made to the file.
+bool ReadsOutdatedCache(const Handle& handle) {
+  return HasAccess(handle, Access::kRead) && !handle.tree->root->mount.sees_direct_writes;
+}
+
 }  // namespace
 
-void PageCachePolicy::AddDescriptor(CachedDescriptor& entry) {
+void PageCachePolicy::AddDescriptor(CachedDescriptor& entry, bool is_new) {
   const Handle& handle = entry.handle;
   const Access data_access = Access::kRead | Access::kWrite;
   const Access excluded = HasAccess(handle, Access::kWrite) ? data_access : Access::kWrite;
@@ -20,6 +25,7 @@ void PageCachePolicy::AddDescriptor(CachedDescriptor& entry) {
       !HasAccess(handle, data_access) || HasAny(handle.share, excluded)) {
     return;
   }
+  if (ReadsOutdatedCache(handle) && !is_new) return;
   entry.cache_use = CacheUse::kPermitted;
   ++files_[entry.file].descriptor_count;
 }
@@ -32,12 +38,18 @@ void PageCachePolicy::RemoveDescriptor(CachedDescriptor& entry) {
 
 Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
   while (entry.cache_use == CacheUse::kStarting) co_await completion_.Wait();
-  if (entry.cache_use != CacheUse::kPermitted || entry.running_write_count > 0 || entry.is_syncing)
-    co_return;
+  if (entry.cache_use != CacheUse::kPermitted) co_return;
   const Handle& handle = entry.handle;
+  // Such a handle has created the file, and can cache only while it has made no direct write.
+  const bool is_last_chance = ReadsOutdatedCache(handle);
+  if (entry.running_write_count > 0 || entry.is_syncing) {
+    if (is_last_chance) RemoveDescriptor(entry);
+    co_return;
+  }
   File& file = files_.at(entry.file);
   const bool is_first_transfer = !std::exchange(entry.has_transferred, true);
-  if (is_first_transfer && file.descriptor_count == 1 && length <= kMaxSingleTransferSize)
+  if (!is_last_chance && is_first_transfer && file.descriptor_count == 1 &&
+      length <= kMaxSingleTransferSize)
     co_return;
 
   entry.cache_use = CacheUse::kStarting;

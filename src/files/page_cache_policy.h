@@ -17,8 +17,9 @@ class PageCachePolicy {
   PageCachePolicy(Environment environment, Storage& storage)
       : environment_(environment), storage_(storage), completion_(environment.scheduler) {}
 
-  // Both require that the handle holds its share mode.
-  void AddDescriptor(CachedDescriptor& entry);
+  // Both require that the handle holds its share mode. `is_new` states that it has just created the
+  // file.
+  void AddDescriptor(CachedDescriptor& entry, bool is_new);
   void RemoveDescriptor(CachedDescriptor& entry);
 
   // Precedes each transfer. Opens the descriptor again, buffered, if that is permitted and likely

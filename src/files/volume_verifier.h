@@ -17,6 +17,9 @@ struct Mount {
   // It is local, or has passed a CoherenceProbe. Otherwise no other node served the volume, none
   // answered, or the probe could not write.
   bool is_verified = false;
+  // A buffered read sees this host's earlier direct writes. On ceph-fuse it does not: they bypass
+  // the client's own cache without invalidating it, and no system call discards that cache.
+  bool sees_direct_writes = false;
 };
 
 // Decides whether this node may serve a volume through its mount, and how. Before it serves network

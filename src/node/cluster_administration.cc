@@ -96,6 +96,7 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     entry.set_pid(node.process_id);
     entry.set_state(std::string(GetNodeStateName(node.state)));
     entry.set_fencing_error(node.fencing_error);
+    entry.set_storage_error(files_.GetStorageError(node.id));
     entry.set_has_pending_moves(node.has_pending_moves);
     for (const std::string& address : addresses_.ListAddresses(node.id)) {
       entry.add_public_addresses(address);

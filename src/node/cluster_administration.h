@@ -1,6 +1,7 @@
 #pragma once
 
 #include "addresses/address_service.h"
+#include "files/file_service.h"
 #include "membership/membership.h"
 #include "sessions/access_policy.h"
 
@@ -18,11 +19,13 @@ class ClusterAdministration {
  public:
   ClusterAdministration(Scheduler& record_scheduler, Scheduler& control_scheduler,
                         membership::Membership& membership,
-                        const addresses::AddressService& addresses, SmbEndpoints smb)
+                        const addresses::AddressService& addresses, const files::FileService& files,
+                        SmbEndpoints smb)
       : record_scheduler_(record_scheduler),
         control_scheduler_(control_scheduler),
         membership_(membership),
         addresses_(addresses),
+        files_(files),
         smb_(std::move(smb)) {}
 
   void SetSmbAddress(NodeId id, const std::string& address) { smb_.fixed_addresses[id] = address; }
@@ -46,6 +49,7 @@ class ClusterAdministration {
   Scheduler& control_scheduler_;
   membership::Membership& membership_;
   const addresses::AddressService& addresses_;
+  const files::FileService& files_;
   SmbEndpoints smb_;
 };
 

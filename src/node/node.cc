@@ -54,7 +54,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
              AddMountGuard(options.files, administration_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
-                      addresses_, options.smb),
+                      addresses_, files_, options.smb),
       access_control_(identities_, database_administration_, administration_, &inspector_),
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = std::bind_front(
@@ -71,6 +71,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       handover_(CreateHandoverDependencies(), options.client_addresses) {
   databases_.SetReservedChangeHandler([this] { sessions_.HandleIdentityChange(); });
   tasks_.Spawn(JoinCluster());
+  tasks_.Spawn(identities_.IdentifyShares());
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
 }
 

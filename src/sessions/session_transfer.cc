@@ -21,6 +21,8 @@ constexpr std::uint64_t kUnknownPolicyVersion = std::numeric_limits<std::uint64_
 void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& message) {
   message.set_root_path(options.root_path);
   message.set_file_system_id(options.file_system_id);
+  message.set_volume_id(options.volume.id);
+  message.set_colocated_path(options.volume.colocated_path);
   message.set_is_read_only(options.is_read_only);
   if (!options.credentials) return;
   message.mutable_credentials()->set_uid(options.credentials->uid);
@@ -29,6 +31,7 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
 
 files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message) {
   files::TreeOptions options{message.root_path(), message.file_system_id(), message.is_read_only()};
+  options.volume = {message.volume_id(), message.colocated_path()};
   if (message.has_credentials()) {
     options.credentials = {message.credentials().uid(), message.credentials().gid()};
   }

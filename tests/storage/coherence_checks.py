@@ -68,6 +68,23 @@ def assert_cached_transfers_are_current(sessions):
                 assert file.read(0, 300000) == content
 
 
+def assert_cached_reads_see_direct_writes(session):
+    def assert_content(file, expected):
+        for _ in range(2):  # The second read of a handle may use the cache.
+            assert file.read(0, 100) == expected
+
+    with session.open("data", "mixed", access="rw", share_mode="", disposition="create") as file:
+        for content in (b"a" * 32, b"b" * 32):
+            file.write(0, content)
+            assert_content(file, content)
+    for content, share_mode in [(b"c" * 32, ""), (b"d" * 32, "rw"), (b"e" * 32, "")]:
+        with session.open("data", "mixed", access="rw", share_mode=share_mode) as file:
+            file.write(0, content)
+            assert_content(file, content)
+        with session.open("data", "mixed", share_mode="r") as file:
+            assert_content(file, content)
+
+
 def assert_coherence(cluster, connect):
     sessions = [connect(cluster, node_id, timeout=60) for node_id in range(cluster.node_count)]
     assert_locked_increments_are_kept(sessions)
@@ -75,3 +92,4 @@ def assert_coherence(cluster, connect):
     assert_sizes_are_current(sessions)
     assert_concurrent_appends_are_kept(sessions)
     assert_cached_transfers_are_current(sessions)
+    assert_cached_reads_see_direct_writes(sessions[0])

@@ -38,6 +38,27 @@ another node would see an old size on NFS.
 Buffered I/O for every handle where the caches are coherent needs a sync before each unlock. It remains
 only for storage that rejects unaligned direct transfers, as a FUSE passthrough to ext4 does.
 
+## A cache that cannot be discarded
+
+On separate machines, a handle that shared nothing wrote twice, read one range back, and got the old
+data. The first guesses, a race in the reopen and concurrent writes to one page, were wrong: 450 attempts
+at those without Godwit found nothing. `ceph-fuse` has a second cache below the kernel's. A write through
+a descriptor that was opened with `O_DIRECT` bypasses it and does not invalidate it; only another host's
+write does. Every test so far had alternated between hosts.
+
+| Buffered read, then this write, `fadvise` and a buffered read, on one host | Stale |
+|---|---|
+| Opened with `O_DIRECT` | 20 of 20 |
+| Opened with `O_DSYNC`, then `fcntl(F_SETFL, O_DIRECT)`, which only the kernel sees | 0 of 20 |
+
+| Option | Verdict |
+|---|---|
+| The second row for every writable descriptor | Keeps cached reads. But such a descriptor also reads from that cache, which an isolated and fenced client still serves |
+| Remember which files the node has written directly | Misses an earlier daemon on the same mount |
+| **No cached reads there, except in a file that the handle has created and never written directly** | Chosen. Buffered writes stay, so saves are fast; many readers of one file each read the storage |
+
+The probe now makes this test too, for other storage with such a cache.
+
 ## Which storage is accepted
 
 A list of types is not enough: the same type is right or wrong by its mount options. So nodes test.

@@ -100,8 +100,11 @@ class FileService {
   Task<Status> SetAllocationSize(Handle& handle, std::uint64_t size);
 
   // `new_path` is in the handle's tree. Both are durable when they succeed. Rename needs kDelete.
-  Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace);
-  Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace);
+  // `caller` is a newer connection to that tree, whose permissions then apply to the new name.
+  Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace,
+                      const Tree* caller = nullptr);
+  Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace,
+                              const Tree* caller = nullptr);
 
   Task<Result<ListPage>> List(Handle& directory, ListOptions options);  // Needs kReadData.
 

@@ -18,6 +18,7 @@ namespace {
 using locking::Access;
 
 struct NamingRequest {
+  const Tree& tree;
   std::string path;
   bool can_replace = false;
   bool is_hard_link = false;
@@ -37,7 +38,7 @@ class NamingAttempt {
         context_(context),
         attempts_(attempts),
         handle_(handle),
-        tree_(*handle.tree),
+        tree_(request.tree),
         request_(request),
         permit_(context.budget, 3 * Location::kDescriptorCount, [this] {
           source_.CloseDescriptors();
@@ -363,7 +364,8 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
   if (path->empty()) co_return Status::kObjectNameInvalid;
   request.path = std::move(*path);
   if (request.is_hard_link && handle.is_directory) co_return Status::kFileIsADirectory;
-  if (request.is_hard_link ? handle.tree->options.is_read_only : !CanRemoveName(handle)) {
+  if (request.tree.options.is_read_only || request.tree.root->path != handle.tree->root->path ||
+      (!request.is_hard_link && !CanRemoveName(handle))) {
     co_return Status::kAccessDenied;
   }
 
@@ -378,15 +380,21 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
 
 }  // namespace
 
-Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace) {
+Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
+                                 const Tree* caller) {
   return AddName(*this, *context_, handle,
-                 {.path = std::string(new_path), .can_replace = can_replace});
+                 {.tree = caller != nullptr ? *caller : *handle.tree,
+                  .path = std::string(new_path),
+                  .can_replace = can_replace});
 }
 
 Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
-                                         bool can_replace) {
+                                         bool can_replace, const Tree* caller) {
   return AddName(*this, *context_, handle,
-                 {.path = std::string(new_path), .can_replace = can_replace, .is_hard_link = true});
+                 {.tree = caller != nullptr ? *caller : *handle.tree,
+                  .path = std::string(new_path),
+                  .can_replace = can_replace,
+                  .is_hard_link = true});
 }
 
 }  // namespace godwit::files

@@ -206,8 +206,7 @@ Task<Status> Session::CallOnHandle(HandleId handle_id, AddNameMethod method,
   if (entry == handles_.end()) co_return Status::kFileClosed;
   const auto tree = co_await FindTree(entry->second.tree_id);
   if (!tree) co_return tree.error();
-  if ((*tree)->options.is_read_only) co_return Status::kAccessDenied;
-  co_return co_await CallOnHandle<Status>(handle_id, method, new_path, can_replace);
+  co_return co_await CallOnHandle<Status>(handle_id, method, new_path, can_replace, tree->get());
 }
 
 Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
@@ -234,9 +233,9 @@ std::optional<TreeId> Session::FindTreeId(HandleId handle_id) const {
 }
 
 const std::string& Session::GetShareName(HandleId handle_id) const {
-  static const std::string kNoName;  // While CloseOrphanedHandles yields.
+  static const std::string no_name;  // While CloseOrphanedHandles yields.
   const auto tree = trees_.find(handles_.at(handle_id).tree_id);
-  return tree == trees_.end() ? kNoName : tree->second.share;
+  return tree == trees_.end() ? no_name : tree->second.share;
 }
 
 Task<Duration> Session::ConfirmLease() {

@@ -146,7 +146,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     co_return result;
   }
 
-  // Rename and CreateHardLink name a path, so the user must be allowed to write in the share now.
+  // Rename and CreateHardLink name a path, so they use the permissions that the user has now.
   using AddNameMethod = decltype(&files::FileService::Rename);
   Task<Status> CallOnHandle(HandleId handle_id, AddNameMethod method, std::string_view new_path,
                             bool can_replace);

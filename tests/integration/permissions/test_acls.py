@@ -211,3 +211,17 @@ def test_smbtorture_acl_suite_passes(site, tmp_path):
     # That test needs a share that hides unreadable files.
     results = [result for result, name in matches if name != "ACCESSBASED"]
     assert len(results) >= 12 and set(results) == {"success"}, output
+
+
+def test_rename_through_an_old_handle_uses_the_current_groups(root_site):
+    group, share = f"group-{root_site.share}", root_site.share
+    root_site.cluster.run_cli("group", "add", group)
+    root_site.cluster.run_cli("group", "add-member", group, "erik")
+    root_site.administrator.mkdir(share, "hr")
+    root_site.administrator.set_acl(share, "hr", [AclEntry(group, Rights.FULL)])
+    with root_site.sessions["erik"].open(share, "file", "wd", disposition="create") as handle:
+        handle.link("hr/link")
+        root_site.cluster.run_cli("group", "remove-member", group, "erik")
+        with pytest.raises(godwit.AccessDenied):
+            handle.rename("hr/file")
+        handle.rename("elsewhere")

@@ -62,7 +62,8 @@ SystemResult<> NamingJob::Run(FileSystem& file_system) {
     EntryName old_entry = GetEntryName(source);
     // RenameEntry recognizes a change of case by one descriptor of the directory.
     if (source.parent.GetKey() == target.parent.GetKey()) old_entry.directory = new_entry.directory;
-    return RenameEntry(file_system, old_entry, new_entry, file, RenameMode::kNoReplace);
+    return RenameEntry(file_system, old_entry, new_entry, file,
+                       can_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
   }
 
   const EntryName old_entry = GetEntryName(target);

@@ -21,6 +21,8 @@ struct NamingJob {
   std::string new_name;  // Equivalent to the target's.
   bool is_hard_link = false;
   bool is_replacing = false;
+  // Also an entry that appears after the lookup. That rename is one atomic call on any storage.
+  bool can_replace = false;
   // Where the target's handles will find its content, if it has any.
   std::optional<std::string> hidden_path;
   std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.

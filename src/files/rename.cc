@@ -276,7 +276,8 @@ class NamingAttempt {
 
   // A rename that does not replace can consist of a link and an unlink of the source.
   Task<records::ScopedLock> CloseDescriptorsOfRemovedName() {
-    const bool removes_name = IsReplacing() || (!request_.is_hard_link && !handle_.is_directory);
+    const bool removes_name =
+        IsReplacing() || !(request_.can_replace || request_.is_hard_link || handle_.is_directory);
     if (!removes_name || !RenamesOpenFiles(tree_.root->mount.info)) co_return {};
     source_.descriptor = {};
     target_.descriptor = {};
@@ -299,6 +300,7 @@ class NamingAttempt {
                   .new_name = std::string(GetLastName(GetNewPath())),
                   .is_hard_link = request_.is_hard_link,
                   .is_replacing = IsReplacing(),
+                  .can_replace = request_.can_replace && !handle_.is_directory,
                   .source_permissions = source_permissions_};
     if (hidden_name_) job.hidden_path = hidden_name_->path;
     std::vector<NameChangeLog::Change> changes{{&target_.parent, job.new_name}};

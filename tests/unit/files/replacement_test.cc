@@ -128,6 +128,16 @@ TEST(ReplacementTest, CrashAfterAnyEventKeepsTheNameAndTheReadersContent) {
   }
 }
 
+TEST_F(FileClusterTest, RenameThatCanReplaceNeverShowsBothNames) {
+  volume.DisableNoReplaceRename();
+  volume.SetFaultInjector([this](const FileCall&) {
+    EXPECT_FALSE(volume.FindInode("/share/file") && volume.FindInode("/share/new"));
+    return std::nullopt;
+  });
+  EXPECT_EQ(first.Rename("file", "new", /*can_replace=*/true), kSuccess);
+  volume.SetFaultInjector(nullptr);
+}
+
 TEST_F(FileClusterTest, RemovesAHiddenLinkWhoseHandlesHaveDied) {
   second.Open("file", "r");
   EXPECT_EQ(Save(first, "new"), kSuccess);

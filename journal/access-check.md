@@ -29,6 +29,15 @@ Reading each possible attribute would cost six calls for a plain file. One `list
 It also makes a native stat or listing entry take two calls instead of one: the read-only attribute is
 no longer in the mode, and without that call it would be wrong on Samba's files.
 
+Calls for extended attributes and modes, counted on the slow FUSE storage with the native client:
+
+| Request | Without an ACL | Below a directory with an ACL |
+|---|---|---|
+| Open or stat | 1 `listxattr` | The same, and 1 `getxattr` |
+| Create | 1 `listxattr`, 1 `setattr` | 2 each of `listxattr`, `getxattr`, `setxattr` and `setattr` |
+
+The ACL named only Everyone. Entries for users or groups add a POSIX ACL, which costs another `getxattr`.
+
 ## Samba's digest
 
 Version 4 of `security.NTACL` has a SHA-256 digest of the POSIX permissions. Its input was found by
@@ -58,6 +67,10 @@ write is the commit point. With the digest written first, a crash would have lef
   would cost a cluster-wide lock per handle, and miss a clearing by another handle.
 - **`user.NTACL` is trusted by a root daemon too**, because NFS has no other namespace. Ignoring it
   would open a tree that Samba had stored under that name.
+- **Two faults that only other setups showed.** An unprivileged daemon failed to `chown` a new directory
+  and so never gave it its execute bit; smbtorture found it when it ran against that
+  kind of daemon. And an unsupported `listxattr` was taken for a file without attributes, which ignored
+  its ACL; each key is now probed in that case.
 - **Wrong guess:** that smbtorture only asks for what Windows does. `NON-CANONICAL-ORDER` expects Samba's
   refusal of a denial after a grant, while `DENY1` expects Windows' acceptance. Refusing only an exact
   repetition, which can have no effect, passes both.

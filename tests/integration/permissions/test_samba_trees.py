@@ -98,6 +98,18 @@ def test_chmod_supersedes_sambas_descriptor(root_site):
     assert root_site.list_readers("eng/document") == ["lena"]
 
 
+def test_write_sets_the_archive_attribute_that_samba_cleared(root_site):
+    root_site.create_file("hanna", "file")
+    path = root_site.directory / "file"
+    os.utime(path, (0, 0))
+    hidden = bytes.fromhex("00 00 0500 0500 0000 01000000 02000000 0000000000000000")
+    os.setxattr(path, "user.DOSATTRIB", hidden)
+    with root_site.sessions["hanna"].open(root_site.share, "file", "w", "rwd") as handle:
+        assert "attributes: H (2)" in root_site.run_smbclient("erik", "allinfo file")
+        handle.write(0, b"new")
+    assert "attributes: HA (22)" in root_site.run_smbclient("erik", "allinfo file")
+
+
 def test_attributes_of_the_first_release_survive_a_change(root_site):
     """Version 0.1.0 kept the read-only attribute in the mode, and the rest in its own format."""
     root_site.create_file("hanna", "file")

@@ -78,6 +78,18 @@ TEST_F(PermissionsTest, DirectoryWithoutTraversalHidesItsContents) {
   EXPECT_EQ(bob.Create("directory/new"), kAccessDenied);
 }
 
+TEST_F(PermissionsTest, GuestDoesNotTraverseWhereOnlyTheModeAllowsIt) {
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(access::kAuthenticatedUsersSid, kFileAll)}),
+            kSuccess);
+  ASSERT_EQ(GetMetadata("/directory").mode, 0777);
+  const auto token =
+      std::make_shared<access::Token>(access::TokenOptions{.uid = 9, .gid = 9, .is_guest = true});
+  Client guest =
+      Connect(2, {.root_path = "/share", .credentials = Credentials{9, 9}, .token = token});
+  EXPECT_EQ(guest.Stat("file"), kSuccess);
+  EXPECT_EQ(guest.Stat("directory/plan"), kAccessDenied);
+}
+
 TEST_F(PermissionsTest, NewFilesInheritAndBelongToTheirCreator) {
   ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kBob, kFileModify, Ace::kInheritable)}),
             kSuccess);

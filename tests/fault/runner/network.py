@@ -71,6 +71,16 @@ class NamespaceNetwork:
         for host in receivers:
             self._add_rule(host, "input", f"ip saddr {{ {addresses} }} drop")
 
+    def lose_packets(self, host, peers, percent):
+        """Drops `percent` of the packets between the host and its `peers`, each way."""
+        action = f"numgen random mod 100 < {percent} drop"
+        for peer in peers:
+            self._add_rule(host, "input", f"ip saddr {self.get_address(peer)} {action}")
+            self._add_rule(peer, "input", f"ip saddr {self.get_address(host)} {action}")
+
+    def set_carrier(self, host, has_carrier):
+        run_command("ip", "link", "set", f"port{host}", "up" if has_carrier else "down")
+
     def disconnect_host(self, host):
         """Drops all packets to and from the host, also those of clients."""
         self._add_rule(host, "input", "drop")

@@ -91,6 +91,29 @@ def split_cluster_evenly(experiment):
     experiment.wait_until_settled()
 
 
+@register_scenario("packet-loss", needs_root=True, node_count=4, fencing="succeed")
+def lose_packets_of_one_node(experiment):
+    """A node loses 45% of its packets to and from the others, which must all survive."""
+    for node in experiment.iterate_targets():
+        peer_ids = [peer.id for peer in exclude_nodes(experiment, [node])]
+        with experiment.record_fault("packet loss", [node], extends_deadlines=True):
+            experiment.network.lose_packets(node.id, peer_ids, 45)
+            time.sleep(40)
+            experiment.network.restore_connectivity()
+            experiment.cluster.wait_until_all_active()
+
+
+@register_scenario("link-down", needs_root=True, node_count=2, fencing="succeed")
+def disconnect_one_of_two_nodes(experiment):
+    """One of two nodes loses its link but not the storage, and the other must survive."""
+    for node in experiment.iterate_targets():
+        with experiment.record_fault("link down", [node]):
+            experiment.network.set_carrier(node.id, False)
+            experiment.wait_until_declared_dead([node])
+            time.sleep(PARTITION_TIME)
+            experiment.network.set_carrier(node.id, True)
+
+
 @register_scenario("silent-host", needs_root=True, fencing="succeed")
 def silence_host(experiment):
     """A host loses power: neither peers nor clients see its connections end."""

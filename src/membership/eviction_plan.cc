@@ -64,16 +64,16 @@ NodeSet FindCandidates(const std::vector<MemberHealth>& members) {
 
 // The greedy approximation of a maximum independent set. It is exact when the failed links isolate
 // single nodes or separate groups. Of the two ends of one failed link, it keeps the one with fewer
-// `lossy_links`, because a node that loses packets loses them on all its links. Further ties favor
+// `late_links`, because a node that loses packets loses them on all its links. Further ties favor
 // the master, then low IDs.
-NodeSet SelectConnectedSubset(const FailedLinks& links, const FailedLinks& lossy_links,
+NodeSet SelectConnectedSubset(const FailedLinks& links, const FailedLinks& late_links,
                               NodeSet candidates, NodeId master, std::optional<NodeId> first) {
   NodeSet side;
   while (candidates.any()) {
     std::optional<std::tuple<bool, std::size_t, std::size_t, bool, NodeId>> best;
     for (const auto& [id, peers] : links) {
       if (!candidates.test(ToInteger(id))) continue;
-      const std::tuple cost(id != first, (peers & candidates).count(), lossy_links.at(id).count(),
+      const std::tuple cost(id != first, (peers & candidates).count(), late_links.at(id).count(),
                             id != master, id);
       if (!best || cost < *best) best = cost;
     }
@@ -117,9 +117,9 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   // The links of one fault become suspected one by one, but by then all of them are silent.
   const FailedLinks silent_links = CollectLinks(members, &MemberHealth::silent_ids);
   const FailedLinks suspected_links = CollectLinks(members, &MemberHealth::suspected_ids);
-  const FailedLinks lossy_links = CollectLinks(members, &MemberHealth::late_ids);
+  const FailedLinks late_links = CollectLinks(members, &MemberHealth::late_ids);
   const NodeSet candidates = FindCandidates(members);
-  const NodeSet side = SelectConnectedSubset(silent_links, lossy_links, candidates, master, self);
+  const NodeSet side = SelectConnectedSubset(silent_links, late_links, candidates, master, self);
 
   EvictionPlan plan;
   std::size_t renewing_count = 0;  // Outside `side`.
@@ -134,7 +134,7 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   }
   if (self != master && !std::ranges::binary_search(plan.evicted_ids, master)) return {};
   const bool is_excluded =
-      !SelectConnectedSubset(silent_links, lossy_links, candidates, master, std::nullopt)
+      !SelectConnectedSubset(silent_links, late_links, candidates, master, std::nullopt)
            .test(ToInteger(self));
   if (is_excluded) {
     plan.delay = kExcludedDelay;
@@ -143,6 +143,14 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   }
   if (renewing_count > (is_excluded ? 0 : side.count())) plan.delay += kOutnumberedDelay;
   return plan;
+}
+
+std::optional<NodeId> FindLossyMember(const std::vector<MemberHealth>& members) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, peers] : CollectLinks(members, &MemberHealth::lossy_ids)) {
+    if (2 * peers.count() >= members.size()) ids.push_back(id);
+  }
+  return ids.size() == 1 ? std::optional(ids.front()) : std::nullopt;
 }
 
 }  // namespace godwit::membership

@@ -19,6 +19,7 @@ struct MemberHealth {
   bool is_renewing = false;  // Its heartbeats or its counter show that it reaches the storage.
   bool has_report = false;   // It is heard, so the lists below are current.
   std::vector<NodeId> late_ids;
+  std::vector<NodeId> lossy_ids;      // Those of `late_ids` that one pause does not explain.
   std::vector<NodeId> silent_ids;     // A subset of `late_ids`.
   std::vector<NodeId> suspected_ids;  // A subset of `silent_ids`.
 };
@@ -37,5 +38,8 @@ struct EvictionPlan {
 // `is_link_up` tests the link of `self`, and is called only for a side without a majority.
 EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,
                            absl::FunctionRef<bool()> is_link_up);
+
+// Returns the member that has lossy links to most others, if exactly one has.
+std::optional<NodeId> FindLossyMember(const std::vector<MemberHealth>& members);
 
 }  // namespace godwit::membership

@@ -7,6 +7,7 @@
 namespace godwit::membership {
 namespace {
 
+constexpr int kMinLossyLateCount = 3;
 constexpr Duration kMaxRetransmissionTimeout = 120s;  // Of Linux's TCP.
 
 }  // namespace
@@ -41,6 +42,7 @@ bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMess
   Peer& peer = entry->second;
   const Duration now = context_.running_clock.GetElapsed();
   if (peer.was_heard && context_.IsMember() && IsHeartbeatOverdue(peer)) {
+    peer.late_count = now < peer.late_until ? peer.late_count + 1 : 1;
     peer.late_until = now + kLatenessHoldTime;
   }
   peer.heard_at = now;
@@ -93,6 +95,10 @@ MemberHealth FailureDetector::GetOwnHealth() const {
     if (IsHeartbeatOverdue(peer) || context_.running_clock.GetElapsed() < peer.late_until) {
       health.late_ids.push_back(member.id);
     }
+    if (peer.late_count >= kMinLossyLateCount &&
+        context_.running_clock.GetElapsed() < peer.late_until) {
+      health.lossy_ids.push_back(member.id);
+    }
     if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
     if (silence >= kSuspicionTimeout) health.suspected_ids.push_back(member.id);
   }
@@ -109,10 +115,17 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
     const Generation generation{peer.message.generation()};
     health.is_renewing = !peer.suspended_since;
     health.late_ids = FilterReport(peer.message.heartbeat().late_node_ids(), generation);
+    health.lossy_ids = FilterReport(peer.message.heartbeat().lossy_node_ids(), generation);
     health.silent_ids = FilterReport(peer.message.heartbeat().silent_node_ids(), generation);
     health.suspected_ids = FilterReport(peer.message.heartbeat().suspected_node_ids(), generation);
   }
   return health;
+}
+
+std::optional<NodeId> FailureDetector::FindLossyMember() const {
+  std::vector<MemberHealth> members;
+  for (const Member member : context_.GetView().members) members.push_back(GetHealth(member));
+  return membership::FindLossyMember(members);
 }
 
 // A peer's suspension counts only for the time during which this node had a lease.

@@ -18,6 +18,7 @@ class FailureDetector {
     bool was_heard = false;
     std::optional<Duration> suspended_since;
     Duration late_until{};
+    int late_count = 0;                // Since `late_until` last passed.
     proto::MembershipMessage message;  // Its latest heartbeat.
   };
 
@@ -43,6 +44,8 @@ class FailureDetector {
   MemberHealth GetOwnHealth() const;
   // Requires: `member` is in the view. Uses only heartbeats.
   MemberHealth GetHealth(Member member) const;
+  // See membership::FindLossyMember.
+  std::optional<NodeId> FindLossyMember() const;
 
  private:
   bool HasLostStorage(const Peer& peer) const;

@@ -84,6 +84,8 @@ void Membership::HandleRecoveryCompletion(Generation generation) {
 
 void Membership::RequestEviction(Generation generation, NodeId member) {
   if (!IsCurrent(generation)) return;
+  // A healthy member stalls too while it waits for the messages of one that loses packets.
+  member = detector_.FindLossyMember().value_or(member);
   if (member == context_.self.id)
     return RestartProcess("it makes no progress in a recovery or a commit");
   election_.RequestEviction(member);
@@ -346,6 +348,7 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   heartbeat.set_is_vacant(move_progress_.is_vacant);
   const MemberHealth health = detector_.GetOwnHealth();
   for (const NodeId id : health.late_ids) heartbeat.add_late_node_ids(ToInteger(id));
+  for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
   for (const NodeId id : health.suspected_ids) heartbeat.add_suspected_node_ids(ToInteger(id));
   fencer_.ReportResults(heartbeat);

@@ -38,6 +38,26 @@ TEST(LinkFaultTest, PacketLossOnOneNodeEvictsNoOther) {
   EXPECT_GT(eviction_count, 100);
 }
 
+TEST(LinkFaultTest, StalledRecoveryEvictsARepeatedlyLateMemberInsteadOfTheOneThatWaits) {
+  for (const int delay_count : {1, 3}) {
+    TestCluster cluster(4);
+    cluster.StartAllNodes();
+    const cluster_log::View view = cluster.latest_view;
+    ASSERT_LT(view.recovery_master, NodeId{2});
+    for (int count = 0; count < delay_count; ++count) {
+      cluster.CutLinks({3}, {0, 1, 2});
+      cluster.RunFor(600ms);
+      cluster.RestoreLinks();
+      cluster.RunFor(600ms);
+    }
+    cluster.GetDaemon(ToInteger(view.recovery_master))
+        .membership->RequestEviction(view.generation, NodeId{2});
+    cluster.RunFor(1s);
+    EXPECT_EQ(cluster.latest_view.HasMember(view.members[2]), delay_count == 3);
+    EXPECT_EQ(cluster.latest_view.HasMember(view.members[3]), delay_count == 1);
+  }
+}
+
 TEST(LinkFaultTest, OfTwoNodesTheOneWithoutALinkIsEvicted) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     TestCluster cluster(2, FencingMethod::kCommand, seed);

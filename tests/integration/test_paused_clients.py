@@ -16,24 +16,28 @@ MIB = 1 << 20
 PAUSE_SECONDS = 66
 
 
-def test_paused_clients_keep_their_opens_until_they_disconnect(fresh_cluster, connect):
-    names = ("native reader", "smb reader", "moved")
+def test_paused_clients_keep_their_opens_until_they_disconnect(start_cluster, connect):
+    cluster = start_cluster(4)
+    names = ("native reader", "smb reader", "moved", "moved from a stopped node")
     for name in names:
-        (fresh_cluster.share_directory / name).write_bytes(bytes(MIB))
-    native_reader = RawClient(fresh_cluster, 0).log_on()
+        (cluster.share_directory / name).write_bytes(bytes(MIB))
+    native_reader = RawClient(cluster, 0).log_on()
     handle_id = native_reader.open_file("native reader", share_access=0).open.handle_id
-    smb_reader = smb.RawClient(fresh_cluster.get_node_status(0)["smb_address"])
-    smb_reader.log_on(*get_credentials(fresh_cluster))
+    smb_reader = smb.RawClient(cluster.get_node_status(0)["smb_address"])
+    smb_reader.log_on(*get_credentials(cluster))
     smb_reader.connect_tree()
     file_id = smb_reader.open_file("smb reader", share="")
-    moved_client = RawClient(fresh_cluster, 1).log_on()
+    moved_client = RawClient(cluster, 1).log_on()
     moved_client.open_file("moved", share_access=0)
-    observer = connect(fresh_cluster, 2)
+    unobserved_client = RawClient(cluster, 3).log_on()
+    unobserved_client.open_file("moved from a stopped node", share_access=0)
+    observer = connect(cluster, 2)
 
     for _ in range(32):
         native_reader.send_request(read={"handle_id": handle_id, "length": MIB})
         smb_reader.send_request(smb.Command.READ, smb.encode_read(file_id, MIB), MIB)
-    fresh_cluster.run_cli("node", "drain", 1)
+    cluster.run_cli("node", "drain", 1)
+    cluster.terminate_node(3)
     time.sleep(PAUSE_SECONDS)
 
     for name in names:
@@ -42,5 +46,5 @@ def test_paused_clients_keep_their_opens_until_they_disconnect(fresh_cluster, co
     # These responses exceed the sockets' buffers, so the connections are still open.
     assert all(len(native_reader.receive_response().data) == MIB for _ in range(32))
     moved_client.reset_connection()
-    wait_until(lambda: not query_cli(fresh_cluster, "who", "data/moved")["handles"],
+    wait_until(lambda: not query_cli(cluster, "who", "data/moved")["handles"],
                description="the end of the moved session")

@@ -49,6 +49,7 @@ class Status(enum.IntEnum):
     CANCELLED = 0xC0000120
     FILE_CLOSED = 0xC0000128
     USER_SESSION_DELETED = 0xC0000203
+    FILE_NOT_AVAILABLE = 0xC0000467
 
 
 def encode_text(text):
@@ -161,9 +162,9 @@ class RawClient:
         self.session_id = response.session_id
         return response.body[32:40]
 
-    def log_on(self, user="", password="", previous_session_id=0, dialect=0x210):
+    def log_on(self, user="", password="", previous_session_id=0):
         """Uses NTLMv2, or logs on anonymously without `user`."""
-        assert self.negotiate_dialect(dialect).status == Status.SUCCESS
+        assert self.negotiate_dialect().status == Status.SUCCESS
         key = hmac.digest(MD4.new(encode_text(password)).digest(), encode_text(user.upper()), "md5")
         client_challenge = b"\1\1" + bytes(14) + os.urandom(8) + bytes(8)
         proof = hmac.digest(key, self.request_challenge() + client_challenge, "md5")

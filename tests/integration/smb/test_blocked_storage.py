@@ -92,3 +92,13 @@ def test_backlog_of_a_blocked_file_is_limited(slow_cluster, connect_smb):
         assert statuses == {Status.PENDING, Status.INSUFFICIENT_RESOURCES}
         response = client.execute_request(Command.READ, encode_read(other_id, 10))
         assert response.status == Status.SUCCESS
+
+
+def test_tree_connect_to_a_blocked_share_fails_before_clients_time_out(slow_cluster, connect_smb):
+    cluster, storage = slow_cluster
+    (storage.mount_point / "archive").mkdir()
+    cluster.run_cli("share", "add", "archive", storage.mount_point / "archive", "--write", "*")
+    client = connect_smb(cluster)
+    with storage.add_rule(path="archive*", block=True):
+        assert client.connect_tree("archive") == Status.FILE_NOT_AVAILABLE
+    assert client.connect_tree("archive") == Status.SUCCESS

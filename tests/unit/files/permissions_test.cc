@@ -148,7 +148,8 @@ TEST_F(PermissionsTest, MaximumAllowedOmitsWritingIfTheStorageRefusesIt) {
       [count = 0](const FileCall& call) mutable -> std::optional<simulation::FileFault> {
         if (call.operation != FileOperation::kOpen || call.path != "/share/file")
           return std::nullopt;
-        return ++count == 2 || count == 3
+        ++count;
+        return count == 2 || count == 3
                    ? std::optional(simulation::FileFault{std::errc::read_only_file_system})
                    : std::nullopt;
       });

@@ -9,10 +9,38 @@ using locking::Access;
 
 // Up to this size, one direct transfer costs less than opening the file again.
 constexpr std::uint64_t kMaxSingleTransferSize = 64 << 10;
+constexpr std::uint64_t kMaxComparedSize = 16 << 20;
 
 // True if a buffered read could miss a direct write that this host has ever made to the file.
 bool ReadsOutdatedCache(const Handle& handle) {
   return HasAccess(handle, Access::kRead) && !handle.tree->root->mount.sees_direct_writes;
+}
+
+// Returns true if buffered reads of `direct_file` return what direct ones do. `directory` is any.
+SystemResult<bool> CompareCache(FileSystem& file_system, Descriptor directory,
+                                Descriptor direct_file) {
+  const auto metadata = file_system.GetMetadata(direct_file);
+  if (!metadata) return Fail(metadata.error());
+  if (metadata->size > kMaxComparedSize) return false;
+  const auto read_content = [&](Descriptor file) {
+    std::string content(metadata->size + 1, '\0');
+    return file_system.ReadFile(file, 0, content).map([&](std::size_t size) {
+      content.resize(size);
+      return std::move(content);
+    });
+  };
+  const auto expected = read_content(direct_file);
+  if (!expected) return Fail(expected.error());
+  const auto spare = file_system.OpenFile(directory, ".", OpenMode::kPath);
+  if (!spare) return Fail(spare.error());
+  const ScopedDescriptor buffered_file(file_system, *spare);
+  return file_system.ReplaceDescriptor(*buffered_file, direct_file)
+      .and_then([&] {
+        return file_system.ReopenFile(*buffered_file, OpenMode::kRead, IoMode::kBuffered);
+      })
+      .and_then([&] { return file_system.DiscardCachedData(*buffered_file); })
+      .and_then([&] { return read_content(*buffered_file); })
+      .map([&](const std::string& actual) { return actual == *expected; });
 }
 
 }  // namespace
@@ -25,7 +53,7 @@ void PageCachePolicy::AddDescriptor(CachedDescriptor& entry, bool is_new) {
       !HasAccess(handle, data_access) || HasAny(handle.share, excluded)) {
     return;
   }
-  if (ReadsOutdatedCache(handle) && !is_new) return;
+  if (ReadsOutdatedCache(handle) && HasAccess(handle, Access::kWrite) && !is_new) return;
   entry.cache_use = CacheUse::kPermitted;
   ++files_[entry.file].descriptor_count;
 }
@@ -40,13 +68,23 @@ Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t l
   while (entry.cache_use == CacheUse::kStarting) co_await completion_.Wait();
   if (entry.cache_use != CacheUse::kPermitted) co_return;
   const Handle& handle = entry.handle;
+  File& file = files_.at(entry.file);
+  const bool can_write = HasAccess(handle, Access::kWrite);
+  if (ReadsOutdatedCache(handle) && !can_write && !file.is_cache_valid) {
+    // The comparison reads the file twice, which only several readers repay.
+    if (file.descriptor_count < 2 || std::exchange(file.was_compared, true)) co_return;
+    const SystemResult<bool> is_equal = co_await storage_.Run([&](FileSystem& file_system) {
+      return CompareCache(file_system, *handle.tree->root->descriptor, *entry.descriptor);
+    });
+    file.is_cache_valid = is_equal.value_or(false);
+    co_return;
+  }
   // Such a handle has created the file, and can cache only while it has made no direct write.
-  const bool is_last_chance = ReadsOutdatedCache(handle);
+  const bool is_last_chance = ReadsOutdatedCache(handle) && can_write;
   if (entry.running_write_count > 0 || entry.is_syncing) {
     if (is_last_chance) RemoveDescriptor(entry);
     co_return;
   }
-  File& file = files_.at(entry.file);
   const bool is_first_transfer = !std::exchange(entry.has_transferred, true);
   if (!is_last_chance && is_first_transfer && file.descriptor_count == 1 &&
       length <= kMaxSingleTransferSize)

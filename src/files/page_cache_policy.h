@@ -12,6 +12,8 @@ namespace godwit::files {
 // cache valid: the handle only reads and denies writing, or it shares no data access. The storage's
 // own invalidation depends on timestamps, so the first such handle of a file discards the cached
 // data.
+//
+// Where that is not enough (see Mount::sees_direct_writes), the cache is compared with the storage.
 class PageCachePolicy {
  public:
   PageCachePolicy(Environment environment, Storage& storage)
@@ -31,6 +33,7 @@ class PageCachePolicy {
   struct File {
     std::size_t descriptor_count = 0;
     bool is_cache_valid = false;
+    bool was_compared = false;
   };
 
   Environment environment_;

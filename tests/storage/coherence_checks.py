@@ -1,5 +1,6 @@
 """Assertions that hold on every supported storage. Each takes one session per node."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 
@@ -81,8 +82,10 @@ def assert_cached_reads_see_direct_writes(session):
         with session.open("data", "mixed", access="rw", share_mode=share_mode) as file:
             file.write(0, content)
             assert_content(file, content)
-        with session.open("data", "mixed", share_mode="r") as file:
-            assert_content(file, content)
+        with contextlib.ExitStack() as stack:
+            for _ in range(3):
+                file = stack.enter_context(session.open("data", "mixed", share_mode="r"))
+                assert_content(file, content)
 
 
 def assert_coherence(cluster, connect):

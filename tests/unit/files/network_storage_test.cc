@@ -63,6 +63,22 @@ TEST_F(NetworkStorageTest, OnlyAShareModePermitsCaching) {
   }
 }
 
+TEST_F(NetworkStorageTest, OnCephFuseOnlyCreatorsAndSeveralReadersReadTheCache) {
+  volume.SetMountInfo({.type = "fuse.ceph-fuse"});
+  Client client = Connect(0);
+  const auto count_reopens = [&](std::string_view path, const OpenOptions& options) {
+    const std::uint64_t initial_count = client.GetCount("files.buffered_reopens");
+    OpenFile file = client.Open(path, options);
+    for (int index = 0; index < 3; ++index) std::ignore = file.Read();
+    return client.GetCount("files.buffered_reopens") - initial_count;
+  };
+  volume.WriteFile("/share/other", "old");
+  EXPECT_EQ(count_reopens("other", MakeOptions("rw", "")), 0);
+  EXPECT_EQ(count_reopens("new", MakeOptions("rw", "", Disposition::kCreate)), 1);
+  EXPECT_EQ(count_reopens("file", MakeOptions("r", "r")), 0);
+  EXPECT_EQ(count_reopens("file", MakeOptions("r", "r")), 1);
+}
+
 TEST_F(NetworkStorageTest, CachingReaderDiscardsWhatAnEarlierOneCached) {
   Client reader = Connect(0);
   Client writer = Connect(1);

@@ -2,10 +2,9 @@
 
 namespace godwit::files {
 
-Task<Status> SyncHandle(Context& context, Handle& handle) {
-  const Status data_status = co_await context.descriptors.SyncWrites(handle);
-  if (data_status != Status::kSuccess || handle.is_name_durable) co_return data_status;
+namespace {
 
+Task<Status> SyncName(Context& context, Handle& handle) {
   // Needed even if this handle did not create the file: its creator may not have synced it.
   DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
   co_await permit.Acquire();
@@ -17,6 +16,29 @@ Task<Status> SyncHandle(Context& context, Handle& handle) {
   if (handle.sync_status == Status::kSuccess) handle.sync_status = ToStatus(synced);
   handle.is_name_durable = synced.has_value();
   co_return handle.sync_status;
+}
+
+Task<> SyncDataAndNotify(Context& context, Handle& handle, WaitQueue& completion) {
+  std::ignore = co_await context.descriptors.SyncWrites(handle);  // It sets `sync_status`.
+  completion.NotifyAll();
+}
+
+}  // namespace
+
+Task<Status> SyncHandle(Context& context, Handle& handle) {
+  // A local file system's journal commits the name with the data, which makes the second sync free.
+  if (handle.is_name_durable || handle.sync_status != Status::kSuccess ||
+      handle.tree->root->mount.info.is_local) {
+    const Status status = co_await context.descriptors.SyncWrites(handle);
+    if (status != Status::kSuccess || handle.is_name_durable) co_return status;
+    co_return co_await SyncName(context, handle);
+  }
+  WaitQueue completion(context.environment.scheduler);
+  TaskScope data_sync;
+  data_sync.Spawn(SyncDataAndNotify(context, handle, completion));
+  const Status name_status = co_await SyncName(context, handle);
+  if (!data_sync.IsEmpty()) co_await completion.Wait();
+  co_return handle.sync_status != Status::kSuccess ? handle.sync_status : name_status;
 }
 
 Task<Status> SyncAllWrites(Context& context, Handle& handle, Descriptor file) {

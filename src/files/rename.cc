@@ -77,14 +77,19 @@ class NamingAttempt {
 
   // The data must be durable before the name is, whichever handle wrote it.
   Task<Status> SyncSource() {
+    // A sync covers the whole file, so the handle's own makes another one needless.
+    const bool is_dirty = handle_.cached_descriptor && handle_.cached_descriptor->IsDirty() &&
+                          !handle_.cached_descriptor->is_syncing;
     const Status status = co_await context_.descriptors.SyncWrites(handle_);
     if (status != Status::kSuccess) co_return status;
     co_await permit_.Acquire();
-    auto source = co_await context_.locator.LocateLink(handle_, OpenMode::kRead);
+    auto source = co_await context_.locator.LocateLink(
+        handle_, is_dirty ? std::nullopt : std::optional(OpenMode::kRead));
     if (!source) co_return source.error();
     source_ = std::move(*source);
     if (!IsSourceReachable()) co_return Status::kAccessDenied;
     if (handle_.is_special_file) co_return Status::kSuccess;
+    if (is_dirty) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
     co_return co_await SyncAllWrites(context_, handle_, *source_.descriptor);
   }
 

@@ -87,12 +87,12 @@ class Daemon {
          DescriptorBudget budget)
       : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
         log_(self_.id, configuration.log_level, configuration.log_format),
-        call_limiter_(budget.job_count),
+        call_limiter_(platform::CreateCallLimiter(configuration.node.membership.cluster_directory,
+                                                  budget.job_count)),
         flush_pool_(configuration.send_thread_count),
         control_(self_, log_.GetControlLogger(), nullptr, nullptr),
         record_(self_, log_.GetLogger(), &flush_pool_, &lease_guard_, budget.job_count,
-                platform::IsOnFuse(configuration.node.membership.cluster_directory) ? &call_limiter_
-                                                                                    : nullptr),
+                call_limiter_.get()),
         host_(configuration.host, control_.events,
               {record_.events, lease_guard_, record_.storage.GetLoopThreadId()}, log_),
         datagram_transport_(
@@ -259,7 +259,7 @@ class Daemon {
   const Member self_;
   platform::AsyncLog log_;
   platform::LeaseGuard lease_guard_;
-  platform::CallLimiter call_limiter_;
+  const std::unique_ptr<platform::CallLimiter> call_limiter_;  // Can be null.
   platform::ForkJoinPool flush_pool_;
   Loop<platform::ThreadPoolStorage> control_;
   Loop<platform::InlineStorage> record_;

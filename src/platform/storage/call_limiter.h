@@ -14,13 +14,14 @@
 
 namespace godwit::platform {
 
-// Keeps a node's file operations from occupying all worker threads of a FUSE server, of which
-// libfuse has ten. The other three serve the control loop's calls, which are not limited. Further
-// calls wait in their threads. Thread-safe. See journal/blocked-storage-calls.md.
+// Keeps a node's blocked files from occupying all worker threads of the FUSE server that also
+// serves its lease; libfuse 3 has ten. Further calls wait in their threads. The control loop's
+// calls are not limited. Thread-safe. See journal/blocked-storage-calls.md.
 class CallLimiter {
  public:
-  static constexpr std::size_t kMaxCallCount = 7;
-  // Fewer, so that lookups and opens continue however many files are blocked.
+  // Calls on names and attributes do not block while the storage withholds a file. This bounds
+  // only the queue in which a lease renewal can wait.
+  static constexpr std::size_t kMaxCallCount = 64;
   static constexpr std::size_t kMaxFileCallCount = 5;
 
   struct FileId {
@@ -35,8 +36,11 @@ class CallLimiter {
     IoMode io_mode{};
   };
 
-  explicit CallLimiter(std::size_t max_deferred_close_count)
-      : max_deferred_close_count_(max_deferred_close_count) {}
+  // Limits the calls on `device`.
+  CallLimiter(std::uint64_t device, std::size_t max_deferred_close_count)
+      : device_(device), max_deferred_close_count_(max_deferred_close_count) {}
+
+  std::uint64_t GetDevice() const { return device_; }
 
   auto RunCall(auto call) { return calls_.RunWithPermit(std::move(call)); }
 
@@ -75,6 +79,7 @@ class CallLimiter {
   // Runs the deferred closes first.
   void EndFileCall(FileId id);
 
+  const std::uint64_t device_;
   const std::size_t max_deferred_close_count_;
   ThreadSemaphore calls_{kMaxCallCount};
   ThreadSemaphore file_calls_{kMaxFileCallCount};

@@ -1,10 +1,8 @@
 #include "platform/storage/limited_file_system.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "base/ids.h"
@@ -38,6 +36,7 @@ class LimitedFileSystem final : public FileSystem {
 
   SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path, OpenMode mode,
                                     IoMode io_mode) override {
+    if (!IsLimited(directory)) return base_->OpenFile(directory, path, mode, io_mode);
     const auto found =
         limiter_.RunCall([&] { return base_->OpenFile(directory, path, OpenMode::kPath); });
     if (!found || mode == OpenMode::kPath) return found;
@@ -47,7 +46,9 @@ class LimitedFileSystem final : public FileSystem {
 
   SystemResult<> CloseFile(Descriptor file) override {
     limiter_.ExtractDeferredOpen(file);
-    if (limiter_.SetHasUnsyncedWrites(file, false)) {
+    const bool has_unsynced_writes = limiter_.SetHasUnsyncedWrites(file, false);
+    if (!IsLimited(file)) return base_->CloseFile(file);
+    if (has_unsynced_writes) {
       return limiter_.RunFileCall(GetFileId(file), [&] { return base_->CloseFile(file); });
     }
     // Not through `base_`, whose thread can exit before a deferred close.
@@ -108,70 +109,78 @@ class LimitedFileSystem final : public FileSystem {
     });
   }
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {
-    return limiter_.RunCall([&] { return base_->OpenRoot(absolute_path); });
+    return base_->OpenRoot(absolute_path);
   }
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
                                       std::uint32_t mode, IoMode io_mode) override {
-    return limiter_.RunCall([&] { return base_->CreateFile(directory, name, mode, io_mode); });
+    return RunCall(directory, [&] { return base_->CreateFile(directory, name, mode, io_mode); });
   }
   SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
-    return limiter_.RunCall([&] { return base_->GetMetadata(file); });
+    return RunCall(file, [&] { return base_->GetMetadata(file); });
   }
   SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override {
-    return limiter_.RunCall([&] { return base_->GetMetadataAt(directory, name); });
+    return RunCall(directory, [&] { return base_->GetMetadataAt(directory, name); });
   }
   SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
                                              const std::string& name) override {
-    return limiter_.RunCall([&] { return base_->ReadSymbolicLink(directory, name); });
+    return RunCall(directory, [&] { return base_->ReadSymbolicLink(directory, name); });
   }
   SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override {
-    return limiter_.RunCall([&] { return base_->GetSpaceUsage(file); });
+    return RunCall(file, [&] { return base_->GetSpaceUsage(file); });
   }
   SystemResult<MountInfo> GetMountInfo(Descriptor file) override {
     return base_->GetMountInfo(file);
   }
   SystemResult<> CheckWriteAccess(Descriptor file) override {
-    return limiter_.RunCall([&] { return base_->CheckWriteAccess(file); });
+    return RunCall(file, [&] { return base_->CheckWriteAccess(file); });
   }
   SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
                                                   const char* key) override {
-    return limiter_.RunCall([&] { return base_->ReadExtendedAttribute(directory, name, key); });
+    return RunCall(directory, [&] { return base_->ReadExtendedAttribute(directory, name, key); });
   }
   SystemResult<std::vector<std::string>> ListExtendedAttributes(Descriptor directory,
                                                                 const std::string& name) override {
-    return limiter_.RunCall([&] { return base_->ListExtendedAttributes(directory, name); });
+    return RunCall(directory, [&] { return base_->ListExtendedAttributes(directory, name); });
   }
   SystemResult<bool> TryLockFile(Descriptor file) override {
     return RunFileCall(file, [&] { return base_->TryLockFile(file); });
   }
   SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) override {
-    return limiter_.RunCall([&] { return base_->ListDirectory(directory); });
+    return RunCall(directory, [&] { return base_->ListDirectory(directory); });
   }
   SystemResult<bool> IsDirectoryEmpty(Descriptor directory) override {
-    return limiter_.RunCall([&] { return base_->IsDirectoryEmpty(directory); });
+    return RunCall(directory, [&] { return base_->IsDirectoryEmpty(directory); });
   }
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                  std::uint32_t mode) override {
-    return limiter_.RunCall([&] { return base_->CreateDirectory(directory, name, mode); });
+    return RunCall(directory, [&] { return base_->CreateDirectory(directory, name, mode); });
   }
   SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) override {
-    return limiter_.RunCall([&] { return base_->RemoveDirectory(directory, name); });
+    return RunCall(directory, [&] { return base_->RemoveDirectory(directory, name); });
   }
   SystemResult<> UnlinkFile(Descriptor directory, const std::string& name) override {
-    return limiter_.RunCall([&] { return base_->UnlinkFile(directory, name); });
+    return RunCall(directory, [&] { return base_->UnlinkFile(directory, name); });
   }
   SystemResult<> LinkFile(Descriptor directory, const std::string& name, Descriptor new_directory,
                           const std::string& new_name) override {
-    return limiter_.RunCall(
-        [&] { return base_->LinkFile(directory, name, new_directory, new_name); });
+    return RunCall(directory,
+                   [&] { return base_->LinkFile(directory, name, new_directory, new_name); });
   }
   SystemResult<> RenameFile(Descriptor directory, const std::string& name, Descriptor new_directory,
                             const std::string& new_name, RenameMode mode) override {
-    return limiter_.RunCall(
-        [&] { return base_->RenameFile(directory, name, new_directory, new_name, mode); });
+    return RunCall(directory, [&] {
+      return base_->RenameFile(directory, name, new_directory, new_name, mode);
+    });
   }
 
  private:
+  bool IsLimited(Descriptor file) const { return GetFileId(file).device == limiter_.GetDevice(); }
+
+  template <typename Call, typename Value = std::invoke_result_t<Call>>
+  Value RunCall(Descriptor file, Call call) {
+    return IsLimited(file) ? limiter_.RunCall(call) : call();
+  }
+
   SystemResult<> RunOrDeferOpen(Descriptor file, OpenMode mode, IoMode io_mode) {
     if (!S_ISREG(ReadCachedStatus(file).stx_mode)) {
       return limiter_.RunCall([&] { return base_->ReopenFile(file, mode, IoMode::kBuffered); });
@@ -198,8 +207,10 @@ class LimitedFileSystem final : public FileSystem {
 
   template <typename Call, typename Value = std::invoke_result_t<Call>>
   Value RunFileCall(Descriptor file, Call call) {
-    return limiter_.RunFileCall(GetFileId(file),
-                                [&] { return FinishDeferredOpen(file).and_then(call); });
+    const CallLimiter::FileId id = GetFileId(file);
+    const auto open_and_call = [&] { return FinishDeferredOpen(file).and_then(call); };
+    return id.device == limiter_.GetDevice() ? limiter_.RunFileCall(id, open_and_call)
+                                             : open_and_call();
   }
 
   const std::unique_ptr<FileSystem> base_;
@@ -209,9 +220,16 @@ class LimitedFileSystem final : public FileSystem {
 
 }  // namespace
 
-bool IsOnFuse(const std::string& path) {
-  struct statfs status{};
-  return statfs(path.c_str(), &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
+std::unique_ptr<CallLimiter> CreateCallLimiter(const std::string& cluster_directory,
+                                               std::size_t max_deferred_close_count) {
+  const auto file_system = CreateLinuxFileSystem(nullptr);
+  const auto opened = file_system->OpenRoot(cluster_directory);
+  if (!opened) return nullptr;
+  const ScopedDescriptor directory(*file_system, *opened);
+  const std::string type = file_system->GetMountInfo(*directory).value_or(MountInfo()).type;
+  // ceph-fuse starts a thread for each request; see docs/storage.md.
+  if (!type.starts_with("fuse") || type == "fuse.ceph-fuse") return nullptr;
+  return std::make_unique<CallLimiter>(GetFileId(*directory).device, max_deferred_close_count);
 }
 
 std::unique_ptr<FileSystem> CreateLimitedFileSystem(LeaseGuard* lease_guard, CallLimiter* limiter) {

@@ -9,10 +9,11 @@
 
 namespace godwit::platform {
 
-// Returns false if `path` does not exist.
-bool IsOnFuse(const std::string& path);
+// Returns null if the file system of `cluster_directory` needs no limit, or cannot be opened.
+std::unique_ptr<CallLimiter> CreateCallLimiter(const std::string& cluster_directory,
+                                               std::size_t max_deferred_close_count);
 
-// As CreateLinuxFileSystem. Unless `limiter` is null, every call that reaches the storage runs
+// As CreateLinuxFileSystem. Unless `limiter` is null, every call on its device runs
 // through it.
 std::unique_ptr<FileSystem> CreateLimitedFileSystem(LeaseGuard* lease_guard, CallLimiter* limiter);
 

@@ -105,6 +105,35 @@ TEST_F(NetworkStorageTest, AbandonedHandleSyncsItsCachedWrites) {
   EXPECT_EQ(volume.ReadFile("/share/file"), "new");
 }
 
+TEST_F(NetworkStorageTest, CloseSyncsTheDataAndTheNameAtOnce) {
+  OpenFile file = Connect(0).Open("file", "w");
+  ASSERT_EQ(file.Write("new"), kSuccess);
+  std::set<std::string> paths;
+  const auto stall = simulation.StallStorage([&](const FileCall& call) {
+    if (call.operation == FileOperation::kSync) paths.emplace(call.path);
+    return call.operation == FileOperation::kSync && call.path == "/share/file";
+  });
+  Future close(file.service.Close(file.handle));
+  RunUntilIdle();
+  EXPECT_THAT(paths, ElementsAre("/share", "/share/file"));
+  EXPECT_FALSE(close.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(close.GetResult(), kSuccess);
+}
+
+TEST_F(NetworkStorageTest, RenameSyncsItsOwnWritesOnce) {
+  OpenFile file = Connect(0).Open("file", "wd");
+  ASSERT_EQ(file.Write("new"), kSuccess);
+  int sync_count = 0;
+  volume.SetFaultInjector([&](const FileCall& call) {
+    sync_count += call.operation == FileOperation::kSync && call.path == "/share/file";
+    return std::nullopt;
+  });
+  EXPECT_EQ(file.Rename("new"), kSuccess);
+  EXPECT_EQ(sync_count, 1);
+}
+
 TEST_F(NetworkStorageTest, ProbeLeavesNoNameAndRunsOnce) {
   Client first = Connect(0);
   Client second = Connect(1);

@@ -38,7 +38,7 @@ class CallLimiterTest : public testing::Test {
     threads.clear();
   }
 
-  CallLimiter limiter{/*max_deferred_close_count=*/2};
+  CallLimiter limiter{/*device=*/0, /*max_deferred_close_count=*/2};
   std::atomic<std::size_t> started_count = 0;
   std::vector<std::jthread> threads;
 
@@ -57,7 +57,7 @@ TEST_F(CallLimiterTest, BlockedFileHasOneCallInFlightAndDelaysNoOtherFile) {
 TEST_F(CallLimiterTest, BlockedFilesLeavePermitsForOtherCalls) {
   for (int inode = 0; inode < 20; ++inode) StartFileCall(inode);
   ExpectStartedCount(CallLimiter::kMaxFileCallCount);
-  for (int index = 0; index < 20; ++index) {
+  for (std::size_t index = 0; index < CallLimiter::kMaxCallCount; ++index) {
     threads.emplace_back([this] { limiter.RunCall([this] { BlockCall(); }); });
   }
   ExpectStartedCount(CallLimiter::kMaxCallCount);

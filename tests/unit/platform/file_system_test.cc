@@ -19,6 +19,12 @@ enum class Backend : std::uint8_t { kLinux, kLimited, kSimulated };
 // Returns errc() after a success.
 errc GetError(const auto& result) { return result ? errc() : result.error(); }
 
+std::uint64_t GetDevice(const std::string& path) {
+  struct stat status{};
+  EXPECT_EQ(stat(path.c_str(), &status), 0);
+  return status.st_dev;
+}
+
 class FileSystemTest : public testing::TestWithParam<Backend> {
  protected:
   FileSystemTest() {
@@ -76,7 +82,7 @@ class FileSystemTest : public testing::TestWithParam<Backend> {
 
   TemporaryDirectory temporary_directory;
   std::string root_path = temporary_directory.GetPath();
-  CallLimiter limiter{/*max_deferred_close_count=*/8};
+  CallLimiter limiter{GetDevice(root_path), /*max_deferred_close_count=*/8};
   std::unique_ptr<FileSystem> linux_file_system =
       CreateLimitedFileSystem(nullptr, GetParam() == Backend::kLimited ? &limiter : nullptr);
   simulation::Simulation simulation;

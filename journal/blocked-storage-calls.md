@@ -48,6 +48,19 @@ Five blocked files still block the data of all others. These remedies were consi
 | Limit calls only once one has blocked | By then ten may have begun |
 | A second mount for the cluster directory | Protects the lease without a limit, but ten blocked files block every open, and each host needs two mounts |
 
+### Seven calls were too few
+
+At 0.5 ms per call, one node served 838 of its 6,250 requests/s of `office-peak`. The limit also applied to
+shares on other file systems, and to `ceph-fuse`, whose libfuse 2 starts a thread per request.
+
+| Option | Verdict |
+|---|---|
+| Learn the server's thread count from calls that overtake others | Seeing an eleventh thread needs ten calls in flight, which is the state to avoid |
+| Learn it from the throughput of a burst | Finds nothing where calls are cached or bound by the processor |
+| **Keep five calls on open files, allow 64 in all, and limit only the lease's mount** | On MooseFS only a file's data was seen to block |
+
+Single runs on a loaded machine: 3,602 and 4,039 requests/s, and 6,092 without any limit.
+
 ## Reservations
 
 On any storage, a blocked read kept its reservation, and with it every conflicting lock. After 1 to 2 s it

@@ -55,7 +55,8 @@ write does. Every test so far had alternated between hosts.
 |---|---|
 | The second row for every writable descriptor | Keeps cached reads. But such a descriptor also reads from that cache, which an isolated and fenced client still serves |
 | Remember which files the node has written directly | Misses an earlier daemon on the same mount |
-| **No cached reads there, except in a file that the handle has created and never written directly** | Chosen. Buffered writes stay, so saves are fast; many readers of one file each read the storage |
+| **No cached reads there, except in a file that the handle has created and never written directly** | Chosen. Buffered writes stay, so saves are fast |
+| **For a second reader, compare the cache with a direct read of the whole file** | Added, or each of an assembly's readers would read the storage. It needs no history, and holds while a handle denies writing |
 
 The probe now makes this test too, for other storage with such a cache.
 

@@ -27,7 +27,7 @@ foreach(name admin client)
     DESTINATION ${header_directory}/proto)
 endforeach()
 install(EXPORT godwit-targets NAMESPACE godwit:: DESTINATION ${package_directory})
-write_basic_package_version_file(godwit-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(godwit-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES godwit-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/godwit-config-version.cmake
   DESTINATION ${package_directory})
 

@@ -72,7 +72,11 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
     for (const std::uint64_t id : message.moved_sessions().ids()) {
       moved_sessions_[sessions::SessionId{id}] = sender;
     }
-  } else if (message.has_prepared() || message.has_is_imported()) {
+  } else if (message.has_probe()) {
+    Message answer;
+    answer.mutable_probe_answer();
+    context_.SendMessage(sender, message.transfer_id(), std::move(answer));
+  } else if (message.has_probe_answer() || message.has_prepared() || message.has_is_imported()) {
     source_.HandleMessage(sender, message);
   } else {
     destination_.HandleMessage(sender, message);

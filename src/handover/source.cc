@@ -9,6 +9,8 @@ namespace {
 
 using sessions::SessionPointer;
 
+constexpr Duration kProbeTimeout = 1s;
+
 constexpr Duration kQuiescePollInterval = 1ms;
 // Doubles with each failure, so that one slow request neither delays nor prevents the move.
 constexpr Duration kFirstQuiesceTimeout = 500ms;
@@ -21,6 +23,11 @@ constexpr Duration kCommitTimeout = 5s;
 
 Task<SessionList> Source::MoveSessions(Moves moves) {
   ++transfer_id_;
+  // The commit rebuilds all buckets, so a silent member would stop every request until its death.
+  if (!co_await ProbeMembers()) co_return {};
+  for (auto& [destination, sessions] : moves) {
+    std::erase_if(sessions, [](const SessionPointer& session) { return session->HasEnded(); });
+  }
   co_await QuiesceSessions(moves);
   for (auto& [destination, sessions] : moves) {
     LimitTransferSize(sessions);
@@ -32,6 +39,22 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
   }
   co_await WaitForDecisions();
   co_return std::exchange(refused_sessions_, {});
+}
+
+Task<bool> Source::ProbeMembers() {
+  Message probe;
+  probe.mutable_probe();
+  probed_members_.clear();
+  for (const Member member : context_.view.members) {
+    probed_members_.insert(member.id);
+    context_.SendMessage(member.id, transfer_id_, probe);
+  }
+  const Time deadline = context_.scheduler.GetTime() + kProbeTimeout;
+  while (!probed_members_.empty() && context_.scheduler.GetTime() < deadline) {
+    co_await poll_timer_.WaitFor(deadline - context_.scheduler.GetTime());
+  }
+  if (!probed_members_.empty()) context_.counters.Increment("handover.postponed");
+  co_return probed_members_.empty() && !context_.is_frozen;
 }
 
 Task<> Source::QuiesceSessions(Moves& moves) {
@@ -130,6 +153,10 @@ void Source::HandleFreeze() {
 }
 
 void Source::HandleMessage(NodeId sender, const Message& message) {
+  if (message.has_probe_answer()) {
+    if (message.transfer_id() == transfer_id_) probed_members_.erase(sender);
+    return poll_timer_.Expire();
+  }
   // The import of an evicted node is void, because that node cannot serve its sessions before it
   // has this node's report.
   if (message.transfer_id() != transfer_id_ || !transfers_.contains(sender) ||

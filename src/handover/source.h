@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "effects/poll_timer.h"
@@ -48,6 +49,8 @@ class Source {
     SessionList sessions;
   };
 
+  // Returns true if every member answers.
+  Task<bool> ProbeMembers();
   // Removes the sessions that do not become idle in time from `moves`.
   Task<> QuiesceSessions(Moves& moves);
   void LimitTransferSize(SessionList& sessions);
@@ -64,6 +67,7 @@ class Source {
   Callback request_recovery_;
   std::uint64_t transfer_id_ = 0;  // Of all transfers of the latest MoveSessions call.
   std::map<NodeId, Transfer> transfers_;
+  std::set<NodeId> probed_members_;  // Those that have not answered.
   SessionList refused_sessions_;
   int quiesce_failure_count_ = 0;  // Consecutive.
   PollTimer poll_timer_;

@@ -133,7 +133,9 @@ Task<Status> LockService::Close(HandleClaim& handle,
   const auto id = ToInteger(handle.open.id);
   if (RangeRequests::HasManyRanges(handle)) co_await ranges_.ReleaseInPortions(handle);
   if (ranges_.ReleaseAll(handle) && delegate_.HasGrant(handle.open.id)) {
-    std::ignore = co_await ProbeOpen(key, {});  // Its answer follows those of the releases.
+    wire::Operation probe;  // Its answer follows those of the releases.
+    probe.mutable_probe()->set_id(id);
+    std::ignore = co_await router_.Execute(key, std::move(probe));
   }
   if (delegate_.TryClose(handle.open.id)) {
     claims_.RemoveHandle(handle);

@@ -14,6 +14,14 @@ constexpr std::size_t kHistorySize = 32;
 constexpr std::array<std::string_view, kStepCount> kStepCounters = {
     "recovery.freeze", "recovery.select", "recovery.merge", "recovery.queue", "recovery.thaw"};
 
+std::size_t CountUsedRecords(records::RecordStore& store) {
+  std::size_t record_count = store.GetSize();
+  store.VisitRecords([&](const records::RecordKey& /*key*/, const records::Record& record) {
+    if (record.table.GetSize() == 0) --record_count;
+  });
+  return record_count;
+}
+
 }  // namespace
 
 Recovery::Recovery(Environment environment, records::RecordManager& records,
@@ -137,7 +145,7 @@ void Recovery::FinishRecovery() {
                       .end_time = environment_.scheduler.GetWallTime(),
                       .frozen_time = now - std::exchange(start_time_, std::nullopt).value_or(now),
                       .step_times = step_times_,
-                      .record_count = records_.GetStore().GetSize()});
+                      .record_count = CountUsedRecords(records_.GetStore())});
   environment_.logger.info(
       "recovery complete: generation={} member_count={} record_count={} frozen_ms={:.1f}",
       view_.generation, view_.members.size(), summary.record_count,

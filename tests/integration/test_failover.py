@@ -236,7 +236,7 @@ def test_neither_a_start_nor_a_recovery_scans_the_share(fresh_cluster, connect):
         pytest.skip("the file system does not record access times")
 
 
-def test_pending_delete_completes_if_a_survivor_has_the_file_open(fresh_cluster, connect):
+def test_pending_delete_completes_with_or_without_a_surviving_handle(fresh_cluster, connect):
     failed_id, survivor_ids = choose_nodes(fresh_cluster)
     failed_session = connect(fresh_cluster, failed_id)
     survivor = connect(fresh_cluster, survivor_ids[0])
@@ -251,8 +251,8 @@ def test_pending_delete_completes_if_a_survivor_has_the_file_open(fresh_cluster,
     with pytest.raises(godwit.DeletePending):
         open_file(connect(fresh_cluster, survivor_ids[1]), "known", "rwd")
     survivor_handle.close()
-    assert survivor.listdir("data") == ["unknown"]
-    assert open_file(survivor, "unknown", share_mode="").action == "opened"
+    wait_until(lambda: survivor.listdir("data") == [])
+    assert open_file(survivor, "unknown", share_mode="").action == "created"
 
 
 @pytest.mark.parametrize(

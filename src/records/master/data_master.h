@@ -27,7 +27,7 @@ class DataMaster {
 
   RecordStore& GetStore() { return store_; }
 
-  // Requires: Record::IsReady, and no delegation conflicts with `operation`.
+  // Requires: the table is complete, and no delegation conflicts with `operation`.
   wire::OperationResult ExecuteOperation(const RecordKey& key, Record& record,
                                          const wire::Operation& operation);
 

@@ -48,6 +48,7 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
 bool CanDelegate(Record& record, NodeId node, const locking::DelegationScope& scope) {
   const auto* open = std::get_if<locking::OpenScope>(&scope);
   const auto* lock = std::get_if<locking::RangeLock>(&scope);
+  if (record.HasRecalls()) return false;  // The suspended operation could otherwise starve.
   if (record.delegations) {
     const locking::DelegationSet& delegations = record.delegations->scopes;
     if (delegations.GetSize() == kMaxDelegationCount || delegations.FindCovering(node, scope))
@@ -81,9 +82,12 @@ void Delegator::OfferDelegations(const RecordKey& key, Record& record, NodeId re
   }
 }
 
-void Delegator::RecallConflicts(const RecordKey& key, Record& record,
+bool Delegator::RecallConflicts(const RecordKey& key, Record& record,
                                 const wire::Operation& operation) {
-  if (record.delegations) SendRecalls(key, record, FindConflicts(record, operation));
+  if (!record.delegations) return false;
+  const std::vector<EntryId> ids = FindConflicts(record, operation);
+  SendRecalls(key, record, ids);
+  return !ids.empty();
 }
 
 void Delegator::HandleReturn(Record& record, const wire::DelegationReturn& message) {

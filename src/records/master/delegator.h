@@ -11,8 +11,8 @@ namespace godwit::records {
 // The location master's side of delegations; Delegate is the other.
 //
 // A delegation conflicts with no entry, waiter or other delegation of its record. An operation
-// whose result could depend on a grant under a delegation is deferred until that has been recalled
-// and returned. So are all later operations on the record, which keeps them in order of arrival.
+// whose result could depend on a grant under a delegation is suspended until that has been recalled
+// and returned.
 class Delegator {
  public:
   Delegator(Environment environment, const Options& options, Outbox& outbox)
@@ -23,8 +23,8 @@ class Delegator {
   void OfferDelegations(const RecordKey& key, Record& record, NodeId requester,
                         const wire::Operation& operation);
 
-  // Record::HasRecalls then tells whether `operation` must be deferred.
-  void RecallConflicts(const RecordKey& key, Record& record, const wire::Operation& operation);
+  // Returns true if `operation` must wait for a return.
+  bool RecallConflicts(const RecordKey& key, Record& record, const wire::Operation& operation);
 
   // Replaces the delegation with the grants that exist under it.
   static void HandleReturn(Record& record, const wire::DelegationReturn& message);

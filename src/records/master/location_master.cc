@@ -1,7 +1,7 @@
 #include "records/master/location_master.h"
 
 #include <algorithm>
-#include <ranges>
+#include <set>
 
 #include "records/master/migration_policy.h"
 
@@ -22,10 +22,13 @@ LocationMaster::LocationMaster(Environment environment, const Options& options,
 
 void LocationMaster::SubmitOperation(const RecordKey& key, PendingOperation pending) {
   Record* record = PrepareRecord(key, IsWaiter(pending.operation));
-  if (record != nullptr) delegator_.RecallConflicts(key, *record, pending.operation);
-  if (record == nullptr || !record->IsReady()) {
+  if (record == nullptr || MustSuspend(key, *record, pending.operation)) {
     if (pending.arrival_time == Time()) pending.arrival_time = environment_.scheduler.GetTime();
-    deferred_work_[key].emplace_back(std::move(pending));
+    if (record == nullptr) {
+      deferred_work_[key].emplace_back(std::move(pending));
+    } else {
+      suspended_[key].Append({.origin = environment_.self.id, .pending = std::move(pending)});
+    }
     return;
   }
   if (record->usage) record->usage->consecutive_batch_count = 0;
@@ -48,20 +51,22 @@ void LocationMaster::HandleMessage(NodeId sender, const wire::RecordMessage& mes
   visit_current_items(message.returned_records(), [&](const RecordKey& key, const auto& item) {
     HandleReturnedRecord(key, item);
   });
+  std::set<RecordKey> returned_keys;
   visit_current_items(message.returns(), [&](const RecordKey& key, const auto& item) {
     Delegator::HandleReturn(*store_.Find(key), item);
-    ResumeWork(key);
+    returned_keys.insert(key);
   });
+  for (const RecordKey& key : returned_keys) ResumeWork(key);
   visit_current_items(message.requests(), [&](const RecordKey& key, const auto& item) {
     HandleRequest(sender, key, item);
   });
 }
 
 void LocationMaster::ResumeWork(const RecordKey& key) {
+  ResumeSuspendedOperations(key);
   const auto entry = deferred_work_.find(key);
   if (entry == deferred_work_.end() || !IsServing(key)) return;
   if (pause_detector_.IsInReorderWindow() && std::ranges::any_of(entry->second, HasWaiter)) return;
-  if (const Record* record = store_.Find(key); record != nullptr && record->HasRecalls()) return;
 
   std::list<DeferredWork> items = std::move(deferred_work_.extract(entry).mapped());
   items.sort([this](const DeferredWork& left, const DeferredWork& right) {
@@ -77,8 +82,10 @@ void LocationMaster::ResumeWork(const RecordKey& key) {
 }
 
 void LocationMaster::ResumeAllWork() {
-  const auto keys = std::views::keys(deferred_work_);
-  for (const RecordKey& key : std::vector(keys.begin(), keys.end())) ResumeWork(key);
+  std::set<RecordKey> keys;
+  for (const auto& [key, items] : deferred_work_) keys.insert(key);
+  for (const auto& [key, operations] : suspended_) keys.insert(key);
+  for (const RecordKey& key : keys) ResumeWork(key);
 }
 
 std::optional<NodeId> LocationMaster::FindUser(const RecordKey& key) const {
@@ -106,6 +113,35 @@ Record* LocationMaster::PrepareRecord(const RecordKey& key, bool has_waiter) {
   return nullptr;
 }
 
+bool LocationMaster::MustSuspend(const RecordKey& key, Record& record,
+                                 const wire::Operation& operation) {
+  const auto entry = suspended_.find(key);
+  const bool has_predecessor = entry != suspended_.end() && entry->second.HasPredecessor(operation);
+  return delegator_.RecallConflicts(key, record, operation) || has_predecessor;
+}
+
+void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
+  const auto operations = suspended_.find(key);
+  if (operations == suspended_.end()) return;
+  Record& record = store_.FindOrCreate(key);
+  if (!record.table.IsComplete()) return data_master_.ScheduleWork(key);
+  operations->second.ExecuteEntries([&](SuspendedOperations::Entry& entry) {
+    auto& [operation, handler, arrival_time] = entry.pending;
+    if (delegator_.RecallConflicts(key, record, operation)) return false;
+    wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
+    if (entry.origin != environment_.self.id) {
+      wire::BatchReply& reply = *outbox_.GetMessage(entry.origin).add_replies();
+      Encode(key, *reply.mutable_key());
+      reply.set_suspension_id(entry.suspension_id);
+      *reply.add_results() = std::move(result);
+    } else if (handler) {
+      handler(result);
+    }
+    return true;
+  });
+  if (operations->second.IsEmpty()) suspended_.erase(operations);
+}
+
 void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
                                    const wire::BatchRequest& request) {
   // The requester sent this batch before the record reached it, and has executed it itself.
@@ -114,14 +150,9 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
     return;
   }
   Record* record = PrepareRecord(key, std::ranges::any_of(request.operations(), IsWaiter));
-  if (record != nullptr) {
-    for (const wire::Operation& operation : request.operations()) {
-      delegator_.RecallConflicts(key, *record, operation);
-    }
-  }
-  if (record == nullptr || !record->IsReady()) {
+  if (record == nullptr) {
     deferred_work_[key].emplace_back(RemoteBatch{requester, request});
-  } else if (ShouldMigrate(*record, requester, request, options_)) {
+  } else if (ShouldMigrate(*record, requester, request, options_) && !suspended_.contains(key)) {
     data_master_.ExportRecord(key, *outbox_.GetMessage(requester).add_replies()->mutable_record());
     migrations_[key] = {environment_.scheduler.GetTime(), requester};
     environment_.counters.Increment("records.migrated");
@@ -135,7 +166,12 @@ void LocationMaster::ExecuteBatch(NodeId requester, const RecordKey& key, Record
   wire::BatchReply reply;
   *reply.mutable_key() = request.key();
   for (const wire::Operation& operation : request.operations()) {
-    *reply.add_results() = data_master_.ExecuteOperation(key, record, operation);
+    if (MustSuspend(key, record, operation)) {
+      suspended_[key].Append({requester, ++last_suspension_id_, {operation}});
+      reply.add_results()->set_suspension_id(last_suspension_id_);
+    } else {
+      *reply.add_results() = data_master_.ExecuteOperation(key, record, operation);
+    }
   }
   *outbox_.GetMessage(requester).add_replies() = std::move(reply);
   environment_.counters.Increment("records.forwarded_operations", request.operations_size());
@@ -146,8 +182,11 @@ void LocationMaster::ExecuteBatch(NodeId requester, const RecordKey& key, Record
 }
 
 void LocationMaster::HandleReturnedRecord(const RecordKey& key, const wire::Record& message) {
-  const Migration migration = migrations_.at(key);
-  migrations_.erase(key);
+  const auto entry = migrations_.find(key);
+  // The sender returned it while it withheld its report, which will have the claims instead.
+  if (entry == migrations_.end()) return;
+  const Migration migration = entry->second;
+  migrations_.erase(entry);
   if (!message.has_contents() && !migration.is_recalled) {
     store_.ObserveSequenceNumber(SequenceNumber{message.sequence_number()});
     return ResumeWork(key);

@@ -11,6 +11,7 @@
 #include "records/master/data_master.h"
 #include "records/master/delegator.h"
 #include "records/master/pause_detector.h"
+#include "records/master/suspended_operations.h"
 #include "records/protocol/cluster_clock.h"
 #include "records/protocol/pending_deletion.h"
 #include "records/protocol/pending_operation.h"
@@ -36,7 +37,9 @@ class LocationMaster {
   // Executes the record's deferred work in order of arrival, unless it must wait longer.
   void ResumeWork(const RecordKey& key);
   void ResumeAllWork();
-  bool HasDeferredWork(const RecordKey& key) const { return deferred_work_.contains(key); }
+  bool HasDeferredWork(const RecordKey& key) const {
+    return deferred_work_.contains(key) || suspended_.contains(key);
+  }
 
   // Returns the node to which the record has migrated.
   std::optional<NodeId> FindUser(const RecordKey& key) const;
@@ -84,6 +87,9 @@ class LocationMaster {
   }
   // Returns null if work on the record must be deferred, and then starts what it waits for.
   Record* PrepareRecord(const RecordKey& key, bool has_waiter);
+  // Returns true if the operation waits for a recall, and then starts that.
+  bool MustSuspend(const RecordKey& key, Record& record, const wire::Operation& operation);
+  void ResumeSuspendedOperations(const RecordKey& key);
   void HandleRequest(NodeId requester, const RecordKey& key, const wire::BatchRequest& request);
   void ExecuteBatch(NodeId requester, const RecordKey& key, Record& record,
                     const wire::BatchRequest& request);
@@ -102,7 +108,11 @@ class LocationMaster {
   PauseDetector pause_detector_;
 
   boost::unordered_flat_map<RecordKey, Migration> migrations_;
+  // What waits for the whole record: for its return, its takeover, its indexing or a reorder
+  // window.
   std::map<RecordKey, std::list<DeferredWork>> deferred_work_;
+  std::map<RecordKey, SuspendedOperations> suspended_;  // These precede the deferred work.
+  std::uint64_t last_suspension_id_ = 0;
   std::map<Generation, std::vector<RestoredWaiter>> takeovers_;
 };
 

@@ -33,8 +33,6 @@ struct Record {
   bool is_recent = false;                          // Awaits a visit by RecordStore::Vacuum.
 
   bool HasRecalls() const { return delegations && !delegations->recalled_ids.empty(); }
-  // Returns false while operations must be deferred.
-  bool IsReady() const { return !HasRecalls() && table.IsComplete(); }
   void EraseDelegation(locking::EntryId id);
   void IncrementSequenceNumber() {
     sequence_number = SequenceNumber{ToInteger(sequence_number) + 1};

@@ -38,6 +38,13 @@ std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMoved
   }
 
   std::vector<std::pair<RecordKey, PendingOperation>> own_operations;
+  for (auto& [key, operations] : suspended_) {
+    if (!has_moved(key)) continue;
+    for (SuspendedOperations::Entry& entry : operations.ExtractEntries(environment_.self.id)) {
+      own_operations.emplace_back(key, std::move(entry.pending));
+    }
+  }
+  std::erase_if(suspended_, [&](const auto& entry) { return has_moved(entry.first); });
   for (auto& [key, items] : deferred_work_) {
     if (!has_moved(key)) continue;
     for (DeferredWork& work : items) {
@@ -64,6 +71,7 @@ void LocationMaster::EraseNode(NodeId node) {
       return batch != nullptr && batch->requester == node;
     });
   }
+  for (auto& [key, operations] : suspended_) operations.ExtractEntries(node);
   store_.VisitRecords([&](const RecordKey& key, Record& record) {
     EraseOrigin(record, node);
     if (record.table.HasWork()) data_master_.ScheduleWork(key);

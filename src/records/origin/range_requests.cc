@@ -94,7 +94,7 @@ Task<> RangeRequests::ReleaseInPortions(HandleClaim& handle) {
       if (auto release = PrepareRelease(handle, entry)) router_.Submit(key, *std::move(release));
     }
     wire::Operation probe;  // Its answer follows those of the releases.
-    probe.mutable_probe();
+    probe.mutable_probe()->set_id(ToInteger(handle.open.id));
     std::ignore = co_await router_.Execute(key, std::move(probe));
     co_await YieldToEventLoop();
   } while (handle.ranges);

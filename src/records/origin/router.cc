@@ -51,6 +51,8 @@ void Router::HandleReplies(const wire::RecordMessage& message) {
       environment_.counters.Increment("records.stale_message_dropped");
     } else if (reply.has_record()) {
       HandleRecord(key, reply.record());
+    } else if (reply.suspension_id() != 0) {
+      HandleSuspendedResult(key, reply);
     } else {
       HandleResults(key, reply);
     }
@@ -64,7 +66,10 @@ void Router::HandleMove(std::vector<std::pair<RecordKey, PendingOperation>> loca
   boost::unordered::erase_if(queues_, [&](auto& entry) {
     auto& [key, queue] = entry;
     if (!buckets_.HasJustMoved(key)) return false;
-    queue.sent_count = queue.batch_count = 0;
+    std::vector<PendingOperation> operations;
+    for (auto& [id, pending] : queue.suspended) operations.push_back(std::move(pending));
+    std::ranges::move(queue.operations, std::back_inserter(operations));
+    queue = {std::move(operations)};
     std::erase_if(queue.operations,
                   [&](const PendingOperation& pending) { return is_obsolete(pending.operation); });
     return queue.operations.empty();
@@ -92,10 +97,12 @@ void Router::DiscardMigratedRecord(const RecordKey& key) {
 bool Router::HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const {
   if (location_master_.HasDeferredWork(key)) return true;
   const auto queue = queues_.find(key);
-  return queue != queues_.end() &&
-         std::ranges::any_of(queue->second.operations, [owner](const PendingOperation& pending) {
-           return pending.operation.release().owner() == ToInteger(owner);
-         });
+  if (queue == queues_.end()) return false;
+  const auto is_release = [owner](const PendingOperation& pending) {
+    return pending.operation.release().owner() == ToInteger(owner);
+  };
+  return std::ranges::any_of(queue->second.operations, is_release) ||
+         std::ranges::any_of(std::views::values(queue->second.suspended), is_release);
 }
 
 bool Router::TrySubmitLocally(const RecordKey& key, PendingOperation& pending) {
@@ -154,18 +161,31 @@ std::span<const PendingOperation> Router::SelectBatch(const OperationQueue& queu
 void Router::HandleResults(const RecordKey& key, const wire::BatchReply& reply) {
   // A handler can submit operations, which invalidates references into `queues_`.
   for (int index = 0; index < reply.results_size(); ++index) {
-    ResultHandler handler = std::move(queues_.at(key).operations[index].handler);
-    if (handler) handler(reply.results(index));
+    OperationQueue& queue = queues_.at(key);
+    const wire::OperationResult& result = reply.results(index);
+    if (result.suspension_id() != 0) {
+      queue.suspended.emplace(result.suspension_id(), std::move(queue.operations[index]));
+    } else if (ResultHandler handler = std::move(queue.operations[index].handler)) {
+      handler(result);
+    }
   }
   OperationQueue& queue = queues_.at(key);
   --queue.batch_count;
   queue.sent_count -= reply.results_size();
   queue.operations.erase(queue.operations.begin(), queue.operations.begin() + reply.results_size());
-  if (queue.operations.empty()) {
+  if (queue.IsEmpty()) {
     queues_.erase(key);
   } else if (queue.operations.size() > queue.sent_count) {
     ScheduleBatches(key);
   }
+}
+
+void Router::HandleSuspendedResult(const RecordKey& key, const wire::BatchReply& reply) {
+  OperationQueue& queue = queues_.at(key);
+  ResultHandler handler =
+      std::move(queue.suspended.extract(reply.suspension_id()).mapped().handler);
+  if (queue.IsEmpty()) queues_.erase(key);
+  if (handler) handler(reply.results(0));
 }
 
 // The operations that asked for the record run before it can leave again.

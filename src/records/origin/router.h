@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -55,9 +56,13 @@ class Router {
  private:
   // This node's unanswered operations on a record that is elsewhere.
   struct OperationQueue {
+    bool IsEmpty() const { return operations.empty() && suspended.empty(); }
+
     std::vector<PendingOperation> operations;
     std::size_t sent_count = 0;  // The batches in flight are a prefix of `operations`.
     std::size_t batch_count = 0;
+    // Those of earlier batches that wait for a recall, by their suspension IDs, which ascend.
+    std::map<std::uint64_t, PendingOperation> suspended;
   };
 
   // Returns false, and leaves `pending` unchanged, if the operation needs another node.
@@ -67,6 +72,7 @@ class Router {
   // Returns the operations of the next batch, if one can be sent.
   std::span<const PendingOperation> SelectBatch(const OperationQueue& queue) const;
   void HandleResults(const RecordKey& key, const wire::BatchReply& reply);
+  void HandleSuspendedResult(const RecordKey& key, const wire::BatchReply& reply);
   void HandleRecord(const RecordKey& key, const wire::Record& message);
 
   Environment environment_;

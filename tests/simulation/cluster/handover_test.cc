@@ -150,6 +150,24 @@ TEST_F(HandoverTest, SpreadsManySessionsOverAllServingNodes) {
   }
 }
 
+TEST_F(HandoverTest, DrainRebuildsNoBucketWhileAMemberIsSilent) {
+  const node::Node& source = GetDaemon(kSource).GetNode();
+  DrainSource();
+  ASSERT_TRUE(simulation_.RunUntil([&] {
+    return source.GetView().GetMode(kSource) != cluster_log::NodeMode::kEnabled &&
+           source.GetThawedGeneration() == source.GetView().generation;
+  }));
+  GetDaemon(kFourthNode).GetProcess().Pause();
+  cluster_.DelayRestart(kFourthNode, 1000s);
+  const node::Node& destination = GetDaemon(kDestination).GetNode();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !destination.GetView().HasNode(kFourthNode); }));
+  EXPECT_TRUE(cluster_.SumCounters().contains("handover.postponed"));
+  EXPECT_FALSE(cluster_.SumCounters().contains("handover.quiesced"));
+  simulation_.RunFor(15s);
+  EXPECT_TRUE(cluster_.SumCounters().contains("handover.completed"));
+  ExpectGrantsInOrder(true);
+}
+
 TEST_F(HandoverTest, SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView) {
   Daemon& source = GetDaemon(kSource);
   DrainSource();

@@ -127,6 +127,30 @@ TEST_F(DelegationTest, RequestsBehindASilentDelegateKeepTheirOrder) {
   ExpectGrantOrder(waiters);
 }
 
+TEST_F(DelegationTest, SilentDelegateDelaysOnlyConflictingOperationsAndThoseOfTheirHandles) {
+  constexpr RangeLock kOtherLock{{std::uint64_t{1} << 40, 1}, RangeMode::kExclusive};
+  for (const int node : {0, 2}) {
+    SCOPED_TRACE(node);
+    const Handle delayed = Open(node);
+    const Handle unrelated = Open(node);
+    const Handle holder = LockDelegated(1);
+    Unlock(holder);
+    HoldLink(1, 0);
+    Waiter& waiter = StartWaiter(delayed);
+    Future later(delayed.service.Lock(delayed.claim, {&kOtherLock, 1}));
+    RunUntilIdle();
+
+    EXPECT_TRUE(simulation.RunTask(unrelated.service.Lock(unrelated.claim, {&kOtherLock, 1})));
+    Close(Open(3));
+    EXPECT_FALSE(later.IsReady());
+    ReleaseLink(1, 0);
+    RunUntilIdle();
+    EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+    EXPECT_EQ(later.GetResult().error(), Status::kLockNotGranted);
+    for (const Handle& handle : {delayed, unrelated, holder}) Close(handle);
+  }
+}
+
 TEST_F(DelegationTest, IdleDelegationIsReturnedWithItsGrants) {
   LockDelegated(1);
   simulation.RunFor(2 * kIdleTime);

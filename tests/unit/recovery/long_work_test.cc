@@ -57,7 +57,7 @@ TEST_F(LongWorkTest, RecoveryIndexesALargeRecordAfterTheThawAndGrantsNothingBefo
 
   StartRecovery();
   ASSERT_TRUE(simulation.RunUntil([this] { return !GetRecovery(0).IsRecovering(); }));
-  EXPECT_FALSE(GetRecords(0).GetStore().Find(key)->IsReady());
+  EXPECT_FALSE(GetRecords(0).GetStore().Find(key)->table.IsComplete());
   const RangeLock last{{(kLockCount - 1) * kLock.range.length, 1}, RangeMode::kShared};
   EXPECT_EQ(Lock(other, {last}), Status::kLockNotGranted);
   EXPECT_EQ(waiter.GetStatus(), Status::kPending);

@@ -1,0 +1,60 @@
+# Records that fail one at a time
+
+## Problem
+
+A dead node's locks were released by one cluster-wide recovery, which needed every member and every fence.
+With further failures that took 16 to 31 s. Every crash and join also froze all records.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Each data master erases a dead node's entries, with the old placement | A record stayed at its first opener, which is often the dead holder, and nobody knew who else had entries in it |
+| The old recovery with one node absent, and bounds on what that holds | Records in flight between two nodes leave no trace of the absent one. It needs the new placement anyway |
+| A record is at its location master or its only user (chosen) | See the costs below |
+
+The chosen design deleted more than it added: forwarding, the location cache and hints, load shedding, the
+selection step, and the late-waiter protocol, since a node now sends its unanswered operations before its
+marker and the master sorts them. Commit ae94dd9 is the last with the modes `always`, `sticky` and `centralized`, which
+[migration-policy.md](migration-policy.md), [recovery-selection.md](recovery-selection.md) and
+[late-waiters.md](late-waiters.md) describe.
+
+The release of a dead node's lock, on a file of a healthy master, on a loaded host:
+
+| Further failures | Before | Now |
+|---|---|---|
+| A second host stops 7 s later; the agent takes 8 s | 16 to 31 s in these three cases | 11.5 s |
+| Five more of 13 nodes stop 2.7 s apart | | 5.7 s |
+| Another node's agent fails | | 0.1 s |
+
+The costs are reasoned, not measured: a record that changes its only user takes four hops instead of three, a
+node with most of a shared file's traffic no longer gets the record, and hot records are spread by hash alone.
+
+## What was not obvious
+
+- A version uses the current view's generation, not its bucket's. A dead user takes its sequence number with it.
+- Items between origins (hand-offs, link notices, confirmations) are void after any view. Entry IDs therefore
+  need no incarnation. A link update repeats itself, because a node that has reported must not acknowledge it.
+- The master drops a batch while the record is at its sender. That batch must not share a message with the return.
+- A deletion's copy stands for one node's claim, on one FIFO link. Copies sent by whoever updates the link can
+  arrive out of order, and a stale one would delete a file that was undeleted.
+- An adopted deletion must close after the clients' repeated closes. The simulator found a close that was
+  acknowledged while the adopter was still unlinking.
+- The simulator's storage and clients needed no change, and the Spin model was written after the code, not before.
+
+## The remaining steps
+
+A silent node still blocks its buckets and its migrated records until it is dead, and a takeover waits for every
+node that is not dead.
+
+1. **Bounds for migrated records.** Do not migrate for an open that shares reading; delegate at once. The
+   suspended operations then let other readers pass.
+2. **Registration.** Before a master grants to its own client, a peer acknowledges the scope. `DeletionBackups` has
+   that shape, but needs a timeout and another witness. A witness reports its scopes as delegations of the absent
+   master, and an old master those of its table. `Recovery::FinishTakeovers` can then omit one marker; a late one
+   returns those delegations with their grants. Evicted nodes must be dropped as origins of moved buckets, as now.
+3. **Takeover at a suspicion.** `BucketMap` follows views alone. Either a view marks a suspect, or the generation
+   gets a round. A suspected master must have its refusals to its own clients confirmed.
+4. **Adoption**, so that a handover rebuilds no bucket. Until then the source probes all members first, which
+   leaves a window of some milliseconds in which a new silence stops every bucket until that node's death.
+5. Operations are still Protocol Buffers messages, not a `std::variant`.

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+
+#include <absl/functional/function_ref.h>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "records/protocol/pending_operation.h"
+
+namespace godwit::records {
+
+// One record's operations that wait for the return of a delegation, in order of arrival. Each also
+// suspends the later operations of its handle. All others proceed, so a silent delegate delays only
+// what conflicts with its delegations.
+class SuspendedOperations {
+ public:
+  struct Entry {
+    NodeId origin{};
+    std::uint64_t suspension_id = 0;  // Zero for an operation of this node.
+    PendingOperation pending;
+  };
+
+  bool IsEmpty() const { return entries_.empty(); }
+  // Returns true if `operation` must follow one of these.
+  bool HasPredecessor(const wire::Operation& operation) const;
+  void Append(Entry entry);
+
+  // Offers each entry without a remaining predecessor to `try_execute`, and removes it if that
+  // returns true. `try_execute` may call Append.
+  void ExecuteEntries(absl::FunctionRef<bool(Entry&)> try_execute);
+  std::list<Entry> ExtractEntries(NodeId origin);
+
+ private:
+  void CountRemoval(const wire::Operation& operation);
+
+  std::list<Entry> entries_;
+  boost::unordered_flat_map<std::uint64_t, std::size_t> entry_counts_;  // By handle.
+};
+
+}  // namespace godwit::records

@@ -37,6 +37,8 @@
 - **A fenced daemon could not exit**, in two of about ten runs: it logged its exit, and the process remained, so no
   supervisor would have restarted it. The agent now outlives the daemon and aborts the FUSE connection.
   With ceph-fuse stopped, a killed daemon now exits too.
+- **The remount did nothing under systemd**, although its test passed: even a command with the `+` prefix gets its own
+  mount namespace. Running the real unit showed it.
 - **`godwit cluster stop` left no proof**, because SIGINT exited at once and had relied on the free lock.
 - **After a crash of all daemons**, none could join under `command`, because none may fence its own host. They now
   take turns to fence another's predecessor.

@@ -36,6 +36,7 @@ checker cheap to debug: 1,000 seeds take seconds, and each failure can be replay
 | A replacing rename succeeds unless another client has the target open | The target can be another link of the renamed file, which the client's own handle keeps open |
 | After any failed write, the whole file is unknown | That excused the loss of an *earlier* write, which is the fault to find. Only the failed write's own range is unknown if the close succeeds |
 | Every scenario can require a successful SMB link | A run of 5 s expects about four, so some runs had none. Only `names-kill` requires these answers |
+| An observer may see every combination of pending deletions | That is 3^n states per step, and one seed needed 5.5 GB. Names are checked one by one, so two states suffice |
 
 ## Findings
 
@@ -44,8 +45,8 @@ checker cheap to debug: 1,000 seeds take seconds, and each failure can be replay
 | A disconnected client's create or rename landed after its lock on *another* file had been released | 3 of 3,000 seeds | A session now completes its changes before it releases anything. A database's journal is protected in just that way |
 | A listing omitted a name whose letter case changed during it | 18 of 3,000 seeds; twice in 577,000 operations of real processes | Fixed by the new directory lister |
 | A save got an I/O error because another host had removed the directory of hidden links | 3 of 4,000 seeds | The link is repeated |
-| A rename by `link()` and `unlink()` shows both names, and keeps both after a crash | 22 of 8,000 seeds on a volume without `RENAME_NOREPLACE` | See `RenameWithoutReplacing` |
-| After a rename over a file, ceph-fuse 16.2.15 reports that file's other links as absent on the renaming host | Two of the first six CephFS runs; then within 310 random calls on two mounts, without Godwit | The storage's defect. `cephfs-hard-links` shows it; the other CephFS scenarios create no links |
+| A rename by `link()` and `unlink()` shows both names, and keeps both after a crash | 22 of 8,000 seeds on a volume without `RENAME_NOREPLACE` | A change of letter case, and a rename that may replace, are now one call. For the others the checker accepts both names after a crash: one plain call could destroy a file that another program has just created |
+| After a rename over a file, ceph-fuse 16.2.15 reports that file's other links as absent on the renaming host | Two of the first six CephFS runs; then within 310 random calls on two mounts, without Godwit | The storage's defect. The CephFS scenarios create no links |
 | After an eviction, CephFS reset a saved modification time to that of the last write | `cephfs-fenced`, on a file that the evicted client had open | The storage's behavior; the fault file has `resets_times` for it |
 
 The four cache defects wrap `statx` and `pread` instead of mutating the server's source, so they stay valid when that

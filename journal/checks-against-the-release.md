@@ -36,6 +36,15 @@ before each fix:
 | Simulator, failed syncs | A write was lost although its close succeeded in 3 of 1,000 seeds |
 | Simulator, failed calls | A share was reported as absent in 122 of 1,000 seeds |
 
+The other faults of the simulator were tried against a defect that undoes their fix, in seeds 1 to 1,000:
+
+| Defect | Failing seeds |
+|---|---|
+| Handle IDs count from 1 | 937 |
+| A fenced mount's failed renewal counts as a success, as one from a cache did | 16; in one, the node answered after it was declared dead |
+| A new boot ID is proof of death | 54, most by an answer after the death or by two holders of an address |
+| A free lock is proof of death on network storage | None at first, because a kill rarely hit a write. 7 once a trigger killed the process just after a write's lease check |
+
 ## Wrong guesses
 
 - **The first `lost-writes` passed on the release.** It reported a loss to the very next `close()`, and the release closed a
@@ -51,6 +60,7 @@ before each fix:
 
 ## What the simulator accepts
 
-- Once every daemon on network storage has been killed, `command` fencing needs an administrator, because only a member
-  runs the agent. The simulator then creates the `.dead` files after 30 s. That happened in 17 of 2,000 seeds.
+- Once every daemon on network storage has been killed, `command` fencing can need an administrator. The simulator then creates the `.dead` files after 30 s. That happened in 17 of 2,000 seeds, before joiners
+  began to fence each other's predecessors.
+- Such a joiner's agent can power off a host whose new daemon has just been admitted: 2 of 15,000 seeds.
 - A node that stops closes a session whose destination has just failed to open the share.

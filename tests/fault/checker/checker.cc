@@ -28,9 +28,17 @@ Report CheckHistory(const History& history, const FaultSchedule& faults, bool ch
       return fault.resets_times && fault.AffectsInterval(start, end);
     });
   };
+  const auto may_undo_deletions = [&](Time start, Time end) {
+    std::size_t failed_node_count = 0;
+    for (const Fault& fault : faults) {
+      if (fault.AffectsInterval(start, end)) failed_node_count += fault.nodes.size();
+    }
+    return failed_node_count > 1 || MayHaveStorageError(faults, start, end);
+  };
   for (const auto& [object, indices] : indices_by_object) {
     if (object.type == ObjectType::kTree) {
-      CheckTree(history.operations, indices, {get_release_time, may_reset_times}, report);
+      CheckTree(history.operations, indices,
+                {get_release_time, may_reset_times, may_undo_deletions}, report);
       continue;
     }
     if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);

@@ -48,6 +48,16 @@ void AddRemovals(Time time, std::vector<TreeState>& states) {
   }
 }
 
+// Adds two of those states. They suffice for an observation, whose names are checked one by one.
+void AddExtremeRemovals(Time time, TreeState state, std::vector<TreeState>& states) {
+  for (const Time removal_time : {time, kNever}) {
+    for (EntryState& entry : state) {
+      if (entry.removal_deadline && entry.removal_deadline <= removal_time) entry = {};
+    }
+    if (states.empty() || states.back() != state) states.push_back(state);
+  }
+}
+
 class TreeChecker {
  public:
   TreeChecker(std::span<const Operation> operations, TreeFaults faults, Report& report)
@@ -110,9 +120,9 @@ class TreeChecker {
     std::vector<TreeState> states;
     for (const Step& step : std::span(steps_).subspan(first_step)) {
       if (!states.empty() && operations_[step.index].send_time > operation.receive_time) break;
-      states.insert(states.end(), step.states.begin(), step.states.end());
+      for (const TreeState& state : step.states)
+        AddExtremeRemovals(operation.send_time, state, states);
     }
-    AddRemovals(operation.send_time, states);
     ApplyTimeResets(first_step, operation, states);
     if (const char* rule = CheckStatOrListing(operation, states)) {
       report_.AddViolation(rule, operation, GetLastChange(first_step));
@@ -152,10 +162,13 @@ class TreeChecker {
     const Operation& operation = operations_[index];
     const Handle& handle = handles_.at(operation.kind == kOpen ? index : operation.open_index);
     TreeChange change{operation, index, handle.is_closed, kNever};
-    if (operation.kind == kDelete && operation.IsSuccessful() &&
-        !lost_handles_.FindGreater(handle.end_time, operation.send_time, kNoOperation)) {
-      const auto last = all_handles_.FindGreater(handle.end_time, Time::min(), kNoOperation);
-      change.removal_deadline = handles_.at(*last).end_time;
+    if (operation.kind != kDelete || !operation.IsSuccessful()) return change;
+    const auto last = all_handles_.FindGreater(handle.end_time, Time::min(), kNoOperation);
+    const Time deadline = handles_.at(*last).end_time;
+    const auto lost = lost_handles_.FindGreater(handle.end_time, operation.send_time, kNoOperation);
+    if (!lost || !faults_.may_undo_deletions(
+                     std::min(operations_[*lost].send_time, operation.send_time), deadline)) {
+      change.removal_deadline = deadline;
     }
     return change;
   }
@@ -164,6 +177,11 @@ class TreeChecker {
     const Operation& operation = operations_[index];
     const OperationIndex own = operation.kind == kOpen ? index : operation.open_index;
     return all_handles_.FindGreater(operation.receive_time, operation.send_time, own).has_value();
+  }
+
+  bool MayBeSplit(const Operation& operation) const {
+    return faults_.splits_renames && operation.kind == kRename && !HasKnownOutcome(operation) &&
+           !operation.CanReplace() && !operation.NamesDirectory();
   }
 
   // Reports a violation and returns no state if none explains the answer.
@@ -181,6 +199,13 @@ class TreeChecker {
       if (!HasKnownOutcome(operation) ||
           (is_conflict && (MayHaveOtherHandle(index) || IsTargetOwnFile(operation, state)))) {
         next_states.insert(state);
+      }
+      if (MayBeSplit(operation)) {
+        Operation link = operation;
+        link.kind = kLink;
+        TreeState linked = state;
+        if (ApplyChange({link, index, change.is_saved}, linked) == Status::kSuccess)
+          next_states.insert(linked);
       }
       const Status expected = ApplyChange(change, state);
       if (HasKnownOutcome(operation) && operation.status != expected &&

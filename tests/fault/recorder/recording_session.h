@@ -56,7 +56,7 @@ class RecordingSession {
   Outcome SendForcedClose(const RecordingSession& target, std::uint64_t session_id,
                           const std::optional<Success>& open);
 
-  const DataSet& GetDataSet() const { return context_.data_set; }
+  const RecorderContext& GetContext() const { return context_; }
   void MarkRequestsUnrelated() { is_unrelated_ = true; }
   bool IsLost() const { return is_lost_; }
   bool HasStorageError() const { return has_storage_error_; }

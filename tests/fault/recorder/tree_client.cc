@@ -44,6 +44,10 @@ Task<> TreeClient::ChangeFile() {
   if (GenerateOneIn(2)) co_await session_.SendRequest(GenerateObservation());
   if (GenerateOneIn(4)) co_await session_.SendRequest(*open, read);
   if (GenerateOneIn(2)) co_await ChangeName(*open, entry);
+  if (GenerateOneIn(3)) {
+    co_await SleepFor(session_.GetContext().scheduler,
+                      Duration(random_() % (max_hold_time_.count() + 1)));
+  }
   co_await session_.SendRequest(*open, {.kind = kClose});
 }
 
@@ -79,14 +83,14 @@ Task<> TreeClient::ChangeData(const Success& open, EntryIndex entry) {
 
 Task<> TreeClient::ChangeName(const Success& open, EntryIndex entry) {
   const bool is_directory = IsDirectoryEntry(entry);
+  const bool has_hard_links = session_.GetContext().data_set.has_hard_links;
   const TreeArguments names{
       .entry = entry,
       .new_entry = is_directory ? SelectElement(kDirectoryEntries) : SelectElement(kFileEntries),
       .is_uppercase = GenerateOneIn(2),
-      .can_replace = GenerateOneIn(2)};
+      .can_replace = GenerateOneIn(2) || !has_hard_links};
   OperationKind kind = SelectElement(std::array{kRename, kRename, kLink, kDelete, kDelete});
-  const bool can_link =
-      session_.GetDataSet().has_hard_links && !is_directory && names.new_entry != entry;
+  const bool can_link = has_hard_links && !is_directory && names.new_entry != entry;
   if (kind == kLink && !can_link) kind = kRename;
   co_await session_.SendRequest(open, {.kind = kind, .tree = names});
 }

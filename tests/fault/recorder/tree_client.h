@@ -9,8 +9,10 @@ namespace godwit::fault {
 // Random requests on one kTree, for the fault tests and the simulator.
 class TreeClient {
  public:
-  TreeClient(RecordingSession& session, Object tree, std::uint64_t seed)
-      : session_(session), tree_(tree), random_(seed) {}
+  // A file stays open for up to `max_hold_time` after its changes, so that a fault can end it.
+  TreeClient(RecordingSession& session, Object tree, std::uint64_t seed,
+             Duration max_hold_time = {})
+      : session_(session), tree_(tree), max_hold_time_(max_hold_time), random_(seed) {}
 
   // Opens or creates a few names, and changes, renames, links or deletes them.
   // Requires: the caller holds the tree's guard.
@@ -39,6 +41,7 @@ class TreeClient {
 
   RecordingSession& session_;
   const Object tree_;
+  const Duration max_hold_time_;
   std::mt19937_64 random_;
 };
 

@@ -252,7 +252,10 @@ Task<> WorkloadClient::OpenCurrentName(Operation request) {
   const auto open = co_await session_->SendRequest(request);
   if (!open) co_return;
   if (HasSoleAccess(request, kDeleteAccess)) {
-    co_await session_->SendRequest(*open, {.kind = kRename, .value = {name->value.count + 1}});
+    co_await session_->SendRequest(*open,
+                                   {.kind = kRename,
+                                    .value = {name->value.count + 1},
+                                    .tree = {.can_replace = !context_.data_set.has_hard_links}});
   }
   co_await session_->SendRequest(*open, {.kind = kClose});
 }
@@ -286,7 +289,8 @@ Task<> WorkloadClient::ChangeTree() {
   if (!guard) co_return;
   if (co_await session_->SendRequest(
           *guard, {.kind = kLock, .is_exclusive = true, .timeout_ms = kInfiniteTimeoutMs})) {
-    co_await TreeClient(*session_, {ObjectType::kTree, number}, random_()).ChangeEntries();
+    co_await TreeClient(*session_, {ObjectType::kTree, number}, random_(), kMaxHoldTime)
+        .ChangeEntries();
   }
   co_await session_->SendRequest(*guard, {.kind = kClose});
 }

@@ -130,6 +130,7 @@ void Cluster::ReportViolation(std::string description) {
 void Cluster::ConfigureVolume() {
   Volume& volume = simulation_.GetVolume();
   if (!scenario_.has_birth_times) volume.DisableBirthTimes();
+  if (!scenario_.has_no_replace_rename) volume.DisableNoReplaceRename();
   if (!scenario_.has_network_storage) return;
   volume.EnableCloseToOpen();
   volume.EnableStaleHandles();

@@ -110,7 +110,7 @@ void Daemon::RunFenceAgent(Member target, const membership::MountNames& mounts,
     if (cluster_.IsFenceAgentFailing()) {
       result = Fail(std::string("the power switch is unreachable"));
     } else if (!cluster_.GetScenario().is_fence_agent_inert) {
-      mounts.empty() ? cluster_.PowerOffHost(target.id) : FenceMounts(mounts);
+      mounts.empty() ? PowerOffTarget(target) : FenceMounts(mounts);
     }
     process_.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(report), result));
   });
@@ -122,6 +122,15 @@ void Daemon::ExitProcess(const std::string& reason) {
         fmt::format("a node refused to serve: node={} reason={}", GetId(), reason));
   }
   Kill();
+}
+
+void Daemon::PowerOffTarget(Member target) {
+  for (Daemon* daemon : cluster_.GetRunningDaemons()) {
+    const Member member = daemon->process_.GetMember();
+    if (member.id != target.id || member == target) continue;
+    daemon->history_.was_fenced_by_joiner = history_.admission_time == kNever;
+  }
+  cluster_.PowerOffHost(target.id);
 }
 
 std::string Daemon::GetMountName() const { return fmt::to_string(identity_.process_id); }

@@ -19,6 +19,8 @@ struct DaemonHistory {
   Duration eviction_time = kNever;
   Duration death_time = kNever;  // The first view that does not even list it as evicted.
   std::optional<Generation> death_generation;
+  // After all nodes had failed, a joiner's agent powered its host off to fence its predecessor.
+  bool was_fenced_by_joiner = false;
   Duration stop_time = kNever;  // When the process crashed or was killed.
 };
 
@@ -56,6 +58,7 @@ class Daemon final : membership::Host {
   void ExitProcess(const std::string& reason) override;
   // For a fenced mount whose process has stopped.
   void DiscardPendingWrites();
+  void PowerOffTarget(Member target);
   std::string GetMountName() const;
   void FenceMounts(const membership::MountNames& mounts);
 

@@ -74,6 +74,9 @@ FaultGenerator::FaultGenerator(Cluster& cluster)
     injectors.insert(injectors.end(),
                      {&FaultGenerator::FailFenceAgent, &FaultGenerator::CloneHost});
   }
+  if (cluster_.GetScenario().has_network_storage) {
+    injectors.insert(injectors.end(), 3, &FaultGenerator::ArmWriteTrigger);
+  }
   if (cluster_.GetFencingMethod() == FencingMethod::kCephFs) {
     injectors.insert(injectors.end(), 2, &FaultGenerator::FenceLiveNode);
   }
@@ -144,6 +147,12 @@ void FaultGenerator::HandleCallStart(Daemon& daemon, const FileCall& call) {
       call.operation == FileOperation::kWrite && call.path.starts_with(kClusterDirectory);
   if (call.operation != trigger_operation_ || is_lease_renewal) return;
   trigger_operation_.reset();
+  if (cluster_.GetScenario().has_network_storage && random_.DrawBool(0.7)) {
+    // The storage can apply the call after the process has exited.
+    cluster_.RecordEvent("fault.kill_after_lease_check", daemon.GetId());
+    simulation_.Schedule({}, [this, &daemon] { KillProcess(daemon); });
+    return;
+  }
   cluster_.RecordEvent("fault.pause_after_lease_check", daemon.GetId());
   PauseBeyondLease(daemon);
 }

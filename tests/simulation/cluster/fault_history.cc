@@ -37,7 +37,7 @@ void CheckEvictionCauses(Cluster& cluster, std::span<const Fault> faults) {
   for (Daemon& daemon : cluster.GetDaemons()) {
     const DaemonHistory& history = daemon.GetHistory();
     const Duration time = std::min(history.eviction_time, history.stop_time);
-    if (time == kNever || history.admission_time > time) continue;
+    if (time == kNever || history.admission_time > time || history.was_fenced_by_joiner) continue;
     const auto is_cause = [&](const Fault& fault) { return CanCauseEviction(fault, faults); };
     if (!HasFault(faults, daemon.GetId(), time - kReactionTime, time, is_cause)) {
       cluster.ReportViolation(

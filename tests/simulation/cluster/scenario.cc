@@ -64,6 +64,7 @@ Scenario DrawScenario(Random& random) {
   }
   scenario.fencing_token_probability = random.DrawOneOf({0.0, 0.5, 1.0});
   scenario.has_birth_times = random.DrawBool(0.7);
+  scenario.has_no_replace_rename = random.DrawBool(0.7);
   scenario.max_network_latency = random.DrawOneOf<Duration>({200us, 2ms, 20ms});
   scenario.max_storage_latency = random.DrawOneOf<Duration>({20us, 500us, 3ms});
   scenario.client_count = random.DrawBetween(3, 10);

@@ -28,6 +28,7 @@ struct Scenario {
   bool is_fence_agent_inert = false;
   double fencing_token_probability = 1;  // That a handle asks for tokens.
   bool has_birth_times = true;
+  bool has_no_replace_rename = true;
   // Hosts cache file data until they reopen it, descriptors of a deleted file fail, and a killed
   // process's write can land until its host is fenced.
   bool has_network_storage = false;

@@ -75,10 +75,13 @@ class TreeWorkload final : public Workload {
     const auto get_release_time = [this](const fault::Operation& operation) {
       return Time(session_histories_.at(operation.connect_index)->release_time);
     };
+    const auto may_reset_times = [](Time, Time) { return false; };
+    const auto may_undo_deletions = std::bind_front(&TreeWorkload::MayUndoDeletions, this);
+    const fault::TreeFaults faults{get_release_time, may_reset_times, may_undo_deletions,
+                                   !cluster_.GetScenario().has_no_replace_rename};
     fault::Report report;
     for (const auto& [tree, indices] : trees) {
-      fault::CheckTree(operations, indices, {get_release_time, [](Time, Time) { return false; }},
-                       report);
+      fault::CheckTree(operations, indices, faults, report);
     }
     for (const fault::Operation& operation : operations) {
       if (!report.violations.empty()) cluster_.GetLogger().info(DescribeOperation(operation));
@@ -89,6 +92,20 @@ class TreeWorkload final : public Workload {
   }
 
  private:
+  // A deletion is on two nodes, if the cluster has two members.
+  bool MayUndoDeletions(Time start, Time end) {
+    int failure_count = 0;
+    int member_count = 0;
+    for (Daemon& daemon : cluster_.GetDaemons()) {
+      const DaemonHistory& history = daemon.GetHistory();
+      if (Time(history.admission_time) > end || Time(history.death_time) < start) continue;
+      failure_count += Time(std::min(history.stop_time, history.eviction_time)) <= end;
+      member_count += Time(history.admission_time) <= start;
+    }
+    return failure_count > 1 || (failure_count == 1 && member_count == 1) ||
+           cluster_.GetShareFaults().HasErrorSince(start.time_since_epoch());
+  }
+
   Task<> RunClient(ClientSession& session, Task<> (fault::TreeClient::*run_requests)()) {
     // A power loss of the storage can undo deletions, so clients then continue in another tree.
     const fault::Object tree{fault::ObjectType::kTree, cluster_.GetStoragePowerLossCount()};
@@ -99,7 +116,8 @@ class TreeWorkload final : public Workload {
     fault::RecordingSession recorder(context, fault::Protocol::kNative, std::nullopt);
     const auto connection = co_await recorder.SendRequest({.kind = fault::OperationKind::kConnect});
     session_histories_[connection->index] = &session.GetConnection().GetHistory();
-    fault::TreeClient client(recorder, tree, random_.DrawBits());
+    fault::TreeClient client(recorder, tree, random_.DrawBits(),
+                             cluster_.GetScenario().max_think_time / 2);
     co_await (client.*run_requests)();
   }
 

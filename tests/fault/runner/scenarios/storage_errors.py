@@ -12,6 +12,11 @@ from ..storage import FaultyStorage
 from .replacing import REPLACING_ANSWERS
 
 ERROR_LOAD = LoadSize(smb_session_count=24, object_count=4, think_time_ms=10, is_replacing=True)
+# Lookups outnumber these calls, which therefore fail at a higher rate.
+CHANGES = (
+    "create", "flush", "fsync", "fsyncdir", "link", "mkdir", "rename", "rmdir", "setattr",
+    "setxattr", "unlink", "write",
+)
 
 register_fuse_scenario = functools.partial(
     register_scenario,
@@ -40,9 +45,23 @@ def apply_rules(experiment, rules):
 def fail_random_calls(experiment):
     """Any call on the share can fail, before or after it takes effect; no session may end."""
     for after_effect in (False, True):
-        options = {"error": errno.EIO, "after_effect": after_effect, "probability": 0.002}
+        options = {"error": errno.EIO, "after_effect": after_effect}
+        rules = [((), options | {"probability": 0.002}), (CHANGES, options | {"probability": 0.02})]
         with experiment.record_fault("errors", causes_storage_errors=True):
-            apply_rules(experiment, [((), options)])
+            apply_rules(experiment, rules)
+    experiment.wait_until_settled()
+
+
+@register_fuse_scenario("storage-errors-kill", node_count=4)
+def kill_nodes_during_errors(experiment):
+    """Nodes are killed while calls on the share fail."""
+    with experiment.record_fault("errors", causes_storage_errors=True):
+        for mount in experiment.cluster.storage.mounts:
+            mount.add_rule(*CHANGES, path="data/*/*", error=errno.EIO, probability=0.02)
+        for node in experiment.iterate_targets(round_count=2):
+            experiment.kill_nodes(node)
+        for mount in experiment.cluster.storage.mounts:
+            mount.disable_rules()
     experiment.wait_until_settled()
 
 

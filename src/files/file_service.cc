@@ -40,7 +40,8 @@ Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_vie
 
 FileService::FileService(Environment environment, Storage& storage, records::LockService& locks,
                          PeerSender<proto::FilesMessage> send, FileServiceOptions options)
-    : context_(std::make_unique<Context>(environment, storage, locks, std::move(send), options)) {}
+    : context_(std::make_unique<Context>(environment, storage, locks, std::move(send),
+                                         std::move(options))) {}
 
 FileService::~FileService() = default;
 

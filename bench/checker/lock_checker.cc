@@ -293,7 +293,7 @@ class LockChecker {
     }
   }
 
-  // A lock may overtake only the waiters that another lock of its handle blocks.
+  // A lock may overtake only the waiters that another lock of its session blocks.
   void CheckWaiterOrder(Hold query, HoldIndex& holds) {
     std::vector<Hold> waiters;
     query.kinds = ToWaiterKinds(query.kinds);
@@ -302,10 +302,10 @@ class LockChecker {
       return false;
     });
     const auto is_own_lock = [&](const Hold& lock) {
-      return file_.operations[lock.operation].handle == file_.operations[query.operation].handle;
+      return file_.operations[lock.operation].session == file_.operations[query.operation].session;
     };
     const Operation& operation = file_.operations[query.operation];
-    // Without a later request, the index has the handle's locks only up to this one's send time.
+    // Without a later request, the index has the session's locks only up to this one's send time.
     const bool is_last_request = file_.session_end_times[operation.session] <= operation.end_time;
     for (const Hold& waiter : waiters) {
       const Hold own_lock_query{query.interval, waiter.range, query.operation, kAnyLock};
@@ -330,9 +330,6 @@ class LockChecker {
         if (operation.was_cancelled)
           kinds |= kPendingWrite | (operation.is_exclusive ? kPendingRead : 0);
         queries.push_back({operation.GetInterval(), GetHoldRange(operation), index, kinds});
-        if (operation.end_time - operation.send_time < GetMinWaitTime(operation)) {
-          violations_.push_back({ViolationKind::kEarlyTimeout, index});
-        }
       } else if (request.event.requires_open_handle) {
         queries.push_back({operation.GetInterval(), kWholeFile, index, kHandle});
       }
@@ -344,7 +341,31 @@ class LockChecker {
       if (!holds.Find(query, [&](const Hold& hold) { return IsConflict(query.operation, hold); })) {
         violations_.push_back({ViolationKind::kRefusalWithoutCause, query.operation});
       }
+      const Operation& operation = file_.operations[query.operation];
+      if (operation.end_time - operation.send_time < GetMinWaitTime(operation) &&
+          !MayDeadlock(query, holds)) {
+        violations_.push_back({ViolationKind::kEarlyTimeout, query.operation});
+      }
     }
+  }
+
+  // A lock is refused at once instead of waiting for a waiter that its own session blocks.
+  bool MayDeadlock(const Hold& query, HoldIndex& holds) const {
+    std::vector<Hold> waiters;
+    holds.Find(query, [&](const Hold& hold) {
+      if (hold.operation != query.operation && file_.operations[hold.operation].timeout_ms > 0) {
+        waiters.push_back(hold);
+      }
+      return false;
+    });
+    return std::ranges::any_of(waiters, [&](const Hold& waiter) {
+      return holds.Find({query.interval, waiter.range, query.operation, kAnyLock},
+                        [&](const Hold& lock) {
+                          return lock.operation != waiter.operation &&
+                                 file_.operations[lock.operation].session ==
+                                     file_.operations[query.operation].session;
+                        }) != nullptr;
+    });
   }
 
   const FileHistory& file_;

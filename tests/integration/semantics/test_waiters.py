@@ -13,6 +13,15 @@ pytestmark = pytest.mark.usefixtures("open_handles")
 NOT_GRANTED = "LOCK_NOT_GRANTED"
 
 
+@pytest.fixture
+def outsider(cluster, connect, a, c):
+    """The actor `c` in a session other than that of `a`, whose locks would let it pass a waiter."""
+    if c.session is a.session:
+        c.session = connect(cluster, a.session.node_id)
+        assert [c.close(), c.open("rw/rwd")] == [SUCCESS] * 2
+    return c
+
+
 def test_waiter_is_granted_after_the_unlock_and_does_not_block_its_connection(a, b):
     assert a.lock(EXCLUSIVE) == SUCCESS
     b.queue_lock(EXCLUSIVE)
@@ -74,7 +83,7 @@ sys.stdin.read()
 """
 
 
-def test_client_crash_releases_its_locks_waiters_and_share_mode(cluster, a, b, c):
+def test_client_crash_releases_its_locks_waiters_and_share_mode(cluster, a, b, outsider):
     assert a.lock(SHARED, 20, 10) == SUCCESS
     command = [sys.executable, "-c", HOLDER_PROGRAM, cluster.config_path, a.get_path("file")]
     with subprocess.Popen(
@@ -83,20 +92,20 @@ def test_client_crash_releases_its_locks_waiters_and_share_mode(cluster, a, b, c
         assert holder.stdout.readline() == b"ready\n"
         assert a.open("d/rwd") == "SHARING_VIOLATION"
         b.queue_lock(EXCLUSIVE, 0, 10)
-        c.queue_lock(SHARED, 20, 10)
+        outsider.queue_lock(SHARED, 20, 10)
         holder.send_signal(signal.SIGKILL)
-    assert [b.finish_lock(), c.finish_lock(), a.open("d/rwd")] == [SUCCESS] * 3
+    assert [b.finish_lock(), outsider.finish_lock(), a.open("d/rwd")] == [SUCCESS] * 3
 
 
-def test_compatible_request_does_not_overtake_a_conflicting_waiter(a, b, c):
+def test_compatible_request_does_not_overtake_a_conflicting_waiter(a, b, outsider):
     assert a.lock(SHARED) == SUCCESS
     b.queue_lock(EXCLUSIVE)
-    assert c.lock(SHARED) == NOT_GRANTED
-    assert c.lock(EXCLUSIVE, 20, 10) == SUCCESS
-    c.queue_lock(SHARED)
+    assert outsider.lock(SHARED) == NOT_GRANTED
+    assert outsider.lock(EXCLUSIVE, 20, 10) == SUCCESS
+    outsider.queue_lock(SHARED)
     assert [a.unlock(), b.finish_lock()] == [SUCCESS] * 2
-    assert c.is_waiting()
-    assert [b.unlock(), c.finish_lock()] == [SUCCESS] * 2
+    assert outsider.is_waiting()
+    assert [b.unlock(), outsider.finish_lock()] == [SUCCESS] * 2
 
 
 def test_holder_overtakes_a_waiter_that_it_blocks(a, b):
@@ -105,6 +114,15 @@ def test_holder_overtakes_a_waiter_that_it_blocks(a, b):
     assert [a.lock(SHARED), a.unlock()] == [SUCCESS] * 2
     assert b.is_waiting()
     assert [a.unlock(), b.finish_lock()] == [SUCCESS] * 2
+
+
+def test_second_handle_of_the_holders_session_passes_a_waiter_but_cannot_starve_it(a, b, c):
+    c.session = a.session
+    assert [c.close(), c.open("rw/rwd"), a.lock(SHARED)] == [SUCCESS] * 3
+    b.queue_lock(EXCLUSIVE)
+    assert [c.lock(SHARED), a.unlock()] == [SUCCESS] * 2
+    assert a.lock(SHARED, timeout=30) == NOT_GRANTED
+    assert [c.unlock(), b.finish_lock()] == [SUCCESS] * 2
 
 
 def test_waiters_are_granted_in_request_order_and_shared_ones_together(actors):
@@ -118,11 +136,11 @@ def test_waiters_are_granted_in_request_order_and_shared_ones_together(actors):
         assert all(waiter.is_waiting() for waiter in waiters[expected_grant_count:])
 
 
-def test_timeout_refuses_the_waiter_and_unblocks_later_ones(a, b, c):
+def test_timeout_refuses_the_waiter_and_unblocks_later_ones(a, b, outsider):
     assert a.lock(SHARED) == SUCCESS
     start_time = time.monotonic()
     b.queue_lock(EXCLUSIVE, timeout=0.5)
-    assert c.lock(SHARED, timeout=30) == SUCCESS
+    assert outsider.lock(SHARED, timeout=30) == SUCCESS
     assert time.monotonic() - start_time >= 0.5
     assert b.finish_lock() == NOT_GRANTED
 

@@ -186,6 +186,20 @@ TEST_F(CheckerTest, DetectsEarlyTimeout) {
   EXPECT_THAT(FindViolations(), IsEmpty());
 }
 
+TEST_F(CheckerTest, AcceptsAnEarlyRefusalOnlyIfTheSessionBlocksAWaiter) {
+  Operation& holder = Open();
+  Lock(holder, kShared, {0, 1});
+  Operation& waiter = QueueLock(Open());
+  Operation& refused = Lock(holder, kShared, {5, 1});
+  refused.timeout_ms = 1000;
+  refused.status = Status::kLockNotGranted;
+  Close(holder);
+  DelayAnswer(waiter);
+  EXPECT_THAT(FindViolations(), IsEmpty());
+  refused.session = waiter.session;
+  EXPECT_THAT(FindViolations(), IsOnly(kEarlyTimeout));
+}
+
 TEST_F(CheckerTest, AcceptsAWriteInProgressOnlyAsTheCauseOfACancelledWait) {
   Operation& write = Write(Open(), 1);
   Operation& waiter = QueueLock(Open());

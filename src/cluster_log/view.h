@@ -40,7 +40,8 @@ struct View {
   NodeId recovery_master{};
   std::vector<Member> evicted;  // Not yet declared dead: their locks are still in force.
   NodeModes modes;
-  std::map<Member, MountNames> mounts;  // Of members and evicted nodes; omits empty sets.
+  std::map<Member, MountNames> mounts;     // Of members and evicted nodes; omits empty sets.
+  bool have_evicted_leases_ended = false;  // Those of all of `evicted`.
 
   bool HasMember(Member member) const { return std::ranges::binary_search(members, member); }
   bool HasNode(NodeId id) const { return std::ranges::binary_search(members, id, {}, &Member::id); }
@@ -66,6 +67,9 @@ struct View {
 
   // A settled view starts a recovery; until then the members serve in the previous generation.
   bool AreEvictedNodesFenced() const { return evicted.empty(); }
+
+  // Returns whether a node that is no member may still answer clients.
+  bool CanEvictedNodeAnswer() const { return !evicted.empty() && !have_evicted_leases_ended; }
 
   friend bool operator==(const View&, const View&) = default;
 };

@@ -11,6 +11,13 @@ namespace godwit::membership {
 using cluster_log::NodeMode;
 using cluster_log::View;
 
+namespace {
+
+// A working fence agent has usually succeeded by then, which makes that view unnecessary.
+constexpr Duration kLeaseEndViewDelay = 1500ms;
+
+}  // namespace
+
 Election::Election(const Context& context, const FailureDetector& detector,
                    const DeathMonitor& deaths, const LeaseMonitor& leases, Fencer& fencer,
                    const Admission& admission, Callback read_log)
@@ -82,7 +89,11 @@ std::optional<View> Election::PlanSuccessor() {
 
   if (!context_.GetView().AreEvictedNodesFenced()) {
     View view = BuildView({}, {});
-    if (view.evicted == context_.GetView().evicted) return std::nullopt;
+    // Persistent commits resume in a view that states the end of those leases.
+    const bool is_lease_end_due = context_.GetView().CanEvictedNodeAnswer() &&
+                                  !view.CanEvictedNodeAnswer() &&
+                                  context_.GetTime() >= round_.start_time + kLeaseEndViewDelay;
+    if (view.evicted == context_.GetView().evicted && !is_lease_end_due) return std::nullopt;
     return view;
   }
   Joiners joiners;
@@ -209,6 +220,10 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
     view.mounts.erase(member);
     return true;
   });
+  view.have_evicted_leases_ended =
+      !view.evicted.empty() && std::ranges::all_of(view.evicted, [this](Member member) {
+        return leases_.HasLeaseEnded(member);
+      });
   std::ranges::sort(view.members);
   std::ranges::sort(view.evicted);
   if (round_.mode_change) view.modes[round_.mode_change->id] = round_.mode_change->mode;

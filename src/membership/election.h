@@ -24,7 +24,7 @@ class Election {
            const LeaseMonitor& leases, Fencer& fencer, const Admission& admission,
            Callback read_log);
 
-  void HandleView() { round_ = {}; }
+  void HandleView() { round_ = {.start_time = context_.GetTime()}; }
 
   // These apply to the current view.
   void HandleRecoveryCompletion() { round_.is_recovered = true; }
@@ -44,6 +44,7 @@ class Election {
 
   // What is forgotten with each view.
   struct Round {
+    Time start_time;
     bool is_recovered = false;
     bool is_new_view_requested = false;
     bool has_been_suspended = false;  // Since this node last appended a state.

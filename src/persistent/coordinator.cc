@@ -75,8 +75,8 @@ void Coordinator::HandleView() {
 }
 
 void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
-  // An evicted node can serve reads until it is declared dead, and it gets no prepare.
-  GODWIT_CHECK(context_.view.AreEvictedNodesFenced(),
+  // An evicted node can serve reads until its lease has ended, and it gets no prepare.
+  GODWIT_CHECK(!context_.view.CanEvictedNodeAnswer(),
                "node {} submitted in the unsettled generation {}", origin,
                context_.view.generation);
   for (const Transaction& transaction : submit.transactions()) {

@@ -58,7 +58,7 @@ Task<> Participant::WaitUntilLoaded() {
   while (!is_loaded_) co_await progress_.Wait();
 }
 
-// While the lease is valid, this node is not declared dead, so each batch committed since its
+// While the lease is valid, no view says that it has ended, so each batch committed since its
 // admission was prepared here first. Only a prepare that exists at that moment can have been
 // committed before the call, so later ones cannot starve a reader.
 Task<> Participant::WaitUntilReadable(std::string stored_key, Match match) {

@@ -49,7 +49,7 @@ void Submitter::HandleAcknowledge(const Message::Acknowledge& acknowledge) {
 
 // The transactions of one iteration of the event loop share a message.
 void Submitter::QueueTransaction(TransactionId id) {
-  if (context_.view.members.empty() || !context_.view.AreEvictedNodesFenced()) return;
+  if (context_.view.members.empty() || context_.view.CanEvictedNodeAnswer()) return;
   if (unsent_ids_.empty()) {
     context_.environment.scheduler.Post([this] { SendQueuedTransactions(); });
   }

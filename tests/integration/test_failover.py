@@ -274,3 +274,14 @@ def test_daemon_refuses_to_be_an_init_process_because_of_its_kill_timer(cluster)
     command = [get_program_path("godwitd"), "--config", cluster.directory / "nodes/0/godwitd.toml"]
     result = subprocess.run([*prefix, *command], capture_output=True, text=True, timeout=10)
     assert result.returncode == 2 and "pid=1" in result.stderr
+
+
+def test_commits_resume_while_a_node_cannot_be_fenced(start_cluster, connect):
+    cluster = start_cluster(3, arguments=[f"--set={setting}" for setting in (
+        "testing.kill_timer=false", "cluster.fencing=command",
+        'cluster.fence_agent=["/bin/false"]')])
+    session = connect(cluster, 0)
+    cluster.pause_node(2)
+    session.commit("test", put={b"key": b"value"})
+    assert cluster.get_node_status(2)["state"] == "fencing"
+    assert connect(cluster, 1).get("test", b"key") == b"value"

@@ -112,6 +112,25 @@ TEST(FencingTest, FreeLockOfAnotherHostIsNoProofAndFailingAgentIsRetried) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 1s));
 }
 
+TEST(FencingTest, ViewStatesTheLeaseEndOfAnUnfencedNodeOnlyAfterIt) {
+  TestCluster cluster(3, kCommand);
+  cluster.has_kill_timer = false;
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) {
+    completion(Fail("failed"));
+  };
+  cluster.StartAllNodes();
+  TestDaemon& daemon = cluster.GetDaemon(2);
+  cluster.Partition({0, 1}, {2});
+  cluster.RunFor(2700ms);
+  daemon.process.Pause();
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.have_evicted_leases_ended; }, 4s));
+  EXPECT_FALSE(daemon.HasLease());
+  const cluster_log::View view = cluster.latest_view;
+  EXPECT_EQ(view.evicted, std::vector{daemon.process.GetMember()});
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.latest_view, view);
+}
+
 TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   TestCluster cluster(5, kCommand);
   std::map<int, Host::FenceCompletion> agents;

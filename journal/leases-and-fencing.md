@@ -31,6 +31,8 @@
 - **The agent does not use `client evict`**, whose blocklist entry lasts an hour. `osd blocklist add` returns when
   the monitors know, so the agent polls every OSD and metadata server. That needs `allow *` on both.
   `ceph_start_reclaim` needs only a mount's key, but its entry also expires, and its `ENOENT` proves nothing.
+- **A view states that the evicted nodes' leases have ended**, and persistent commits resume in it. The master appends it
+  only 1.5 s after the eviction, so a working agent's failover usually has no further view.
 
 ## What the tests found
 
@@ -51,5 +53,8 @@
   merely silent, and did not count itself outnumbered. With that corrected, 2,000 seeds pass.
 
 ## Left as it is
+
+A node that loses packets stays a member until a link is silent for 3 s, which took 7 and 17 s at 45% loss. Evicting it for
+late heartbeats alone would also evict nodes that are only overloaded.
 
 A silent client that is no member blocks the cluster directory for Ceph's 60 s, because no view names it.

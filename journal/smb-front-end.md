@@ -59,3 +59,25 @@ permission bits, and refusing what those cannot express, leaves two failures.
 With the smaller limits, and with large frames received in place (not measured alone), two runs of
 1 GiB on two nodes gave these ratios to the better Samba: signed, 1.27 for put and 1.24 for get;
 encrypted, 1.13 and 1.35. Samba's own runs differed by up to 33%.
+
+## Attribute-only compounds
+
+Windows reads a file's attributes with one compound: CREATE without data access, QUERY_INFO and CLOSE.
+That cost a record open and close, a cached descriptor, and a second read of the attributes. Such a
+compound now gets a snapshot: one lookup, one probe of the record, and a check of the name.
+
+The native `stat` could not be reused, because it shows a delete-pending name, where an open must fail.
+The probe alone is not enough either: a file can be delete-pending during the lookup and gone at the
+probe. Every unusual case falls back to a handle, so the snapshot decides only success and the errors of
+the lookup and the access check.
+
+`office-peak` over SMB, on a host with a load average of 65:
+
+| | Before | After |
+|---|---|---|
+| Storage calls per request, slow storage, 2 nodes, one run | 16.3 | 14.6 |
+| Processor time per request on tmpfs, 3 nodes, us, three alternating runs | 130, 133, 130 | 125, 131, 132 |
+
+So it saves a tenth of the calls, and no measurable processor time. Version 0.1.0 took 113, 109 and 120 us
+in the same runs. A profile attributes most of that difference to listing extended attributes, to name
+handling and to rescans of directories, and a fifth to sessions, SMB and the network.

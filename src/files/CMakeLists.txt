@@ -35,6 +35,7 @@ godwit_add_library(files
     owned_descriptor.cc
     page_cache_policy.cc
     path_resolver.cc
+    path_snapshot.cc
     permissions.cc
     range_locks.cc
     rename.cc

@@ -33,6 +33,13 @@ struct FileServiceOptions {
   MountGuard admit_mount;
 };
 
+// What an open without data access, queries of its handle and its close would have returned.
+struct PathSnapshot {
+  FileInfo info;
+  HandleInfo handle;
+  AccessMask maximal_access = AccessMask::kNone;  // If OpenOptions::needs_maximal_access.
+};
+
 // Files with Windows semantics, consistent across the cluster; see docs/file-semantics.md.
 //
 // A path is UTF-8, case-insensitive, relative to its tree's root and separated by '/' or '\'; ""
@@ -107,6 +114,12 @@ class FileService {
                               const Tree* caller = nullptr);
 
   Task<Result<ListPage>> List(Handle& directory, ListOptions options);  // Needs kReadData.
+
+  // Has the result of Open, QueryInfo, GetHandleInfo and Close, but creates no handle. Fails with
+  // kRetry if the caller must make those calls instead: for `options` that can change the file or
+  // conflict with another open, for a delete-pending or special file, and after a race.
+  Task<Result<PathSnapshot>> TakeSnapshot(const Tree& tree, std::string_view path,
+                                          const OpenOptions& options);
 
   // These use no record: share modes do not apply, and a delete-pending name is still visible.
   Task<Result<FileInfo>> StatPath(const Tree& tree, std::string_view path);

@@ -64,6 +64,22 @@ bool IsAlwaysAdmitted(const RequestFrame& frame, const Request& request) {
          command == kEcho || ReadLockFlags(frame, request) == files::LockElement::kUnlock;
 }
 
+// See Exchange::is_attribute_query.
+bool IsAttributeQuery(const RequestFrame& frame, std::size_t index) {
+  if (index + 1 == frame.requests.size() ||
+      frame.requests[index].header.GetCommand() != Command::kCreate) {
+    return false;
+  }
+  return std::all_of(
+      frame.requests.begin() + index + 1, frame.requests.end(), [&](const Request& request) {
+        if (!request.header.HasFlag(Header::kRelated)) return false;
+        const Command command = request.header.GetCommand();
+        if (&request == &frame.requests.back()) return command == Command::kClose;
+        const auto query = ReadBody<QueryInfoRequest>(frame, request);
+        return command == Command::kQueryInfo && query && query->info_type == InfoType::kFile;
+      });
+}
+
 // The other responses are hashed, or need the TreeId that an AsyncId would replace.
 bool CanBeAsync(Command command) {
   return command != Command::kNegotiate && command != Command::kSessionSetup &&
@@ -127,8 +143,13 @@ class Compound {
         entry.MarkWaiting();
         connection_.UpdateFlowControl();
       };
-      Exchange exchange{connection_, request.header,          frame_.GetMessage(request),
-                        chain_,      writer_.StartResponse(), handle_queued};
+      Exchange exchange{connection_,
+                        request.header,
+                        frame_.GetMessage(request),
+                        chain_,
+                        writer_.StartResponse(),
+                        handle_queued,
+                        IsAttributeQuery(frame_, index_)};
       const Time start_time =
           index_ == 0 ? entry.GetStartTime() : server.environment.scheduler.GetTime();
       if (status == Status::kSuccess) status = co_await ExecuteRequest(exchange);

@@ -14,6 +14,8 @@ struct ChainState {
   SmbSessionPointer session;
   sessions::TreeId tree_id{};
   Result<sessions::HandleId> handle_id = Fail(Status::kFileClosed);  // Or the error of a CREATE.
+  // Replaces the handle from a CREATE to the CLOSE that ends the frame; see is_attribute_query.
+  std::optional<files::PathSnapshot> snapshot;
 };
 
 // One request, as its handler sees it.
@@ -32,6 +34,7 @@ struct Exchange {
       chain.handle_id = handle_id;
     }
     if (!chain.handle_id) return chain.handle_id.error();
+    if (chain.snapshot) return Status::kSuccess;
     return chain.session->FindTreeId(*chain.handle_id) == chain.tree_id ? Status::kSuccess
                                                                         : Status::kFileClosed;
   }
@@ -48,6 +51,16 @@ struct Exchange {
                                          std::forward<Arguments>(arguments)...);
   }
 
+  // These two also answer from the chain's snapshot.
+  Task<Result<files::FileInfo>> QueryInfo() const {
+    if (chain.snapshot) co_return chain.snapshot->info;
+    co_return co_await CallOnHandle(&files::FileService::QueryInfo);
+  }
+  Result<files::HandleInfo> GetHandleInfo() const {
+    if (chain.snapshot) return chain.snapshot->handle;
+    return GetCoreSession().GetHandleInfo(*chain.handle_id);
+  }
+
   // Returns true if the negotiated maximum and the request's credit charge allow `size`.
   bool IsPayloadSizeValid(std::size_t size) const {
     return size <= connection.GetNegotiation().GetMaxPayloadSize() &&
@@ -62,6 +75,9 @@ struct Exchange {
   Buffer& output;
   // Tells the client that the request waits for another client. A slow request needs no call.
   absl::FunctionRef<void()> send_interim_response;
+  // For a CREATE: the rest of the frame is related queries of file information, and a related
+  // CLOSE.
+  bool is_attribute_query = false;
   // If the handler sets it, the response is added to it.
   PreauthHash* preauth_hash = nullptr;
 };

@@ -60,7 +60,21 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
 
   std::string_view file_path = *path;
   if (file_path.ends_with(kDefaultStreamName)) file_path.remove_suffix(kDefaultStreamName.size());
-  co_return co_await exchange.GetCoreSession().Open(exchange.chain.tree_id, file_path, *options);
+  sessions::Session& session = exchange.GetCoreSession();
+  ChainState& chain = exchange.chain;
+  if (exchange.is_attribute_query) {
+    auto snapshot = co_await session.CallOnTree(chain.tree_id, &files::FileService::TakeSnapshot,
+                                                file_path, *options);
+    if (snapshot) {
+      chain.snapshot = std::move(*snapshot);
+      co_return sessions::OpenedFile{.handle_id = session.AllocateHandleId(),
+                                     .action = files::CreateAction::kOpened,
+                                     .info = chain.snapshot->info,
+                                     .maximal_access = chain.snapshot->maximal_access};
+    }
+    if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
+  }
+  co_return co_await session.Open(chain.tree_id, file_path, *options);
 }
 
 }  // namespace
@@ -86,12 +100,13 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
 Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   CloseResponse response{};
   if ((request.flags & CloseRequest::kQueryAttributes) != 0) {
-    if (const auto info = co_await exchange.CallOnHandle(&files::FileService::QueryInfo)) {
+    if (const auto info = co_await exchange.QueryInfo()) {
       response.flags = CloseRequest::kQueryAttributes;
       response.summary = SummarizeFile(*info);
     }
   }
   AppendStructure(exchange.output, response);
+  if (exchange.chain.snapshot) co_return Status::kSuccess;
   co_return co_await exchange.GetCoreSession().Close(*exchange.chain.handle_id);
 }
 

@@ -37,7 +37,7 @@ std::string ToWindowsPath(std::string path) {
 }
 
 AllInformation DescribeFile(const files::FileInfo& file, const files::HandleInfo& handle,
-                            const OpenState& open) {
+                            std::uint64_t position) {
   const FileSummary summary = SummarizeFile(file);
   const bool has_pending_link = handle.is_delete_pending && file.link_count > 0;
   return {.basic = {summary.times, summary.attributes},
@@ -48,19 +48,19 @@ AllInformation DescribeFile(const files::FileInfo& file, const files::HandleInfo
                        .is_directory = file.is_directory},
           .inode = file.inode,
           .access = ToInteger(handle.access),
-          .position = open.position,
+          .position = position,
           .mode = (handle.is_write_through ? CreateRequest::kWriteThrough : 0) |
                   (handle.is_delete_on_close ? CreateRequest::kDeleteOnClose : 0)};
 }
 
 Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
-  const auto file = co_await exchange.CallOnHandle(&FileService::QueryInfo);
+  const auto file = co_await exchange.QueryInfo();
   if (!file) co_return Fail(file.error());
-  const auto handle = exchange.GetCoreSession().GetHandleInfo(*exchange.chain.handle_id);
-  const OpenState* const open = exchange.FindOpen();
-  if (!handle || open == nullptr) co_return Fail(Status::kFileClosed);
+  const auto handle = exchange.GetHandleInfo();
+  if (!handle) co_return Fail(handle.error());
 
-  const AllInformation all = DescribeFile(*file, *handle, *open);
+  const OpenState* const open = exchange.FindOpen();  // Null for a snapshot.
+  const AllInformation all = DescribeFile(*file, *handle, open != nullptr ? open->position : 0);
   switch (info_class) {
     using enum FileClass;
     case kBasic:

@@ -130,11 +130,14 @@ class RawClient:
     def send_frame(self, payload):
         self.socket.sendall(struct.pack(">I", len(payload)) + payload)
 
-    def receive_response(self):
+    def receive_frame(self):
         """Raises ConnectionResetError if the server has closed the connection."""
         if not (prefix := self._input.read(4)):
             raise ConnectionResetError
-        message = self._input.read(int.from_bytes(prefix, "big"))
+        return self._input.read(int.from_bytes(prefix, "big"))
+
+    def receive_response(self):
+        message = self.receive_frame()
         status, _, credit_count, flags, _, message_id, _, *ids, _ = HEADER.unpack_from(message)[3:]
         if self.session_key and status == Status.SUCCESS:
             assert message == self._sign_message(message)

@@ -14,6 +14,7 @@ godwit_add_test(files
     names_test.cc
     network_storage_test.cc
     open_test.cc
+    path_snapshot_test.cc
     permissions_test.cc
     rename_test.cc
     replacement_test.cc

@@ -169,7 +169,7 @@ class FileSystem {
   virtual SystemResult<std::string> ReadExtendedAttribute(Descriptor directory,
                                                           const std::string& name,
                                                           const char* key) = 0;
-  // Returns the keys, or none if the storage has no such attributes.
+  // Returns the keys. Some storage has attributes, and yet fails with operation_not_supported.
   virtual SystemResult<std::vector<std::string>> ListExtendedAttributes(
       Descriptor directory, const std::string& name) = 0;
   virtual SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,

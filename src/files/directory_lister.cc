@@ -5,6 +5,7 @@
 #include "files/access_rules.h"
 #include "files/case_variant_search.h"
 #include "files/context.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -98,9 +99,19 @@ SystemResult<std::vector<DirectoryLister::StoredEntry>> DirectoryLister::ReadEnt
 
 SystemResult<> DirectoryLister::ReadEntry(FileSystem& file_system, StoredEntry& entry) {
   if (entry.name.size() > kMaxNameSize) return {};  // A pattern with escapes.
-  const auto metadata = file_system.GetMetadataAt(*directory_.descriptor, entry.name);
+  std::optional<ScopedDescriptor> opened;
+  if (tree_.root->is_on_fuse) {
+    const auto file = file_system.OpenFile(*directory_.descriptor, entry.name, OpenMode::kPath);
+    if (file == Fail(std::errc::no_such_file_or_directory)) return {};
+    if (!file) return Fail(file.error());
+    opened.emplace(file_system, *file);
+  }
+  const auto metadata = opened ? file_system.GetMetadata(**opened)
+                               : file_system.GetMetadataAt(*directory_.descriptor, entry.name);
   const auto info = metadata.and_then([&](const FileMetadata& file) {
-    return ExtendedAttributes::List(file_system, *directory_.descriptor, entry.name, file)
+    return (opened
+                ? ExtendedAttributes::List(file_system, **opened, "", file)
+                : ExtendedAttributes::List(file_system, *directory_.descriptor, entry.name, file))
         .and_then(ReadFileInfo);
   });
   if (!info && info.error() == std::errc::no_such_file_or_directory) return {};

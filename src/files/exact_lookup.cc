@@ -169,8 +169,10 @@ SystemResult<Outcome> ExactLookup::OpenLastName(FileSystem& file_system, const s
 SystemResult<FileMetadata> ExactLookup::OpenEntry(FileSystem& file_system,
                                                   const std::string& name) {
   const Descriptor parent = *location_.parent.descriptor;
-  if (!options_.mode) return file_system.GetMetadataAt(parent, name);
-  auto opened = file_system.OpenFile(parent, name, *options_.mode, tree_.root->io_mode);
+  if (!options_.mode && !(options_.needs_permissions && tree_.root->is_on_fuse))
+    return file_system.GetMetadataAt(parent, name);
+  auto opened = file_system.OpenFile(parent, name, options_.mode.value_or(OpenMode::kPath),
+                                     tree_.root->io_mode);
   if (!opened && opened.error() == errc::is_a_directory) {
     opened = file_system.OpenFile(parent, name, OpenMode::kRead);
   }

@@ -17,10 +17,20 @@ Version GetVersion(const locking::LinkState* link) {
   return link == nullptr ? Version{} : link->version;
 }
 
+// Starting at the share's root saves its lookups, and an open of the directory for reading.
+SystemResult<Descriptor> OpenDirectory(FileSystem& file_system, const ShareRoot& root,
+                                       std::string_view path) {
+  if (!root.descriptor.IsOpen() || !IsAtOrBelow(path, root.path))
+    return file_system.OpenRoot(ToSystemPath(path));
+  return file_system.OpenFile(*root.descriptor, "." + std::string(path.substr(root.path.size())),
+                              OpenMode::kPath);
+}
+
 // Opens `location.path` and its parent.
 SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer,
-                            std::optional<OpenMode> mode, IoMode io_mode, Location& location) {
-  return file_system.OpenRoot(ToSystemPath(GetParentPath(location.path)))
+                            std::optional<OpenMode> mode, const ShareRoot& root,
+                            Location& location) {
+  return OpenDirectory(file_system, root, GetParentPath(location.path))
       .and_then([&](Descriptor parent) {
         location.parent.descriptor = OwnedDescriptor(closer, parent);
         return file_system.GetMetadata(parent);
@@ -29,7 +39,7 @@ SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer,
         location.parent.metadata = parent;
         const Descriptor directory = *location.parent.descriptor;
         if (!mode) return file_system.GetMetadataAt(directory, location.GetName());
-        return file_system.OpenFile(directory, location.GetName(), *mode, io_mode)
+        return file_system.OpenFile(directory, location.GetName(), *mode, root.io_mode)
             .and_then([&](Descriptor file) {
               location.descriptor = OwnedDescriptor(closer, file);
               return file_system.GetMetadata(file);
@@ -81,7 +91,7 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
                       .parent = {.file_system_id = handle.tree->options.file_system_id}};
     const SystemResult<> opened =
         co_await storage_.Run(JobLength::kShort, [&](FileSystem& file_system) {
-          return OpenLocation(file_system, closer_, mode, handle.tree->root->io_mode, location);
+          return OpenLocation(file_system, closer_, mode, *handle.tree->root, location);
         });
     if (opened && GetIdentity(*location.metadata) == handle.identity) co_return location;
     // This error shows only that the path has changed during the job, not what it names now.

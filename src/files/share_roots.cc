@@ -15,6 +15,7 @@ constexpr Duration kErrorLifetime = 600s;
 
 void SetMount(ShareRoot& root, Mount mount) {
   root.io_mode = mount.io_mode;
+  root.is_on_fuse = mount.info.type.starts_with("fuse");
   root.mount = std::move(mount);
 }
 
@@ -69,12 +70,11 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
     const auto moved = co_await MoveRoot(*root, *directory);
     if (!moved) co_return Fail(ToShareError(moved.error()));
   } else if (!is_current(root)) {
-    root.reset(new ShareRoot{address.path,
-                             std::move(directory->descriptor),
-                             metadata.device,
-                             metadata.device,
-                             {},
-                             metadata.inode});
+    root.reset(new ShareRoot{.path = address.path,
+                             .descriptor = std::move(directory->descriptor),
+                             .device = metadata.device,
+                             .previous_device = metadata.device,
+                             .inode = metadata.inode});
     entry.root = root;
   }
   SetMount(*root, std::move(*mount));

@@ -24,6 +24,9 @@ struct ShareRoot {
   // Differs from `device` shortly after a move, while lookups on the old mount can be in progress.
   std::atomic<std::uint64_t> previous_device = 0;
   std::atomic<IoMode> io_mode{};  // A copy of `mount.io_mode`.
+  // Every call by name then costs a lookup, so several calls on one file share an O_PATH
+  // descriptor. NFS would rename a file that has one before removing it.
+  std::atomic<bool> is_on_fuse = false;
   std::uint64_t inode = 0;
   Mount mount;
   bool has_moved = false;

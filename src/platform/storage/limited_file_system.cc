@@ -40,8 +40,7 @@ class LimitedFileSystem final : public FileSystem {
     const auto found =
         limiter_.RunCall([&] { return base_->OpenFile(directory, path, OpenMode::kPath); });
     if (!found || mode == OpenMode::kPath) return found;
-    ScopedDescriptor file(*this, *found);
-    return RunOrDeferOpen(*file, mode, io_mode).map([&] { return file.Release(); });
+    return RunOrDeferOpen(ScopedDescriptor(*base_, *found), mode, io_mode);
   }
 
   SystemResult<> CloseFile(Descriptor file) override {
@@ -181,17 +180,18 @@ class LimitedFileSystem final : public FileSystem {
     return IsLimited(file) ? limiter_.RunCall(call) : call();
   }
 
-  SystemResult<> RunOrDeferOpen(Descriptor file, OpenMode mode, IoMode io_mode) {
-    if (!S_ISREG(ReadCachedStatus(file).stx_mode)) {
-      return limiter_.RunCall([&] { return base_->ReopenFile(file, mode, IoMode::kBuffered); });
+  // `path` has OpenMode::kPath. Unlike a duplicate of the result, it closes without a request.
+  SystemResult<Descriptor> RunOrDeferOpen(ScopedDescriptor path, OpenMode mode, IoMode io_mode) {
+    if (!S_ISREG(ReadCachedStatus(*path).stx_mode)) {
+      return limiter_.RunCall([&] { return OpenAgain(*path, mode, IoMode::kBuffered); });
     }
-    SystemResult<> result;
-    if (limiter_.TryRunOpen(GetFileId(file),
-                            [&] { result = base_->ReopenFile(file, mode, io_mode); }))
-      return result;
-    result = limiter_.RunCall([&] { return CheckAccess(file, mode); });
-    if (result) limiter_.DeferOpen(file, {mode, io_mode});
-    return result;
+    SystemResult<Descriptor> opened;
+    if (limiter_.TryRunOpen(GetFileId(*path), [&] { opened = OpenAgain(*path, mode, io_mode); }))
+      return opened;
+    return limiter_.RunCall([&] { return CheckAccess(*path, mode); }).map([&] {
+      limiter_.DeferOpen(*path, {mode, io_mode});
+      return path.Release();
+    });
   }
 
   // Runs as the daemon, because the permissions may have changed since the open checked them.

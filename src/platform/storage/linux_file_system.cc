@@ -201,8 +201,9 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> CloseFile(Descriptor file) override { return CheckResult(close(ToInteger(file))); }
 
   SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override {
-    const UniqueDescriptor reopened(open(GetProcPath(file).c_str(), ToOpenFlags(mode, io_mode)));
-    return CheckResult(reopened.IsOpen() ? dup3(*reopened, ToInteger(file), O_CLOEXEC) : -1);
+    return OpenAgain(file, mode, io_mode).and_then([&](Descriptor opened) {
+      return ReplaceDescriptor(file, *ScopedDescriptor(*this, opened));
+    });
   }
 
   SystemResult<> ReplaceDescriptor(Descriptor file, Descriptor replacement) override {
@@ -464,6 +465,10 @@ SystemResult<> CheckAccess(Descriptor file, OpenMode mode) {
   const int permissions =
       (mode == OpenMode::kWrite ? 0 : R_OK) | (mode == OpenMode::kRead ? 0 : W_OK);
   return CheckResult(faccessat(ToInteger(file), "", permissions, AT_EACCESS | AT_EMPTY_PATH));
+}
+
+SystemResult<Descriptor> OpenAgain(Descriptor file, OpenMode mode, IoMode io_mode) {
+  return CheckDescriptor(open(GetProcPath(file).c_str(), ToOpenFlags(mode, io_mode)));
 }
 
 std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard) {

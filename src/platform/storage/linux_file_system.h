@@ -15,4 +15,7 @@ std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard);
 // Checks the thread's permission to open `file`, a descriptor of OpenMode::kPath, in `mode`.
 SystemResult<> CheckAccess(Descriptor file, OpenMode mode);
 
+// Opens the file of the descriptor `file` again.
+SystemResult<Descriptor> OpenAgain(Descriptor file, OpenMode mode, IoMode io_mode);
+
 }  // namespace godwit::platform

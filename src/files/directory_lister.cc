@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "effects/concurrent_tasks.h"
 #include "files/access_rules.h"
 #include "files/case_variant_search.h"
 #include "files/context.h"
@@ -11,6 +12,9 @@ namespace godwit::files {
 namespace {
 
 constexpr std::size_t kMaxShortListingSize = 64;  // Each entry takes a system call.
+// On network storage each entry takes several round trips, so several jobs share a page.
+constexpr std::size_t kMinEntriesPerJob = 4;
+constexpr std::size_t kMaxJobCount = 16;
 
 // Returns the index of the first name after `position`, the end of ListPage::GetCursorAfter.
 std::size_t FindStartIndex(const NameList& names, std::string_view position) {
@@ -46,18 +50,24 @@ Task<Result<ListPage>> DirectoryLister::ReadPage(ListOptions options) {
   const NameList& names = **candidates;
   const JobLength length =
       names.GetSize() <= kMaxShortListingSize ? JobLength::kShort : JobLength::kLong;
+  const bool is_local = tree_.root->mount.info.is_local;
   std::size_t index = FindStartIndex(names, options.cursor.substr(prefix_size));
   while (index < names.GetSize() && page.entries.size() < options.max_entry_count) {
-    auto entries = co_await context_.storage.Run(length, [&](FileSystem& file_system) {
-      return ReadEntries(file_system, names, options.pattern,
-                         options.max_entry_count - page.entries.size(), index);
+    std::vector<StoredEntry> entries;
+    bool is_read = false;
+    SystemResult<> read = co_await context_.storage.Run(length, [&](FileSystem& file_system) {
+      entries = SelectEntries(names, options.pattern, options.max_entry_count - page.entries.size(),
+                              index);
+      is_read = is_local || entries.size() <= kMinEntriesPerJob;
+      return is_read ? ReadEntries(file_system, entries) : SystemResult<>();
     });
-    if (!entries) co_return Fail(ToStatus(entries));
-    if (const Status status = co_await CompleteEntries(*entries); status != Status::kSuccess) {
+    if (!is_read) read = co_await ReadEntriesConcurrently(entries);
+    if (!read) co_return Fail(ToStatus(read));
+    if (const Status status = co_await CompleteEntries(entries); status != Status::kSuccess) {
       co_return Fail(status);
     }
-    page.entries.reserve(page.entries.size() + entries->size());
-    for (const StoredEntry& entry : *entries) {
+    page.entries.reserve(page.entries.size() + entries.size());
+    for (const StoredEntry& entry : entries) {
       if (!entry.info) continue;
       page.entries.push_back({.name = EscapeName(entry.name),
                               .info = *entry.info,
@@ -80,9 +90,10 @@ Task<Result<std::shared_ptr<const NameList>>> DirectoryLister::GetCandidateNames
   co_return names;
 }
 
-SystemResult<std::vector<DirectoryLister::StoredEntry>> DirectoryLister::ReadEntries(
-    FileSystem& file_system, const NameList& names, std::string_view pattern, std::size_t max_count,
-    std::size_t& index) {
+std::vector<DirectoryLister::StoredEntry> DirectoryLister::SelectEntries(const NameList& names,
+                                                                         std::string_view pattern,
+                                                                         std::size_t max_count,
+                                                                         std::size_t& index) {
   std::vector<StoredEntry> entries;
   entries.reserve(std::min(max_count, names.GetSize() - index));
   for (; index < names.GetSize(); ++index) {
@@ -91,10 +102,34 @@ SystemResult<std::vector<DirectoryLister::StoredEntry>> DirectoryLister::ReadEnt
     entries.push_back({.name = std::string(names.GetName(index)),
                        .has_earlier_spelling = index > 0 && names.IsEquivalentToNext(index - 1),
                        .has_later_spelling = names.IsEquivalentToNext(index)});
-    const SystemResult<> read = ReadEntry(file_system, entries.back());
-    if (!read && read.error() != kStaleFileError) return Fail(read.error());
   }
   return entries;
+}
+
+SystemResult<> DirectoryLister::ReadEntries(FileSystem& file_system,
+                                            std::span<StoredEntry> entries) {
+  for (StoredEntry& entry : entries) {
+    const SystemResult<> read = ReadEntry(file_system, entry);
+    if (!read && read.error() != kStaleFileError) return read;
+  }
+  return {};
+}
+
+Task<SystemResult<>> DirectoryLister::ReadEntriesConcurrently(std::span<StoredEntry> entries) {
+  const std::size_t part_size =
+      std::max(kMinEntriesPerJob, (entries.size() + kMaxJobCount - 1) / kMaxJobCount);
+  std::vector<Task<SystemResult<>>> jobs;
+  while (!entries.empty()) {
+    const auto part = entries.first(std::min(part_size, entries.size()));
+    entries = entries.subspan(part.size());
+    jobs.push_back(context_.storage.Run(
+        [this, part](FileSystem& file_system) { return ReadEntries(file_system, part); }));
+  }
+  for (const SystemResult<>& read :
+       co_await RunConcurrently(context_.environment.scheduler, std::move(jobs))) {
+    if (!read) co_return read;
+  }
+  co_return {};
 }
 
 SystemResult<> DirectoryLister::ReadEntry(FileSystem& file_system, StoredEntry& entry) {

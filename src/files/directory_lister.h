@@ -38,10 +38,11 @@ class DirectoryLister {
 
   Task<Result<std::shared_ptr<const NameList>>> GetCandidateNames(std::string_view pattern,
                                                                   bool can_be_outdated);
-  // These two run inside a Storage job. The first advances `index`.
-  SystemResult<std::vector<StoredEntry>> ReadEntries(FileSystem& file_system, const NameList& names,
-                                                     std::string_view pattern,
-                                                     std::size_t max_count, std::size_t& index);
+  Task<SystemResult<>> ReadEntriesConcurrently(std::span<StoredEntry> entries);
+  // These three run inside a Storage job. The first advances `index`.
+  static std::vector<StoredEntry> SelectEntries(const NameList& names, std::string_view pattern,
+                                                std::size_t max_count, std::size_t& index);
+  SystemResult<> ReadEntries(FileSystem& file_system, std::span<StoredEntry> entries);
   SystemResult<> ReadEntry(FileSystem& file_system, StoredEntry& entry);
   Task<Status> CompleteEntries(std::vector<StoredEntry>& entries);
   Task<Status> FindOtherSpelling(StoredEntry& entry);

@@ -1,5 +1,7 @@
 #include "files/durability.h"
 
+#include "effects/concurrent_tasks.h"
+
 namespace godwit::files {
 
 namespace {
@@ -18,11 +20,6 @@ Task<Status> SyncName(Context& context, Handle& handle) {
   co_return handle.sync_status;
 }
 
-Task<> SyncDataAndNotify(Context& context, Handle& handle, WaitQueue& completion) {
-  std::ignore = co_await context.descriptors.SyncWrites(handle);  // It sets `sync_status`.
-  completion.NotifyAll();
-}
-
 }  // namespace
 
 Task<Status> SyncHandle(Context& context, Handle& handle) {
@@ -33,12 +30,12 @@ Task<Status> SyncHandle(Context& context, Handle& handle) {
     if (status != Status::kSuccess || handle.is_name_durable) co_return status;
     co_return co_await SyncName(context, handle);
   }
-  WaitQueue completion(context.environment.scheduler);
-  TaskScope data_sync;
-  data_sync.Spawn(SyncDataAndNotify(context, handle, completion));
-  const Status name_status = co_await SyncName(context, handle);
-  if (!data_sync.IsEmpty()) co_await completion.Wait();
-  co_return handle.sync_status != Status::kSuccess ? handle.sync_status : name_status;
+  std::vector<Task<Status>> syncs;
+  syncs.push_back(context.descriptors.SyncWrites(handle));
+  syncs.push_back(SyncName(context, handle));
+  const std::vector<Status> results =
+      co_await RunConcurrently(context.environment.scheduler, std::move(syncs));
+  co_return handle.sync_status != Status::kSuccess ? handle.sync_status : results.back();
 }
 
 Task<Status> SyncAllWrites(Context& context, Handle& handle, Descriptor file) {

@@ -134,6 +134,27 @@ TEST_F(NetworkStorageTest, RenameSyncsItsOwnWritesOnce) {
   EXPECT_EQ(sync_count, 1);
 }
 
+TEST_F(NetworkStorageTest, ListingReadsEntriesConcurrentlyAndKeepsTheirOrder) {
+  for (int index = 100; index < 200; ++index)
+    volume.WriteFile(fmt::format("/share/directory/{}", index), std::string(index, 'x'));
+  Client client = Connect(0);
+  std::set<std::string> stalled_paths;
+  const auto stall = simulation.StallStorage([&](const FileCall& call) {
+    const bool is_entry = call.path.starts_with("/share/directory/");
+    if (is_entry) stalled_paths.emplace(call.path);
+    return is_entry;
+  });
+  Future page(client.service.ListPath(*client.tree, "directory", {}));
+  RunUntilIdle();
+  EXPECT_GT(stalled_paths.size(), 8);
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  std::size_t expected_size = 100;
+  for (const ListEntry& entry : page.GetResult().value().entries)
+    EXPECT_EQ(entry.info.size, expected_size++);
+  EXPECT_EQ(expected_size, 200);
+}
+
 TEST_F(NetworkStorageTest, ProbeLeavesNoNameAndRunsOnce) {
   Client first = Connect(0);
   Client second = Connect(1);

@@ -27,7 +27,12 @@ class Election {
   void HandleView() { round_ = {.start_time = context_.GetTime()}; }
 
   // These apply to the current view.
-  void HandleRecoveryCompletion() { round_.is_recovered = true; }
+  // Withdraws the requested evictions. One can still be pending if this node's storage has blocked
+  // its proposal, and its member has since completed the recovery that it had stalled.
+  void HandleRecoveryCompletion() {
+    round_.is_recovered = true;
+    round_.failed_ids.clear();
+  }
   void HandleSuspensionEnd() { round_.has_been_suspended = true; }
   void RequestEviction(NodeId id) { round_.failed_ids.insert(id); }
   // One view changes one mode, because each requester has checked its change against this view.

@@ -308,5 +308,15 @@ TEST_P(ElectionTest, HonorsRequestsOnlyForLatestGeneration) {
   ExpectSurvivors(ListAllExcept(23), kSilentFailoverLimit);
 }
 
+TEST_P(ElectionTest, CompletedRecoveryWithdrawsAnEvictionThatTheStorageHasDelayed) {
+  Membership& master = *cluster_.GetDaemon(GetMaster()).membership;
+  const auto stall = cluster_.StallStorage();
+  cluster_.RunFor(5s);
+  master.RequestEviction(initial_view_.generation, NodeId{23});
+  master.HandleRecoveryCompletion(initial_view_.generation);
+  cluster_.EndStall(stall);
+  ExpectSurvivors(all_, 5s);
+}
+
 }  // namespace
 }  // namespace godwit::membership

@@ -1,6 +1,7 @@
 #include "fault/checker/tree_model.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 #include <utility>
 
@@ -101,7 +102,49 @@ Status DeleteEntry(const TreeChange& change, TreeState& tree) {
   return kSuccess;
 }
 
+template <typename Field>
+void MergeField(std::optional<Field>& field, const std::optional<Field>& other) {
+  if (field != other) field.reset();
+}
+
+void MergeEntry(EntryState& entry, const EntryState& other) {
+  entry.removal_deadline = std::max(entry.removal_deadline, other.removal_deadline);
+  MergeField(entry.is_uppercase, other.is_uppercase);
+  MergeField(entry.file.size, other.file.size);
+  MergeField(entry.file.time, other.file.time);
+  for (std::size_t slot = 0; slot < kTreeSlotCount; ++slot) {
+    MergeField(entry.file.slots[slot], other.file.slots[slot]);
+  }
+}
+
+// For each name: the first name of its file or -1, and whether it is deleted.
+using TreeShape = std::vector<std::pair<std::ptrdiff_t, bool>>;
+
+TreeShape GetShape(const TreeState& state) {
+  TreeShape shape;
+  shape.reserve(state.size());
+  for (const EntryState& entry : state) {
+    const auto* first_link = std::ranges::find(state, entry.identity, &EntryState::identity);
+    shape.emplace_back(entry.IsPresent() ? first_link - state.data() : -1,
+                       entry.removal_deadline.has_value());
+  }
+  return shape;
+}
+
 }  // namespace
+
+std::vector<TreeState> MergeStates(const std::set<TreeState>& states) {
+  std::vector<TreeState> merged_states;
+  std::map<TreeShape, std::size_t> indices;
+  for (const TreeState& state : states) {
+    const auto [position, is_new] = indices.emplace(GetShape(state), merged_states.size());
+    if (is_new) merged_states.push_back(state);
+    for (EntryIndex entry = 0; entry < kRootEntry; ++entry) {
+      MergeEntry(merged_states[position->second][entry], state[entry]);
+    }
+  }
+  return merged_states;
+}
 
 TreeState CreateEmptyTree() {
   TreeState tree;

@@ -4,6 +4,8 @@
 
 #include <array>
 #include <optional>
+#include <set>
+#include <vector>
 
 #include "fault/history/operation.h"
 
@@ -47,5 +49,9 @@ struct TreeChange {
 // Executes `change` and returns its status if no other handle is open. kDeletePending stands for
 // any refusal: the request names a deleted entry that still has a handle.
 Status ApplyChange(const TreeChange& change, TreeState& tree);
+
+// Merges the states that have the same names and hard links. What differs between them becomes
+// unknown.
+std::vector<TreeState> MergeStates(const std::set<TreeState>& states);
 
 }  // namespace godwit::fault

@@ -12,6 +12,9 @@ namespace {
 
 using enum OperationKind;
 
+// Each failed change can double the states, and no later answer need tell them apart.
+constexpr std::size_t kMaxExactStateCount = 64;
+
 bool IsObservation(const Operation& operation) {
   return operation.kind == kStat || operation.kind == kList;
 }
@@ -33,9 +36,23 @@ bool IsTargetOwnFile(const Operation& operation, const TreeState& state) {
          state[names.new_entry].identity == state[names.entry].identity;
 }
 
-// Adds the states that follow from the last close of each deleted name by `time`.
-void AddRemovals(Time time, std::vector<TreeState>& states) {
+// Whether the outcome of `change` can depend on the name `entry`.
+bool DependsOnEntry(const Operation& change, EntryIndex entry) {
+  const auto is_related = [entry](EntryIndex name) {
+    return name == entry || (name != kRootEntry && GetParentEntry(name) == entry) ||
+           name == GetParentEntry(entry);
+  };
+  const bool has_new_name = change.kind == kRename || change.kind == kLink;
+  return change.kind != kClose &&
+         (is_related(change.tree.entry) || (has_new_name && is_related(change.tree.new_entry)));
+}
+
+// Adds the states that follow from the last close of each deleted name before `change`. The names
+// that it does not depend on stay undecided, or n of them would need 3^n states.
+void AddRemovals(const Operation& change, std::vector<TreeState>& states) {
+  const Time time = change.send_time;
   for (EntryIndex entry = 0; entry < kRootEntry; ++entry) {
+    if (!DependsOnEntry(change, entry)) continue;
     for (std::size_t index = 0, count = states.size(); index < count; ++index) {
       const std::optional<Time> deadline = states[index][entry].removal_deadline;
       if (!deadline) continue;
@@ -48,7 +65,8 @@ void AddRemovals(Time time, std::vector<TreeState>& states) {
   }
 }
 
-// Adds two of those states. They suffice for an observation, whose names are checked one by one.
+// Adds `state` without the deleted names that must be gone at `time`, and without all of them.
+// These two suffice for an observation, whose names are checked one by one.
 void AddExtremeRemovals(Time time, TreeState state, std::vector<TreeState>& states) {
   for (const Time removal_time : {time, kNever}) {
     for (EntryState& entry : state) {
@@ -189,7 +207,7 @@ class TreeChecker {
     const Operation& operation = operations_[index];
     std::vector<TreeState> states = steps_.back().states;
     if (operation.status == Status::kRetry) return states;
-    AddRemovals(operation.send_time, states);
+    AddRemovals(operation, states);
     ApplyTimeResets(steps_.size() - 1, operation, states);
     const TreeChange change = DescribeChange(index);
     const bool is_conflict = IsHandleConflict(operation.status);
@@ -221,6 +239,7 @@ class TreeChecker {
     }
     if (next_states.empty())
       report_.AddViolation(rule, operation, GetLastChange(steps_.size() - 1));
+    if (next_states.size() > kMaxExactStateCount) return MergeStates(next_states);
     return {next_states.begin(), next_states.end()};
   }
 

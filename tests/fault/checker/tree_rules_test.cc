@@ -202,6 +202,21 @@ TEST_F(TreeRulesTest, UnansweredRenameLeavesBothNamesOnlyIfTheStorageSplitsIt) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
+TEST_F(TreeRulesTest, ManyFailedChangesStillLeaveTheNamesKnown) {
+  for (const EntryIndex entry : {kFirst, kSecond}) {
+    AddOpen(entry);
+    for (std::uint16_t time = 1; time < 30; ++time) {
+      AddRequest({.kind = kSetTime, .tree = {.entry = entry, .time = time}}, Status::kDiskFull);
+    }
+    AddRequest({.kind = kClose});
+  }
+  AddStat(kFirst, {.time = 3});
+  Operation& stat = AddStat(kSecond, {.time = 7});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  stat.status = kNotFound;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_name"));
+}
+
 TEST_F(TreeRulesTest, SharingViolationNeedsAnotherHandle) {
   AddOpen(kFirst);
   Operation& close = AddRequest({.kind = kClose}, Status::kSessionLost);

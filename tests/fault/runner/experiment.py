@@ -37,7 +37,8 @@ class Experiment:
         docs/fault-tests.md.
         """
         fault = {"name": name, "start_ns": read_boot_clock(), **flags}
-        fault["resets_times"] = bool(nodes) and self.cluster.storage.resets_times_at_eviction
+        if nodes and self.cluster.storage.resets_times_at_eviction:
+            fault["resets_times"] = True
         fault["clients"] = [client.name for client in clients]
         try:
             yield

@@ -104,16 +104,18 @@ void Daemon::RunFenceAgent(Member target, const membership::MountNames& mounts,
                            FenceCompletion completion) {
   Simulation& simulation = cluster_.GetSimulation();
   const Duration run_time = simulation.GetRandom().DrawDuration(10ms, 1500ms);
-  simulation.Schedule(run_time, [this, target, mounts, report = std::move(completion)]() mutable {
-    if (!process_.IsRunning()) return;
-    Result<void, std::string> result;
-    if (cluster_.IsFenceAgentFailing()) {
-      result = Fail(std::string("the power switch is unreachable"));
-    } else if (!cluster_.GetScenario().is_fence_agent_inert) {
-      mounts.empty() ? PowerOffTarget(target) : FenceMounts(mounts);
-    }
-    process_.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(report), result));
-  });
+  const bool is_joiner = history_.admission_time == kNever;
+  simulation.Schedule(
+      run_time, [this, target, mounts, is_joiner, report = std::move(completion)]() mutable {
+        if (!process_.IsRunning()) return;
+        Result<void, std::string> result;
+        if (cluster_.IsFenceAgentFailing()) {
+          result = Fail(std::string("the power switch is unreachable"));
+        } else if (!cluster_.GetScenario().is_fence_agent_inert) {
+          mounts.empty() ? PowerOffTarget(target, is_joiner) : FenceMounts(mounts);
+        }
+        process_.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(report), result));
+      });
 }
 
 void Daemon::ExitProcess(const std::string& reason) {
@@ -124,11 +126,11 @@ void Daemon::ExitProcess(const std::string& reason) {
   Kill();
 }
 
-void Daemon::PowerOffTarget(Member target) {
+void Daemon::PowerOffTarget(Member target, bool is_joiner) {
   for (Daemon* daemon : cluster_.GetRunningDaemons()) {
     const Member member = daemon->process_.GetMember();
     if (member.id != target.id || member == target) continue;
-    daemon->history_.was_fenced_by_joiner = history_.admission_time == kNever;
+    daemon->history_.was_fenced_by_joiner = is_joiner;
   }
   cluster_.PowerOffHost(target.id);
 }

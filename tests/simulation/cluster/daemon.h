@@ -58,7 +58,7 @@ class Daemon final : membership::Host {
   void ExitProcess(const std::string& reason) override;
   // For a fenced mount whose process has stopped.
   void DiscardPendingWrites();
-  void PowerOffTarget(Member target);
+  void PowerOffTarget(Member target, bool is_joiner);
   std::string GetMountName() const;
   void FenceMounts(const membership::MountNames& mounts);
 

@@ -57,9 +57,20 @@ shares on other file systems, and to `ceph-fuse`, whose libfuse 2 starts a threa
 |---|---|
 | Learn the server's thread count from calls that overtake others | Seeing an eleventh thread needs ten calls in flight, which is the state to avoid |
 | Learn it from the throughput of a burst | Finds nothing where calls are cached or bound by the processor |
-| **Keep five calls on open files, allow 64 in all, and limit only the lease's mount** | On MooseFS only a file's data was seen to block |
+| **Keep five calls on open files, allow 256 in all, and limit only the lease's mount** | On MooseFS only a file's data was seen to block |
 
-Single runs on a loaded machine: 3,602 and 4,039 requests/s, and 6,092 without any limit.
+The first choice was 64, and the guess that the five remained the bottleneck was wrong. Single runs, on a
+machine whose processors were saturated, so that a permit stayed idle until its next thread ran:
+
+| Calls in all, and on open files | Requests/s |
+|---|---|
+| 7 and 5 | 838 |
+| 64 and 5 | 2,121 to 4,039 |
+| 64 and 60 | 2,508 |
+| 256 and 5 | 6,201 |
+| No limit | 5,994 and 6,092 |
+
+The price: on a saturated server with ten threads, a renewal waits behind up to 256 calls.
 
 ## Reservations
 

@@ -21,7 +21,7 @@ class CallLimiter {
  public:
   // Calls on names and attributes do not block while the storage withholds a file. This bounds
   // only the queue in which a lease renewal can wait.
-  static constexpr std::size_t kMaxCallCount = 64;
+  static constexpr std::size_t kMaxCallCount = 256;
   static constexpr std::size_t kMaxFileCallCount = 5;
 
   struct FileId {

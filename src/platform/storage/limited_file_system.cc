@@ -103,6 +103,9 @@ class LimitedFileSystem final : public FileSystem {
     return RunFileCall(file, [&] { return base_->TruncateFile(file, size); });
   }
   SystemResult<> SyncFile(Descriptor file) override {
+    // The storage withholds only the data of regular files.
+    if (S_ISDIR(ReadCachedStatus(file).stx_mode))
+      return RunCall(file, [&] { return base_->SyncFile(file); });
     return RunFileCall(file, [&] {
       return base_->SyncFile(file).map([&] { limiter_.SetHasUnsyncedWrites(file, false); });
     });

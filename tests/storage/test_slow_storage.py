@@ -132,7 +132,7 @@ def test_an_unknown_operation_is_refused(storage):
         storage.add_rule("fdatasync")
 
 
-def test_a_cluster_runs_on_one_mount(start_slow_cluster, connect):
+def test_nodes_share_one_mount(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster(2)
     rule = storage.add_rule("write", path="data/*")
     with connect(cluster, 0).open("data", "file", access="w", disposition="create") as file:

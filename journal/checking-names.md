@@ -37,6 +37,7 @@ checker cheap to debug: 1,000 seeds take seconds, and each failure can be replay
 | After any failed write, the whole file is unknown | That excused the loss of an *earlier* write, which is the fault to find. Only the failed write's own range is unknown if the close succeeds |
 | Every scenario can require a successful SMB link | A run of 5 s expects about four, so some runs had none. Only `names-kill` requires these answers |
 | An observer may see every combination of pending deletions | That is 3^n states per step, and one seed needed 5.5 GB. Names are checked one by one, so two states suffice |
+| The next opens always prune the states | With a fifth of the calls failing, one seed reached 452,608. A deleted name is now decided only when a change depends on it, and above 64 states those with the same names are merged. 12,000 seeds then peaked at 550 MB |
 
 ## Findings
 
@@ -48,6 +49,15 @@ checker cheap to debug: 1,000 seeds take seconds, and each failure can be replay
 | A rename by `link()` and `unlink()` shows both names, and keeps both after a crash | 22 of 8,000 seeds on a volume without `RENAME_NOREPLACE` | A change of letter case, and a rename that may replace, are now one call. For the others the checker accepts both names after a crash: one plain call could destroy a file that another program has just created |
 | After a rename over a file, ceph-fuse 16.2.15 reports that file's other links as absent on the renaming host | Two of the first six CephFS runs; then within 310 random calls on two mounts, without Godwit | The storage's defect. The CephFS scenarios create no links |
 | After an eviction, CephFS reset a saved modification time to that of the last write | `cephfs-fenced`, on a file that the evicted client had open | The storage's behavior; the fault file has `resets_times` for it |
+| After a restart of the metadata server, CephFS reset such a time too | `cephfs-mds-restart` | The same |
+
+Without the removal of a dead node's deleted names, 2 of 1,000 seeds fail. None did until clients kept a changed file open for a while.
 
 The four cache defects wrap `statx` and `pread` instead of mutating the server's source, so they stay valid when that
 is rewritten. Each was detected in its first run of 5 s, on both trees.
+
+## Why the benchmark keeps its own checker
+
+It judges replayed traces, with any byte ranges, several locks per handle and any path, and trusts the workload to say which node
+failed. This one judges fixed slots against a fault schedule, deadlines, moves and forced closes. They share the idea of certain and
+possible holds, but no data type. Merging them means one history format first; that was not attempted.

@@ -58,6 +58,13 @@ The other faults of the simulator were tried against a defect that undoes their 
 - **A fenced daemon never exited** in one `cephfs-fenced` run. The runner had not mounted `fusectl`, as systemd does, so the
   agent could not abort the connection.
 
+## Found by further seeds
+
+| Finding | Frequency | Outcome |
+|---|---|---|
+| A member that had stalled a recovery was evicted 14 s later, because the master's own storage had blocked the proposal | 1 of 3,000 seeds | The recovery's completion withdraws the request. One of 9,000 seeds had a variant in which other failures kept the recovery from completing |
+| After two power losses of a single host within a second, the first node to start could not prove the death of a member from the boot between them | 1 of 12,000 | Open. It waits until that node starts, or for `confirm-dead` |
+
 ## What the simulator accepts
 
 - Once every daemon on network storage has been killed, `command` fencing can need an administrator. The simulator then creates the `.dead` files after 30 s. That happened in 17 of 2,000 seeds, before joiners

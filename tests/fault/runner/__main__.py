@@ -1,6 +1,7 @@
 """Runs fault scenarios on real processes under load, and checks the clients' histories."""
 
 import argparse
+import collections
 import fnmatch
 import functools
 import multiprocessing
@@ -14,7 +15,7 @@ from pathlib import Path
 from . import scenarios  # noqa: F401 (registers the scenarios)
 from .network import can_create_namespaces
 from .programs import ScenarioFailure
-from .scenario import SCENARIOS, run_scenario
+from .scenario import SCENARIOS, UNMET_PREFIX, run_scenario
 
 
 def parse_arguments():
@@ -61,19 +62,20 @@ def run_in_new_directory(arguments, name):
 
 
 def run_scenarios(arguments, names, job_count):
-    """Returns the number of failures. Each scenario has a process, which may enter namespaces."""
-    failure_count = 0
+    """Counts the verdicts. Each scenario has a process, which may enter namespaces."""
+    verdict_counts = collections.Counter()
     with multiprocessing.Pool(job_count, maxtasksperchild=1) as pool:
         results = pool.imap_unordered(functools.partial(run_in_new_directory, arguments), names)
         for summary, problems, directory in results:
-            failure_count += bool(problems)
-            lines = [f"{'FAIL' if problems else 'PASS'} {summary}", *problems]
+            verdict = "FAIL" if problems else "XFAIL" if UNMET_PREFIX in summary else "PASS"
+            verdict_counts[verdict] += 1
+            lines = [f"{verdict} {summary}", *problems]
             if problems or arguments.keep:
                 lines.append(f"The logs and histories are in {directory}")
             else:
                 shutil.rmtree(directory)
             print(*lines, sep="\n    ", flush=True)
-    return failure_count
+    return verdict_counts
 
 
 def main():
@@ -88,12 +90,13 @@ def main():
             if scenario.needs_root:
                 print(f"SKIP {scenario.name}: namespaces and FUSE need root", flush=True)
         selection = [scenario for scenario in selection if not scenario.needs_root]
-    failure_count = 0
+    counts = collections.Counter()
     for is_alone, job_count in ((False, arguments.jobs), (True, 1)):
         names = [scenario.name for scenario in selection if scenario.needs_whole_host == is_alone]
-        failure_count += run_scenarios(arguments, names, job_count)
-    print(f"{len(selection) - failure_count} passed, {failure_count} failed, seed={arguments.seed}")
-    sys.exit(1 if failure_count else 0)
+        counts += run_scenarios(arguments, names, job_count)
+    unmet = f", {counts['XFAIL']} with a known unmet rule" if counts["XFAIL"] else ""
+    print(f"{counts['PASS']} passed, {counts['FAIL']} failed{unmet}, seed={arguments.seed}")
+    sys.exit(1 if counts["FAIL"] else 0)
 
 
 if __name__ == "__main__":

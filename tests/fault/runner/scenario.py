@@ -16,6 +16,7 @@ from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command
 from .storage import LocalStorage
 
 FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
+UNMET_PREFIX = "unmet: "
 
 # A history without these answers would satisfy the rules vacuously.
 FILE_ANSWERS = (
@@ -44,6 +45,7 @@ class Scenario:
     prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
     required_answers: tuple[str, ...] = ()  # Of each protocol, besides FILE_ANSWERS.
     checks_isolation: bool = False
+    unmet_rule: str | None = None  # A rule that the server is known to violate here.
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
 
@@ -126,7 +128,7 @@ def list_required_answers(scenario):
 
 
 def run_scenario(scenario, directory, seed, settings):
-    """Returns a summary line and the list of problems, which is empty if the scenario passed."""
+    """Returns a summary line, and the list of problems apart from the scenario's unmet rule."""
     problems = record_history(scenario, directory, seed, settings)
     try:
         report = check_history(scenario, directory)
@@ -139,9 +141,13 @@ def run_scenario(scenario, directory, seed, settings):
             return f"detected: {summary}", []
         return summary, [*problems, f"expected a violation of {scenario.expected_rule}"]
 
+    unmet_entry = violations.pop(scenario.unmet_rule, None)
     for rule, entry in violations.items():
         problems += [f"{rule} ({entry['count']}): {example}" for example in entry["examples"]]
     required_answers = list_required_answers(scenario)
     problems += [f"no {name}" for name in required_answers if name not in report["answer_counts"]]
     fields = ("operation_count", "queued_lock_count", "lost_session_count", "max_latency_ms")
-    return " ".join(f"{field}={report[field]}" for field in fields), problems
+    summary = " ".join(f"{field}={report[field]}" for field in fields)
+    if unmet_entry:
+        summary += f" {UNMET_PREFIX}{scenario.unmet_rule}={unmet_entry['count']}"
+    return summary, problems

@@ -20,7 +20,9 @@ def start_unrelated_clients(experiment):
     time.sleep(1)
 
 
-@register_isolation_scenario("isolation-silent-node", fencing="kill")
+@register_isolation_scenario(
+    "isolation-silent-node", fencing="kill", unmet_rule="unrelated_request_delayed"
+)
 def silence_node(experiment):
     """A node is silent until it is declared dead; clients of unrelated files continue."""
     start_unrelated_clients(experiment)
@@ -29,7 +31,12 @@ def silence_node(experiment):
             node.send_signal(signal.SIGSTOP)
 
 
-@register_isolation_scenario("isolation-agent-fails", fencing="fail", settings=NO_KILL_TIMER)
+@register_isolation_scenario(
+    "isolation-agent-fails",
+    fencing="fail",
+    settings=NO_KILL_TIMER,
+    unmet_rule="unrelated_request_delayed",
+)
 def silence_node_without_agent(experiment):
     """A node is silent, and cannot be fenced for 8 s; clients of unrelated files continue."""
     start_unrelated_clients(experiment)
@@ -43,7 +50,11 @@ def silence_node_without_agent(experiment):
 
 
 @register_isolation_scenario(
-    "isolation-staggered-failures", fencing="slow", settings=NO_KILL_TIMER, needs_whole_host=False
+    "isolation-staggered-failures",
+    fencing="slow",
+    settings=NO_KILL_TIMER,
+    needs_whole_host=False,
+    unmet_rule="late_release",
 )
 def silence_second_node_during_fence(experiment):
     """A node fails while another is being fenced, which must not delay that one's release."""

@@ -1,5 +1,8 @@
 """File data and quotas on the kernel's file systems, with their default caches."""
 
+import re
+import subprocess
+
 import godwit
 import pytest
 
@@ -59,6 +62,12 @@ def test_writes_stop_at_the_quota_and_at_the_reserve(start_guests, start_guest_c
         return file.stat().size
 
     assert fill_volume("limited", 20001) <= 4 << 20
+    host, port = cluster.get_node_status(0)["smb_address"].rsplit(":", 1)
+    listing = subprocess.check_output(["smbclient", "-s", "/dev/null", f"//{host}/data", "-p", port,
+                                       "-U", "limited%Test-Passw0rd", "-c", "ls"], text=True)
+    total_count, size, available_count = map(int, re.search(
+        r"(\d+) blocks of size (\d+)\. (\d+) blocks available", listing).groups())
+    assert total_count * size == 4 << 20 and available_count * size < 1 << 20
     assert fill_volume("unlimited", 20002) > 4 << 20
     free_block_count, block_size = guest.run(f"stat -fc '%f %S' {STORAGE_MOUNT_POINT}").split()
     assert int(free_block_count) * int(block_size) >= 16 << 20

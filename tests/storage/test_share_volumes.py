@@ -54,6 +54,23 @@ def test_a_node_without_the_volume_serves_nothing(
     assert problem["node"] == 1 and "not mounted" in problem["description"]
 
 
+def test_a_share_without_an_id_gets_one_at_the_next_start(volume, start_cluster, connect):
+    def get_volume_id():
+        shares = connect(cluster).administer("share_list").shares
+        return next(share.volume_id for share in shares if share.name == "cad")
+
+    cluster = start_cluster(1)
+    subprocess.run(["mount", "-o", "remount,ro", volume], check=True)
+    cluster.run_cli("share", "add", "cad", volume / "cad", "--write=admin")
+    assert get_volume_id() == 0
+    assert can_connect(connect(cluster), "cad")
+    cluster.stop()
+    subprocess.run(["mount", "-o", "remount,rw", volume], check=True)
+    cluster.start()
+    wait_until(get_volume_id)
+    assert os.listxattr(volume / "cad") == [f"user.godwit.volume.{get_volume_id():016x}"]
+
+
 def test_a_restored_directory_is_served_once_it_is_adopted(volume, start_cluster, connect):
     cluster = start_cluster(1)
     cluster.run_cli("share", "add", "cad", volume / "cad", "--write=admin")

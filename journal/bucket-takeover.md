@@ -27,8 +27,16 @@ The release of a dead node's lock, on a file of a healthy master, on a loaded ho
 | Five more of 13 nodes stop 2.7 s apart | | 5.7 s |
 | Another node's agent fails | | 0.1 s |
 
-The costs are reasoned, not measured: a record that changes its only user takes four hops instead of three, a
-node with most of a shared file's traffic no longer gets the record, and hot records are spread by hash alone.
+A record that changes its only user takes four hops instead of three, a node with most of a shared file's traffic no
+longer gets the record, and hot records are spread by hash alone. On a loaded host, before registration was added:
+
+| | Before | After |
+|---|---|---|
+| `office-peak`, processor time per request | 111-115 us | 116-118 us |
+| `office-peak`, p50 and p99 of a quiet run | 0.65, 3.0 ms | 0.77, 4.3 ms |
+| `private-files`, requests/s | 768,000 in one quiet run | 660,000-688,000 |
+| `hot-file` | | Unchanged |
+| A crash under `office-peak`, first grant | 91-149 ms | 52-58 ms |
 
 ## What was not obvious
 
@@ -42,19 +50,29 @@ node with most of a shared file's traffic no longer gets the record, and hot rec
   acknowledged while the adopter was still unlinking.
 - The simulator's storage and clients needed no change, and the Spin model was written after the code, not before.
 
+## Registration
+
+With the above, an evicted node's buckets waited for its death, so a failed fence agent still stopped one new
+file in N, and soon every client. A master now registers the keys that it uses with one fixed witness.
+
+- The witness starts anew in each view, and its set counts only if it has the master's marker of that view. This
+  needs no protocol that repairs the registrations after a witness's death: the takeover then waits as before.
+- A fixed witness that is silent delays its master's first uses until its eviction. That is no worse than the silent
+  node's own buckets, as long as a takeover needs an eviction.
+- A bound is the whole key. At first probes registered too. With one of five nodes unfenced, creates then stopped in
+  4 of the 20 directories in which it had just created a file. A probe is now confirmed instead; that is not modelled.
+
 ## The remaining steps
 
-A silent node still blocks its buckets and its migrated records until it is dead, and a takeover waits for every
-node that is not dead.
+A silent node still blocks its buckets for 3 s, and its migrated and registered keys until it is dead.
 
 1. **Bounds for migrated records.** Do not migrate for an open that shares reading; delegate at once. The
    suspended operations then let other readers pass.
-2. **Registration.** Before a master grants to its own client, a peer acknowledges the scope. `DeletionBackups` has
-   that shape, but needs a timeout and another witness. A witness reports its scopes as delegations of the absent
-   master, and an old master those of its table. `Recovery::FinishTakeovers` can then omit one marker; a late one
-   returns those delegations with their grants. Evicted nodes must be dropped as origins of moved buckets, as now.
+2. **Scopes instead of whole keys** in registrations, which the new master would store as delegations of the absent
+   node. An old master must hand over such bounds too, so that a second takeover need not wait for an unfenced node.
 3. **Takeover at a suspicion.** `BucketMap` follows views alone. Either a view marks a suspect, or the generation
-   gets a round. A suspected master must have its refusals to its own clients confirmed.
+   gets a round. A suspected master must have its refusals to its own clients confirmed, and a
+   registration needs a timeout and another witness.
 4. **Adoption**, so that a handover rebuilds no bucket. Until then the source probes all members first, which
    leaves a window of some milliseconds in which a new silence stops every bucket until that node's death.
 5. Operations are still Protocol Buffers messages, not a `std::variant`.

@@ -40,11 +40,24 @@ Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std:
       }));
 }
 
+Task<Result<std::shared_ptr<const ShareRoot>>> OpenShareRoot(Context& context,
+                                                             records::RecordKey key,
+                                                             const proto::RemovalTarget& target) {
+  DescriptorBudget::Permit permit(context.budget, 1);
+  co_await permit.Acquire();
+  ShareAddress address{
+      target.root_path(), key.file_system_id, {target.volume_id(), target.colocated_path()}};
+  co_return co_await context.roots.OpenRoot(std::move(address));
+}
+
 }  // namespace
 
 locking::LinkUpdate MakeDeletion(const Handle& handle) {
   proto::RemovalTarget target;
   target.set_opened_path(GetCandidatePaths(handle, nullptr).front());
+  target.set_root_path(handle.tree->root->path);
+  target.set_volume_id(handle.tree->options.volume.id);
+  target.set_colocated_path(handle.tree->options.volume.colocated_path);
   target.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
   target.set_is_directory(handle.is_directory);
   return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
@@ -83,10 +96,16 @@ Task<Status> RemoveOrphanedLink(Context& context, records::RecordKey key,
                                 const locking::LinkState& link) {
   proto::RemovalTarget target;
   GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
-  // This node need not have the share connected. The path is absolute, so any root will do.
+  // This node need not have the share connected. That verifies the volume and admits its mount.
+  auto root = co_await OpenShareRoot(context, key, target);
+  if (!root) {
+    context.environment.logger.warn("cannot complete the deletion of path={:?}: {}",
+                                    target.opened_path(), GetStatusName(root.error()));
+    co_return root.error();
+  }
   const boost::intrusive_ptr<Tree> tree(new Tree());
   tree->options.file_system_id = key.file_system_id;
-  tree->root = std::make_shared<ShareRoot>();
+  tree->root = std::move(*root);
   Handle handle;
   handle.tree = tree;
   handle.identity = {key.inode, WallTime(Duration(target.birth_time()))};

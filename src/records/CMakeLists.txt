@@ -12,6 +12,7 @@ godwit_add_library(records
     master/pause_detector.cc
     master/record.cc
     master/record_store.cc
+    master/registrations.cc
     master/suspended_operations.cc
     master/takeover.cc
     origin/claim_table.cc

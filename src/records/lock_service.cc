@@ -30,9 +30,14 @@ Task<ProbeResult> ExecuteProbe(Router& router, RecordKey key, OpenRequest reques
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_probe());
   ProbeResult probe;
-  probe.status = co_await router.Execute(
-      key, std::move(operation),
-      [&](const wire::OperationResult& result) { probe.blocker = DecodeBlocker(result); });
+  Generation generation{};
+  do {
+    probe.status =
+        co_await router.Execute(key, operation, [&](const wire::OperationResult& result) {
+          probe.blocker = DecodeBlocker(result);
+          generation = router.GetGeneration();
+        });
+  } while (!co_await router.ConfirmProbe(key, generation));
   co_return probe;
 }
 

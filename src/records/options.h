@@ -25,6 +25,8 @@ struct Options {
   std::size_t release_count_capacity = 8192;
   // A node returns a delegation that it has not used for one to two times this long.
   Duration delegation_idle_time = 5s;
+  // A master withdraws a registration that it has not needed for one to two times this long.
+  Duration registration_idle_time = 5s;
   // Recently used records that a data master keeps even if empty, so that a reopen is local.
   std::size_t recent_record_capacity = 8192;
 };

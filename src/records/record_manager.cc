@@ -15,7 +15,9 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       data_master_(environment, options, claims_, buckets_, outbox_,
                    {std::bind_front(&RangeRequests::HandleResolution, &ranges_),
                     std::bind_front(&LocationMaster::ResumeWork, &location_master_)}),
-      location_master_(environment, options, buckets_, clock_, outbox_, data_master_),
+      registrations_(environment, options.registration_idle_time, claims_, buckets_, outbox_),
+      location_master_(environment, options, buckets_, clock_, outbox_, data_master_,
+                       registrations_),
       delegate_(environment, options, buckets_, outbox_),
       router_(environment, options, buckets_, clock_, outbox_, data_master_, location_master_),
       verifier_(environment, claims_, buckets_, outbox_),
@@ -71,6 +73,7 @@ bool RecordManager::HandleView(const cluster_log::View& view) {
 
 void RecordManager::Thaw() {
   thawed_generation_ = buckets_.GetGeneration();
+  registrations_.RepeatRegistrations();
   backups_.UpdateAllBackups();
   router_.Thaw();
   ranges_.HandleThaw();

@@ -54,6 +54,7 @@ class RecordManager {
   Outbox outbox_;
   ClaimTable claims_;
   DataMaster data_master_;
+  Registrations registrations_;
   LocationMaster location_master_;
   Delegate delegate_;
   Router router_;

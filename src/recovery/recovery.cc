@@ -42,16 +42,18 @@ void Recovery::HandleView(const cluster_log::View& view) {
     step_times_ = {};
   }
   StartStep(Step::kFreeze);
+  bounds_ = TakeBounds(view);
   if (!records_.HandleView(view)) return;
   view_ = view;
 
   // A node's next incarnation can join in the view that declares it dead. It has no claims yet.
   const records::BucketMap& buckets = records_.GetBuckets();
-  for (auto& [generation, nodes] : awaited_nodes_) {
-    std::erase_if(nodes, [&](NodeId node) { return !buckets.IsFromParticipant(node, generation); });
+  for (auto& [generation, takeover] : takeovers_) {
+    std::erase_if(takeover.awaited_nodes,
+                  [&](NodeId node) { return !buckets.IsFromParticipant(node, generation); });
   }
   const std::vector<NodeId> participants = buckets.GetParticipants();
-  awaited_nodes_[view.generation] = {participants.begin(), participants.end()};
+  takeovers_[view.generation].awaited_nodes = {participants.begin(), participants.end()};
   records_.GetLocationMaster().StartTakeover();
 
   report_timer_.Start(options_.progress_timeout / 2, [this] {
@@ -62,7 +64,7 @@ void Recovery::HandleView(const cluster_log::View& view) {
   withholding_members_.clear();
   // A recovery that waits for an evicted node is stalled through no fault of the members.
   if (view.AreEvictedNodesFenced() && view.recovery_master == environment_.self.id) {
-    unrecovered_members_ = awaited_nodes_[view.generation];
+    unrecovered_members_ = takeovers_[view.generation].awaited_nodes;
     RestartProgressTimer();
   } else {
     progress_timer_.Cancel();
@@ -76,6 +78,7 @@ void Recovery::ReportClaims() {
   ReportWriter report(environment_.self.id, records_, std::bind_front(&Recovery::SendMessage, this),
                       options_.chunk_size);
   report.SendClaims(std::exchange(reported_generation_, view_.generation));
+  if (const auto bounds = std::exchange(bounds_, std::nullopt)) report.SendBounds(*bounds);
   // The unanswered operations precede the markers, so that each master can order all of them.
   records_.Thaw();
   for (const NodeId master : records_.GetBuckets().GetMasters()) report.SendMarker(master);
@@ -97,7 +100,29 @@ void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message
     unrecovered_members_.empty() ? progress_timer_.Cancel() : RestartProgressTimer();
   }
   MergeReport(sender, message, records_);
-  if (message.is_report_complete()) HandleMarker(sender, generation);
+  if (message.is_report_complete()) HandleMarker(sender, message);
+}
+
+std::optional<Bounds> Recovery::TakeBounds(const cluster_log::View& view) {
+  records::Registrations::KeySet keys =
+      records_.GetLocationMaster().GetRegistrations().TakeWitnessedKeys();
+  const records::BucketMap& buckets = records_.GetBuckets();
+  std::vector<Member> removed;
+  for (const Member member : view_.members) {
+    if (!view.HasMember(member)) removed.push_back(member);
+  }
+  if (removed.size() != 1 || std::ranges::count(view.evicted, removed.front()) == 0) {
+    return std::nullopt;
+  }
+  const NodeId node = removed.front().id;
+  const auto takeover = takeovers_.find(view_.generation);
+  const bool has_marker =
+      takeover == takeovers_.end() || !takeover->second.awaited_nodes.contains(node);
+  if (!buckets.IsParticipant(node) || buckets.FindWitness(node) != environment_.self.id ||
+      !has_marker) {
+    return std::nullopt;
+  }
+  return Bounds{node, std::move(keys)};
 }
 
 void Recovery::SendMessage(NodeId recipient, wire::RecoveryMessage message) {
@@ -112,27 +137,38 @@ void Recovery::StartStep(Step step) {
   environment_.counters.Increment(kStepCounters[ToInteger(step)]);
 }
 
-void Recovery::HandleMarker(NodeId sender, Generation generation) {
-  for (auto& [move_generation, nodes] : awaited_nodes_) {
-    if (move_generation <= generation) nodes.erase(sender);
+void Recovery::HandleMarker(NodeId sender, const wire::RecoveryMessage& message) {
+  const Generation marker_generation{message.generation()};
+  for (auto& [generation, takeover] : takeovers_) {
+    if (generation <= marker_generation) takeover.awaited_nodes.erase(sender);
+    if (generation == marker_generation && message.has_bounded_node()) {
+      takeover.bounded_node = static_cast<NodeId>(message.bounded_node());
+    }
   }
   FinishTakeovers();
 }
 
 void Recovery::FinishTakeovers() {
   std::vector<Generation> generations;
-  for (const auto& [generation, nodes] : awaited_nodes_) {
-    if (nodes.empty()) generations.push_back(generation);
+  for (const auto& [generation, takeover] : takeovers_) {
+    const auto is_bounded = [&](NodeId node) { return node == takeover.bounded_node; };
+    if (std::ranges::all_of(takeover.awaited_nodes, is_bounded)) generations.push_back(generation);
   }
   if (generations.empty() || records_.IsFrozen()) return;
   StartStep(Step::kQueue);
   for (const Generation generation : generations) {
-    awaited_nodes_.erase(generation);
-    records_.GetLocationMaster().FinishTakeover(generation);
+    if (Takeover& takeover = takeovers_.at(generation); takeover.awaited_nodes.empty()) {
+      takeovers_.erase(generation);
+      records_.GetLocationMaster().FinishTakeover(generation);
+    } else {
+      takeover.bounded_node.reset();
+      records_.GetLocationMaster().ServeUnboundedKeys(generation);
+      environment_.counters.Increment("recovery.served_before_death");
+    }
   }
   StartStep(Step::kThaw);
   records_.GetLocationMaster().ResumeAllWork();
-  if (!awaited_nodes_.empty()) return StartStep(Step::kMerge);
+  if (!takeovers_.empty()) return StartStep(Step::kMerge);
   FinishRecovery();
 }
 
@@ -160,7 +196,7 @@ void Recovery::FinishRecovery() {
 // A member whose marker this node has, but that does not recover, lacks another member's.
 std::set<NodeId> Recovery::FindStalledMembers() const {
   std::set<NodeId> stalled =
-      awaited_nodes_.empty() ? unrecovered_members_ : awaited_nodes_.rbegin()->second;
+      takeovers_.empty() ? unrecovered_members_ : takeovers_.rbegin()->second.awaited_nodes;
   // A member that waits for another is suspect only if nobody else explains the stall.
   if (!std::ranges::includes(withholding_members_, stalled)) {
     for (const NodeId node : withholding_members_) stalled.erase(node);

@@ -68,9 +68,18 @@ class Recovery {
   const std::deque<RecoverySummary>& GetHistory() const { return history_; }
 
  private:
+  struct Takeover {
+    std::set<NodeId> awaited_nodes;  // Those whose markers it lacks.
+    // An evicted master that delays only its bounded keys. Reset once the others are served.
+    std::optional<NodeId> bounded_node;
+  };
+
+  // Returns the registrations of the node whose witness this is, if `view` evicts only that master,
+  // and they are complete. Requires: the records have not handled `view`.
+  std::optional<Bounds> TakeBounds(const cluster_log::View& view);
   void SendMessage(NodeId recipient, wire::RecoveryMessage message);
   void StartStep(Step step);
-  void HandleMarker(NodeId sender, Generation generation);
+  void HandleMarker(NodeId sender, const wire::RecoveryMessage& message);
   void FinishTakeovers();
   void FinishRecovery();
   // Returns the members to evict when the recovery makes no progress.
@@ -86,8 +95,8 @@ class Recovery {
   cluster_log::View view_;
   Generation reported_generation_{};
   Timer report_timer_;
-  // The nodes whose markers each takeover still needs.
-  std::map<Generation, std::set<NodeId>> awaited_nodes_;
+  std::optional<Bounds> bounds_;  // For the report on the latest view.
+  std::map<Generation, Takeover> takeovers_;
 
   std::optional<Time> start_time_;  // Of the current recovery.
   Step step_ = Step::kThaw;

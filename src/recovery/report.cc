@@ -46,9 +46,17 @@ void ReportWriter::SendClaims(Generation generation) {
   }
 }
 
+void ReportWriter::SendBounds(const Bounds& bounds) {
+  bounded_node_ = bounds.node;
+  for (const RecordKey& key : bounds.keys) {
+    AddKey(key, *AddItems(records_.GetBuckets().GetMaster(key), 1).mutable_bounded_keys());
+  }
+}
+
 void ReportWriter::SendMarker(NodeId recipient) {
   wire::RecoveryMessage& message = chunks_[recipient].message;
   message.set_is_report_complete(true);
+  if (bounded_node_) message.set_bounded_node(ToInteger(*bounded_node_));
   sender_(recipient, std::move(message));
 }
 
@@ -89,6 +97,10 @@ void MergeReport(NodeId sender, const wire::RecoveryMessage& message,
   for (int index = 0; index < message.retained_keys().inodes_size(); ++index) {
     const RecordKey key = GetKey(message.retained_keys(), index);
     if (is_current(key)) master.AddUser(key, sender);
+  }
+  for (int index = 0; index < message.bounded_keys().inodes_size(); ++index) {
+    const RecordKey key = GetKey(message.bounded_keys(), index);
+    if (is_current(key)) master.AddBoundedKey(key);
   }
   for (const wire::FileClaims& claims : message.claims()) {
     const RecordKey key = Decode(claims.key());

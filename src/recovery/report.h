@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "effects/transport.h"
 #include "godwit/proto/recovery.pb.h"
@@ -12,6 +13,12 @@ namespace godwit::recovery {
 
 namespace wire = proto::recovery;
 
+// The keys of its own buckets on which an evicted master may have claims.
+struct Bounds {
+  NodeId node{};
+  records::Registrations::KeySet keys;
+};
+
 class ReportWriter {
  public:
   // A message is sent once it has `chunk_size` items. The report to `self` takes no message.
@@ -21,6 +28,8 @@ class ReportWriter {
 
   // Reports on the buckets that have moved after `generation`. Requires: the records are frozen.
   void SendClaims(Generation generation);
+  // Requires: the latest view has moved the buckets of `bounds.node`, and no others.
+  void SendBounds(const Bounds& bounds);
   // Sends the rest of the report with its marker.
   void SendMarker(NodeId recipient);
 
@@ -41,6 +50,7 @@ class ReportWriter {
   PeerSender<wire::RecoveryMessage> sender_;
   std::size_t chunk_size_;
   std::map<NodeId, Chunk> chunks_;
+  std::optional<NodeId> bounded_node_;
   locking::TableContents exported_claims_;  // Reused for every key.
 };
 

@@ -1,12 +1,14 @@
 /*
  * One key with one exclusive lock, on three nodes that each have one client: migration to the only
- * user, recall, the takeover of the key's bucket, and the release of a dead node's entries.
+ * user, recall, registration, the takeover of the key's bucket, and the release of a dead node's
+ * entries.
  *
  * The location master is the lowest member. Each node handles the views at its own pace, and a
  * message waits for its sender's view. An evicted node keeps running in its old view until it dies.
  *
  * Checked: one holder; no grant ahead of a waiter with an earlier position; every request of a
- * surviving node ends. Not modelled: pipelining, cancellation, joins and the clocks.
+ * surviving node ends. Not modelled: pipelining, cancellation, joins, the withdrawal of a
+ * registration, and the clocks.
  */
 #define NO_GENERATION_CHECK 1
 #define EVICTED_NODE_NOT_AWAITED 2
@@ -16,20 +18,29 @@
 #define RETAINED_RECORD_NOT_REPORTED 6
 #define WAITERS_NOT_SORTED 7
 #define OPERATION_NOT_REPEATED 8
+#define NO_REGISTRATION 9
+#define BOUND_WITHOUT_MARKER 10
+#define REGISTRATION_NOT_REPEATED 11
 #ifndef MUTATION
 #define MUTATION 0
 #endif
 #ifndef LOCK_COUNT
-#define LOCK_COUNT 3
+#define LOCK_COUNT (MUTATION >= BOUND_WITHOUT_MARKER -> 2 : 3)
 #endif
-#ifndef FAULT_COUNT
-#define FAULT_COUNT 1  /* Evictions and rebuilds. Each eviction is followed by a death. */
+#ifndef EVICTION_COUNT
+#define EVICTION_COUNT 1  /* Each is followed by a death. */
+#endif
+/* A rebuild comes first, and then only the master is evicted. */
+#if !defined(REBUILD_COUNT) && MUTATION >= BOUND_WITHOUT_MARKER
+#define REBUILD_COUNT 1
+#elif !defined(REBUILD_COUNT)
+#define REBUILD_COUNT 0
 #endif
 
 #define NODE_COUNT 3
 #define ALL_NODES 7
 #define NONE NODE_COUNT
-#define VIEW_COUNT (2 * FAULT_COUNT + 1)
+#define VIEW_COUNT (2 * EVICTION_COUNT + REBUILD_COUNT + 1)
 #define BIT(node) (1 << (node))
 #define PAIR(first, second) ((first) * NODE_COUNT + (second))
 #define MASTER(view) (members[view] & 1 -> 0 : (members[view] & 2 -> 1 : 2))
@@ -42,13 +53,15 @@
 #define FIRST_POSITION 3
 
 mtype = { IDLE, ACQUIRING, QUEUED, HOLDING, RELEASING,
-          ACQUIRE, RELEASE, GRANT, POSITION, RELEASED, RECORD, RECALL, RETURN, MARKER };
+          ACQUIRE, RELEASE, GRANT, POSITION, RELEASED, RECORD, RECALL, RETURN, MARKER,
+          REGISTER, REGISTERED, UNBOUNDED, SYNCHRONIZE };
 
-chan links[NODE_COUNT * NODE_COUNT] = [8] of { mtype, byte, byte };  /* Generation and value. */
+chan links[NODE_COUNT * NODE_COUNT] = [10] of { mtype, byte, byte };  /* Generation and value. */
 
 byte members[VIEW_COUNT] = ALL_NODES, live_nodes[VIEW_COUNT] = ALL_NODES;
+byte witness[VIEW_COUNT] = 1;  /* The member after the master. */
 byte move_generation[VIEW_COUNT], last_view;
-byte lock_count, fault_count, last_position;
+byte lock_count, eviction_count, rebuild_count, last_position;
 
 /* As an origin. */
 byte view[NODE_COUNT], position[NODE_COUNT];
@@ -61,14 +74,21 @@ bool is_recalled[NODE_COUNT];
 byte queue[NODE_COUNT * NODE_COUNT];  /* A position, or zero. */
 mtype deferred[NODE_COUNT * NODE_COUNT];
 
-hidden byte other, first, generation, value;
+/* Registration: the master's state, and the witness's knowledge in its current view. */
+bool is_registering[NODE_COUNT], is_registered[NODE_COUNT];
+bool is_witnessed[NODE_COUNT], is_synchronized[NODE_COUNT];
+
+hidden byte destination, other, first, generation, value;
 hidden mtype kind;
 
+/* Omits a message that its recipient is already certain to drop, which only saves states. */
 inline Send(recipient, message_kind, message_value) {
+  destination = recipient;
   if
-  :: !IS_DEAD(recipient) ->
-     assert(nfull(links[PAIR(self, recipient)]));
-     links[PAIR(self, recipient)] ! message_kind, view[self], message_value
+  :: !IS_DEAD(destination) && (view[self] >= move_generation[view[destination]] ||
+                               MUTATION == NO_GENERATION_CHECK) ->
+     assert(nfull(links[PAIR(self, destination)]));
+     links[PAIR(self, destination)] ! message_kind, view[self], message_value
   :: else
   fi
 }
@@ -100,8 +120,10 @@ inline GrantFirstWaiter() {
   }
   if
   :: first != NONE && holder[self] == NONE && awaited[self] == 0 ->
+     /* An evicted master can still send a grant, which its recipient drops. */
      for (other : 0 .. NODE_COUNT - 1) {
-       assert(claim[other] != QUEUED || position[other] >= queue[PAIR(self, first)])
+       assert(claim[other] != QUEUED || position[other] >= queue[PAIR(self, first)] ||
+              move_generation[view[first]] > view[self])
      }
      holder[self] = first; queue[PAIR(self, first)] = 0; Send(first, GRANT, 0)
   :: else
@@ -141,8 +163,28 @@ inline HandleMove() {
   Send(MASTER(view[self]), MARKER, value)
 }
 
+/* The master's marker to its witness, with the registrations that precede it. */
+inline RepeatRegistration() {
+  is_registering[self] = false;
+  is_registered[self] = claim[self] != IDLE;
+  if
+  :: MASTER(view[self]) == self && witness[view[self]] != NONE ->
+     value = is_registered[self] && MUTATION != REGISTRATION_NOT_REPEATED;
+     Send(witness[view[self]], SYNCHRONIZE, value)
+  :: else
+  fi
+}
+
 inline HandleNextView() {
   view[self]++;
+  if
+  :: MASTER(view[self]) != MASTER(view[self] - 1) && witness[view[self] - 1] == self &&
+     (is_synchronized[self] || view[self] == 1 || MUTATION == BOUND_WITHOUT_MARKER) &&
+     !is_witnessed[self] -> Send(MASTER(view[self]), UNBOUNDED, MASTER(view[self] - 1))
+  :: else
+  fi;
+  is_witnessed[self] = false; is_synchronized[self] = false;
+  RepeatRegistration();
   if
   :: move_generation[view[self]] == view[self] -> HandleMove()
   :: else
@@ -186,6 +228,12 @@ inline HandleMessage(sender) {
      :: kind == RETURN ->
         user[self] = NONE; is_recalled[self] = false; holder[self] = (value -> sender : NONE)
      :: kind == MARKER -> HandleMarker(sender)
+     :: kind == UNBOUNDED -> awaited[self] = awaited[self] & ~BIT(value); GrantFirstWaiter()
+     :: kind == REGISTER && generation == view[self] ->
+        is_witnessed[self] = true; Send(sender, REGISTERED, 0)
+     :: kind == REGISTERED && generation == view[self] -> is_registered[self] = true
+     :: kind == SYNCHRONIZE && generation == view[self] ->
+        is_synchronized[self] = true; is_witnessed[self] = is_witnessed[self] || value
      :: else
      fi
   fi
@@ -207,7 +255,10 @@ inline ExecuteOperation(origin) {
 }
 
 #define IS_RUNNING (!IS_DEAD(self))
-#define CAN_SERVE(origin) (IS_RUNNING && awaited[self] == 0 && deferred[PAIR(self, origin)] != 0)
+#define NEEDS_REGISTRATION \
+  (!is_registered[self] && witness[view[self]] != NONE && MUTATION != NO_REGISTRATION)
+#define CAN_SERVE(origin) (IS_RUNNING && awaited[self] == 0 && deferred[PAIR(self, origin)] != 0 && \
+  (origin != self || !NEEDS_REGISTRATION))
 #define CAN_RECEIVE(sender) (IS_RUNNING && nempty(links[PAIR(sender, self)]) && \
   (links[PAIR(sender, self)] ? [_, 0, _] || \
    (view[self] >= 1 && links[PAIR(sender, self)] ? [_, 1, _]) || \
@@ -225,9 +276,27 @@ inline ExecuteOperation(origin) {
        deferred[PAIR(self, peer)] = 0; holder[self] = NONE; user[self] = peer; \
        Send(peer, RECORD, 0) }
 
+inline ClearState() {
+  claim[self] = IDLE; position[self] = 0; view[self] = 0; has_record[self] = false;
+  awaited[self] = 0; is_registering[self] = false; is_registered[self] = false;
+  is_witnessed[self] = false; is_synchronized[self] = false;
+  for (other : 0 .. NODE_COUNT - 1) {
+    EraseNode(other);
+    do
+    :: nempty(links[PAIR(other, self)]) -> links[PAIR(other, self)] ? _, _, _
+    :: empty(links[PAIR(other, self)]) -> break
+    od
+  }
+}
+
 inline AppendView(next_members, next_live_nodes, is_rebuild) {
   members[last_view + 1] = next_members; live_nodes[last_view + 1] = next_live_nodes;
   last_view++;
+  if
+  :: (members[last_view] & 3) == 3 -> witness[last_view] = 1
+  :: members[last_view] == 5 || members[last_view] == 6 -> witness[last_view] = 2
+  :: else -> witness[last_view] = NONE
+  fi;
   move_generation[last_view] = (is_rebuild || MASTER(last_view) != MASTER(last_view - 1)
                                     -> last_view : move_generation[last_view - 1])
 }
@@ -240,16 +309,20 @@ active [NODE_COUNT] proctype Node() {
   :: d_step { claim[self] == HOLDING -> claim[self] = RELEASING; SubmitOperation() }
   :: d_step { view[self] < last_view && (members[view[self] + 1] & BIT(self)) != 0 && IS_RUNNING ->
        HandleNextView() }
+  :: d_step { IS_RUNNING && deferred[PAIR(self, self)] != 0 && NEEDS_REGISTRATION &&
+              !is_registering[self] ->
+       is_registering[self] = true; Send(witness[view[self]], REGISTER, 0) }
   PEER_STEPS(0)
   PEER_STEPS(1)
   PEER_STEPS(2)
-  :: d_step { fault_count < FAULT_COUNT && (members[last_view] & BIT(self)) != 0 ->
-       fault_count++; AppendView(members[last_view] & ~BIT(self), live_nodes[last_view], false) }
+  :: d_step { eviction_count < EVICTION_COUNT && (members[last_view] & BIT(self)) != 0 &&
+              rebuild_count == REBUILD_COUNT && (REBUILD_COUNT == 0 || self == 0) ->
+       eviction_count++; AppendView(members[last_view] & ~BIT(self), live_nodes[last_view], false) }
   :: d_step { IS_RUNNING && (members[last_view] & BIT(self)) == 0 ->
-       claim[self] = IDLE; position[self] = 0;
+       ClearState();
        AppendView(members[last_view], live_nodes[last_view] & ~BIT(self), false) }
-  :: d_step { self == 0 && fault_count < FAULT_COUNT ->
-       fault_count++; AppendView(members[last_view], live_nodes[last_view], true) }
+  :: d_step { self == 0 && last_view == 0 && rebuild_count < REBUILD_COUNT ->
+       rebuild_count++; AppendView(members[last_view], live_nodes[last_view], true) }
   :: timeout -> break
   od;
   assert(claim[self] == IDLE)

@@ -9,7 +9,8 @@ MUTATIONS = {
     "records": [
         "NO_GENERATION_CHECK", "EVICTED_NODE_NOT_AWAITED", "RELEASE_AT_EVICTION",
         "NO_RELEASE_AT_DEATH", "SHARED_RECORD_MIGRATES", "RETAINED_RECORD_NOT_REPORTED",
-        "WAITERS_NOT_SORTED", "OPERATION_NOT_REPEATED"],
+        "WAITERS_NOT_SORTED", "OPERATION_NOT_REPEATED", "NO_REGISTRATION",
+        "BOUND_WITHOUT_MARKER", "REGISTRATION_NOT_REPEATED"],
     "delegation": [
         "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
         "DELEGATION_SURVIVES_FREEZE"],
@@ -36,8 +37,8 @@ def run_verifier(directory, model, definitions):
 
 
 @pytest.mark.parametrize("model, definitions", [
-    ("records", ["LOCK_COUNT=3", "FAULT_COUNT=1"]),
-    ("records", ["LOCK_COUNT=2", "FAULT_COUNT=2"]),
+    ("records", ["LOCK_COUNT=3"]),
+    ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),

@@ -9,19 +9,22 @@ namespace godwit::records {
 
 LocationMaster::LocationMaster(Environment environment, const Options& options,
                                const BucketMap& buckets, const ClusterClock& clock, Outbox& outbox,
-                               DataMaster& data_master)
+                               DataMaster& data_master, Registrations& registrations)
     : environment_(environment),
       options_(options),
       buckets_(buckets),
       clock_(clock),
       outbox_(outbox),
       data_master_(data_master),
+      registrations_(registrations),
       store_(data_master.GetStore()),
       delegator_(environment, options, outbox),
       pause_detector_(environment.scheduler, [this] { ResumeAllWork(); }) {}
 
 void LocationMaster::SubmitOperation(const RecordKey& key, PendingOperation pending) {
+  const bool is_registered = pending.operation.has_probe() || registrations_.RegisterKey(key);
   Record* record = PrepareRecord(key, IsWaiter(pending.operation));
+  if (!is_registered) record = nullptr;
   if (record == nullptr || MustSuspend(key, *record, pending.operation)) {
     if (pending.arrival_time == Time()) pending.arrival_time = environment_.scheduler.GetTime();
     if (record == nullptr) {
@@ -51,6 +54,7 @@ void LocationMaster::HandleMessage(NodeId sender, const wire::RecordMessage& mes
   visit_current_items(message.returned_records(), [&](const RecordKey& key, const auto& item) {
     HandleReturnedRecord(key, item);
   });
+  for (const RecordKey& key : registrations_.HandleMessage(sender, message)) ResumeWork(key);
   std::set<RecordKey> returned_keys;
   visit_current_items(message.returns(), [&](const RecordKey& key, const auto& item) {
     Delegator::HandleReturn(*store_.Find(key), item);

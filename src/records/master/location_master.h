@@ -11,6 +11,7 @@
 #include "records/master/data_master.h"
 #include "records/master/delegator.h"
 #include "records/master/pause_detector.h"
+#include "records/master/registrations.h"
 #include "records/master/suspended_operations.h"
 #include "records/protocol/cluster_clock.h"
 #include "records/protocol/pending_deletion.h"
@@ -24,7 +25,8 @@ namespace godwit::records {
 class LocationMaster {
  public:
   LocationMaster(Environment environment, const Options& options, const BucketMap& buckets,
-                 const ClusterClock& clock, Outbox& outbox, DataMaster& data_master);
+                 const ClusterClock& clock, Outbox& outbox, DataMaster& data_master,
+                 Registrations& registrations);
 
   // Operations on one key are applied in submission order. The handler can run inside this call.
   void SubmitOperation(const RecordKey& key, PendingOperation pending);
@@ -40,6 +42,8 @@ class LocationMaster {
   bool HasDeferredWork(const RecordKey& key) const {
     return deferred_work_.contains(key) || suspended_.contains(key);
   }
+
+  Registrations& GetRegistrations() { return registrations_; }
 
   // Returns the node to which the record has migrated.
   std::optional<NodeId> FindUser(const RecordKey& key) const;
@@ -61,6 +65,10 @@ class LocationMaster {
   void MergeClaims(const RecordKey& key, locking::TableContents contents);
   // Cheaper than MergeClaims for this node's granted claims, which it must not also be given.
   void MergeOwnClaims(const FileClaims& file);
+  // The evicted master of the key may have claims on it.
+  void AddBoundedKey(const RecordKey& key);
+  // Serves all but the bounded keys. Requires: only that master's report is missing.
+  void ServeUnboundedKeys(Generation generation);
   // Queues the waiters by position. The caller then resumes all work.
   void FinishTakeover(Generation generation);
 
@@ -82,9 +90,14 @@ class LocationMaster {
     locking::RangeRequest request;
   };
 
-  bool IsServing(const RecordKey& key) const {
-    return takeovers_.empty() || !takeovers_.contains(buckets_.GetMoveGeneration(key));
-  }
+  struct Takeover {
+    std::vector<RestoredWaiter> waiters;
+    Registrations::KeySet bounded_keys;
+    bool serves_unbounded_keys = false;
+  };
+
+  bool IsServing(const RecordKey& key) const;
+  void RestoreWaiters(std::vector<RestoredWaiter> waiters);
   // Returns null if work on the record must be deferred, and then starts what it waits for.
   Record* PrepareRecord(const RecordKey& key, bool has_waiter);
   // Returns true if the operation waits for a recall, and then starts that.
@@ -103,6 +116,7 @@ class LocationMaster {
   const ClusterClock& clock_;
   Outbox& outbox_;
   DataMaster& data_master_;
+  Registrations& registrations_;
   RecordStore& store_;
   Delegator delegator_;
   PauseDetector pause_detector_;
@@ -113,7 +127,7 @@ class LocationMaster {
   std::map<RecordKey, std::list<DeferredWork>> deferred_work_;
   std::map<RecordKey, SuspendedOperations> suspended_;  // These precede the deferred work.
   std::uint64_t last_suspension_id_ = 0;
-  std::map<Generation, std::vector<RestoredWaiter>> takeovers_;
+  std::map<Generation, Takeover> takeovers_;
 };
 
 }  // namespace godwit::records

@@ -33,8 +33,9 @@ std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMoved
   });
   boost::unordered::erase_if(migrations_,
                              [&](const auto& entry) { return has_moved(entry.first); });
-  for (auto& [generation, waiters] : takeovers_) {
-    std::erase_if(waiters, [&](const RestoredWaiter& waiter) { return has_moved(waiter.key); });
+  for (auto& [generation, takeover] : takeovers_) {
+    std::erase_if(takeover.waiters,
+                  [&](const RestoredWaiter& waiter) { return has_moved(waiter.key); });
   }
 
   std::vector<std::pair<RecordKey, PendingOperation>> own_operations;
@@ -60,8 +61,8 @@ std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMoved
 void LocationMaster::EraseNode(NodeId node) {
   boost::unordered::erase_if(migrations_,
                              [node](const auto& entry) { return entry.second.user == node; });
-  for (auto& [generation, waiters] : takeovers_) {
-    std::erase_if(waiters, [node](const RestoredWaiter& waiter) {
+  for (auto& [generation, takeover] : takeovers_) {
+    std::erase_if(takeover.waiters, [node](const RestoredWaiter& waiter) {
       return GetOrigin(waiter.request.id) == node;
     });
   }
@@ -89,7 +90,7 @@ void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents co
   GODWIT_CHECK(!migrations_.contains(key), "a record that node {} retains has another user",
                migrations_.at(key).user);
   for (locking::RangeRequest& waiter : std::exchange(contents.waiters, {})) {
-    takeovers_.at(buckets_.GetMoveGeneration(key)).push_back({key, std::move(waiter)});
+    takeovers_.at(buckets_.GetMoveGeneration(key)).waiters.push_back({key, std::move(waiter)});
   }
   if (contents != locking::TableContents()) store_.FindOrCreate(key).table.ImportContents(contents);
 }
@@ -107,8 +108,32 @@ void LocationMaster::MergeOwnClaims(const FileClaims& file) {
   MergeClaims(file.key, std::move(contents));
 }
 
+void LocationMaster::AddBoundedKey(const RecordKey& key) {
+  takeovers_.at(buckets_.GetMoveGeneration(key)).bounded_keys.insert(key);
+}
+
+void LocationMaster::ServeUnboundedKeys(Generation generation) {
+  Takeover& takeover = takeovers_.at(generation);
+  takeover.serves_unbounded_keys = true;
+  std::vector<RestoredWaiter> waiters;
+  for (RestoredWaiter& waiter : std::exchange(takeover.waiters, {})) {
+    (IsServing(waiter.key) ? waiters : takeover.waiters).push_back(std::move(waiter));
+  }
+  RestoreWaiters(std::move(waiters));
+}
+
 void LocationMaster::FinishTakeover(Generation generation) {
-  std::vector<RestoredWaiter> waiters = std::move(takeovers_.extract(generation).mapped());
+  RestoreWaiters(std::move(takeovers_.extract(generation).mapped().waiters));
+}
+
+bool LocationMaster::IsServing(const RecordKey& key) const {
+  if (takeovers_.empty()) return true;
+  const auto entry = takeovers_.find(buckets_.GetMoveGeneration(key));
+  return entry == takeovers_.end() ||
+         (entry->second.serves_unbounded_keys && !entry->second.bounded_keys.contains(key));
+}
+
+void LocationMaster::RestoreWaiters(std::vector<RestoredWaiter> waiters) {
   std::ranges::sort(waiters, {}, [](const RestoredWaiter& waiter) {
     return std::tie(waiter.request.version, waiter.request.id);
   });

@@ -92,10 +92,7 @@ std::optional<NodeId> DeletionBackups::SelectWitness(const RecordKey& key) const
   if (master != environment_.self.id) {
     return store_.Contains(key) ? std::optional(master) : std::nullopt;
   }
-  const std::span<const NodeId> masters = buckets_.GetMasters();
-  if (masters.size() == 1) return std::nullopt;
-  const auto next = std::ranges::upper_bound(masters, master);
-  return next != masters.end() ? *next : masters.front();
+  return buckets_.FindWitness(master);
 }
 
 void DeletionBackups::UpdateBackup(const RecordKey& key, LinkId id) {

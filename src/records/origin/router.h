@@ -33,6 +33,11 @@ class Router {
   // Submits `operation` and returns its status, after `handler` has run.
   Task<Status> Execute(RecordKey key, wire::Operation operation, ResultHandler handler = nullptr);
 
+  // Returns false if a probe that was answered in `generation` must be repeated.
+  Task<bool> ConfirmProbe(const RecordKey& key, Generation generation) {
+    return location_master_.GetRegistrations().ConfirmProbe(key, generation);
+  }
+
   void HandleReplies(const wire::RecordMessage& message);
 
   // A frozen router only collects operations, so that no claim is granted. It starts frozen.

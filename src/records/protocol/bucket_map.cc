@@ -60,6 +60,12 @@ bool BucketMap::IsFromParticipant(NodeId sender, Generation generation) const {
   return entry != participants_.end() && generation >= entry->second.first_generation;
 }
 
+std::optional<NodeId> BucketMap::FindWitness(NodeId node) const {
+  if (masters_.size() < 2) return std::nullopt;
+  const auto next = std::ranges::upper_bound(masters_, node);
+  return next != masters_.end() ? *next : masters_.front();
+}
+
 std::vector<NodeId> BucketMap::UpdateParticipants(const cluster_log::View& view) {
   std::vector<NodeId> dead_nodes;
   for (const auto& [node, participant] : participants_) {

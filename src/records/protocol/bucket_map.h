@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -51,6 +52,8 @@ class BucketMap {
   bool IsFromParticipant(NodeId sender, Generation generation) const;
   // Returns the participants that are members, in ascending order.
   std::span<const NodeId> GetMasters() const { return masters_; }
+  // Returns the master that follows `node`, cyclically, unless there is no other.
+  std::optional<NodeId> FindWitness(NodeId node) const;
 
  private:
   static constexpr std::size_t kBucketCount = 8192;

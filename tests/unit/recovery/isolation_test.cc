@@ -108,6 +108,80 @@ TEST_F(IsolationTest, TakeoverWaitsForAnUnfencedNodeWhoseClaimsNobodyKnows) {
   EXPECT_TRUE(open.GetResult());
 }
 
+TEST_F(IsolationTest, UnfencedMasterDelaysOnlyTheKeysThatItHasUsed) {
+  SelectKeyOf(kSilentNode);
+  const records::RecordKey used_key = key;
+  ASSERT_TRUE(TryLock(Open(kSilentNode)));
+  Waiter& blocked = StartWaiter(Open(2));
+  SelectKeyOf(kSilentNode);
+  const Handle holder = Open(1);
+  ASSERT_TRUE(TryLock(holder));
+  Waiter& waiter = StartWaiter(Open(2));
+  EvictNode(kSilentNode);
+  PublishView();
+
+  EXPECT_FALSE(TryLock(Open(3)));
+  Unlock(holder);
+  ExpectGrantOrder({&waiter});
+  Future probe(GetRecords(3).GetLockService().ProbeOpen(used_key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_FALSE(probe.IsReady());
+  EXPECT_EQ(blocked.GetStatus(), Status::kPending);
+  CrashNode(kSilentNode);
+  Recover();
+  EXPECT_EQ(blocked.GetStatus(), Status::kSuccess);
+}
+
+TEST_F(IsolationTest, MasterGrantsToItselfOnlyAfterItsWitnessKnowsTheKey) {
+  HoldLink(0, 1);
+  Future open(GetRecords(0).GetLockService().Open(key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_FALSE(open.IsReady());
+  ReleaseLink(0, 1);
+  RunUntilIdle();
+  EXPECT_TRUE(open.GetResult());
+}
+
+TEST_F(IsolationTest, MastersOwnProbeBoundsNothingAndIsNotAnsweredAfterItsEviction) {
+  SelectKeyOf(kSilentNode);
+  EXPECT_EQ(Probe(kSilentNode), Status::kSuccess);
+  EvictNode(kSilentNode);
+  PublishView();
+  Open(2, kDenyAll);
+
+  ResumeNode(kSilentNode);
+  Future probe(GetRecords(kSilentNode).GetLockService().ProbeOpen(key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_FALSE(probe.IsReady());
+}
+
+TEST_F(IsolationTest, RegistrationEndsOnlyWhenTheKeyIsIdleAndUnclaimed) {
+  SelectKeyOf(kSilentNode);
+  const records::RecordKey held_key = key;
+  Open(kSilentNode, kDenyAll);
+  SelectKeyOf(kSilentNode);
+  Close(Open(kSilentNode, kDenyAll));
+  simulation.RunFor(11s);
+  EvictNode(kSilentNode);
+  PublishView();
+  EXPECT_EQ(Probe(2), Status::kSuccess);
+  Future probe(GetRecords(2).GetLockService().ProbeOpen(held_key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_FALSE(probe.IsReady());
+}
+
+TEST_F(IsolationTest, WitnessWithoutTheMastersLastMarkerReportsNoBounds) {
+  SelectKeyOf(kSilentNode);
+  Open(kSilentNode, kDenyAll);
+  HoldLink(kSilentNode, 0);  // Node 0 is its witness.
+  PublishView();
+  EvictNode(kSilentNode);
+  PublishView();
+  Future probe(GetRecords(2).GetLockService().ProbeOpen(key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_FALSE(probe.IsReady());
+}
+
 TEST_F(IsolationTest, JoinPausesOnlyTheBucketsThatItMoves) {
   CrashNode(3);
   Recover();

@@ -21,9 +21,12 @@ struct DataAccess {
   DataAccess(const CachedDescriptor& entry, bool is_write)
       : file(*entry.descriptor),
         tree(*entry.handle.tree),
+        mode(GetOpenMode(GetAccessClasses(entry.handle.access))),
         is_local(tree.root->mount.info.is_local),
         needs_user(entry.has_set_id_bit || (is_write && HasRootReserve(tree.root->mount.info))),
-        is_cache_valid(is_local || entry.cache_use == CacheUse::kActive) {}
+        is_cache_valid(is_local || entry.cache_use == CacheUse::kActive),
+        may_reject_direct_io(
+            !is_local && !(tree.root->mount.is_probed && tree.root->io_mode == IoMode::kDirect)) {}
 
   // A write by root could fill the blocks that these file systems reserve for it.
   static bool HasRootReserve(const MountInfo& mount) {
@@ -34,11 +37,22 @@ struct DataAccess {
     if (needs_user) file_system.SetCredentials(tree.options.credentials);
   }
 
+  // Returns `transfer()`. If the volume was full or read-only when it was probed, this is the first
+  // call that can show that it rejects unaligned direct transfers.
+  auto RunTransfer(FileSystem& file_system, auto transfer) const {
+    SelectCredentials(file_system);
+    const auto result = transfer();
+    if (!may_reject_direct_io || result != Fail(std::errc::invalid_argument)) return result;
+    return file_system.ReopenFile(file, mode, IoMode::kBuffered).and_then(transfer);
+  }
+
   Descriptor file;
   const Tree& tree;
+  OpenMode mode;
   bool is_local;
   bool needs_user;
   bool is_cache_valid;
+  bool may_reject_direct_io;
 };
 
 JobLength GetJobLength(std::size_t size) {
@@ -47,11 +61,11 @@ JobLength GetJobLength(std::size_t size) {
 
 Task<SystemResult<std::size_t>> ReadData(Context& context, CachedDescriptor& entry,
                                          std::uint64_t offset, std::span<char> buffer) {
-  return context.storage.Run(GetJobLength(buffer.size()), [=, access = DataAccess(entry, false)](
-                                                              FileSystem& file_system) {
-    access.SelectCredentials(file_system);
-    return file_system.ReadFile(access.file, offset, buffer,
-                                access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced);
+  const DataAccess access(entry, false);
+  const Coherence coherence = access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced;
+  return context.storage.Run(GetJobLength(buffer.size()), [=](FileSystem& file_system) {
+    return access.RunTransfer(
+        file_system, [&] { return file_system.ReadFile(access.file, offset, buffer, coherence); });
   });
 }
 
@@ -63,8 +77,9 @@ Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& en
   SystemResult<> published;
   const SystemResult<> written =
       co_await context.storage.Run(GetJobLength(data.size()), [&](FileSystem& file_system) {
-        access.SelectCredentials(file_system);
-        const auto result = file_system.WriteFile(access.file, offset, data, Coherence::kSkipped);
+        const auto result = access.RunTransfer(file_system, [&] {
+          return file_system.WriteFile(access.file, offset, data, Coherence::kSkipped);
+        });
         if (!access.is_local) published = file_system.PublishWrites(access.file);
         return result;
       });

@@ -10,7 +10,7 @@ constexpr Duration kTurnTimeout = 2s;
 constexpr std::size_t kMaxPartnerCount = 2;
 // A result expires because a later mount can have the same device number and options.
 constexpr Duration kResultLifetime = 600s;
-constexpr Duration kRefusalLifetime = 5s;
+constexpr Duration kFailureLifetime = 5s;
 
 bool HasEnded(const proto::FilesMessage::ProbeTurn& turn) {
   return turn.round() > CoherenceProbe::kLastRound || turn.outcome_case() != turn.OUTCOME_NOT_SET;
@@ -48,9 +48,9 @@ Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address
       result = co_await RunProbe(address, *directory.descriptor, *result, partner);
   }
   if (purpose == Purpose::kService && (needs_mode || !partners.empty())) {
-    verifications_[id] = {
-        directory.metadata.device, *info, result,
-        environment_.scheduler.GetTime() + (result ? kResultLifetime : kRefusalLifetime)};
+    verifications_[id] = {directory.metadata.device, *info, result,
+                          environment_.scheduler.GetTime() +
+                              (result && result->is_probed ? kResultLifetime : kFailureLifetime)};
   }
   running_verifications_.erase(id);
   completion_.NotifyAll();
@@ -106,12 +106,14 @@ Task<ShareResult<Mount>> VolumeVerifier::RunProbe(const ShareAddress& address, D
   CoherenceProbe probe(closer_, root, turn.name());
   turn = co_await RunRounds(probe, partner, std::move(turn));
   if (turn.has_incoherence()) co_return Fail(ShareError{turn.incoherence()});
-  if (turn.has_error()) {
+  // A read-only volume fails every probe, so only the first failure is logged.
+  if (turn.has_error() && !verifications_.contains(address.file_system_id)) {
     environment_.logger.warn("cannot test the coherence of path={:?}: {}", address.path,
                              turn.error());
   }
   if (!mount.info.is_local) mount.io_mode = probe.GetIoMode();
   mount.sees_direct_writes = probe.SeesDirectWrites() && mount.info.type != "fuse.ceph-fuse";
+  mount.is_probed = turn.round() > 0;
   mount.is_verified = turn.round() > CoherenceProbe::kLastRound;
   co_return mount;
 }

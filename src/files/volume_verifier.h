@@ -17,6 +17,7 @@ struct Mount {
   // It is local, or has passed a CoherenceProbe. Otherwise no other node served the volume, none
   // answered, or the probe could not write.
   bool is_verified = false;
+  bool is_probed = false;  // The probe's first round has completed, so `io_mode` is no guess.
   // A buffered read sees this host's earlier direct writes. On ceph-fuse it does not: they bypass
   // the client's own cache without invalidating it, and no system call discards that cache.
   bool sees_direct_writes = false;

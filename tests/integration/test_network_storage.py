@@ -77,6 +77,14 @@ def test_a_read_sees_data_that_another_host_appended(handles, tmp_path):
     assert reader.read(0, 6) == b"oldnew"
 
 
+def test_a_volume_that_cannot_be_probed_is_served(caching_mount, start_cluster, connect):
+    """Most backing file systems reject the unaligned direct read that this mount passes on."""
+    subprocess.run(["mount", "-i", "-o", "remount,ro", caching_mount], check=True)
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "add", "remote", caching_mount, "--write=admin")
+    assert connect(cluster).open("remote", "file", share_mode="rw").read(1, 2) == b"ld"
+
+
 def test_a_hook_runs_while_closing_a_file_blocks(
         caching_mount, start_cluster, connect, tmp_path, stall_flushes):
     output_path = tmp_path / "hook-output"

@@ -105,7 +105,8 @@ SystemResult<> CompleteEntry(FileSystem& file_system, Location& location) {
     location.metadata = *metadata;
     return {};
   }
-  location.descriptor = {};
+  // A job cannot use the DescriptorCloser. The close precedes the removal; see RenamesOpenFiles.
+  std::ignore = file_system.CloseFile(location.descriptor.Release());
   const auto removed =
       RemoveEntry(file_system, GetEntryName(location), GetIdentity(created), IsDirectory(created));
   return Fail(removed ? metadata.error() : std::errc::io_error);

@@ -184,6 +184,22 @@ TEST_F(PermissionsTest, NewEntryIsPrivateUntilItsDescriptorIsStoredAndRemovedIfT
   EXPECT_EQ(volume.FindInode("/share/directory/new"), nullptr);
 }
 
+// NFS would give an open file another name instead of removing it.
+TEST_F(PermissionsTest, NewFileWhoseDescriptorIsNotStoredIsClosedBeforeItsRemoval) {
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kEngineers, kFileAll, Ace::kInheritable)}),
+            kSuccess);
+  std::vector<int> open_counts;
+  volume.SetFaultInjector([&](const FileCall& call) -> std::optional<simulation::FileFault> {
+    if (call.operation == FileOperation::kUnlink) {
+      open_counts.push_back(volume.FindInode(call.path)->open_count);
+    }
+    if (call.operation != FileOperation::kSetAttributes) return std::nullopt;
+    return simulation::FileFault{std::errc::no_space_on_device};
+  });
+  EXPECT_EQ(alice.Create("directory/new"), kDiskFull);
+  EXPECT_THAT(open_counts, ElementsAre(0));
+}
+
 TEST_F(PermissionsTest, OthersWaitForTheDescriptorOfANewEntry) {
   ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kEngineers, kFileAll, Ace::kInheritable)}),
             kSuccess);

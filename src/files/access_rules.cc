@@ -25,6 +25,10 @@ bool IsOwner(const Tree& tree, std::uint32_t uid) {
   return tree.token->HasSid(access::MakeUnixSid({UnixIdType::kUser, uid}));
 }
 
+bool IsDescriptorOwner(const Tree& tree, const FilePermissions& file) {
+  return file.descriptor->owner && tree.token->HasSid(*file.descriptor->owner);
+}
+
 // POSIX leaves deletion to the directory, so without a stored descriptor that has the last word.
 // Otherwise a file's owner could grant itself the removal of a name from any directory.
 bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access) {
@@ -150,9 +154,8 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
 }
 
 bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
-  const std::optional<access::Sid>& owner = directory.descriptor->owner;
   return HasAny(GetOwnAccess(tree, directory), kExecute) ||
-         (directory.is_stored && owner && tree.token->HasSid(*owner));
+         (directory.is_stored && IsDescriptorOwner(tree, directory));
 }
 
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory) {
@@ -206,6 +209,11 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
 
 std::optional<FilePermissions> PlanReplacement(const Tree& tree, const FilePermissions& source,
                                                const Location& target) {
+  // Otherwise the right to delete another user's file would suffice to read it, after a rename over
+  // a file of one's own.
+  if (!HasAny(GetOwnAccess(tree, source), kReadData) && !IsDescriptorOwner(tree, source)) {
+    return std::nullopt;
+  }
   FilePermissions permissions = target.permissions.value();
   const bool is_equivalent =
       source.is_stored == permissions.is_stored &&

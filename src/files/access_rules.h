@@ -58,7 +58,8 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
 
 // A save renames a new file over the old one in the same directory. Returns the permissions that
 // `source` needs so that this widens no access, or nullopt if it keeps its own: because they are
-// equivalent, or because they are not the ones that it was created with.
+// equivalent, they are not the ones that it was created with, or the user neither owns it nor can
+// read it.
 std::optional<FilePermissions> PlanReplacement(const Tree& tree, const FilePermissions& source,
                                                const Location& target);
 

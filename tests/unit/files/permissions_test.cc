@@ -253,6 +253,20 @@ TEST_F(PermissionsTest, SaveKeepsThePermissionsOfTheReplacedFile) {
   EXPECT_EQ(GetDescriptor(alice, "directory/plan").owner, kBob);
 }
 
+TEST_F(PermissionsTest, RenameOverAnOwnFileDoesNotExposeAnUnreadableFile) {
+  ASSERT_EQ(SetDacl(alice, "directory",
+                    {MakeAllowEntry(kEngineers, kFileAll),
+                     MakeAllowEntry(access::kCreatorOwnerSid, kFileAll, Ace::kInheritable)}),
+            kSuccess);
+  ASSERT_EQ(alice.Create("directory/private"), kSuccess);
+  ASSERT_EQ(bob.Create("directory/own"), kSuccess);
+  ASSERT_EQ(bob.TryOpen("directory/private", MakeOptions("r")), kAccessDenied);
+
+  ASSERT_EQ(bob.Rename("directory/private", "directory/own", true), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/own", MakeOptions("r")), kAccessDenied);
+  EXPECT_EQ(alice.TryOpen("directory/own", MakeOptions("r")), kSuccess);
+}
+
 TEST_F(PermissionsTest, ReplacingFileKeepsPermissionsThatWereSetOnIt) {
   const Acl dacl{MakeAllowEntry(kAlice, kFileAll)};
   ASSERT_EQ(alice.Create("directory/private"), kSuccess);

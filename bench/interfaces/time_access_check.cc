@@ -27,7 +27,7 @@ Nanoseconds TimeCheck(const std::vector<Token>& tokens, std::uint32_t entry_coun
   const auto start_time = std::chrono::steady_clock::now();
   for (int round = 0; round < kRoundCount; ++round) {
     for (const Token& token : tokens) {
-      if (!CheckAccess(token, descriptor, AccessMask::kFileRead)) std::abort();
+      if (!HasAll(GetGrantedAccess(token, descriptor), AccessMask::kFileRead)) std::abort();
     }
   }
   return Nanoseconds(std::chrono::steady_clock::now() - start_time) / (kRoundCount * kTokenCount);

@@ -22,10 +22,4 @@ AccessMask GetGrantedAccess(const Token& token, const SecurityDescriptor& descri
   return (granted | implicit_rights) & kFileAll;
 }
 
-bool CheckAccess(const Token& token, const SecurityDescriptor& descriptor,
-                 AccessMask desired_access) {
-  if (token.GetOptions().is_administrator) desired_access &= ~kAdministratorRights;
-  return HasAll(GetGrantedAccess(token, descriptor), desired_access);
-}
-
 }  // namespace godwit::access

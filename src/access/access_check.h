@@ -16,8 +16,4 @@ inline constexpr AccessMask kAdministratorRights =
 // The owner can read and change the DACL, unless that has an entry for kOwnerRightsSid.
 AccessMask GetGrantedAccess(const Token& token, const SecurityDescriptor& descriptor);
 
-// Returns true if `token` gets all of `desired_access`, which has no generic right.
-[[nodiscard]] bool CheckAccess(const Token& token, const SecurityDescriptor& descriptor,
-                               AccessMask desired_access);
-
 }  // namespace godwit::access

@@ -22,7 +22,7 @@
 namespace godwit::files {
 
 // The state of a FileService. Its operations are in open.cc, close.cc, io.cc, range_locks.cc,
-// attributes.cc, rename.cc and list.cc.
+// attributes.cc, permissions.cc, path_snapshot.cc, rename.cc and list.cc.
 struct Context {
   Context(Environment node_environment, Storage& node_storage, records::LockService& lock_service,
           PeerSender<proto::FilesMessage> send, FileServiceOptions service_options)

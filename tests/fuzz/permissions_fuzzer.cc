@@ -33,7 +33,7 @@ void CheckDescriptor(const DescriptorUpdate& update) {
 
   const Token token({.uid = 1});
   const auto child = BuildNewDescriptor(token, descriptor, {.is_directory = true}, update);
-  if (child) std::ignore = CheckAccess(token, *child, AccessMask::kFileAll);
+  if (child) std::ignore = GetGrantedAccess(token, *child);
 }
 
 void CheckInput(std::string_view input) {

@@ -44,17 +44,5 @@ TEST(AccessCheckTest, GrantsWhatTheFirstApplicableEntryOfEachRightAllows) {
   }
 }
 
-TEST(AccessCheckTest, RequiresEveryDesiredRight) {
-  const SecurityDescriptor descriptor{.dacl = Acl{MakeAllowEntry(kBob, kFileRead)}};
-  EXPECT_TRUE(CheckAccess(kBobToken, descriptor, kReadData));
-  EXPECT_FALSE(CheckAccess(kBobToken, descriptor, kReadData | kWriteData));
-}
-
-TEST(AccessCheckTest, AdministratorCanChangePermissionsButNotReadData) {
-  const SecurityDescriptor descriptor{.owner = kAlice, .dacl = Acl()};
-  EXPECT_TRUE(CheckAccess(kAdministratorToken, descriptor, kWritePermissions | kWriteOwner));
-  EXPECT_FALSE(CheckAccess(kAdministratorToken, descriptor, kReadData));
-}
-
 }  // namespace
 }  // namespace godwit::access

@@ -112,9 +112,9 @@ TEST(PosixMappingTest, ProjectionKeepsTheGrantsToUnixIds) {
 TEST(PosixMappingTest, OnlyTheOwnerOfAStickyDirectoryDeletesEveryChild) {
   const SecurityDescriptor descriptor = DeriveDescriptor(
       {.is_directory = true, .uid = 1001, .special_bits = 01000, .acl = PosixAcl::FromMode(0777)});
-  EXPECT_TRUE(CheckAccess(kAliceToken, descriptor, kDeleteChild));
-  EXPECT_TRUE(CheckAccess(kBobToken, descriptor, kWriteData));
-  EXPECT_FALSE(CheckAccess(kBobToken, descriptor, kDeleteChild));
+  EXPECT_TRUE(HasAll(GetGrantedAccess(kAliceToken, descriptor), kDeleteChild));
+  EXPECT_TRUE(HasAll(GetGrantedAccess(kBobToken, descriptor), kWriteData));
+  EXPECT_FALSE(HasAll(GetGrantedAccess(kBobToken, descriptor), kDeleteChild));
 }
 
 }  // namespace

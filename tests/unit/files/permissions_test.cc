@@ -60,6 +60,23 @@ TEST_F(PermissionsTest, DaclDecidesOpensWhateverTheMode) {
   EXPECT_EQ(SetDacl(bob, "directory/plan", {}), kAccessDenied);
 }
 
+TEST_F(PermissionsTest, OpenNeedsEveryRequestedRight) {
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kBob, kFileRead)}), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/plan", {.access = kReadData}), kSuccess);
+  EXPECT_EQ(bob.TryOpen("directory/plan", {.access = kReadData | kWriteData}), kAccessDenied);
+}
+
+TEST_F(PermissionsTest, AdministratorCanChangePermissionsButNotReadData) {
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {}), kSuccess);
+  const auto token = std::make_shared<access::Token>(
+      access::TokenOptions{.uid = 1000, .gid = 2001, .is_administrator = true});
+  Client administrator =
+      Connect(2, {.root_path = "/share", .credentials = Credentials{1000, 2001}, .token = token});
+  EXPECT_EQ(administrator.TryOpen("directory/plan", {.access = kWritePermissions | kWriteOwner}),
+            kSuccess);
+  EXPECT_EQ(administrator.TryOpen("directory/plan", {.access = kReadData}), kAccessDenied);
+}
+
 TEST_F(PermissionsTest, DirectoryWithoutTraversalHidesItsContents) {
   ASSERT_EQ(SetDacl(alice, "directory",
                     {MakeDenyEntry(kBob, kFileAll), MakeAllowEntry(kEngineers, kFileAll)}),

@@ -27,6 +27,12 @@ Record& RecordStore::FindOrCreate(const RecordKey& key) {
   return record;
 }
 
+void RecordStore::Erase(const RecordKey& key) {
+  records_.erase(key);
+  // A new record usually migrates at once. Its key would displace a record that is still here.
+  if (!recent_keys_.empty() && recent_keys_.back() == key) recent_keys_.pop_back();
+}
+
 void RecordStore::DiscardRecords(KeyFilter is_selected, KeyFilter may_be_retained) {
   boost::unordered::erase_if(records_, [&](auto& entry) {
     auto& [key, record] = entry;

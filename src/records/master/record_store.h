@@ -31,7 +31,7 @@ class RecordStore {
   // Does nothing if `key` is present.
   void AddImplied(const RecordKey& key) { records_.try_emplace(key); }
 
-  void Erase(const RecordKey& key) { records_.erase(key); }
+  void Erase(const RecordKey& key);
   // Notes that another node has removed a record with this sequence number.
   void ObserveSequenceNumber(SequenceNumber sequence_number) {
     first_sequence_number_ = std::max(first_sequence_number_, sequence_number);

@@ -10,7 +10,7 @@ using locking::EntryId;
 // Long enough to batch the returns of idle delegations, and short enough to keep a batch small.
 constexpr Duration kMinIdleCheckInterval = 100ms;
 
-// Bounds the time that a recall takes. Further requests go to the data master.
+// Bounds the time that a recall takes.
 constexpr std::size_t kMaxGrantCount = 1024;
 
 }  // namespace
@@ -35,7 +35,7 @@ std::optional<Version> Delegate::TryOpen(const HandleClaim& handle, locking::Nam
   if (handle.needs_versions || handle.open.state != locking::OpenState::kOpen) return std::nullopt;
   Delegation* delegation =
       FindCovering(handle.file->key, locking::OpenScope{name, handle.open.mode});
-  if (delegation == nullptr || delegation->opens.size() == kMaxGrantCount) return std::nullopt;
+  if (delegation == nullptr) return std::nullopt;
   delegation->opens.emplace(handle.open.id, &handle);
   AddGrant(*delegation, handle.open.id);
   return delegation->version;
@@ -48,8 +48,7 @@ bool Delegate::TryAcquire(const HandleClaim& handle, const locking::RangeEntry& 
     return false;
   }
   Delegation* delegation = FindCovering(handle.file->key, entry.lock);
-  if (delegation == nullptr || delegation->ranges.GetSize() == kMaxGrantCount ||
-      delegation->ranges.HasLockConflict(entry.owner, entry.lock) ||
+  if (delegation == nullptr || delegation->ranges.HasLockConflict(entry.owner, entry.lock) ||
       delegation->ranges.FindConflictingReservation(entry.owner, entry.lock)) {
     return false;
   }
@@ -97,11 +96,15 @@ Delegate::Delegation* Delegate::FindDelegation(const RecordKey& key, EntryId id)
 }
 
 Delegate::Delegation* Delegate::FindCovering(const RecordKey& key,
-                                             const locking::DelegationScope& requested) const {
+                                             const locking::DelegationScope& requested) {
   File* file = FindFile(key);
   if (file == nullptr) return nullptr;
   const auto id = file->scopes.FindCovering(environment_.self.id, requested);
-  return id ? &file->delegations.at(*id) : nullptr;
+  if (!id) return nullptr;
+  Delegation& delegation = file->delegations.at(*id);
+  if (delegation.opens.size() + delegation.ranges.GetSize() < kMaxGrantCount) return &delegation;
+  ReturnDelegation(key, *id);
+  return nullptr;
 }
 
 void Delegate::AddGrant(Delegation& delegation, EntryId id) {

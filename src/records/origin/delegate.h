@@ -61,7 +61,8 @@ class Delegate {
 
   File* FindFile(const RecordKey& key) const;
   Delegation* FindDelegation(const RecordKey& key, locking::EntryId id) const;
-  Delegation* FindCovering(const RecordKey& key, const locking::DelegationScope& requested) const;
+  // Returns a full delegation to its master, which can then offer an empty one.
+  Delegation* FindCovering(const RecordKey& key, const locking::DelegationScope& requested);
   void AddGrant(Delegation& delegation, locking::EntryId id);
   Delegation* RemoveGrant(locking::EntryId id);
   void StoreDelegation(Generation generation, const wire::Delegation& message);

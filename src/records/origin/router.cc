@@ -67,6 +67,7 @@ void Router::HandleMove(std::vector<std::pair<RecordKey, PendingOperation>> loca
     auto& [key, queue] = entry;
     if (!buckets_.HasJustMoved(key)) return false;
     std::vector<PendingOperation> operations;
+    operations.reserve(queue.suspended.size() + queue.operations.size());
     for (auto& [id, pending] : queue.suspended) operations.push_back(std::move(pending));
     std::ranges::move(queue.operations, std::back_inserter(operations));
     queue = {std::move(operations)};

@@ -151,6 +151,15 @@ TEST_F(DelegationTest, SilentDelegateDelaysOnlyConflictingOperationsAndThoseOfTh
   }
 }
 
+TEST_F(DelegationTest, FullDelegationIsReplaced) {
+  records::LockService& service = OpenDelegated(1).service;
+  for (int count = 0; count < 3000; ++count) {
+    ASSERT_TRUE(simulation.RunTask(service.Open(key, {kShareAll})));
+  }
+  EXPECT_EQ(record_message_count, 2 * 3);  // A return, an open and its reply for each 1,024.
+  EXPECT_EQ(GetRecords(0).GetStore().Find(key)->table.GetSize(), 1 + 2 * 1025);
+}
+
 TEST_F(DelegationTest, IdleDelegationIsReturnedWithItsGrants) {
   LockDelegated(1);
   simulation.RunFor(2 * kIdleTime);

@@ -45,6 +45,19 @@ TEST_F(MigrationTest, RecordThatNodesUseInQuickSuccessionStaysAtItsLocationMaste
   EXPECT_EQ(GetCounters(kLocationMaster).GetCount("records.migrated"), 1U);
 }
 
+TEST_F(MigrationTest, RecordsThatMigrateAtOnceDisplaceNoCachedRecord) {
+  StartCluster({.recent_record_capacity = 4});
+  const records::RecordKey cached_key = key;
+  Close(Open(kLocationMaster));
+  for (int count = 0; count < 10; ++count) {
+    SelectKeyOf(kLocationMaster);
+    Open(1);
+  }
+  SelectKeyOf(kLocationMaster);
+  Open(kLocationMaster);
+  EXPECT_TRUE(GetRecords(kLocationMaster).GetStore().Contains(cached_key));
+}
+
 TEST_F(MigrationTest, LargeRecordReturnsToItsLocationMaster) {
   StartCluster({.max_migration_size = 1});
   for (int count = 0; count < 5; ++count) Open(1);

@@ -1,4 +1,5 @@
-// Times CheckAccess for a user in 300 groups. Exits with status 1 if a typical check exceeds 2 us.
+// Times GetGrantedAccess for a user in 300 groups. Exits with status 1 if a typical check exceeds
+// 2 us.
 
 #include <chrono>
 

@@ -170,6 +170,8 @@ const char* FindBrokenRule(const Acquisition& request, const Acquisition& other,
   }
   if (IsLock(request) && IsEarlierWaiter(other, request) &&
       request.answer_time < GetCertainWaitEnd(other) && !MayOvertake(request, other, history)) {
+    // The refusal that ended the wait may never have reached its client.
+    if (other.status == Status::kPending && MayDeadlock(other, history)) return nullptr;
     return "overtook a waiter";
   }
   return nullptr;

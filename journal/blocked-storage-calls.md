@@ -67,8 +67,8 @@ machine whose processors were saturated, so that a permit stayed idle until its 
 | 7 and 5 | 838 |
 | 64 and 5 | 2,121 to 4,039 |
 | 64 and 60 | 2,508 |
-| 256 and 5 | 6,201 |
-| No limit | 5,994 and 6,092 |
+| 256 and 5 | 6,201; at twice the load average, 2,887, 3,188 and 5,907 |
+| No limit | 5,994 and 6,092; at twice the load average, 4,766 |
 
 The price: on a saturated server with ten threads, a renewal waits behind up to 256 calls.
 

@@ -14,6 +14,9 @@ constexpr Duration kAgentRetryDelay = 1s;
 // Between the turns of non-members to run an agent. Rebooted hosts prove their death before the
 // first.
 constexpr Duration kNonMemberTurnInterval = 6s;
+// A non-member has no lease that would show its view to be current. After a pause, it would fence a
+// host whose next incarnation has joined meanwhile.
+constexpr Duration kMaxNonMemberViewAge = 2s;
 constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
@@ -111,6 +114,7 @@ bool Fencer::IsResponsibleFor(Member member) const {
   if (!view.members.empty()) return context_.IsMaster() && context_.HasLease();
   if (context_.options.fencing_method == FencingMethod::kCephFs)
     return member.id == context_.self.id;
+  if (log_follower_.GetStateTime() < context_.GetTime() - kMaxNonMemberViewAge) return false;
   const auto index =
       std::ranges::find(view.evicted, context_.self.id, &Member::id) - view.evicted.begin();
   return member.id != context_.self.id &&

@@ -7,6 +7,7 @@
 #include "membership/context.h"
 #include "membership/death_monitor.h"
 #include "membership/lease_monitor.h"
+#include "membership/log_follower.h"
 
 namespace godwit::membership {
 
@@ -14,10 +15,12 @@ namespace godwit::membership {
 class Fencer {
  public:
   // `handle_fence` runs whenever an agent has succeeded.
-  Fencer(const Context& context, DeathMonitor& deaths, LeaseMonitor& leases, Callback handle_fence)
+  Fencer(const Context& context, DeathMonitor& deaths, LeaseMonitor& leases,
+         const LogFollower& log_follower, Callback handle_fence)
       : context_(context),
         deaths_(deaths),
         leases_(leases),
+        log_follower_(log_follower),
         handle_fence_(std::move(handle_fence)) {}
 
   void HandleView();
@@ -59,6 +62,7 @@ class Fencer {
   const Context& context_;
   DeathMonitor& deaths_;
   LeaseMonitor& leases_;
+  const LogFollower& log_follower_;
   Callback handle_fence_;
   std::map<Member, Target> targets_;  // The evicted nodes, and the members whose fencing has begun.
   Time view_time_;

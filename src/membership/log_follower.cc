@@ -17,6 +17,7 @@ Task<> LogFollower::ReadPeriodically() {
 }
 
 Task<> LogFollower::ReadStates() {
+  const Time start_time = context_.GetTime();
   auto changes = co_await context_.storage.Run([&](FileSystem& file_system) {
     cluster_log::ClusterLog log(file_system, context_.options.cluster_directory);
     auto result = log.ReadStateChanges(cursor_);
@@ -29,6 +30,7 @@ Task<> LogFollower::ReadStates() {
   if (!changes) co_return warning_.Log(context_, "cannot read the log: " + changes.error().message);
   cursor_ = changes->cursor;
   for (cluster_log::ClusterState& state : changes->states) handle_state_(std::move(state));
+  state_time_ = start_time;
   // Those views may have admitted and evicted this incarnation.
   if (changes->has_gap && !context_.IsMember()) handle_loss_("it has missed compacted views");
 }

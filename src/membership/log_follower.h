@@ -26,6 +26,9 @@ class LogFollower {
   // Returns whether the latest read that has ended failed.
   bool HasReadFailed() const { return has_read_failed_; }
 
+  // The context has every state that was committed before this time.
+  Time GetStateTime() const { return state_time_; }
+
  private:
   Task<> ReadPeriodically();
   Task<> ReadStates();
@@ -35,6 +38,7 @@ class LogFollower {
   Function<void(std::string_view)> handle_loss_;
   cluster_log::Cursor cursor_;
   bool has_read_failed_ = false;
+  Time state_time_ = Time::min();
   PollTimer poll_timer_;
   ThrottledWarning warning_;
   TaskScope tasks_;

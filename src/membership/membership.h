@@ -116,11 +116,11 @@ class Membership {
   FailureDetector detector_;
   LeaseMonitor leases_;
   DeathMonitor deaths_;
+  LogFollower log_follower_;
   Fencer fencer_;
   Admission admission_;
   Joiner joiner_;
   MountRegistry mounts_;
-  LogFollower log_follower_;
   LeaseRenewer lease_renewer_;
   Election election_;
 

@@ -121,6 +121,24 @@ TEST(ProofOfDeathTest, ClusterStartsAfterACrashOfAllDaemonsByFencingEach) {
   EXPECT_EQ(cluster.GetCount("membership.fence_agent_success"), 3);
 }
 
+TEST(ProofOfDeathTest, ResumedNonMemberFencesNoHostFromAnOutdatedView) {
+  TestCluster cluster(3, kCommand);
+  cluster.has_kill_timer = false;
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) { completion({}); };
+  cluster.StartAllNodes();
+  for (const int index : {0, 1, 2}) cluster.CrashNode(index);
+  for (const int index : {0, 1, 2}) cluster.StartNode(index);
+  cluster.RunFor(6s);  // All have read the view without members, and no turn has begun.
+  ASSERT_EQ(cluster.GetCount("membership.fence_agent_success"), 0);
+  cluster.GetDaemon(2).process.Pause();
+  ASSERT_TRUE(cluster.WaitForMembers({0, 1}, 20s));
+  cluster.RunFor(30s);
+
+  cluster.GetDaemon(2).process.Resume();
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 15s));
+  EXPECT_EQ(cluster.GetCount("membership.fence_agent_success"), 3);
+}
+
 TEST(ProofOfDeathTest, ClusterThatTheFirstVersionStoppedStartsWithoutAnAgent) {
   for (const FencingMethod method : {kCommand, kCephFs}) {
     TestCluster cluster(2, method);

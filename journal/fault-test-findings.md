@@ -186,6 +186,9 @@ half and the time of its death, instead of all nodes and the whole partition.
 | `fa73e01` | | 236,138, in a trial of the replacing load | 1 | 27 |
 | `628fa85` | 87 of 87, in the first attempt | 277,871, 544,077 and 244,018 | 2, 2 and 0 | 16, 56 and 0 |
 
+A fourth run, with the replacing load and the stricter rules for forced closes of `ad4fd15`, had no violation in
+376,050 operations, even without `blocked_files`.
+
 With `blocked_files`, no run had a violation. In one run at `628fa85`, two failures 30 s apart took 7.0 and
 7.3 s instead of about 4.2. The agent succeeded at once, but each node was declared dead only 3.7 s after
 its eviction. That matches the full wait for a lease whose counter cannot be read. Probably MooseFS blocked

@@ -64,6 +64,14 @@ The other faults of the simulator were tried against a defect that undoes their 
 |---|---|---|
 | A member that had stalled a recovery was evicted 14 s later, because the master's own storage had blocked the proposal | 1 of 3,000 seeds | The recovery's completion withdraws the request. One of 9,000 seeds had a variant in which other failures kept the recovery from completing |
 | After two power losses of a single host within a second, the first node to start could not prove the death of a member from the boot between them | 1 of 12,000 | Open. It waits until that node starts, or for `confirm-dead` |
+| A takeover failed its check that a retained record has no other user | 1 of 20,000 | Open at commit `f040d9c`: seed 120374 |
+| Of two waiters that were sent during an outage, the later was granted first | 2 of 20,000 | Open at that commit: seeds 112103 and 112876 |
+
+**Ceph's metadata server deadlocked once**, in about 25 runs of the CephFS scenarios, on version 16.2.15. One client's
+lookup of a name waited for a write lock while another client's rename over that name waited for an exclusive one, 6 s
+after the last fault had ended. All sessions were open and no capability was being recalled, so the server waited for no client.
+Every request in that directory then blocked until the run was ended after 8 minutes. The cause inside Ceph is unknown.
+The scenario fails in that case, and quotes Ceph's report of blocked requests.
 
 ## What the simulator accepts
 

@@ -93,4 +93,4 @@ class Load:
         run_command(*self._command, "probe", "--clients", client_count, history_path)
 
     def read_back_values(self):
-        run_command(*self._command, "read-back", self._directory / "read-back.history")
+        run_command(*self._command, "read-back", self._directory / "read-back.history", timeout=120)

@@ -13,9 +13,12 @@ class ScenarioFailure(Exception):
     pass
 
 
-def run_command(*command, check=True, **options):
+def run_command(*command, check=True, timeout=600, **options):
     command = [str(argument) for argument in command]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
+    try:
+        result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    except subprocess.TimeoutExpired as error:
+        raise ScenarioFailure(str(error)) from error
     if check and result.returncode != 0:
         raise ScenarioFailure(f"{command} exited with code {result.returncode}: {result.stderr}")
     return result

@@ -99,7 +99,7 @@ def record_history(scenario, directory, seed, settings):
             load.stop()
             load.read_back_values()
         except ScenarioFailure as failure:
-            problems.append(str(failure))
+            problems += [str(failure), *storage.list_own_problems()]
     return problems + [
         f"node {node.id} exited with codes {node.crash_codes}"
         for node in cluster.nodes

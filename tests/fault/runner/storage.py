@@ -40,6 +40,10 @@ class LocalStorage(contextlib.ExitStack):
     def prepare_restart(self, host):
         """Does what a node's supervisor does before it starts the daemon again."""
 
+    def list_own_problems(self):
+        """Returns what the storage has reported about itself, to explain a failed scenario."""
+        return []
+
     @staticmethod
     def _create_directories(root):
         for name in ("cluster", "data"):
@@ -109,6 +113,11 @@ class CephFs(MountedStorage):
         self.kill_client(host)
         self.ceph.unmount_client(f"host{host}")
         self._mount_host(host)
+
+    def list_own_problems(self):
+        log_path = self.ceph.state_directory / "cluster.log"
+        lines = log_path.read_text().splitlines() if log_path.exists() else []
+        return [f"Ceph reports: {line}" for line in lines if "oldest blocked for" in line][-1:]
 
     def kill_client(self, host):
         with contextlib.suppress(ProcessLookupError):

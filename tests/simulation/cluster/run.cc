@@ -88,15 +88,16 @@ class Run {
     return cluster_.GetViolations().empty();
   }
 
-  // On network storage, only a member can fence by a power switch. So once every daemon has been
-  // killed, the cluster waits for an administrator.
+  // On network storage, a crashed daemon must be fenced, and no node can power off its own host. So
+  // a cluster of one node waits for an administrator.
   bool NeedsAdministrator() {
     const auto has_recent_member = [this](Daemon& daemon) {
       const DaemonHistory& history = daemon.GetHistory();
       return history.admission_time != kNever &&
              history.stop_time > simulation_.GetTime() - kAdministratorDelay;
     };
-    return cluster_.GetScenario().has_network_storage &&
+    return cluster_.GetScenario().node_options.membership.node_ids.size() == 1 &&
+           cluster_.GetScenario().has_network_storage &&
            cluster_.GetFencingMethod() == membership::FencingMethod::kCommand &&
            simulation_.GetTime() > kAdministratorDelay &&
            std::ranges::none_of(cluster_.GetDaemons(), has_recent_member);

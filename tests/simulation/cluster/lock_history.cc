@@ -170,8 +170,10 @@ const char* FindBrokenRule(const Acquisition& request, const Acquisition& other,
   }
   if (IsLock(request) && IsEarlierWaiter(other, request) &&
       request.answer_time < GetCertainWaitEnd(other) && !MayOvertake(request, other, history)) {
-    // The refusal that ended the wait may never have reached its client.
-    if (other.status == Status::kPending && MayDeadlock(other, history)) return nullptr;
+    // A refusal that prevented a deadlock may have reached its client only after a resume that
+    // followed the waiter's timeout, or never.
+    const bool may_be_refused = other.status == Status::kPending || IsRefused(other);
+    if (may_be_refused && MayDeadlock(other, history)) return nullptr;
     return "overtook a waiter";
   }
   return nullptr;

@@ -76,3 +76,16 @@ A silent node still blocks its buckets for 3 s, and its migrated and registered 
 4. **Adoption**, so that a handover rebuilds no bucket. Until then the source probes all members first, which
    leaves a window of some milliseconds in which a new silence stops every bucket until that node's death.
 5. Operations are still Protocol Buffers messages, not a `std::variant`.
+
+## A retained record can have a second claim
+
+A master asserted that no other node has a claim on a record that its user retains. About one simulator
+seed in 4,000 aborted a survivor there, after a single crash: the old master had applied one node's close
+and migrated the record to another, and its reply to the close was lost. A reverted handover left an
+empty record with the same effect, and an adopted deletion can too.
+
+| Option | Verdict |
+|---|---|
+| Retain no record | Simplest, but a handover's rebuild would send every claim of every node |
+| Drop the closing claim | Loses an adopted deletion, which is such a claim |
+| Keep the rebuilt record beside the migration, and merge it when the record returns | Chosen. The repeated close recalls the record, so nothing waits longer than before |

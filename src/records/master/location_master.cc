@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.h"
 #include "records/master/migration_policy.h"
 
 namespace godwit::records {
@@ -191,15 +192,34 @@ void LocationMaster::HandleReturnedRecord(const RecordKey& key, const wire::Reco
   if (entry == migrations_.end()) return;
   const Migration migration = entry->second;
   migrations_.erase(entry);
-  if (!message.has_contents() && !migration.is_recalled) {
+  const std::optional<locking::TableContents> closing_claims = ExtractClosingClaims(key);
+  if (!message.has_contents() && !migration.is_recalled && !closing_claims) {
     store_.ObserveSequenceNumber(SequenceNumber{message.sequence_number()});
     return ResumeWork(key);
   }
   Record& record = data_master_.ImportRecord(message);
+  if (closing_claims) record.table.ImportContents(*closing_claims);
   if (environment_.scheduler.GetTime() < migration.time + options_.min_migration_time) {
     record.usage = std::make_unique<RecordUsage>();
   }
   ResumeWork(key);
+}
+
+// A takeover can rebuild a record here although its user retains it. The old master has applied
+// node A's close and migrated the record to node B, but the view overtook its reply, so A still
+// reports its closing handle. An adopted deletion is such a handle too.
+std::optional<locking::TableContents> LocationMaster::ExtractClosingClaims(const RecordKey& key) {
+  const Record* record = store_.Find(key);
+  if (record == nullptr) return std::nullopt;
+  locking::TableContents contents = record->table.ExportContents();
+  store_.Erase(key);
+  const auto is_closing = [](const locking::OpenEntry& open) {
+    return open.state == locking::OpenState::kClosing;
+  };
+  GODWIT_CHECK(contents.ranges.empty() && contents.waiters.empty() &&
+                   std::ranges::all_of(contents.opens, is_closing),
+               "a migrated record had a second user: inode={}", key.inode);
+  return contents;
 }
 
 bool LocationMaster::HasWaiter(const DeferredWork& work) {

@@ -107,6 +107,7 @@ class LocationMaster {
   void ExecuteBatch(NodeId requester, const RecordKey& key, Record& record,
                     const wire::BatchRequest& request);
   void HandleReturnedRecord(const RecordKey& key, const wire::Record& message);
+  std::optional<locking::TableContents> ExtractClosingClaims(const RecordKey& key);
   static bool HasWaiter(const DeferredWork& work);
   Duration GetArrivalTime(const DeferredWork& work) const;
 

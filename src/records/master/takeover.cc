@@ -82,13 +82,10 @@ void LocationMaster::EraseNode(NodeId node) {
 
 void LocationMaster::AddUser(const RecordKey& key, NodeId user) {
   const auto [entry, is_new] = migrations_.try_emplace(key, Migration{Time::min(), user});
-  GODWIT_CHECK(is_new && !store_.Contains(key), "a record that node {} retains has another user",
-               user);
+  GODWIT_CHECK(is_new, "nodes {} and {} retain one record", user, entry->second.user);
 }
 
 void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents contents) {
-  GODWIT_CHECK(!migrations_.contains(key), "a record that node {} retains has another user",
-               migrations_.at(key).user);
   for (locking::RangeRequest& waiter : std::exchange(contents.waiters, {})) {
     takeovers_.at(buckets_.GetMoveGeneration(key)).waiters.push_back({key, std::move(waiter)});
   }

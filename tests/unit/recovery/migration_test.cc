@@ -58,6 +58,38 @@ TEST_F(MigrationTest, RecordsThatMigrateAtOnceDisplaceNoCachedRecord) {
   EXPECT_TRUE(GetRecords(kLocationMaster).GetStore().Contains(cached_key));
 }
 
+// Several keys, so that the new master is the closing node, the user, and a third node.
+TEST_F(MigrationTest, UnansweredCloseMeetsARetainedRecord) {
+  StartCluster({.min_consecutive_batch_count = 1, .has_delegations = false});
+  std::vector<Handle> closing_handles;
+  for (int count = 0; count < 16; ++count) {
+    SelectKeyOf(kLocationMaster);
+    const Handle own_handle = Open(kLocationMaster);
+    closing_handles.push_back(Open(1));
+    Close(own_handle);
+  }
+  HoldLink(kLocationMaster, 1);
+  std::deque<Future<Status>> closes;
+  std::vector<Handle> retained_handles;
+  for (const Handle& handle : closing_handles) {
+    key = handle.claim.file->key;
+    closes.emplace_back(StartClose(handle));
+    RunUntilIdle();
+    retained_handles.push_back(Open(2));
+    ASSERT_TRUE(IsDataMaster(2));
+  }
+
+  CrashNode(kLocationMaster);
+  Recover();
+  for (Future<Status>& close : closes) EXPECT_TRUE(close.IsReady());
+  for (const Handle& handle : retained_handles) {
+    key = handle.claim.file->key;
+    EXPECT_EQ(Probe(3), Status::kSharingViolation);
+    Close(handle);
+    EXPECT_EQ(Probe(3), Status::kSuccess);
+  }
+}
+
 TEST_F(MigrationTest, LargeRecordReturnsToItsLocationMaster) {
   StartCluster({.max_migration_size = 1});
   for (int count = 0; count < 5; ++count) Open(1);

@@ -8,6 +8,7 @@ import pytest
 
 import godwit
 from godwit import Status
+from local_cluster import BUILD_DIRECTORY
 from protocol.raw_client import RawClient
 
 MIB = 1 << 20
@@ -38,6 +39,7 @@ def send_partial_frame(client):
     client.socket.sendall(struct.pack(">I", 2 * MIB) + bytes(2 * MIB - 1))
 
 
+@pytest.mark.skipif(BUILD_DIRECTORY.name != "release", reason="a sanitizer retains freed memory")
 @pytest.mark.parametrize("use_memory", [request_without_reading, send_partial_frame])
 def test_buffers_of_one_user_leave_memory_for_another(small_cluster, exit_stack, connect,
                                                       use_memory):

@@ -36,12 +36,17 @@ def run_interrupted(function, line_count):
 
 def test_pending_request_gets_its_answer(session, path):
     handle = session.open("data", path, "rw", disposition="create")
-    for line_count in itertools.count():
+
+    def lock_interrupted(line_count):
         pending = handle.lock_async(line_count, 1)
         is_interrupted = run_interrupted(pending.result, line_count)
         pending.result(timeout=30)
         handle.unlock(line_count, 1)  # It acknowledges all earlier responses.
-        if not is_interrupted:
+        return is_interrupted
+
+    # Once a second the monitor thread can dispatch the response first, which shortens the path.
+    for line_count in itertools.count():
+        if not any(lock_interrupted(line_count) for _ in range(3)):
             break
     assert line_count > 30
 

@@ -62,7 +62,7 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
 }
 
 FileCluster::FileCluster(FileServiceOptions options, std::uint64_t seed)
-    : simulation(seed), options_(options) {
+    : simulation(seed), options_(std::move(options)) {
   volume.WriteFile("/share/file", "old");
   volume.CreateDirectories("/share/directory");
   for (int node = 0; node < kNodeCount; ++node) StartNode(node);

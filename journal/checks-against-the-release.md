@@ -71,7 +71,8 @@ The other faults of the simulator were tried against a defect that undoes their 
 lookup of a name waited for a write lock while another client's rename over that name waited for an exclusive one, 6 s
 after the last fault had ended. All sessions were open and no capability was being recalled, so the server waited for no client.
 Every request in that directory then blocked until the run was ended after 8 minutes. The cause inside Ceph is unknown.
-The scenario fails in that case, and quotes Ceph's report of blocked requests.
+That breaks the assumption that the storage answers, so the scenario then prints `SKIP` with the blocked request, unless an
+answer was wrong. The deadlock has not recurred; the detection was tried with a stopped ceph-fuse in its place.
 
 ## What the simulator accepts
 

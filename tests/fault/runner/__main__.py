@@ -15,7 +15,7 @@ from pathlib import Path
 from . import scenarios  # noqa: F401 (registers the scenarios)
 from .network import can_create_namespaces
 from .programs import ScenarioFailure
-from .scenario import SCENARIOS, UNMET_PREFIX, run_scenario
+from .scenario import SCENARIOS, SKIP_PREFIX, UNMET_PREFIX, run_scenario
 
 
 def parse_arguments():
@@ -61,13 +61,21 @@ def run_in_new_directory(arguments, name):
     return f"{name} ({time.monotonic() - start_time:.0f} s) {summary}", problems, directory
 
 
+def select_verdict(summary, problems):
+    if problems:
+        return "FAIL"
+    if SKIP_PREFIX in summary:
+        return "SKIP"
+    return "XFAIL" if UNMET_PREFIX in summary else "PASS"
+
+
 def run_scenarios(arguments, names, job_count):
     """Counts the verdicts. Each scenario has a process, which may enter namespaces."""
     verdict_counts = collections.Counter()
     with multiprocessing.Pool(job_count, maxtasksperchild=1) as pool:
         results = pool.imap_unordered(functools.partial(run_in_new_directory, arguments), names)
         for summary, problems, directory in results:
-            verdict = "FAIL" if problems else "XFAIL" if UNMET_PREFIX in summary else "PASS"
+            verdict = select_verdict(summary, problems)
             verdict_counts[verdict] += 1
             lines = [f"{verdict} {summary}", *problems]
             if problems or arguments.keep:
@@ -95,7 +103,9 @@ def main():
         names = [scenario.name for scenario in selection if scenario.needs_whole_host == is_alone]
         counts += run_scenarios(arguments, names, job_count)
     unmet = f", {counts['XFAIL']} with a known unmet rule" if counts["XFAIL"] else ""
-    print(f"{counts['PASS']} passed, {counts['FAIL']} failed{unmet}, seed={arguments.seed}")
+    skipped = f", {counts['SKIP']} skipped" if counts["SKIP"] else ""
+    print(f"{counts['PASS']} passed, {counts['FAIL']} failed{unmet}{skipped}", end=", ")
+    print(f"seed={arguments.seed}")
     sys.exit(1 if counts["FAIL"] else 0)
 
 

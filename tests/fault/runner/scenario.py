@@ -17,6 +17,10 @@ from .storage import LocalStorage
 
 FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
 UNMET_PREFIX = "unmet: "
+SKIP_PREFIX = "the storage stopped answering: "
+
+# What a storage that stops answering causes. The clients that cannot log off are killed.
+LIVENESS_RULES = {"late_answer", "late_grant", "session_lost_without_fault"}
 
 # A history without these answers would satisfy the rules vacuously.
 FILE_ANSWERS = (
@@ -74,7 +78,7 @@ def get_fencing_settings(scenario, directory):
 
 
 def record_history(scenario, directory, seed, settings):
-    """Returns the problems that are visible without the checker."""
+    """Returns the problems that need no checker, and any deadlock of the storage."""
     if scenario.needs_root:
         network = NamespaceNetwork(directory, scenario.node_count + 1)
     else:
@@ -97,14 +101,17 @@ def record_history(scenario, directory, seed, settings):
             scenario.inject_faults(experiment)
             cluster.wait_until_all_active()
             load.stop()
-            load.read_back_values()
+            if not (deadlock := storage.find_deadlock()):
+                load.read_back_values()
         except ScenarioFailure as failure:
-            problems += [str(failure), *storage.list_own_problems()]
-    return problems + [
+            if not (deadlock := storage.find_deadlock()):
+                problems.append(str(failure))
+    problems += [
         f"node {node.id} exited with codes {node.crash_codes}"
         for node in cluster.nodes
         if node.crash_codes
     ]
+    return problems, deadlock
 
 
 def check_history(scenario, directory):
@@ -129,12 +136,16 @@ def list_required_answers(scenario):
 
 def run_scenario(scenario, directory, seed, settings):
     """Returns a summary line, and the list of problems apart from the scenario's unmet rule."""
-    problems = record_history(scenario, directory, seed, settings)
+    problems, deadlock = record_history(scenario, directory, seed, settings)
     try:
         report = check_history(scenario, directory)
     except ScenarioFailure as failure:
         return "", [*problems, str(failure)]
     violations = report["violations"]
+    if deadlock and not problems and violations.keys() <= LIVENESS_RULES:
+        return f"{SKIP_PREFIX}{deadlock}", []
+    if deadlock:
+        problems.append(deadlock)
     if scenario.defect:
         summary = " ".join(f"{rule}={entry['count']}" for rule, entry in violations.items())
         if scenario.expected_rule in violations:

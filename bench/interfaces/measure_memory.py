@@ -101,7 +101,7 @@ def measure_churn(cluster: Cluster, duration: int) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="0 skips a measurement.")
-    parser.add_argument("--sessions", type=int, default=30_000)
+    parser.add_argument("--sessions", type=int, default=24_000)
     parser.add_argument("--records", type=int, default=1_000_000)
     parser.add_argument("--churn-seconds", type=int, default=600)
     arguments = parser.parse_args()

@@ -77,6 +77,6 @@ answer was wrong. The deadlock has not recurred; the detection was tried with a 
 ## What the simulator accepts
 
 - Once every daemon on network storage has been killed, `command` fencing can need an administrator. The simulator then creates the `.dead` files after 30 s. That happened in 17 of 2,000 seeds, before joiners
-  began to fence each other's predecessors.
+  began to fence each other's predecessors. It now does so only for a cluster of one node.
 - Such a joiner's agent can power off a host whose new daemon has just been admitted: 2 of 15,000 seeds.
 - A node that stops closes a session whose destination has just failed to open the share.

@@ -27,7 +27,7 @@ The published p99 was for the native protocol, as root, on tmpfs, with 50 files 
 | `office-peak`'s mix | About 1.3 calls: 6 for the 18% that open, 1 for the 20% that transfer | 14 |
 | Syncs | At most one per written file's close and per change of a name: 0.06 | 0.02-0.03 |
 
-So the serial calls, not the network or the syncs, set the headline.
+So below saturation the serial calls, not the network or the syncs, set the latency.
 
 ## The first release, `ba1ee5f`
 
@@ -61,6 +61,11 @@ job to the thread pool. A native listing of 100,000 files went from 359 to 820 m
 forms, a request costs about 300 us instead of 150-200. It was not profiled. Interim responses were a
 first guess, but the first release, which sends none, also showed 229 us in one run. Scans of large
 directories, and each node's cold directory cache, are the next suspects.
+
+**Open: processor time on slow storage.** At `792cdd7`, 37,500/s gave 4,699, 4,673 and 4,492/s with 12
+calls each, and an open p99 of 19-20 s. The nodes spent 5,300-5,700 us per request, which is 25 cores;
+the first release spent 1,650-2,200. So the processors limit that rate, not the storage's delay. It was
+not profiled. Contention among the more numerous storage threads, or on the one shared mount, is a guess.
 
 In the runs of `47c5274`, a timeout ended the preceding slow-storage cluster's script without its
 clean-up. The rows that followed agree with those of `050d837`.

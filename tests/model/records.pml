@@ -120,10 +120,11 @@ inline GrantFirstWaiter() {
   }
   if
   :: first != NONE && holder[self] == NONE && awaited[self] == 0 ->
-     /* An evicted master can still send a grant, which its recipient drops. */
+     /* An evicted master can still send a grant, which its recipient drops. ClearState has reset
+        the view of a dead recipient. */
      for (other : 0 .. NODE_COUNT - 1) {
        assert(claim[other] != QUEUED || position[other] >= queue[PAIR(self, first)] ||
-              move_generation[view[first]] > view[self])
+              move_generation[(IS_DEAD(first) -> last_view : view[first])] > view[self])
      }
      holder[self] = first; queue[PAIR(self, first)] = 0; Send(first, GRANT, 0)
   :: else

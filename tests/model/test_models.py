@@ -39,6 +39,7 @@ def run_verifier(directory, model, definitions):
 @pytest.mark.parametrize("model, definitions", [
     ("records", ["LOCK_COUNT=3"]),
     ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),
+    ("records", ["LOCK_COUNT=2", "EVICTION_COUNT=2"]),
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),

@@ -194,3 +194,11 @@ With `blocked_files`, no run had a violation. In one run at `628fa85`, two failu
 its eviction. That matches the full wait for a lease whose counter cannot be read. Probably MooseFS blocked
 the first node's counter file, and `DeathMonitor` has only one read of the counters in progress; the logs
 do not prove it.
+
+## A cleanup after a failed save
+
+One run of `storage-errors` reported `saved_data_lost` for two opens. A replacing rename had taken effect,
+and its sync had failed. The client then deleted its temporary file through that handle, which by then had
+the document's name. The server did what it was asked; the checker did not count such a deletion. It now
+does, only after a replacement that may have taken effect. A program that deletes its temporary file by
+name is not affected.

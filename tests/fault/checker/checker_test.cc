@@ -457,6 +457,25 @@ TEST_F(CheckerTest, NameIsAbsentOnlyFromTheLastCloseOfADeletedFileUntilAReplacem
   EXPECT_THAT(GetViolatedRules(), ElementsAre("saved_data_lost"));
 }
 
+TEST_F(CheckerTest, CleanupAfterAFailedReplacementCanDeleteTheName) {
+  AddReplacement(0, 10, {1});
+  const Operation& temporary =
+      AddOperation(1, 20, 21, {.kind = kOpen, .object = {ObjectType::kTemporaryFile}});
+  Operation& replacement = AddOperation(1, 22, 23,
+                                        {.kind = kReplace,
+                                         .access = kAllAccess,
+                                         .object = kReplaced,
+                                         .value = {2},
+                                         .open_index = GetIndex(temporary)},
+                                        Status::kUnexpectedIoError);
+  AddOperation(2, 50, 51, {.kind = kOpen, .object = kReplaced}, Status::kObjectNameNotFound);
+  EXPECT_THAT(GetViolatedRules(), testing::Contains("saved_data_lost"));
+  AddRequest(temporary, 30, {.kind = kDelete});
+  EXPECT_THAT(GetViolatedRules(), testing::Not(testing::Contains("saved_data_lost")));
+  replacement.status = Status::kAccessDenied;
+  EXPECT_THAT(GetViolatedRules(), testing::Contains("saved_data_lost"));
+}
+
 TEST_F(CheckerTest, DeletedFileRemainsOnlyIfTheNodeOfItsLastHandleDies) {
   AddReplacement(0, 10, {1});
   const Operation& survivor = AddReader(1, 20, {1});

@@ -75,7 +75,8 @@ class ReplacementChecker {
     const Operation& operation = operations_[index];
     if (!operation.MayHaveEffect()) return;
     if (operation.kind == OperationKind::kReplace) {
-      return AddHandle(files_[operation.value], handles_[index] = {.index = index});
+      handles_[index] = {.index = index, .deletion_request_time = FindCleanupTime(index)};
+      return AddHandle(files_[operation.value], handles_[index]);
     }
     if (operation.kind == OperationKind::kOpen) {
       handles_[index] = {
@@ -92,6 +93,20 @@ class ReplacementChecker {
     if (operation.kind != OperationKind::kClose) return;
     handle.was_closed = true;
     if (operations_[handle.index].is_delete_on_close) handle.deletion = &operation;
+  }
+
+  // After a failed kReplace, the client deletes its temporary file through the same handle. If the
+  // rename took effect and only its sync failed, that deletes the target's name.
+  Time FindCleanupTime(OperationIndex index) const {
+    const Operation& replacement = operations_[index];
+    if (replacement.IsSuccessful()) return kNever;
+    for (const Operation& later : operations_ | std::views::drop(index)) {
+      if (later.kind == OperationKind::kOpen || later.open_index != replacement.open_index)
+        continue;
+      if (later.kind == OperationKind::kDelete && later.MayHaveEffect()) return later.send_time;
+      if (later.kind == OperationKind::kClose) break;
+    }
+    return kNever;
   }
 
   void IdentifyFile(const Handle& handle) {

@@ -200,5 +200,5 @@ do not prove it.
 One run of `storage-errors` reported `saved_data_lost` for two opens. A replacing rename had taken effect,
 and its sync had failed. The client then deleted its temporary file through that handle, which by then had
 the document's name. The server did what it was asked; the checker did not count such a deletion. It now
-does, only after a replacement that may have taken effect. A program that deletes its temporary file by
+does, from the close on, and only if the history does not show that the rename had no effect. A program that deletes its temporary file by
 name is not affected.

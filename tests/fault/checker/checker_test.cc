@@ -469,11 +469,20 @@ TEST_F(CheckerTest, CleanupAfterAFailedReplacementCanDeleteTheName) {
                                          .open_index = GetIndex(temporary)},
                                         Status::kUnexpectedIoError);
   AddOperation(2, 50, 51, {.kind = kOpen, .object = kReplaced}, Status::kObjectNameNotFound);
-  EXPECT_THAT(GetViolatedRules(), testing::Contains("saved_data_lost"));
-  AddRequest(temporary, 30, {.kind = kDelete});
-  EXPECT_THAT(GetViolatedRules(), testing::Not(testing::Contains("saved_data_lost")));
+  const auto is_data_lost = [this] {
+    return std::ranges::count(GetViolatedRules(), "saved_data_lost") > 0;
+  };
+  EXPECT_TRUE(is_data_lost());
+  AddRequest(temporary, 40, {.kind = kDelete});
+  EXPECT_TRUE(is_data_lost());
+  AddRequest(temporary, 45, {.kind = kClose});
+  EXPECT_FALSE(is_data_lost());
+
   replacement.status = Status::kAccessDenied;
-  EXPECT_THAT(GetViolatedRules(), testing::Contains("saved_data_lost"));
+  EXPECT_TRUE(is_data_lost());
+  replacement.status = Status::kUnexpectedIoError;
+  AddRequest(AddReader(0, 30, {1}), 35, {.kind = kClose});
+  EXPECT_TRUE(is_data_lost());
 }
 
 TEST_F(CheckerTest, DeletedFileRemainsOnlyIfTheNodeOfItsLastHandleDies) {

@@ -150,9 +150,15 @@ class ReplacementChecker {
     for (const auto& [index, handle] : handles_) {
       if (handle.deletion_request_time == kNever) continue;
       const Operation& open = operations_[index];
+      const bool is_cleanup = open.kind == OperationKind::kReplace;
+      // A file that had the name before and after the rename shows that it had no effect.
+      if (is_cleanup && certain_files_.FindGreater(open.send_time, open.receive_time, index))
+        continue;
       const Time end =
           GetReplacementTime(open.IsSuccessful() ? open.receive_time : GetEnd(index).latest);
-      const auto file = handle.read != nullptr ? files_.find(handle.read->value) : files_.end();
+      const Operation* identification = is_cleanup ? &open : handle.read;
+      const auto file =
+          identification != nullptr ? files_.find(identification->value) : files_.end();
       const Time last_open_time = file != files_.end() ? file->second.last_open_time : Time::min();
       possible_deletions_.AddEntry(handle.deletion_request_time, end, index);
       possible_absences_.AddEntry(std::max(handle.deletion_request_time, last_open_time), end,

@@ -65,8 +65,12 @@ write is the commit point. With the digest written first, a crash would have lef
   connection of its creator could add a file that inherits nothing. Others wait for its name lock.
 - **The archive attribute** still follows from a stored modification time. Setting it on the write path
   would cost a cluster-wide lock per handle, and miss a clearing by another handle.
-- **`user.NTACL` is trusted by a root daemon too**, because NFS has no other namespace. Ignoring it
-  would open a tree that Samba had stored under that name.
+- **`user.NTACL` was at first trusted by a root daemon too**, because NFS has no other namespace. That
+  was a leak: a user with direct write access, but no read access, could grant itself everything. Ignoring
+  the attribute would open a tree that Samba had stored under that name with modes of 0666, so an untrusted one
+  leaves only the owner's access. For NFS, a MAC was rejected: it must cover the inode number, or values can be copied
+  between files, and then a restore invalidates every descriptor. The sticky bit would prove that the owner
+  wrote the value, but it already marks a file in creation. What remains is a mode that only lets the owner write.
 - **Two faults that only other setups showed.** An unprivileged daemon failed to `chown` a new directory
   and so never gave it its execute bit; smbtorture found it when it ran against that
   kind of daemon. And an unsupported `listxattr` was taken for a file without attributes, which ignored

@@ -58,6 +58,12 @@ SystemResult<std::optional<std::string>> ExtendedAttributes::ReadValue(const cha
   return value;
 }
 
+// Removing a key that never exists runs the same checks as a write, and changes nothing.
+bool ExtendedAttributes::CanWriteSecurityNamespace() const {
+  return file_system_->RemoveExtendedAttribute(directory_, name_, "security.godwit.absent") ==
+         Fail(std::errc::no_message_available);
+}
+
 // A daemon that does not run as root needs the owner's write bit.
 SystemResult<> ExtendedAttributes::RunWithWritePermission(const auto& change) const {
   const SystemResult<> result = change();

@@ -40,6 +40,9 @@ class ExtendedAttributes {
 
   SystemResult<std::optional<std::string>> ReadValue(const char* key) const;
 
+  // Whether the storage has the namespace of kNtaclKey, and this daemon may write it.
+  bool CanWriteSecurityNamespace() const;
+
   // These require that the file was listed by its own descriptor.
   Descriptor GetFile() const { return directory_; }
   SystemResult<> WriteValue(const char* key, std::string_view value) const;

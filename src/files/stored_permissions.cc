@@ -14,6 +14,7 @@ using access::SecurityDescriptor;
 using std::errc;
 
 constexpr int kMaxReadCount = 4;
+constexpr std::uint32_t kNonOwnerWriteBits = 0022;
 constexpr std::size_t kDescriptorTableSize = 64 << 10;
 
 std::uint32_t GetSpecialBits(const FileMetadata& file) {
@@ -54,15 +55,36 @@ bool IsSuperseded(const access::NtaclHeader& header, const PosixPermissions& pos
   return header.digest && !is_unrestricted && *header.digest != access::ComputePosixDigest(posix);
 }
 
+// Whoever can write a file directly on the storage can set its kUnprivilegedNtaclKey. So a daemon
+// that runs as root trusts that key only where it must write that key itself, and only if the value
+// is for the current POSIX permissions, which let nobody but the owner write.
+bool IsTrusted(const ExtendedAttributes& file, const access::NtaclHeader& header) {
+  return file.HasKey(kNtaclKey) ||
+         (header.digest && (file.GetMetadata().mode & kNonOwnerWriteBits) == 0 &&
+          !file.CanWriteSecurityNamespace());
+}
+
+// An untrusted descriptor may be narrower than `posix`, so ignoring it could widen access.
+access::DescriptorPointer DeriveOwnerOnlyDescriptor(PosixPermissions posix) {
+  posix.acl = {.owner = posix.acl.owner};
+  posix.default_acl.reset();
+  SecurityDescriptor descriptor = access::DeriveDescriptor(posix);
+  std::erase_if(descriptor.dacl.value(),
+                [&](const access::Ace& entry) { return entry.sid != descriptor.owner; });
+  return std::make_shared<SecurityDescriptor>(std::move(descriptor));
+}
+
 // Returns null if `value` is superseded.
-access::DescriptorPointer DecodeNtacl(std::string_view value, const FilePermissions& permissions) {
+access::DescriptorPointer DecodeNtacl(const ExtendedAttributes& file, std::string_view value,
+                                      const FilePermissions& permissions) {
   thread_local access::DescriptorTable table(kDescriptorTableSize);
   const auto header = access::DecodeNtaclHeader(value);
   auto descriptor = header ? table.InternDescriptor(value, header->descriptor_offset) : nullptr;
   if (!descriptor)
     return std::make_shared<SecurityDescriptor>(SecurityDescriptor{.dacl = access::Acl()});
-  const bool is_superseded = permissions.enforces_posix && IsSuperseded(*header, permissions.posix);
-  return is_superseded ? nullptr : descriptor;
+  if (!permissions.enforces_posix) return descriptor;
+  if (IsSuperseded(*header, permissions.posix)) return nullptr;
+  return IsTrusted(file, *header) ? descriptor : DeriveOwnerOnlyDescriptor(permissions.posix);
 }
 
 access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
@@ -76,17 +98,6 @@ access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
       descriptor.dacl->clear();
   }
   return std::make_shared<SecurityDescriptor>(std::move(descriptor));
-}
-
-// Returns the key that it has written.
-SystemResult<const char*> WriteNtacl(const ExtendedAttributes& file, std::string_view value) {
-  const SystemResult<> written = file.WriteValue(kNtaclKey, value);
-  if (written) return kNtaclKey;
-  // NFS has only the user namespace, and so has a daemon without CAP_SYS_ADMIN.
-  const bool is_refused = written.error() == errc::operation_not_permitted ||
-                          written.error() == errc::operation_not_supported;
-  if (!is_refused || file.HasKey(kNtaclKey)) return Fail(written.error());
-  return file.WriteValue(kUnprivilegedNtaclKey, value).map([] { return +kUnprivilegedNtaclKey; });
 }
 
 // Returns what the storage has afterwards.
@@ -119,6 +130,35 @@ SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& f
   return result.map([&] { return std::move(posix); });
 }
 
+// Writes the POSIX permissions, and then the descriptor again, with their digest.
+SystemResult<> CompleteDescriptor(const ExtendedAttributes& file, const char* key,
+                                  const FilePermissions& permissions) {
+  const auto posix = WritePosixPermissions(file, permissions);
+  // Such a daemon relies on no POSIX permission, and may not own the file.
+  if (!permissions.enforces_posix) return {};
+  if (!posix) return Fail(posix.error());
+  const SystemResult<> written = file.WriteValue(
+      key, access::EncodeNtacl(*permissions.descriptor, access::ComputePosixDigest(*posix)));
+  // If the digest finds no space, kNtaclKey holds too, but a later chmod does not supersede it.
+  return key == kNtaclKey ? SystemResult<>() : written;
+}
+
+// For a daemon that runs as root, this establishes the conditions of IsTrusted.
+SystemResult<> WriteUnprivilegedNtacl(const ExtendedAttributes& file, FilePermissions permissions) {
+  std::optional<access::PosixDigest> digest;
+  if (permissions.enforces_posix) {
+    const auto current = ReadPosixPermissions(file);
+    if (!current) return Fail(current.error());
+    digest = access::ComputePosixDigest(*current);
+    PosixAcl& acl = permissions.posix.acl;
+    (acl.mask ? *acl.mask : acl.group) &= ~access::kPosixWrite;
+    acl.other &= ~access::kPosixWrite;
+  }
+  return file
+      .WriteValue(kUnprivilegedNtaclKey, access::EncodeNtacl(*permissions.descriptor, digest))
+      .and_then([&] { return CompleteDescriptor(file, kUnprivilegedNtaclKey, permissions); });
+}
+
 }  // namespace
 
 // WritePermissions replaces the attribute before and after it changes the POSIX permissions. A read
@@ -129,11 +169,12 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
   std::optional<ExtendedAttributes> relisted;
   std::optional<std::string> previous_value;
   for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
-    auto posix = ReadPosixPermissions(relisted ? *relisted : file);
-    auto value = ReadNtacl(relisted ? *relisted : file);
+    const ExtendedAttributes& listed = relisted ? *relisted : file;
+    auto posix = ReadPosixPermissions(listed);
+    auto value = ReadNtacl(listed);
     if (!posix || !value) return Fail(posix ? value.error() : posix.error());
     permissions.posix = *std::move(posix);
-    if (*value) permissions.descriptor = DecodeNtacl(**value, permissions);
+    if (*value) permissions.descriptor = DecodeNtacl(listed, **value, permissions);
     if (!*value || permissions.descriptor || *value == previous_value) break;
     previous_value = *std::move(value);
     auto current = file.ListAgain();
@@ -153,17 +194,35 @@ SystemResult<> WritePermissions(const ExtendedAttributes& file,
         .and_then([&](const PosixPermissions&) { return file.RemoveValue(kUnprivilegedNtaclKey); })
         .and_then([&] { return file.RemoveValue(kNtaclKey); });
   }
-  const auto key = WriteNtacl(file, access::EncodeNtacl(*permissions.descriptor, std::nullopt));
-  if (!key) return Fail(key.error());
-  const auto posix = WritePosixPermissions(file, permissions);
-  // Such a daemon relies on no POSIX permission, and may not own the file.
-  if (!permissions.enforces_posix) return {};
-  if (!posix) return Fail(posix.error());
-  // If the digest finds no space, the descriptor holds too, but a later chmod does not supersede
-  // it.
-  std::ignore = file.WriteValue(
-      *key, access::EncodeNtacl(*permissions.descriptor, access::ComputePosixDigest(*posix)));
-  return {};
+  const SystemResult<> written =
+      file.WriteValue(kNtaclKey, access::EncodeNtacl(*permissions.descriptor, std::nullopt));
+  if (written) return CompleteDescriptor(file, kNtaclKey, permissions);
+  // NFS has only the user namespace, and so has a daemon without CAP_SYS_ADMIN.
+  const bool is_refused = written.error() == errc::operation_not_permitted ||
+                          written.error() == errc::operation_not_supported;
+  if (!is_refused || file.HasKey(kNtaclKey)) return written;
+  return WriteUnprivilegedNtacl(file, permissions);
+}
+
+SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file) {
+  if (file.HasKey(kNtaclKey)) return false;
+  auto posix = ReadPosixPermissions(file);
+  const auto value = ReadNtacl(file);
+  if (!posix || !value) return Fail(posix ? value.error() : posix.error());
+  const auto header = *value ? access::DecodeNtaclHeader(**value) : std::nullopt;
+  if (!header || IsSuperseded(*header, *posix)) return false;
+  auto decoded = access::DecodeDescriptor(**value, header->descriptor_offset);
+  if (!decoded) return false;
+  const SystemResult<> written = WritePermissions(
+      file, {.posix = *std::move(posix),
+             .descriptor = std::make_shared<SecurityDescriptor>(std::move(decoded->values)),
+             .is_stored = true});
+  return written.and_then([&] { return file.ListAgain(); })
+      .and_then([](const ExtendedAttributes& adopted) {
+        return adopted.HasKey(kNtaclKey) ? adopted.RemoveValue(kUnprivilegedNtaclKey)
+                                         : SystemResult<>();
+      })
+      .map([] { return true; });
 }
 
 }  // namespace godwit::files

@@ -26,4 +26,8 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file);
 // Requires: the file's attribute lock, or that no other client can reach the file.
 SystemResult<> WritePermissions(const ExtendedAttributes& file, const FilePermissions& permissions);
 
+// Makes a daemon that runs as root trust the file's kUnprivilegedNtaclKey. Returns false if the
+// file has no such attribute that could apply. Requires: the caller runs as root.
+SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file);
+
 }  // namespace godwit::files

@@ -1,5 +1,6 @@
 godwit_add_executable(godwit
   SOURCES
+    acl_adopt_command.cc
     acl_commands.cc
     acl_text.cc
     backup_commands.cc
@@ -37,5 +38,5 @@ godwit_add_executable(godwit
     text_input.cc
     transfer_commands.cc
     user_commands.cc
-  DEPENDS godwit::client godwit::identity godwit::platform Boost::json CLI11::CLI11 csv)
+  DEPENDS godwit::client godwit::files godwit::identity godwit::platform Boost::json CLI11::CLI11 csv)
 target_compile_definitions(godwit PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

@@ -129,6 +129,8 @@ void AddAclCommands(Command root) {
   set.AddFlag("--inherit", arguments.inherits, "Append the entries that the parent passes on");
   set.AddFlag("-r,--recursive", arguments.is_recursive,
               "Replace the entries of everything below with the inherited ones, and the owner too");
+
+  AddAclAdoptCommand(acl);
 }
 
 }  // namespace godwit::cli

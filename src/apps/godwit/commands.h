@@ -8,6 +8,7 @@ namespace godwit::cli {
 void AddFileCommands(Command root);
 void AddTransferCommands(Command root);
 void AddAclCommands(Command root);
+void AddAclAdoptCommand(Command acl);
 void AddLockCommands(Command root);
 void AddNodeCommands(Command root);
 void AddMaintenanceCommands(Command node);

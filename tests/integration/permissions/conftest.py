@@ -6,9 +6,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import LocalCluster, get_program_path, run_program
-from permissions.share_site import GID, PASSWORD, UIDS, Site
-
-UNPRIVILEGED_ID = 20100
+from permissions.share_site import GID, PASSWORD, UIDS, UNPRIVILEGED_ID, Site
 
 
 class UnprivilegedCluster(LocalCluster):
@@ -27,7 +25,20 @@ class UnprivilegedCluster(LocalCluster):
                     user=UNPRIVILEGED_ID, group=UNPRIVILEGED_ID, extra_groups=[])
 
 
-def run_site_cluster(is_privileged):
+class RootCluster(LocalCluster):
+    def __init__(self, directory):
+        super().__init__(directory / "cluster", node_count=2)
+
+
+class RestrictedRootCluster(RootCluster):
+    """Lacks CAP_SYS_ADMIN, so it can write only user attributes, like a daemon on NFS."""
+
+    def _run_cluster_command(self, *arguments):
+        run_program(shutil.which("setpriv"), "--bounding-set=-sys_admin",
+                    get_program_path("godwit"), "cluster", *arguments, "--dir", self.directory)
+
+
+def run_site_cluster(cluster_class):
     if os.geteuid() != 0:
         pytest.skip("files of several users need root")
     # Unlike pytest's temporary directories, other users can reach this one.
@@ -38,8 +49,7 @@ def run_site_cluster(is_privileged):
             os.setxattr(directory, "user.test", b"")
         except OSError as error:
             pytest.skip(f"the temporary directory has no extended attributes: {error}")
-        cluster = (LocalCluster(directory / "cluster", node_count=2) if is_privileged
-                   else UnprivilegedCluster(directory))
+        cluster = cluster_class(directory)
         try:
             cluster.start()
             for user, uid in UIDS.items():
@@ -52,12 +62,17 @@ def run_site_cluster(is_privileged):
 
 @pytest.fixture(scope="package")
 def root_cluster():
-    yield from run_site_cluster(is_privileged=True)
+    yield from run_site_cluster(RootCluster)
+
+
+@pytest.fixture
+def restricted_root_cluster():
+    yield from run_site_cluster(RestrictedRootCluster)
 
 
 @pytest.fixture(scope="package")
 def unprivileged_cluster():
-    yield from run_site_cluster(is_privileged=False)
+    yield from run_site_cluster(UnprivilegedCluster)
 
 
 @pytest.fixture

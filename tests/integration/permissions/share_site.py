@@ -10,6 +10,7 @@ from smb.samba_programs import run_samba_program, run_smbclient
 PASSWORD = "user password"
 UIDS = {"hanna": 20001, "erik": 20002, "lena": 20003}
 GID = 20000
+UNPRIVILEGED_ID = 20100
 SOURCE = "/etc/passwd"  # Any regular file, for smbclient's put.
 
 

@@ -11,7 +11,7 @@ import pytest
 
 import godwit
 from godwit import AclEntry, Inheritance, Rights
-from permissions.share_site import GID, PASSWORD, SOURCE, UIDS, get_sid
+from permissions.share_site import GID, PASSWORD, SOURCE, UIDS, UNPRIVILEGED_ID, Site, get_sid
 from smb.raw_client import Command, RawClient, Status, encode_create
 from smb.samba_programs import get_smb_address, run_samba_program
 
@@ -67,6 +67,61 @@ def test_administrator_repairs_an_undecodable_descriptor(site):
         site.administrator.open(site.share, "file")
     site.administrator.set_acl(site.share, "file", [AclEntry("hanna", Rights.FULL)])
     assert site.list_readers("file") == ["hanna"]
+
+
+def encode_public_ntacl():
+    """Returns version 1 of the attribute, with full control for Everyone."""
+    entry = struct.pack("<BBHI", 0, 0, 20, Rights.FULL) + bytes.fromhex("010100000000000100000000")
+    acl = struct.pack("<HHI", 2, 8 + len(entry), 1) + entry
+    return struct.pack("<HHI", 1, 1, 0x20000) + struct.pack("<HH4I", 1, 0x8004, 0, 0, 0, 28) + acl
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o622, 0o666])
+def test_root_daemon_grants_nothing_from_an_attribute_that_a_writer_can_set(root_site, mode):
+    path = root_site.directory / "file"
+    root_site.create_file("hanna", "file")
+    path.chmod(mode)
+    os.setxattr(path, "user.NTACL", encode_public_ntacl())
+    assert root_site.list_readers("file") == ["hanna"]
+    os.setxattr(path, "security.NTACL", encode_public_ntacl())
+    assert root_site.list_readers("file") == list(UIDS)
+
+
+def test_command_adopts_the_descriptors_of_an_unprivileged_daemon(
+        root_cluster, unprivileged_cluster, exit_stack):
+    old_site = Site(unprivileged_cluster, exit_stack, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+    hanna = old_site.sessions["hanna"]
+    hanna.mkdir(old_site.share, "hr")
+    hanna.set_acl(old_site.share, "hr", [AclEntry(get_sid("hanna"), Rights.FULL),
+                                         AclEntry(get_sid("erik"), Rights.READ)])
+    old_site.create_file("hanna", "hr/plan")
+    old_site.create_file("hanna", "outside")
+    hanna.set_acl(old_site.share, "outside", [AclEntry(get_sid("lena"), Rights.READ)])
+    site = Site(root_cluster, exit_stack, 0, GID)
+    (old_site.directory / "hr").rename(site.directory / "hr")
+    (site.directory / "hr/link").symlink_to(old_site.directory / "outside")
+
+    assert site.list_readers("hr/plan") == []
+    assert "Adopted 2 " in root_cluster.run_cli("acl", "adopt", site.directory).stdout
+    assert site.list_readers("hr/plan") == ["hanna", "erik"]
+    assert "user.NTACL" not in os.listxattr(site.directory / "hr/plan")
+    assert "security.NTACL" not in os.listxattr(old_site.directory / "outside")
+
+
+def test_root_daemon_without_the_security_namespace_keeps_other_writers_out(
+        restricted_root_cluster, exit_stack):
+    site = Site(restricted_root_cluster, exit_stack, 0, GID)
+    site.create_file("hanna", "file")
+    site.sessions["hanna"].set_acl(site.share, "file", [AclEntry("erik", Rights.FULL)])
+    path = site.directory / "file"
+    assert "security.NTACL" not in os.listxattr(path) and path.stat().st_mode & 0o022 == 0
+    assert site.list_readers("file") == ["erik"]
+    site.sessions["erik"].open(site.share, "file", "w").close()
+
+    site.create_file("hanna", "other")
+    (site.directory / "other").chmod(0o666)
+    os.setxattr(site.directory / "other", "user.NTACL", os.getxattr(path, "user.NTACL"))
+    assert site.list_readers("other") == ["hanna"]
 
 
 def test_only_an_administrator_gives_a_file_away(root_site):

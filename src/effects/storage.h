@@ -8,6 +8,7 @@
 #include "base/function.h"
 #include "base/task.h"
 #include "effects/file_system.h"
+#include "effects/job_limit.h"
 
 namespace godwit {
 
@@ -24,6 +25,12 @@ class Storage {
  public:
   using Job = Function<void(FileSystem&)>;
 
+  // Clients can send thousands of requests for a file or directory that the storage blocks. These
+  // limits keep them from taking all threads. That of a directory is higher, so that one blocked
+  // file does not stop its siblings.
+  static constexpr std::size_t kMaxJobsPerFile = 32;
+  static constexpr std::size_t kMaxJobsPerDirectory = 128;
+
   virtual ~Storage() = default;
 
   // Runs `job`, then `completion` on the event loop. Neither runs inside this call.
@@ -35,19 +42,26 @@ class Storage {
   }
 
   // Returns the result of `job(file_system)`. A job can cost two thread switches, so consecutive
-  // calls belong in one job.
+  // calls belong in one job. The job waits without a thread while `key` is at its limit. Every job
+  // that a client can cause any number of times at once needs a key.
   template <typename Callable, typename Value = std::invoke_result_t<Callable&, FileSystem&>>
-  Task<Value> Run(JobLength length, Callable job) {
+  Task<Value> Run(JobKey key, JobLength length, Callable job) {
+    co_await file_limit_.Acquire(key.file);
+    co_await directory_limit_.Acquire(key.directory);
     if constexpr (std::is_void_v<Value>) {
       co_await JobAwaiter{{}, *this, length, [&](FileSystem& file_system) { job(file_system); }};
+      ReleaseLimits(key);
     } else {
       std::optional<Value> result;
       co_await JobAwaiter{
           {}, *this, length, [&](FileSystem& file_system) { result.emplace(job(file_system)); }};
+      ReleaseLimits(key);
       co_return std::move(*result);
     }
   }
-  auto Run(auto job) { return Run(JobLength::kLong, std::move(job)); }
+  auto Run(JobKey key, auto job) { return Run(key, JobLength::kLong, std::move(job)); }
+  auto Run(JobLength length, auto job) { return Run(JobKey(), length, std::move(job)); }
+  auto Run(auto job) { return Run(JobKey(), std::move(job)); }
 
  private:
   struct JobAwaiter : std::suspend_always {
@@ -60,6 +74,14 @@ class Storage {
     JobLength length;
     Job job;
   };
+
+  void ReleaseLimits(JobKey key) {
+    directory_limit_.Release(key.directory);
+    file_limit_.Release(key.file);
+  }
+
+  JobLimit file_limit_{kMaxJobsPerFile};
+  JobLimit directory_limit_{kMaxJobsPerDirectory};
 };
 
 }  // namespace godwit

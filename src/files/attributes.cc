@@ -44,9 +44,10 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
   const Descriptor file = *(*pin)->descriptor;
-  const auto info = co_await context_->storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
-    return ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
-  });
+  const auto info = co_await context_->storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
+      });
   if (!info) co_return Fail(ToStatus(info));
   co_return *info;
 }
@@ -64,12 +65,13 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   if (!pin) co_return pin.error();
   const Descriptor file = *(*pin)->descriptor;
   std::optional<FileTime> fixed_time = update.modification_time;
-  const SystemResult<> applied = co_await context_->storage.Run([&](FileSystem& file_system) {
-    const SystemResult<> result = ApplyUpdate(file_system, file, update);
-    if (!result || fixed_time || update.keeps_modification_time != true) return result;
-    return file_system.GetMetadata(file).map(
-        [&](const FileMetadata& metadata) { fixed_time = metadata.modification_time; });
-  });
+  const SystemResult<> applied =
+      co_await context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+        const SystemResult<> result = ApplyUpdate(file_system, file, update);
+        if (!result || fixed_time || update.keeps_modification_time != true) return result;
+        return file_system.GetMetadata(file).map(
+            [&](const FileMetadata& metadata) { fixed_time = metadata.modification_time; });
+      });
   if (!applied) co_return ToStatus(applied);
   if (update.keeps_modification_time == false) {
     handle.fixed_modification_time.reset();
@@ -92,7 +94,8 @@ Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view 
 }
 
 Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {
-  const auto usage = co_await context_->storage.Run([&](FileSystem& file_system) {
+  const JobKey key = MakeFileJobKey(tree.options.file_system_id, tree.root->inode);
+  const auto usage = co_await context_->storage.Run(key, [&](FileSystem& file_system) {
     file_system.SetCredentials(tree.options.credentials);
     return file_system.GetSpaceUsage(*tree.root->descriptor);
   });

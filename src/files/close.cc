@@ -25,9 +25,10 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
     const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
     const JobLength length = handle.is_directory ? JobLength::kLong : JobLength::kShort;
-    const Status status = co_await context_->storage.Run(length, [&](FileSystem& file_system) {
-      return CheckDeletable(file_system, *(*pin)->descriptor, handle.is_directory);
-    });
+    const Status status =
+        co_await context_->storage.Run(GetJobKey(handle), length, [&](FileSystem& file_system) {
+          return CheckDeletable(file_system, *(*pin)->descriptor, handle.is_directory);
+        });
     if (status != Status::kSuccess) co_return status;
   }
   if (!handle.is_closing) handle.has_set_delete_pending = is_delete_pending;

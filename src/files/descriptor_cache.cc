@@ -54,8 +54,8 @@ Task<> DescriptorCache::CloseDescriptor(Handle& handle) {
       std::ignore = co_await SyncWrites(handle);
     const Pin entry = PinDescriptor(*handle.cached_descriptor);
     if (!entry->IsDirty()) {
-      const SystemResult<> closed =
-          co_await storage_.Run([file = entry->descriptor.Release()](FileSystem& file_system) {
+      const SystemResult<> closed = co_await storage_.Run(
+          GetJobKey(handle), [file = entry->descriptor.Release()](FileSystem& file_system) {
             return file_system.CloseFile(file);
           });
       if (!closed) co_await lost_writes_.ReportLoss(handle, closed.error());
@@ -138,6 +138,7 @@ Task<Status> DescriptorCache::SyncWrites(Handle& handle) {
   while (entry->running_write_count > 0) co_await sync_completion_.Wait();
   const std::uint64_t write_count = entry->write_count;
   const SystemResult<> synced = co_await storage_.Run(
+      GetJobKey(handle),
       [&](FileSystem& file_system) { return file_system.SyncFile(*entry->descriptor); });
   // The kernel has discarded the data, so a later sync would succeed without storing it.
   if (!synced) co_await lost_writes_.ReportLoss(handle, synced.error());

@@ -30,6 +30,10 @@ std::size_t FindStartIndex(const NameList& names, std::string_view position) {
   return index;
 }
 
+JobKey GetJobKey(const Directory& directory) {
+  return MakeDirectoryJobKey(directory.file_system_id, directory.metadata.inode);
+}
+
 }  // namespace
 
 // A cursor starts with this node's incarnation. Any scan that this incarnation has cached is at
@@ -55,12 +59,13 @@ Task<Result<ListPage>> DirectoryLister::ReadPage(ListOptions options) {
   while (index < names.GetSize() && page.entries.size() < options.max_entry_count) {
     std::vector<StoredEntry> entries;
     bool is_read = false;
-    SystemResult<> read = co_await context_.storage.Run(length, [&](FileSystem& file_system) {
-      entries = SelectEntries(names, options.pattern, options.max_entry_count - page.entries.size(),
-                              index);
-      is_read = is_local || entries.size() <= kMinEntriesPerJob;
-      return is_read ? ReadEntries(file_system, entries) : SystemResult<>();
-    });
+    SystemResult<> read =
+        co_await context_.storage.Run(GetJobKey(directory_), length, [&](FileSystem& file_system) {
+          entries = SelectEntries(names, options.pattern,
+                                  options.max_entry_count - page.entries.size(), index);
+          is_read = is_local || entries.size() <= kMinEntriesPerJob;
+          return is_read ? ReadEntries(file_system, entries) : SystemResult<>();
+        });
     if (!is_read) read = co_await ReadEntriesConcurrently(entries);
     if (!read) co_return Fail(ToStatus(read));
     if (const Status status = co_await CompleteEntries(entries); status != Status::kSuccess) {
@@ -123,6 +128,7 @@ Task<SystemResult<>> DirectoryLister::ReadEntriesConcurrently(std::span<StoredEn
     const auto part = entries.first(std::min(part_size, entries.size()));
     entries = entries.subspan(part.size());
     jobs.push_back(context_.storage.Run(
+        GetJobKey(directory_),
         [this, part](FileSystem& file_system) { return ReadEntries(file_system, part); }));
   }
   for (const SystemResult<>& read :
@@ -186,7 +192,8 @@ Task<Status> DirectoryLister::FindOtherSpelling(StoredEntry& entry) {
     if (search.HasLostRace()) ++race_count;
     entry.name = *std::move(name);
     const SystemResult<> read = co_await context_.storage.Run(
-        JobLength::kShort, [&](FileSystem& file_system) { return ReadEntry(file_system, entry); });
+        GetJobKey(directory_), JobLength::kShort,
+        [&](FileSystem& file_system) { return ReadEntry(file_system, entry); });
     if (!read && read.error() == kStaleFileError) {
       search = CaseVariantSearch(entry.name);  // Another host is replacing the file.
       ++race_count;

@@ -40,7 +40,7 @@ Task<Status> SyncHandle(Context& context, Handle& handle) {
 
 Task<Status> SyncAllWrites(Context& context, Handle& handle, Descriptor file) {
   const SystemResult<> synced = co_await context.storage.Run(
-      [file](FileSystem& file_system) { return file_system.SyncFile(file); });
+      GetJobKey(handle), [file](FileSystem& file_system) { return file_system.SyncFile(file); });
   if (!synced && !handle.is_directory)
     co_await context.lost_writes.ReportLoss(handle, synced.error());
   co_return synced ? context.lost_writes.GetStatus(GetFileKey(handle)) : ToStatus(synced);

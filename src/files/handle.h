@@ -62,6 +62,10 @@ inline records::RecordKey GetFileKey(const Handle& handle) {
   return records::MakeFileKey(handle.tree->options.file_system_id, handle.identity.inode);
 }
 
+inline JobKey GetJobKey(const Handle& handle) {
+  return MakeFileJobKey(handle.tree->options.file_system_id, handle.identity.inode);
+}
+
 inline bool HasAccess(const Handle& handle, locking::Access classes) {
   return HasAny(GetAccessClasses(handle.access), classes);
 }

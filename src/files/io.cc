@@ -63,10 +63,28 @@ Task<SystemResult<std::size_t>> ReadData(Context& context, CachedDescriptor& ent
                                          std::uint64_t offset, std::span<char> buffer) {
   const DataAccess access(entry, false);
   const Coherence coherence = access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced;
-  return context.storage.Run(GetJobLength(buffer.size()), [=](FileSystem& file_system) {
-    return access.RunTransfer(
-        file_system, [&] { return file_system.ReadFile(access.file, offset, buffer, coherence); });
-  });
+  return context.storage.Run(
+      GetJobKey(entry.handle), GetJobLength(buffer.size()), [=](FileSystem& file_system) {
+        return access.RunTransfer(file_system, [&] {
+          return file_system.ReadFile(access.file, offset, buffer, coherence);
+        });
+      });
+}
+
+// Follows a write or a change of size. A job that finds another time afterwards has raced with
+// SetAttributes, whose time it may have overwritten.
+Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor& entry) {
+  std::optional<FileTime> restored_time;
+  const auto& fixed_time = entry.handle.fixed_modification_time;
+  while (fixed_time && restored_time != *fixed_time) {
+    restored_time = *fixed_time;
+    const auto result = co_await context.storage.Run(
+        GetJobKey(entry.handle), JobLength::kShort, [&](FileSystem& file_system) {
+          return file_system.SetTimes(*entry.descriptor, std::nullopt, restored_time);
+        });
+    if (!result) co_return result;
+  }
+  co_return {};
 }
 
 Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& entry,
@@ -75,8 +93,8 @@ Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& en
   if (!access.is_local) co_await context.descriptors.BeginWrite(entry);
   const std::uint64_t earlier_write_count = entry.write_count;
   SystemResult<> published;
-  const SystemResult<> written =
-      co_await context.storage.Run(GetJobLength(data.size()), [&](FileSystem& file_system) {
+  const SystemResult<> written = co_await context.storage.Run(
+      GetJobKey(entry.handle), GetJobLength(data.size()), [&](FileSystem& file_system) {
         const auto result = access.RunTransfer(file_system, [&] {
           return file_system.WriteFile(access.file, offset, data, Coherence::kSkipped);
         });
@@ -98,23 +116,12 @@ Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& en
     context.descriptors.EndWrite(entry);
   }
   context.descriptors.MarkWritten(entry);
-  co_return written.and_then([&] { return published; }).map([&] { return data.size(); });
-}
-
-// Follows a write or a change of size. A job that finds another time afterwards has raced with
-// SetAttributes, whose time it may have overwritten.
-Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor& entry) {
-  std::optional<FileTime> restored_time;
-  const auto& fixed_time = entry.handle.fixed_modification_time;
-  while (fixed_time && restored_time != *fixed_time) {
-    restored_time = *fixed_time;
-    const auto result =
-        co_await context.storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
-          return file_system.SetTimes(*entry.descriptor, std::nullopt, restored_time);
-        });
-    if (!result) co_return result;
-  }
-  co_return {};
+  SystemResult<> restored;
+  if (entry.handle.fixed_modification_time)
+    restored = co_await RestoreModificationTime(context, entry);
+  co_return written.and_then([&] { return published; }).and_then([&] { return restored; }).map([&] {
+    return data.size();
+  });
 }
 
 // Awaits `transfer(entry)`, which returns a byte count, while no conflicting lock can be granted on
@@ -153,16 +160,11 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
 
     const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
     if (!pin) co_return Fail(pin.error());
-    TransferMonitor::Transfer monitored(context.transfers, file,
-                                        is_first_attempt && !is_write ? &*reserved : nullptr);
-    if (monitored.MustWait()) co_await monitored.WaitForTurn();
+    const TransferMonitor::Transfer monitored(context.transfers, file,
+                                              is_first_attempt && !is_write ? &*reserved : nullptr);
     if ((*pin)->cache_use != CacheUse::kForbidden)
       co_await context.descriptors.PrepareTransfer(**pin, range.length);
-    SystemResult<std::size_t> byte_count = co_await transfer(**pin);
-    if (is_write && handle.fixed_modification_time) {
-      const SystemResult<> restored = co_await RestoreModificationTime(context, **pin);
-      if (byte_count && !restored) byte_count = Fail(restored.error());
-    }
+    const SystemResult<std::size_t> byte_count = co_await transfer(**pin);
     if (monitored.IsReservationRevoked()) continue;
     if (!byte_count) co_return Fail(ToStatus(byte_count));
     if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
@@ -178,17 +180,65 @@ Task<Result<std::size_t>> WriteRange(Context& context, Handle& handle, std::uint
                       });
 }
 
+Task<Result<std::uint64_t>> ReadSize(Context& context, const CachedDescriptor& entry) {
+  const auto metadata = co_await context.storage.Run(
+      GetJobKey(entry.handle), JobLength::kShort,
+      [&](FileSystem& file_system) { return file_system.GetMetadata(*entry.descriptor); });
+  if (!metadata) co_return Fail(ToStatus(metadata));
+  co_return metadata->size;
+}
+
+struct ReservedEnd {
+  std::uint64_t offset = 0;
+  records::ScopedLock reservation;
+};
+
+// Returns the file's size, while no other handle can write the `length` bytes that follow it.
+// Requires: the caller holds LockEndOfFile, so the size can only grow.
+Task<Result<ReservedEnd>> ReserveEnd(Context& context, const CachedDescriptor& entry,
+                                     std::uint64_t length) {
+  records::HandleClaim& claim = *entry.handle.claim;
+  auto size = co_await ReadSize(context, entry);
+  while (size) {
+    // Reserving all that follows stops every extending write, so the second size is final. If a
+    // lock lies beyond the append, only the append's own range can be reserved, and a write that
+    // has completed between the two ReadSize calls makes that range the wrong one.
+    auto reserved = co_await context.locks.ReserveRange(
+        claim, {{*size, kMaxOffset - *size}, RangeMode::kAppend});
+    const bool is_rest_reserved = reserved.has_value();
+    if (!is_rest_reserved) {
+      reserved = co_await context.locks.ReserveRange(claim, {{*size, length}, RangeMode::kAppend});
+    }
+    const auto previous_size = std::exchange(size, co_await ReadSize(context, entry));
+    if (!size || (!is_rest_reserved && size != previous_size)) continue;
+    if (!reserved) co_return Fail(reserved.error());
+    co_return ReservedEnd{*size, *std::move(reserved)};
+  }
+  co_return Fail(size.error());
+}
+
 // O_APPEND is not atomic between the hosts of an NFS mount.
 Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::string_view data) {
+  if (data.empty()) co_return 0;
+  context.profiler.CountRequest(&FileActivity::io_count, handle);
+  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
   // This precedes the lock: an open that waits for the lock may hold the last descriptor permit.
   const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
-  const records::ScopedLock end_lock = co_await LockEndOfFile(context.locks, GetFileKey(handle));
-  const auto metadata = co_await context.storage.Run(
-      JobLength::kShort,
-      [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
-  if (!metadata) co_return Fail(ToStatus(metadata));
-  co_return co_await WriteRange(context, handle, metadata->size, data);
+  const records::RecordKey file = GetFileKey(handle);
+  if (context.transfers.HasBlockedTransfer(file))
+    co_await context.transfers.WaitForBlockedTransfers(file);
+  const records::ScopedLock end_lock = co_await LockEndOfFile(context.locks, file);
+  const auto end = co_await ReserveEnd(context, **pin, data.size());
+  if (!end) co_return Fail(end.error());
+  if (end->offset + data.size() > kMaxFileSize) co_return Fail(Status::kInvalidParameter);
+  const TransferMonitor::Transfer monitored(context.transfers, file, nullptr);
+  co_await context.descriptors.PrepareTransfer(**pin, data.size());
+  const SystemResult<std::size_t> byte_count =
+      co_await WriteData(context, **pin, end->offset, data);
+  if (!byte_count) co_return Fail(ToStatus(byte_count));
+  co_return *byte_count;
 }
 
 }  // namespace
@@ -240,10 +290,11 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     if (HasAny(handle.share, Access::kWrite))
       end_lock = co_await LockEndOfFile(context_->locks, GetFileKey(handle));
     const DataAccess access(**pin, true);
-    SystemResult<> truncated = co_await context_->storage.Run([&](FileSystem& file_system) {
-      access.SelectCredentials(file_system);
-      return file_system.TruncateFile(access.file, size);
-    });
+    SystemResult<> truncated =
+        co_await context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+          access.SelectCredentials(file_system);
+          return file_system.TruncateFile(access.file, size);
+        });
     context_->descriptors.MarkWritten(**pin);
     if (truncated) truncated = co_await RestoreModificationTime(*context_, **pin);
     if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);

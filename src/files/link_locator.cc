@@ -90,7 +90,7 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
     Location location{.path = *path,
                       .parent = {.file_system_id = handle.tree->options.file_system_id}};
     const SystemResult<> opened =
-        co_await storage_.Run(JobLength::kShort, [&](FileSystem& file_system) {
+        co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
           return OpenLocation(file_system, closer_, mode, *handle.tree->root, location);
         });
     if (opened && GetIdentity(*location.metadata) == handle.identity) co_return location;

@@ -19,7 +19,7 @@ Task<Result<ListPage>> FileService::List(Handle& directory, ListOptions options)
   const auto pin = co_await context_->descriptors.AcquireDescriptor(directory, /*has_permit=*/true);
   if (!pin) co_return Fail(pin.error());
   const auto metadata = co_await context_->storage.Run(
-      JobLength::kShort,
+      GetJobKey(directory), JobLength::kShort,
       [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
   if (!metadata) co_return Fail(ToStatus(metadata));
 

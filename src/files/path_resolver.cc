@@ -68,7 +68,8 @@ class PathResolver::Walk {
            options_.follows_last_link, is_refused_},
           std::exchange(directory_, {}), directory_size_);
       const auto outcome = co_await resolver_.storage_.Run(
-          JobLength::kShort, [&](FileSystem& file_system) { return lookup.RunJob(file_system); });
+          MakePathJobKey(tree_.options.file_system_id, path_), JobLength::kShort,
+          [&](FileSystem& file_system) { return lookup.RunJob(file_system); });
       has_met_descriptor_ |= lookup.HasMetDescriptor();
       incomplete_directory_key_ = lookup.GetIncompleteDirectoryKey();
       if (!outcome && outcome.error() != kStaleFileError) co_return Fail(ToStatus(outcome));

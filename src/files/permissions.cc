@@ -12,9 +12,10 @@ using access::DescriptorParts;
 Task<Result<FilePermissions>> ReadHandlePermissions(Context& context, Handle& handle) {
   const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
-  auto permissions = co_await context.storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
-    return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(ReadPermissions);
-  });
+  auto permissions = co_await context.storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(ReadPermissions);
+      });
   if (!permissions) co_return Fail(ToStatus(permissions));
   co_return *std::move(permissions);
 }
@@ -116,13 +117,14 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
 
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
-  co_return ToStatus(co_await context_->storage.Run([&](FileSystem& file_system) {
-    return ExtendedAttributes::List(file_system, *(*pin)->descriptor)
-        .and_then([&](const ExtendedAttributes& file) {
-          return PreserveReadOnlyAttribute(file).and_then(
-              [&] { return WritePermissions(file, *permissions); });
-        });
-  }));
+  co_return ToStatus(
+      co_await context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, *(*pin)->descriptor)
+            .and_then([&](const ExtendedAttributes& file) {
+              return PreserveReadOnlyAttribute(file).and_then(
+                  [&] { return WritePermissions(file, *permissions); });
+            });
+      }));
 }
 
 }  // namespace godwit::files

@@ -28,15 +28,16 @@ constexpr bool HasOverlap(ByteRange left, ByteRange right) {
   return left.offset < right.GetEnd() && right.offset < left.GetEnd();
 }
 
-// kShared and kExclusive are clients' locks. kRead and kWrite are reservations, which last for one
-// I/O call.
-enum class RangeMode : std::uint8_t { kShared, kExclusive, kRead, kWrite };
+// kShared and kExclusive are clients' locks. The others are reservations, which last for one I/O
+// call. kAppend conflicts with the same locks as kWrite. These two also delay each other, so no
+// other handle extends the file between an append's reading of the size and its write.
+enum class RangeMode : std::uint8_t { kShared, kExclusive, kRead, kWrite, kAppend };
 
 inline constexpr std::array kRangeModes = {RangeMode::kShared, RangeMode::kExclusive,
-                                           RangeMode::kRead, RangeMode::kWrite};
+                                           RangeMode::kRead, RangeMode::kWrite, RangeMode::kAppend};
 
 constexpr bool IsReservation(RangeMode mode) {
-  return mode == RangeMode::kRead || mode == RangeMode::kWrite;
+  return mode != RangeMode::kShared && mode != RangeMode::kExclusive;
 }
 
 struct RangeLock {

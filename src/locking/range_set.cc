@@ -6,12 +6,12 @@ using enum RangeMode;
 
 bool HasModeConflict(RangeMode requested, RangeMode held, bool is_same_owner) {
   if (IsReservation(held)) {
-    if (IsReservation(requested)) return false;
+    if (IsReservation(requested)) return requested != held && requested != kRead && held != kRead;
     std::swap(requested, held);
   }
   if (requested == kExclusive) return true;
   // A shared lock denies writes to its owner too.
-  return held == kExclusive ? !is_same_owner : requested == kWrite;
+  return held == kExclusive ? !is_same_owner : requested == kWrite || requested == kAppend;
 }
 
 void RangeSet::Insert(const RangeEntry& entry) {
@@ -66,11 +66,11 @@ std::optional<EntryId> RangeSet::FindConflictingLock(EntryId owner, RangeLock re
 
 std::optional<EntryId> RangeSet::FindConflictingReservation(EntryId owner,
                                                             RangeLock requested) const {
-  return FindConflict(owner, requested, {kRead, kWrite}, /*includes_own_ranges=*/true);
+  return FindConflict(owner, requested, {kRead, kWrite, kAppend}, /*includes_own_ranges=*/true);
 }
 
 bool RangeSet::HasForeignConflict(const RangeEntry& entry) const {
-  return FindConflict(entry.owner, entry.lock, {kShared, kExclusive, kRead, kWrite},
+  return FindConflict(entry.owner, entry.lock, {kShared, kExclusive, kRead, kWrite, kAppend},
                       /*includes_own_ranges=*/false)
       .has_value();
 }

@@ -43,6 +43,7 @@ DelegationPolicy::Scopes DelegationPolicy::SelectScopes(const RecordKey& key, Re
   if (operation.has_open()) return SelectOpenScopes(operation.open());
   if (!operation.has_release()) return {};
   const locking::RangeLock lock = Decode(operation.release()).lock;
+  if (lock.mode == RangeMode::kAppend) return {};  // Its range has no end.
   if (IsReservation(lock.mode)) return {MakeIoScope(lock.range.offset, lock.mode)};
   if (lock.range.length > 0 &&
       CountRelease(key, lock, requester) >= options_.min_consecutive_release_count) {

@@ -61,6 +61,28 @@ def test_other_requests_pass_blocked_transfers(slow_cluster, connect_smb, operat
         assert response.async_id == responses[response.message_id].async_id
 
 
+@pytest.mark.parametrize("paths", [["directory/blocked"] * 1500,
+                                   [f"directory/blocked{index}" for index in range(1500)]],
+                         ids=["one file", "one directory"])
+def test_blocked_lookups_leave_storage_threads(slow_cluster, connect_smb, paths):
+    cluster, storage = slow_cluster
+    (cluster.share_directory / "directory").mkdir()
+    for path in set(paths):
+        (cluster.share_directory / path).touch()
+    clients = [connect_smb(cluster) for _ in range(10)]
+    with storage.add_rule(path="data/directory/blocked*", block=True):
+        for index, path in enumerate(paths):
+            clients[index % 10].send_request(Command.CREATE, encode_create(path, access="r"))
+        for client in clients:
+            assert {response.status for response in receive_responses(client, 150)} == {
+                Status.PENDING}
+        client = connect_smb(cluster)
+        response = client.execute_request(Command.READ, encode_read(client.open_file("other"), 10))
+        assert response.status == Status.SUCCESS
+    for client in clients:
+        assert {response.status for response in receive_responses(client, 150)} == {Status.SUCCESS}
+
+
 def test_each_unanswered_request_of_a_compound_gets_an_interim_response(slow_cluster, connect_smb):
     cluster, storage = slow_cluster
     client = connect_smb(cluster)

@@ -35,6 +35,57 @@ TEST_P(SemanticsTest, ConcurrentAppendsOverwriteNothing) {
   EXPECT_EQ(content, "old" + std::string(letters));
 }
 
+TEST_P(SemanticsTest, AppendIgnoresLocksBeyondItsRange) {
+  OpenFile holder = second.Open("file", "r");
+  ASSERT_EQ(holder.ChangeLocks({{{4, 1}, LockElement::kExclusive}}), kSuccess);
+  EXPECT_EQ(first.Open("file", "p").Write("x"), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "oldx");
+}
+
+// The parameter selects a lock far beyond the end, which limits what an append can reserve.
+class AppendRaceTest : public FileClusterTest, public testing::WithParamInterface<bool> {
+ protected:
+  AppendRaceTest() {
+    if (GetParam()) {
+      EXPECT_EQ(writer.ChangeLocks({{{1000, 1}, LockElement::kExclusive}}), kSuccess);
+    }
+    // These give the writer's node a delegation.
+    for (int count = 0; count < 20; ++count) EXPECT_EQ(writer.Write("o"), kSuccess);
+  }
+
+  OpenFile appender = first.Open("file", "p");
+  OpenFile writer = second.Open("file", "w");
+};
+
+TEST_P(AppendRaceTest, AppendFollowsAnExtendingWriteInProgress) {
+  const auto stall = StallCalls(1, FileOperation::kWrite);
+  Future write(second.service.Write(writer.handle, 3, "W"));
+  RunUntilIdle();
+  Future append(first.service.Write(appender.handle, 0, "aa"));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(write.GetResult(), kSuccess);
+  EXPECT_EQ(append.GetResult(), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "oldWaa");
+}
+
+TEST_P(AppendRaceTest, ExtendingWriteWaitsForAnAppendInProgress) {
+  const auto stall = StallCalls(0, FileOperation::kWrite);
+  Future append(first.service.Write(appender.handle, 0, "aa"));
+  RunUntilIdle();
+  Future write(second.service.Write(writer.handle, 3, "W"));
+  EXPECT_EQ(writer.Write("O"), kSuccess);
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(write.GetResult(), kSuccess);
+  EXPECT_EQ(append.GetResult(), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "OldWa");
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutLock, AppendRaceTest, testing::Bool());
+
 TEST_P(SemanticsTest, TruncationWaitsForAnAppend) {
   OpenFile appender = first.Open("file", "p");
   OpenFile other = second.Open("file", "w");

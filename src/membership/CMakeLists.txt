@@ -17,5 +17,6 @@ godwit_add_library(membership
     membership.cc
     mount_registry.cc
     record_loop_monitor.cc
+    silence_monitor.cc
     status_report.cc
   DEPENDS godwit::cluster_log godwit::membership_proto)

@@ -198,7 +198,7 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
     if (round_.report_wait->ids.insert(id).second) round_.report_wait->start = now;
   }
   // The longer delay stays, because the suspect may have been paused while it seemed alive.
-  if (context_.running_clock.HasResumedRecently()) round_.report_wait->delay = kSuspicionTimeout;
+  if (context_.running_clock.HasResumedRecently()) round_.report_wait->delay = kEvictionTimeout;
   return now - round_.report_wait->start >= round_.report_wait->delay;
 }
 

@@ -20,9 +20,9 @@ constexpr Duration kExcludedDelay = 2s;
 // Of two equal sides, for the one without the master.
 constexpr Duration kTieDelay = 400ms;
 // For a node whose side omits more renewing members than it has, or that is excluded and omits
-// any. Packet loss delays its reports, but within kSuspicionTimeout the others have either received
-// one or suspect it, and they evict it first.
-constexpr Duration kOutnumberedDelay = kSuspicionTimeout + 1500ms;
+// any. Packet loss delays its reports, but within kEvictionTimeout the others have either received
+// one or find it evictable, and they evict it first.
+constexpr Duration kOutnumberedDelay = kEvictionTimeout + 1500ms;
 // Longer than a fence agent usually takes, so that two sides do not fence each other.
 constexpr Duration kMinorityFenceDelay = 2s;
 constexpr Duration kLinkDownDelay = 2s;
@@ -110,13 +110,13 @@ void SetDelays(const std::vector<MemberHealth>& members, const NodeSet& side, No
 EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,
                            absl::FunctionRef<bool()> is_link_up) {
   if (std::ranges::none_of(members, [](const MemberHealth& member) {
-        return member.is_dead || member.has_failed || !member.suspected_ids.empty();
+        return member.is_dead || member.has_failed || !member.evictable_ids.empty();
       })) {
     return {};
   }
-  // The links of one fault become suspected one by one, but by then all of them are silent.
+  // The links of one fault become evictable one by one, but by then all of them are silent.
   const FailedLinks silent_links = CollectLinks(members, &MemberHealth::silent_ids);
-  const FailedLinks suspected_links = CollectLinks(members, &MemberHealth::suspected_ids);
+  const FailedLinks evictable_links = CollectLinks(members, &MemberHealth::evictable_ids);
   const FailedLinks late_links = CollectLinks(members, &MemberHealth::late_ids);
   const NodeSet candidates = FindCandidates(members);
   const NodeSet side = SelectConnectedSubset(silent_links, late_links, candidates, master, self);
@@ -124,7 +124,7 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   EvictionPlan plan;
   std::size_t renewing_count = 0;  // Outside `side`.
   for (const MemberHealth& member : members) {
-    if (member.is_dead || member.has_failed || (suspected_links.at(member.id) & side).any()) {
+    if (member.is_dead || member.has_failed || (evictable_links.at(member.id) & side).any()) {
       plan.evicted_ids.push_back(member.id);
     }
     if (member.is_renewing && !member.is_dead && !member.has_failed &&

@@ -21,7 +21,7 @@ struct MemberHealth {
   std::vector<NodeId> late_ids;
   std::vector<NodeId> lossy_ids;      // Those of `late_ids` that one pause does not explain.
   std::vector<NodeId> silent_ids;     // A subset of `late_ids`.
-  std::vector<NodeId> suspected_ids;  // A subset of `silent_ids`.
+  std::vector<NodeId> evictable_ids;  // A subset of `silent_ids`.
 };
 
 struct EvictionPlan {
@@ -33,7 +33,7 @@ struct EvictionPlan {
 };
 
 // Chooses a large side that contains `self` and whose members all reach each other, and evicts the
-// other members that have failed or are suspected. The plan is empty if there are none, or if
+// other members that have failed or are evictable. The plan is empty if there are none, or if
 // proposing it is the master's task. `members` is sorted by ID, and `self` has a report.
 // `is_link_up` tests the link of `self`, and is called only for a side without a majority.
 EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,

@@ -100,7 +100,7 @@ MemberHealth FailureDetector::GetOwnHealth() const {
       health.lossy_ids.push_back(member.id);
     }
     if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
-    if (silence >= kSuspicionTimeout) health.suspected_ids.push_back(member.id);
+    if (silence >= kEvictionTimeout) health.evictable_ids.push_back(member.id);
   }
   return health;
 }
@@ -117,7 +117,7 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
     health.late_ids = FilterReport(peer.message.heartbeat().late_node_ids(), generation);
     health.lossy_ids = FilterReport(peer.message.heartbeat().lossy_node_ids(), generation);
     health.silent_ids = FilterReport(peer.message.heartbeat().silent_node_ids(), generation);
-    health.suspected_ids = FilterReport(peer.message.heartbeat().suspected_node_ids(), generation);
+    health.evictable_ids = FilterReport(peer.message.heartbeat().evictable_node_ids(), generation);
   }
   return health;
 }
@@ -134,7 +134,7 @@ bool FailureDetector::HasLostStorage(const Peer& peer) const {
   const Duration start = *peer.suspended_since > own_suspension_time_
                              ? *peer.suspended_since
                              : std::max(own_suspension_time_, outage_grace_end_);
-  return peer.heard_at - start >= kSuspicionTimeout;
+  return peer.heard_at - start >= kEvictionTimeout;
 }
 
 bool FailureDetector::IsHeartbeatOverdue(const Peer& peer) const {

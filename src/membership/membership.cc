@@ -39,6 +39,7 @@ Membership::Membership(Environment environment, Options options, Storage& storag
       record_loop_(context_, record_scheduler),
       listener_(std::move(listener)),
       detector_(context_),
+      silence_monitor_(context_, detector_, std::move(listener_.handle_suspicion)),
       leases_(context_, detector_),
       deaths_(context_, detector_, leases_, [this] { election_.ProposeIfDue(); }),
       log_follower_(
@@ -129,7 +130,8 @@ void Membership::AdmitMount(std::uint64_t device, MountInfo mount,
 }
 
 ClusterStatus Membership::GetStatus() const {
-  return BuildClusterStatus(context_, detector_, admission_, BuildHeartbeat().heartbeat());
+  return BuildClusterStatus(context_, detector_, silence_monitor_.GetSuspects(), admission_,
+                            BuildHeartbeat().heartbeat());
 }
 
 void Membership::HandleMountNames(Result<MountNames, std::string> mounts) {
@@ -171,6 +173,7 @@ Task<> Membership::RegisterAndJoin() {
   deaths_.Start(*registration_);
   log_follower_.Start();
   lease_renewer_.Start(*registration_);
+  silence_monitor_.Start();
   HandleTick();
 }
 
@@ -208,7 +211,8 @@ void Membership::HandleTick() {
 }
 
 void Membership::UpdateOverload() {
-  const bool is_overloaded = record_loop_.IsOverloaded() || detector_.IsAnyPeerOverloaded();
+  context_.is_record_loop_overloaded = record_loop_.IsOverloaded();
+  const bool is_overloaded = context_.is_record_loop_overloaded || detector_.IsAnyPeerOverloaded();
   if (std::exchange(is_any_member_overloaded_, is_overloaded) == is_overloaded) return;
   if (is_overloaded) context_.counters.Increment("membership.overload");
   context_.logger.info("{} member's record loop is overloaded", is_overloaded ? "a" : "no");
@@ -240,6 +244,7 @@ void Membership::HandleState(ClusterState state) {
   context_.counters.Increment("membership.view");
   if (context_.IsMaster()) AnnounceView(previous_state);
   listener_.handle_view(view);
+  silence_monitor_.HandleView();
   if (!was_member) {
     lease_renewer_.RequestRenewal();
     tasks_.Spawn(RemovePredecessorFiles());
@@ -312,6 +317,10 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
       return joiner_.HandleChallenge(sender, message.join_challenge());
     case proto::MembershipMessage::kViewRequest:
       return HandleViewRequest(Generation{message.generation()}, message.view_request());
+    case proto::MembershipMessage::kProbe:
+      return silence_monitor_.HandleProbe(sender, message.probe());
+    case proto::MembershipMessage::kEcho:
+      return silence_monitor_.HandleEcho(sender, message.echo());
     case proto::MembershipMessage::kViewAnnouncement:
     case proto::MembershipMessage::CONTENT_NOT_SET:
       return;
@@ -350,7 +359,7 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   for (const NodeId id : health.late_ids) heartbeat.add_late_node_ids(ToInteger(id));
   for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
-  for (const NodeId id : health.suspected_ids) heartbeat.add_suspected_node_ids(ToInteger(id));
+  for (const NodeId id : health.evictable_ids) heartbeat.add_evictable_node_ids(ToInteger(id));
   fencer_.ReportResults(heartbeat);
   return message;
 }

@@ -24,6 +24,7 @@
 #include "membership/mount_registry.h"
 #include "membership/options.h"
 #include "membership/record_loop_monitor.h"
+#include "membership/silence_monitor.h"
 
 namespace godwit::membership {
 
@@ -36,6 +37,9 @@ struct Listener {
   Function<void(Time expiry)> handle_lease;
   // Receives each change of whether any member is overloaded.
   Function<void(bool is_overloaded)> handle_overload;
+  // Receives each change of the other members that are suspected of being silent; see
+  // SilenceMonitor. They are members of the view that `handle_view` received last.
+  Function<void(std::vector<Member> suspects)> handle_suspicion = [](const auto& /*suspects*/) {};
 };
 
 // Joins the cluster, keeps the lease, detects failures and proposes views. Every method runs on
@@ -114,6 +118,7 @@ class Membership {
   RecordLoopMonitor record_loop_;
   Listener listener_;
   FailureDetector detector_;
+  SilenceMonitor silence_monitor_;
   LeaseMonitor leases_;
   DeathMonitor deaths_;
   LogFollower log_follower_;

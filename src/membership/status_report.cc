@@ -11,8 +11,12 @@ NodeState GetMemberState(const proto::Heartbeat& heartbeat) {
   return heartbeat.has_lease() ? NodeState::kActive : NodeState::kSuspended;
 }
 
-NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::Peer& peer) {
-  if (detector.GetSilence(peer) >= kSilenceTimeout) return NodeState::kUnreachable;
+NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::Peer& peer,
+                       bool is_suspected) {
+  // A suspicion outlasts the silence by its hold time.
+  if (detector.GetSilence(peer) >= kSilenceTimeout ||
+      (is_suspected && detector.IsHeartbeatOverdue(peer)))
+    return NodeState::kUnreachable;
   return peer.was_heard ? GetMemberState(peer.message.heartbeat()) : NodeState::kJoining;
 }
 
@@ -32,13 +36,15 @@ void AddMoveState(const cluster_log::View& view, Generation generation,
 }  // namespace
 
 ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& detector,
-                                 const Admission& admission,
+                                 const std::vector<Member>& suspects, const Admission& admission,
                                  const proto::Heartbeat& own_heartbeat) {
   const cluster_log::View& view = context.GetView();
   std::map<NodeId, NodeStatus> nodes;
   const proto::Heartbeat* master_heartbeat = &own_heartbeat;
   for (const auto& [member, peer] : detector.GetPeers()) {
-    nodes[member.id] = {member.id, GetPeerState(detector, peer), peer.message.process_id()};
+    nodes[member.id] = {member.id,
+                        GetPeerState(detector, peer, std::ranges::binary_search(suspects, member)),
+                        peer.message.process_id()};
     AddMoveState(view, Generation{peer.message.generation()}, peer.message.heartbeat(),
                  nodes[member.id]);
     if (member.id == view.recovery_master) master_heartbeat = &peer.message.heartbeat();

@@ -9,6 +9,7 @@ namespace godwit::membership {
 
 // Describes every node from the view and the latest messages; sends none.
 ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& detector,
-                                 const Admission& admission, const proto::Heartbeat& own_heartbeat);
+                                 const std::vector<Member>& suspects, const Admission& admission,
+                                 const proto::Heartbeat& own_heartbeat);
 
 }  // namespace godwit::membership

@@ -10,15 +10,18 @@ namespace godwit::membership {
 
 inline constexpr Duration kTickInterval = 50ms;
 
+inline constexpr Duration kProbeInterval = 75ms;
+
 inline constexpr Duration kRenewalInterval = 250ms;  // And of log reads and retries.
 inline constexpr Duration kLeaseDuration = 3s;
 inline constexpr Duration kKillDelay = 250ms;      // From the lease's end to the kill timer.
 inline constexpr Duration kFencingMargin = 500ms;  // From the lease's end until peers rely on it.
 static_assert(kKillDelay < kFencingMargin);
 
-// A silent peer does not count toward a side of a partition; a suspected one can be evicted.
+// After the first timeout a peer does not count toward a side of a partition, and after the second
+// it is evictable.
 inline constexpr Duration kSilenceTimeout = 1500ms;
-inline constexpr Duration kSuspicionTimeout = 3s;
+inline constexpr Duration kEvictionTimeout = 3s;
 
 // A heartbeat is late if it follows the previous one by this much more than the interval, which is
 // less than TCP's minimum retransmission timeout. Its link then counts as lossy for the hold time.

@@ -8,5 +8,6 @@ godwit_add_test(membership
     mount_fencing_test.cc
     proof_of_death_test.cc
     random_fault_test.cc
+    suspicion_test.cc
     test_cluster.cc
   DEPENDS godwit::membership godwit::simulation)

@@ -34,7 +34,8 @@ TestDaemon::TestDaemon(TestCluster& cluster, int index)
       process.GetStorage(Loop::kControl), process.GetDatagramTransport(), *this,
       process.GetEventLoop(Loop::kRecord),
       Listener{[this](const View& new_view) { HandleView(new_view); }, handle_lease,
-               [this](bool is_overloaded) { is_any_member_overloaded = is_overloaded; }});
+               [this](bool is_overloaded) { is_any_member_overloaded = is_overloaded; },
+               [this](std::vector<Member> members) { suspects = std::move(members); }});
   membership->Start();
 }
 

@@ -43,6 +43,7 @@ class TestDaemon final : public Host {
   bool can_exit_cleanly = true;
   ThreadActivity record_thread;
   bool is_any_member_overloaded = false;
+  std::vector<Member> suspects;
   std::string exit_reason;
 
  private:

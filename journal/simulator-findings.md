@@ -114,16 +114,26 @@ A node was killed just after a replacing rename. Another created a file with the
 number, whose record still had the dead node's entry. Its retries ended after 0.7 s with an I/O error.
 A creation now waits for the recovery (`CreationOutlastsAFailedNodesOpenOfItsInodeNumber`).
 
+The same wait could deadlock (seed 1,085,063). A witness had adopted a deletion that its origin completed, and
+the new file had the same name and inode number. Its creator held the name and waited for the record, in which
+the adopted handle waited for the name. Releasing the name would have been worse: without birth times the adopter
+then removes the new file. A waiting creator now holds a second lock, from which the adopter learns that its file
+is gone (`AdoptedDeletionSparesANewFileWithTheSameNameAndInodeNumber`).
+
+## Absence on a fenced mount
+
+One `cephfs-*` run answered a deletion with `OBJECT_NAME_NOT_FOUND` on a `ceph-fuse` mount that had just been
+fenced. The guess was its cache of absent names. Calls in a loop across a fence showed a second cause: lookups then fail with
+`ESHUTDOWN`, but every `getattr` with `ENOENT`, and a stat by name is one of each. `statfs` and `fsync` kept
+succeeding, so they prove nothing. Reading `ceph.dir.rentries` always asks the metadata server, and now follows each
+result of absence (`FencedMountNeverDeniesThatANameExists`).
+
 ## Open findings
 
-Seeds 1,000,000 to 1,099,999 at `658f644` had no conflicting grant, lost data or overtaken waiter. Four failed:
+Seeds 1,000,000 to 1,099,999 at `658f644` had no conflicting grant, lost data or overtaken waiter. Four failed, one of them as above:
 
 | Seed | Finding |
 |---|---|
-| 1,085,063 | A create got `UNEXPECTED_IO_ERROR` after 30 s. The trace suggests a deadlock: a rebuild made a witness adopt a deletion that its origin then completed. The new file reused the name and the inode number. Its creator held the name lock and waited for the record, in which the adopted handle waited for the name lock |
 | 1,033,829 | A node was evicted 8 s after it had recovered from a storage stall, because the master's own stall delayed the proposal by 12 s |
 | 1,090,238 | Another eviction without a recent fault; not analyzed |
 | 1,052,950 | A cluster of one node under `command` fencing did not serve again; not analyzed |
-
-One `cephfs-*` run answered a deletion with `OBJECT_NAME_NOT_FOUND` on a `ceph-fuse` mount that had just been
-fenced. Its cause is not known.

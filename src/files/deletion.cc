@@ -10,6 +10,20 @@ namespace {
 
 constexpr Duration kUnlinkTimeout = 1s;
 
+// Returns the name lock of `location`, or kObjectNameNotFound if the name has a new file.
+//
+// An adopted deletion can run after its origin has unlinked the name. A creator can then give that
+// name a file with the same inode number. It holds the name lock and waits for the file's record,
+// which refuses it until this deletion ends. So this function must not queue for the lock.
+Task<Result<records::ScopedLock>> LockRemovedName(Context& context, const Location& location) {
+  for (AttemptSequence attempts(context);; co_await attempts.WaitForNextAttempt()) {
+    if (auto lock = co_await context.locks.TryLockName(location.GetNameKey())) co_return lock;
+    if (!co_await context.locks.TryLockName(GetInodeReuseLockKey(location))) {
+      co_return Fail(Status::kObjectNameNotFound);
+    }
+  }
+}
+
 // Removes the handle's link, if one of `paths` still refers to its file. It opens no descriptor of
 // the file, for which NFS would keep a name.
 Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths) {
@@ -22,7 +36,8 @@ Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std:
   location = std::move(*found);
 
   permit.AllowRevocation();
-  const records::ScopedLock name_lock = co_await context.locks.LockName(location.GetNameKey());
+  const auto name_lock = co_await LockRemovedName(context, location);
+  if (!name_lock) co_return name_lock.error();
   co_await permit.Acquire();
   if (!location.parent.descriptor.IsOpen()) {
     found =
@@ -51,6 +66,12 @@ Task<Result<std::shared_ptr<const ShareRoot>>> OpenShareRoot(Context& context,
 }
 
 }  // namespace
+
+records::RecordKey GetInodeReuseLockKey(const Location& location) {
+  // No entry has this name.
+  const locking::NameHash hash{HashName("/reuse", ToInteger(location.GetNameHash()))};
+  return records::MakeNameKey(location.parent.file_system_id, location.metadata->inode, hash);
+}
 
 locking::LinkUpdate MakeDeletion(const Handle& handle) {
   proto::RemovalTarget target;

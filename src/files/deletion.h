@@ -1,6 +1,7 @@
 #pragma once
 
 #include "files/handle.h"
+#include "files/location.h"
 
 namespace godwit::files {
 
@@ -8,6 +9,9 @@ struct Context;
 
 // Returns the update that makes the handle's link delete-pending.
 locking::LinkUpdate MakeDeletion(const Handle& handle);
+
+// Names the lock that the creator of `location` holds while its file's record refuses it.
+records::RecordKey GetInodeReuseLockKey(const Location& location);
 
 // The duty of a link's last handle: removes the names in `link` that still refer to its file.
 Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link);

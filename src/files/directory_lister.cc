@@ -6,7 +6,7 @@
 #include "files/access_rules.h"
 #include "files/case_variant_search.h"
 #include "files/context.h"
-#include "files/share_roots.h"
+#include "files/mount_session.h"
 
 namespace godwit::files {
 namespace {
@@ -79,6 +79,8 @@ Task<Result<ListPage>> DirectoryLister::ReadPage(ListOptions options) {
                               .ambiguous_name = entry.has_later_spelling ? entry.name : ""});
     }
   }
+  const Status status = co_await ConfirmMountSession(context_.storage, *tree_.root);
+  if (status != Status::kSuccess) co_return Fail(status);
   page.is_last = index == names.GetSize();
   co_return page;
 }

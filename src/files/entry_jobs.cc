@@ -38,8 +38,11 @@ SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
                                 FileIdentity file) {
   const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name);
   if (metadata) return GetIdentity(*metadata) == file;
-  if (metadata.error() == errc::no_such_file_or_directory) return false;
-  return Fail(metadata.error());
+  if (metadata.error() != errc::no_such_file_or_directory) return Fail(metadata.error());
+  // A fenced ceph-fuse mount gives that error for every stat, also for that of the directory.
+  const auto directory = file_system.GetMetadata(entry.directory);
+  if (directory) return false;
+  return Fail(IsRemovalError(directory.error()) ? kStaleFileError : directory.error());
 }
 
 SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,

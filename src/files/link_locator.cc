@@ -1,7 +1,7 @@
 #include "files/link_locator.h"
 
 #include "files/handle_table.h"
-#include "files/share_roots.h"
+#include "files/mount_session.h"
 
 namespace godwit::files {
 namespace {
@@ -99,7 +99,8 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
     if (!opened && !IsOutdatedPathError(opened.error())) co_return Fail(ToStatus(opened));
     ++path;
   }
-  co_return Fail(Status::kObjectNameNotFound);
+  const Status status = co_await ConfirmMountSession(storage_, *handle.tree->root);
+  co_return Fail(status == Status::kSuccess ? Status::kObjectNameNotFound : status);
 }
 
 }  // namespace godwit::files

@@ -9,16 +9,16 @@ namespace {
 
 using std::errc;
 
-SystemResult<> WriteSourcePermissions(FileSystem& file_system, const NamingJob& job) {
-  const auto opened =
-      file_system.OpenFile(*job.source.parent.descriptor, job.source.GetName(), OpenMode::kPath);
-  if (!opened) return Fail(opened.error());
-  const ScopedDescriptor file(file_system, *opened);
-  return ExtendedAttributes::List(file_system, *file)
-      .and_then([&](const ExtendedAttributes& attributes) {
-        const bool is_source = IsSameFile(attributes.GetMetadata(), *job.source.metadata);
-        return is_source ? WritePermissions(attributes, job.source_permissions.value())
-                         : Fail(errc::no_such_file_or_directory);
+// Calls `apply` with the attributes of the source, unless its name has another file.
+auto AccessSource(FileSystem& file_system, const NamingJob& job, auto apply) {
+  return file_system.OpenFile(*job.source.parent.descriptor, job.source.GetName(), OpenMode::kPath)
+      .and_then([&](Descriptor opened) {
+        const ScopedDescriptor file(file_system, opened);
+        return ExtendedAttributes::List(file_system, *file)
+            .and_then([&](const ExtendedAttributes& attributes) {
+              const bool is_source = IsSameFile(attributes.GetMetadata(), *job.source.metadata);
+              return is_source ? apply(attributes) : Fail(errc::no_such_file_or_directory);
+            });
       });
 }
 
@@ -39,11 +39,22 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
 
 SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
   if (job.is_hard_link) return ReplaceWithLink(file_system, job);
-  if (job.source_permissions) {
-    if (auto written = WriteSourcePermissions(file_system, job); !written) return written;
-  }
-  return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
-                     GetIdentity(*job.source.metadata), RenameMode::kReplace);
+  const auto rename_source = [&] {
+    return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
+                       GetIdentity(*job.source.metadata), RenameMode::kReplace);
+  };
+  if (!job.source_permissions) return rename_source();
+
+  const auto write_permissions = [&](const FilePermissions& permissions) {
+    return AccessSource(file_system, job, [&](const ExtendedAttributes& file) {
+      return WritePermissions(file, permissions);
+    });
+  };
+  const auto previous = AccessSource(file_system, job, ReadPermissions);
+  if (!previous) return Fail(previous.error());
+  const SystemResult<> result = write_permissions(*job.source_permissions).and_then(rename_source);
+  // Any error but io_error tells the client that nothing has changed.
+  return result || write_permissions(*previous) ? result : Fail(errc::io_error);
 }
 
 bool IsUnsupportedLinkError(errc error) {

@@ -204,9 +204,12 @@ class OpenAttempt {
   // A refusal comes from a removed file with this inode number. If its node has failed during the
   // removal, that lasts until the recovery.
   Task<Result<records::OpenGrant>> OpenNewRecord(records::OpenRequest request) {
+    records::ScopedLock reuse_lock;
     for (AttemptSequence attempts(context_, kReusedInodeTimeout);;) {
       const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
       if (grant || !attempts.ShouldRepeat(grant.error())) co_return grant;
+      if (attempts.IsFirstAttempt())
+        reuse_lock = co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
       co_await attempts.WaitForNextAttempt();
     }
   }

@@ -3,7 +3,7 @@
 #include "files/access_rules.h"
 #include "files/case_variant_search.h"
 #include "files/exact_lookup.h"
-#include "files/share_roots.h"
+#include "files/mount_session.h"
 
 namespace godwit::files {
 namespace {
@@ -73,6 +73,8 @@ class PathResolver::Walk {
       has_met_descriptor_ |= lookup.HasMetDescriptor();
       incomplete_directory_key_ = lookup.GetIncompleteDirectoryKey();
       if (!outcome && outcome.error() != kStaleFileError) co_return Fail(ToStatus(outcome));
+
+      if (outcome == Outcome::kAbsent && path_.empty()) co_return Fail(Status::kUnexpectedIoError);
 
       Status status = Status::kRetry;
       if (outcome == Outcome::kSymbolicLink) {
@@ -199,6 +201,10 @@ Task<Result<Location>> PathResolver::ResolvePath(const Tree& tree, std::string p
   {
     Walk walk(*this, tree, std::move(path), options);
     auto location = co_await walk.Run();
+    if (IsUnreachable(location) || (!location && location.error() == Status::kObjectNameNotFound)) {
+      const Status status = co_await ConfirmMountSession(storage_, *tree.root);
+      if (status != Status::kSuccess) co_return Fail(status);
+    }
     const std::optional<std::string>& link_path = walk.GetLastLinkPath();
     if (!link_path || AccessesData(options.mode) || !IsUnreachable(location)) co_return location;
     path = *link_path;

@@ -179,7 +179,10 @@ std::invoke_result_t<Apply> SimulatedFileSystem::RunCall(FileOperation operation
     if (file->known_loss_count && operation != FileOperation::kWrite)
       file->known_loss_count = file->inode->losses.size();
   }
-  return Fail(fault->error);
+  // As FileSystem promises for a call that looks up no name.
+  const bool is_stale = file != nullptr && operation == FileOperation::kGetMetadata &&
+                        fault->error == std::errc::no_such_file_or_directory;
+  return Fail(is_stale ? std::errc{ESTALE} : fault->error);
 }
 
 template <typename Apply>

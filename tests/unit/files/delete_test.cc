@@ -123,6 +123,47 @@ TEST_F(FileClusterTest, SurvivorRemovesTheFilesOfACrashedReader) {
   EXPECT_EQ(survivor.ListNames("directory"), std::vector<std::string>());
 }
 
+// Crashes the deleting node after `event_count` events, while another node creates the name again.
+// Returns true if the deletion had completed.
+bool InterruptDeletion(int creator_id, int event_count) {
+  FileCluster cluster;
+  cluster.volume.DisableBirthTimes();
+  cluster.volume.WriteFile("/share/reused", "old");
+  Client deleter = cluster.Connect(0);
+  Client creator = cluster.Connect(creator_id);
+  cluster.RunUntilIdle();
+  OpenFile file = deleter.Open("reused", "d");
+  EXPECT_EQ(file.SetDeletePending(), kSuccess);
+  const Future close(file.service.Close(file.handle));
+  EXPECT_TRUE(cluster.simulation.RunUntil([&] { return close.IsReady() || event_count-- == 0; }));
+  const bool is_unlinked = !cluster.volume.FindInode("/share/reused");
+  cluster.CrashNode(0);
+  // The adopter opens the share's directory first. Until that ends, the creator gets ahead of it.
+  const auto stall = cluster.simulation.StallStorage([](const FileCall& call) {
+    return call.operation == FileOperation::kOpen && call.path == "/share";
+  });
+  cluster.PublishView();
+  std::optional<Future<Result<OpenResult>>> creation;
+  if (is_unlinked)
+    creation.emplace(creator.StartOpen("reused", {.disposition = Disposition::kCreate}));
+  cluster.RunUntilIdle();
+  cluster.simulation.EndStall(stall);
+  cluster.simulation.RunFor(60s);
+  if (creation) EXPECT_EQ(GetStatus(creation->GetResult()), kSuccess);
+  EXPECT_EQ(cluster.volume.FindInode("/share/reused") != nullptr, is_unlinked);
+  return close.IsReady();
+}
+
+TEST(DeletionTest, AdoptedDeletionSparesANewFileWithTheSameNameAndInodeNumber) {
+  for (const int creator_id : {1, 2}) {
+    bool is_complete = false;
+    for (int event_count = 0; !is_complete && !HasFailure(); ++event_count) {
+      SCOPED_TRACE(fmt::format("creator_id={} event_count={}", creator_id, event_count));
+      is_complete = InterruptDeletion(creator_id, event_count);
+    }
+  }
+}
+
 TEST_F(FileClusterTest, SurvivorKeepsAnotherFileThatHasTakenTheName) {
   Client survivor = Connect(1);
   Connect(0).Open("file", "r");

@@ -126,6 +126,49 @@ TEST(NameErrorsTest, FullStorageIsReportedOnlyIfNothingChanged) {
                    });
 }
 
+// From the call with `call_index` on, behaves like a ceph-fuse mount that has been fenced.
+// Returns false if `run` made fewer calls.
+bool RunUntilFenced(int call_index, void (*run)(Client&, const simulation::Volume&)) {
+  FileCluster cluster;
+  cluster.volume.SetMountInfo({.type = "fuse.ceph-fuse"});
+  Client client = cluster.Connect(0);
+  cluster.RunUntilIdle();
+  cluster.volume.SetFaultInjector([&](const FileCall& call) -> std::optional<FileFault> {
+    if (call_index-- > 0) return std::nullopt;
+    const bool is_stat =
+        call.operation == FileOperation::kGetMetadata || call.operation == FileOperation::kOpen;
+    return FileFault{.error = is_stat ? errc::no_such_file_or_directory : errc{ESHUTDOWN}};
+  });
+  run(client, cluster.volume);
+  cluster.volume.SetFaultInjector(nullptr);
+  return call_index < 0;
+}
+
+TEST(NameErrorsTest, FencedMountNeverDeniesThatANameExists) {
+  using simulation::Volume;
+  for (const auto run : std::initializer_list<void (*)(Client&, const Volume&)>{
+           [](Client& client, const Volume& volume) {
+             const Status status = client.Delete("file");
+             EXPECT_THAT(status, AnyOf(kSuccess, kUnexpectedIoError));
+             if (status == kSuccess) EXPECT_FALSE(volume.FindInode("/share/file"));
+           },
+           [](Client& client, const Volume&) {
+             EXPECT_THAT(client.Stat("file"), AnyOf(kSuccess, kUnexpectedIoError));
+           },
+           [](Client& client, const Volume&) {
+             EXPECT_THAT(client.Rename("file", "directory/file"),
+                         AnyOf(kSuccess, kUnexpectedIoError));
+           },
+           [](Client& client, const Volume&) {
+             const auto page =
+                 client.simulation.RunTask(client.service.ListPath(*client.tree, "", {}));
+             EXPECT_THAT(GetStatus(page), AnyOf(kSuccess, kUnexpectedIoError));
+             if (page) EXPECT_EQ(page->entries.size(), 2);
+           }}) {
+    for (int call_index = 0; RunUntilFenced(call_index, run) && !HasFailure();) ++call_index;
+  }
+}
+
 TEST_F(FileClusterTest, FailedScanIsNotTakenForAnEmptyDirectory) {
   const auto is_scan = [](const FileCall& call) { return call.operation == FileOperation::kList; };
   const FileFault fault{.error = errc::no_such_file_or_directory};

@@ -270,6 +270,21 @@ TEST_F(PermissionsTest, SaveKeepsThePermissionsOfTheReplacedFile) {
   EXPECT_EQ(GetDescriptor(alice, "directory/plan").owner, kBob);
 }
 
+TEST_F(PermissionsTest, FailedSaveLeavesThePermissionsOfItsSource) {
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kEngineers, kFileAll)}), kSuccess);
+  ASSERT_EQ(bob.Create("directory/temporary"), kSuccess);
+  const access::SecurityDescriptor expected = GetDescriptor(bob, "directory/temporary");
+  const std::uint32_t expected_mode = GetMetadata("/directory/temporary").mode;
+  volume.SetFaultInjector([](const FileCall& call) -> std::optional<simulation::FileFault> {
+    if (call.operation != FileOperation::kRename) return std::nullopt;
+    return simulation::FileFault{.error = std::errc::no_space_on_device};
+  });
+  EXPECT_EQ(bob.Rename("directory/temporary", "directory/plan", true), kDiskFull);
+  EXPECT_EQ(GetDescriptor(bob, "directory/temporary"), expected);
+  EXPECT_EQ(GetMetadata("/directory/temporary").uid, 1002);
+  EXPECT_EQ(GetMetadata("/directory/temporary").mode, expected_mode);
+}
+
 TEST_F(PermissionsTest, RenameOverAnOwnFileDoesNotExposeAnUnreadableFile) {
   ASSERT_EQ(SetDacl(alice, "directory",
                     {MakeAllowEntry(kEngineers, kFileAll),

@@ -24,7 +24,9 @@ struct LinkName {
   bool IsHidden() const { return hash == kHiddenNameHash; }
 
   NameHash hash{};
-  std::string path;  // Opaque to the lock table.
+  // These two are opaque to the lock table.
+  std::string path;
+  std::uint64_t parent_inode = 0;
 
   friend bool operator==(const LinkName&, const LinkName&) = default;
 };

@@ -49,7 +49,7 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
              return other.is_open_granted && other.open.link == open.link;
            });
   });
-  if (state.has_link()) file.StoreLink(Decode(state.link()));
+  if (state.has_link()) claims_.StoreLink(file, Decode(state.link()));
   handle.open = open;
   handle.is_open_granted = true;
   handle.needs_versions = state.needs_versions();

@@ -24,10 +24,11 @@ Version Decode(const wire::Version& message) {
 void Encode(const locking::LinkName& name, wire::LinkName& message) {
   message.set_hash(ToInteger(name.hash));
   message.set_path(name.path);
+  message.set_parent_inode(name.parent_inode);
 }
 
 locking::LinkName Decode(const wire::LinkName& message) {
-  return {locking::NameHash{message.hash()}, message.path()};
+  return {locking::NameHash{message.hash()}, message.path(), message.parent_inode()};
 }
 
 void Encode(const locking::LinkState& link, wire::LinkState& message) {

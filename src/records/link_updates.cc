@@ -20,12 +20,22 @@ const locking::LinkState* LockService::FindLinkState(const HandleClaim& handle) 
   return link == nullptr ? nullptr : &link->state;
 }
 
+void LockService::VisitRenamedLinks(RenamedLinkVisitor visitor) const {
+  for (const RecordKey& key : claims_.GetRenamedFiles()) {
+    for (HandleClaim& handle : claims_.Find(key)->handles) {
+      const locking::LinkState* link = handle.is_open_granted ? FindLinkState(handle) : nullptr;
+      if (link == nullptr || link->names.empty()) continue;
+      visitor(handle, *link, handle.open.state == locking::OpenState::kOpen);
+    }
+  }
+}
+
 const HandleClaim& LockService::AdoptDeletion(const PendingDeletion& deletion) {
   HandleClaim& handle = claims_.AddHandle(deletion.key);
   handle.is_open_granted = true;
   handle.open.link = deletion.link.id;
   handle.open.state = locking::OpenState::kClosing;
-  handle.file->StoreLink(deletion.link);
+  claims_.StoreLink(*handle.file, deletion.link);
   backups_.UpdateBackups(deletion.key);
   orphan_tasks_->Spawn(CloseAdoptedHandle(handle));
   return handle;

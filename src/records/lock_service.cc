@@ -159,7 +159,7 @@ Task<Status> LockService::Close(HandleClaim& handle,
         is_retained = result.has_retained_state();
         if (is_retained) {
           handle.open.state = static_cast<OpenState>(result.retained_state());
-          handle.file->StoreLink(Decode(result.link_state()));
+          claims_.StoreLink(*handle.file, Decode(result.link_state()));
         } else {
           claims_.RemoveHandle(handle);
         }

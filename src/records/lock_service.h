@@ -152,6 +152,11 @@ class LockService {
   // The pointer is valid until the caller suspends.
   const locking::LinkState* FindLinkState(const HandleClaim& handle) const;
 
+  // Visits this node's handles whose link state lists names, closing ones included. Takes no time
+  // for the others. `visitor` must not change the claims.
+  using RenamedLinkVisitor = Function<void(HandleClaim&, const locking::LinkState&, bool is_open)>;
+  void VisitRenamedLinks(RenamedLinkVisitor visitor) const;
+
   // Requires: the handle has no call in progress other than a blocking Lock.
   void ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const;
 

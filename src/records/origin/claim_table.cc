@@ -22,13 +22,6 @@ LinkClaim* FileClaims::FindLink(locking::LinkId id) {
   return link == links.end() ? nullptr : &*link;
 }
 
-LinkClaim& FileClaims::StoreLink(const locking::LinkState& state) {
-  LinkClaim* link = FindLink(state.id);
-  if (link == nullptr) return links.emplace_front(state);
-  if (link->state.version < state.version) *link = {state};
-  return *link;
-}
-
 void FileClaims::ExportContents(locking::TableContents& contents) const {
   contents.opens.clear();
   contents.links.clear();
@@ -66,6 +59,7 @@ void ClaimTable::RemoveHandle(HandleClaim& handle) {
   file.handles.erase_and_dispose(file.handles.iterator_to(handle),
                                  std::default_delete<HandleClaim>());
   if (file.handles.empty()) {
+    if (!renamed_files_.empty()) renamed_files_.erase(file.key);
     files_.erase(RecordKey(file.key));
     return;
   }
@@ -75,6 +69,14 @@ void ClaimTable::RemoveHandle(HandleClaim& handle) {
       return other.is_open_granted && other.open.link != link.state.id;
     });
   });
+}
+
+LinkClaim& ClaimTable::StoreLink(FileClaims& file, const locking::LinkState& state) {
+  if (!state.names.empty()) renamed_files_.insert(file.key);
+  LinkClaim* link = file.FindLink(state.id);
+  if (link == nullptr) return file.links.emplace_front(state);
+  if (link->state.version < state.version) *link = {state};
+  return *link;
 }
 
 FileClaims* ClaimTable::Find(const RecordKey& key) const {

@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "locking/lock_table.h"
 #include "records/record_key.h"
@@ -38,8 +39,6 @@ struct FileClaims {
   ~FileClaims() { handles.clear_and_dispose(std::default_delete<HandleClaim>()); }
 
   LinkClaim* FindLink(locking::LinkId id);
-  // Keeps the state with the higher version.
-  LinkClaim& StoreLink(const locking::LinkState& state);
   // Replaces `contents` with the granted claims.
   void ExportContents(locking::TableContents& contents) const;
 
@@ -65,7 +64,12 @@ class ClaimTable {
   HandleClaim& AddHandle(const RecordKey& key);
   void RemoveHandle(HandleClaim& handle);
 
+  // Keeps the state with the higher version.
+  LinkClaim& StoreLink(FileClaims& file, const locking::LinkState& state);
+
   FileClaims* Find(const RecordKey& key) const;
+  // Includes each file with a link state that lists names.
+  const boost::unordered_flat_set<RecordKey>& GetRenamedFiles() const { return renamed_files_; }
 
   template <typename Visitor>
   void VisitFiles(const Visitor& visitor) const {
@@ -76,6 +80,7 @@ class ClaimTable {
   NodeId self_;
   std::uint64_t next_serial_number_ = 1;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<FileClaims>> files_;
+  boost::unordered_flat_set<RecordKey> renamed_files_;
 };
 
 }  // namespace godwit::records

@@ -6,7 +6,7 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
                                       const wire::OperationResult& result) {
   if (!result.has_link_state()) return;
   const locking::LinkState state = Decode(result.link_state());
-  if (handle.file->StoreLink(state).is_propagated) return;
+  if (claims_.StoreLink(*handle.file, state).is_propagated) return;
   for (const std::uint32_t opener : result.opener_nodes()) {
     const auto node = static_cast<NodeId>(opener);
     if (node == environment_.self.id || !buckets_.IsParticipant(node)) continue;
@@ -30,7 +30,7 @@ Task<bool> LinkPropagator::WaitUntilPropagated(const HandleClaim& handle, Genera
 void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   for (const wire::LinkNotice& notice : message.link_notices()) {
     const RecordKey key = Decode(notice.key());
-    if (FileClaims* file = claims_.Find(key)) file->StoreLink(Decode(notice.state()));
+    if (FileClaims* file = claims_.Find(key)) claims_.StoreLink(*file, Decode(notice.state()));
     tasks_.Spawn(AcknowledgeNotice(sender, key, notice.notice_id()));
   }
   for (const std::uint64_t id : message.acknowledged_notice_ids()) {

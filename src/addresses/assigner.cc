@@ -162,7 +162,8 @@ std::optional<Member> Assigner::FindHolder(const std::string& address) const {
   const auto entry = state_.addresses.find(address);
   if (entry == state_.addresses.end()) return std::nullopt;
   const Member holder = entry->second;
-  if (std::ranges::count(view_.evicted, holder) > 0) return holder;
+  // Its host drops the address with the lease, so the move does not wait for the fence.
+  if (view_.CanEvictedNodeAnswer() && std::ranges::count(view_.evicted, holder) > 0) return holder;
   if (!view_.HasMember(holder)) return std::nullopt;
   const proto::AddressReport* report = FindCurrentReport(holder.id);
   if (report != nullptr && std::ranges::count(report->released_addresses(), address) > 0) {

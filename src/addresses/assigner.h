@@ -16,7 +16,8 @@
 namespace godwit::addresses {
 
 // The recovery master's part: plans the moves and appends them to the log. An address gets a new
-// holder only after the previous one released it or was declared dead.
+// holder only after the previous one released it, was declared dead, or was evicted and its lease
+// has ended.
 class Assigner {
  public:
   Assigner(Environment environment, const Options& options, Storage& storage,

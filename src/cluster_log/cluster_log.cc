@@ -124,10 +124,12 @@ LogResult<std::optional<Entry>> ClusterLog::ReadEntry(LogIndex index) {
       });
 }
 
-LogResult<ClusterState> ClusterLog::AppendView(const ClusterState& base, View view) {
+LogResult<ClusterState> ClusterLog::AppendView(const ClusterState& base, View view,
+                                               const std::atomic<bool>& is_withdrawn) {
   view.generation = Generation{};
   auto state = AppendState(
-      base, {.cluster_id = base.cluster_id, .view = std::move(view), .addresses = base.addresses});
+      base, {.cluster_id = base.cluster_id, .view = std::move(view), .addresses = base.addresses},
+      is_withdrawn);
   if (state) state->view.generation = Generation{state->index};
   return state;
 }
@@ -135,11 +137,13 @@ LogResult<ClusterState> ClusterLog::AppendView(const ClusterState& base, View vi
 LogResult<ClusterState> ClusterLog::AppendAddresses(const ClusterState& base,
                                                     AddressAssignment addresses) {
   return AppendState(
-      base, {.cluster_id = base.cluster_id, .view = base.view, .addresses = std::move(addresses)});
+      base, {.cluster_id = base.cluster_id, .view = base.view, .addresses = std::move(addresses)},
+      /*is_withdrawn=*/false);
 }
 
 // A stream of batches cannot starve this: each batch needs two syncs, and a retry here needs none.
-LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, ClusterState state) {
+LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, ClusterState state,
+                                                const std::atomic<bool>& is_withdrawn) {
   const std::string content = EncodeState({base.index, base.view.generation}, state);
   auto staged = StagedFile::Create(file_system_, cluster_directory_, content);
   const auto file = !staged && staged.error().code == LogErrorCode::kDiskFull
@@ -154,6 +158,7 @@ LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, Cluste
     if (!cursor) return Fail(cursor.error());
     if (cursor->state_index != base.index)
       return Fail(DescribeSupersededState(cursor->state_index));
+    if (is_withdrawn) return Fail(LogError{LogErrorCode::kWithdrawn, "it was withdrawn"});
     state.index = cursor->tail_index + 1;
     const auto published = PublishEntry(*file, state.index);
     if (published) return state;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -58,8 +59,9 @@ class ClusterLog {
 
   // These append durably at the tail, after any batches, and return the new state. They fail with
   // kConflict unless `base` is still the latest state. `view.generation` is ignored. On a full
-  // volume they use a file of the reserve.
-  LogResult<ClusterState> AppendView(const ClusterState& base, View view);
+  // volume they use a file of the reserve. Another thread can set `is_withdrawn` meanwhile.
+  LogResult<ClusterState> AppendView(const ClusterState& base, View view,
+                                     const std::atomic<bool>& is_withdrawn = false);
   LogResult<ClusterState> AppendAddresses(const ClusterState& base, AddressAssignment addresses);
 
   // Appends durably at exactly `index`. Fails with kConflict if another entry has that index, or
@@ -89,7 +91,8 @@ class ClusterLog {
   auto ReadFromStart(LogIndex known_index, Read read);
   LogResult<LogIndex> FindSnapshotIndex();
   LogResult<> PublishEntry(const StagedFile& file, LogIndex index);
-  LogResult<ClusterState> AppendState(const ClusterState& base, ClusterState state);
+  LogResult<ClusterState> AppendState(const ClusterState& base, ClusterState state,
+                                      const std::atomic<bool>& is_withdrawn);
 
   FileSystem& file_system_;
   std::string cluster_directory_;

@@ -11,6 +11,7 @@ namespace godwit::cluster_log {
 // After an append, every code except kOutcomeUnknown means that the entry is not in the log.
 enum class LogErrorCode : std::uint8_t {
   kConflict,        // Another writer's entry came first.
+  kWithdrawn,       // The caller withdrew the entry before it was linked.
   kCompacted,       // The entry was deleted; a snapshot covers it.
   kDiskFull,        // Can be retried.
   kIoError,         // Can be retried.

@@ -11,23 +11,21 @@ namespace godwit::membership {
 using cluster_log::NodeMode;
 using cluster_log::View;
 
-namespace {
-
-// A working fence agent has usually succeeded by then, which makes that view unnecessary.
-constexpr Duration kLeaseEndViewDelay = 1500ms;
-
-}  // namespace
-
 Election::Election(const Context& context, const FailureDetector& detector,
                    const DeathMonitor& deaths, const LeaseMonitor& leases, Fencer& fencer,
-                   const Admission& admission, Callback read_log)
+                   const Admission& admission, LogFollower& log_follower)
     : context_(context),
       detector_(detector),
       deaths_(deaths),
       leases_(leases),
       fencer_(fencer),
       admission_(admission),
-      read_log_(std::move(read_log)) {}
+      log_follower_(log_follower) {}
+
+void Election::HandleSuspensionEnd() {
+  suspension_end_time_ = context_.GetTime();
+  log_follower_.RequestRead();
+}
 
 void Election::RequestNewView(std::optional<ModeChange> change) {
   round_.is_new_view_requested = true;
@@ -37,13 +35,20 @@ void Election::RequestNewView(std::optional<ModeChange> change) {
 void Election::ProposeIfDue() {
   if (context_.is_stopped || context_.is_record_loop_stuck) return;
   std::optional<View> view = context_.IsMember() ? PlanSuccessor() : PlanTakeover();
-  const bool must_repeat_state =
-      round_.has_been_suspended && context_.IsMember() && context_.HasLease();
-  if (CanAppend() && (view || must_repeat_state)) tasks_.Spawn(AppendState(std::move(view)));
+  if (CanAppend() && (view || MustRepeatState())) tasks_.Spawn(AppendState(std::move(view)));
 }
 
 bool Election::CanAppend() const {
   return !append_start_time_ && superseded_index_ != context_.state.index;
+}
+
+// While this node was suspended, another may have begun to evict it, and a pause or a stall can
+// delay that append indefinitely. Any later state voids it, and a repeated one causes no recovery.
+// The repeated state must have been read after the suspension. An append on an older one could lose
+// to the very state on which that eviction is based, and so void nothing.
+bool Election::MustRepeatState() const {
+  return suspension_end_time_ && log_follower_.GetStateTime() >= *suspension_end_time_ &&
+         context_.IsMember() && context_.HasLease();
 }
 
 // A non-member judges by the storage, not by the network: otherwise the losers of a partition
@@ -80,6 +85,7 @@ std::optional<View> Election::PlanTakeover() {
 std::optional<View> Election::PlanSuccessor() {
   if (!context_.HasLease()) {
     round_.eviction_wait_start.reset();
+    WithdrawOutdatedEviction({});
     return std::nullopt;
   }
   const auto evicted_ids = SelectEvictions();
@@ -89,11 +95,12 @@ std::optional<View> Election::PlanSuccessor() {
 
   if (!context_.GetView().AreEvictedNodesFenced()) {
     View view = BuildView({}, {});
-    // Persistent commits resume in a view that states the end of those leases.
-    const bool is_lease_end_due = context_.GetView().CanEvictedNodeAnswer() &&
-                                  !view.CanEvictedNodeAnswer() &&
-                                  context_.GetTime() >= round_.start_time + kLeaseEndViewDelay;
-    if (view.evicted == context_.GetView().evicted && !is_lease_end_due) return std::nullopt;
+    // Persistent commits resume, and public addresses move, in a view that states the end of those
+    // leases.
+    const bool has_lease_ended =
+        context_.GetView().CanEvictedNodeAnswer() && !view.CanEvictedNodeAnswer();
+    if (view.evicted == context_.GetView().evicted && !has_lease_ended && !round_.mode_change)
+      return std::nullopt;
     return view;
   }
   Joiners joiners;
@@ -120,6 +127,7 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
   const std::vector<MemberHealth> members = ListMemberHealth();
   EvictionPlan plan = PlanEvictions(members, context_.self.id, context_.GetView().recovery_master,
                                     [this] { return context_.host.IsLinkUp(); });
+  WithdrawOutdatedEviction(plan.evicted_ids);
   const bool is_confirmed = ConfirmReports(members, plan.evicted_ids);
   if (plan.evicted_ids.empty()) {
     round_.eviction_wait_start.reset();
@@ -140,7 +148,13 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
   }
   if (wait_time < plan.delay || !CanAppend()) return std::nullopt;
   for (const NodeId id : plan.evicted_ids) LogEviction(id, DescribeFailure(members, id));
+  proposed_eviction_ids_ = plan.evicted_ids;
   return plan.evicted_ids;
+}
+
+// A stall of this node's storage can delay its append until long after the member has recovered.
+void Election::WithdrawOutdatedEviction(const std::vector<NodeId>& evicted_ids) {
+  if (!std::ranges::includes(evicted_ids, proposed_eviction_ids_)) is_proposal_withdrawn_ = true;
 }
 
 // CephFS blocks the files that a silent host has used, the log included, until that host is fenced.
@@ -237,24 +251,27 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
   return view;
 }
 
-// While this node was suspended, another may have begun to evict it, and a pause or a stall can
-// delay that append indefinitely. Any later state voids it, and a repeated one causes no recovery.
 Task<> Election::AppendState(std::optional<View> view) {
   append_start_time_ = context_.GetTime();
-  const bool has_been_suspended = std::exchange(round_.has_been_suspended, false);
+  is_proposal_withdrawn_ = false;
+  const std::optional<Time> suspension_end_time =
+      MustRepeatState() ? suspension_end_time_ : std::nullopt;
   context_.counters.Increment("membership.proposal");
   const cluster_log::ClusterState base = context_.state;
   const auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
     cluster_log::ClusterLog log(file_system, context_.options.cluster_directory);
-    return view ? log.AppendView(base, std::move(*view))
+    return view ? log.AppendView(base, std::move(*view), is_proposal_withdrawn_)
                 : log.AppendAddresses(base, base.addresses);
   });
-  read_log_();
+  proposed_eviction_ids_.clear();
+  log_follower_.RequestRead();
   if (appended || appended.error().code == cluster_log::LogErrorCode::kConflict) {
     context_.counters.Increment(appended ? "membership.proposal_won" : "membership.proposal_lost");
     superseded_index_ = base.index;
+    if (suspension_end_time_ == suspension_end_time) suspension_end_time_.reset();
+  } else if (appended.error().code == cluster_log::LogErrorCode::kWithdrawn) {
+    context_.counters.Increment("membership.proposal_withdrawn");
   } else {
-    round_.has_been_suspended |= has_been_suspended;
     warning_.Log(context_, "cannot append a view: " + appended.error().message);
     co_await SleepFor(context_.scheduler, kRenewalInterval);
   }

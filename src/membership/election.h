@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <set>
 #include <string>
@@ -11,6 +12,7 @@
 #include "membership/failure_detector.h"
 #include "membership/fencer.h"
 #include "membership/lease_monitor.h"
+#include "membership/log_follower.h"
 
 namespace godwit::membership {
 
@@ -19,12 +21,12 @@ using cluster_log::ModeChange;
 // Decides whether this node proposes the next view, and appends it. The winner is the master.
 class Election {
  public:
-  // `read_log` asks for the log's tail to be read now.
   Election(const Context& context, const FailureDetector& detector, const DeathMonitor& deaths,
            const LeaseMonitor& leases, Fencer& fencer, const Admission& admission,
-           Callback read_log);
+           LogFollower& log_follower);
 
   void HandleView() { round_ = {.start_time = context_.GetTime()}; }
+  void HandleSuspensionEnd();
 
   // These apply to the current view.
   // Withdraws the requested evictions. One can still be pending if this node's storage has blocked
@@ -33,7 +35,6 @@ class Election {
     round_.is_recovered = true;
     round_.failed_ids.clear();
   }
-  void HandleSuspensionEnd() { round_.has_been_suspended = true; }
   void RequestEviction(NodeId id) { round_.failed_ids.insert(id); }
   // One view changes one mode, because each requester has checked its change against this view.
   void RequestNewView(std::optional<ModeChange> change);
@@ -52,7 +53,6 @@ class Election {
     Time start_time;
     bool is_recovered = false;
     bool is_new_view_requested = false;
-    bool has_been_suspended = false;  // Since this node last appended a state.
     std::optional<ModeChange> mode_change;
     std::set<NodeId> failed_ids;
     // Both on the running clock.
@@ -61,11 +61,14 @@ class Election {
   };
 
   bool CanAppend() const;
+  bool MustRepeatState() const;
   std::optional<cluster_log::View> PlanTakeover();
   std::optional<cluster_log::View> PlanSuccessor();
   std::vector<MemberHealth> ListMemberHealth() const;
   // Returns nullopt while the delay of a planned eviction runs, or an append is in progress.
   std::optional<std::vector<NodeId>> SelectEvictions();
+  // Withdraws the append in progress if it evicts a member that is not in `evicted_ids`.
+  void WithdrawOutdatedEviction(const std::vector<NodeId>& evicted_ids);
   bool IsBlockedByStorage() const;
   std::string DescribeFailure(const std::vector<MemberHealth>& members, NodeId id) const;
   void LogEviction(NodeId id, std::string_view reason) const;
@@ -81,9 +84,13 @@ class Election {
   const LeaseMonitor& leases_;
   Fencer& fencer_;
   const Admission& admission_;
-  Callback read_log_;
+  LogFollower& log_follower_;
   Round round_;
+  std::optional<Time> suspension_end_time_;  // Until a later append has voided other proposals.
+  // Of the append in progress.
   std::optional<Time> append_start_time_;
+  std::vector<NodeId> proposed_eviction_ids_;  // Empty for a takeover.
+  std::atomic<bool> is_proposal_withdrawn_ = false;
   std::optional<cluster_log::LogIndex> superseded_index_;  // A state known not to be the latest.
   ThrottledWarning warning_;
   TaskScope tasks_;

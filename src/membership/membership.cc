@@ -53,8 +53,7 @@ Membership::Membership(Environment environment, Options options, Storage& storag
                      {.announce_counter = [this] { BroadcastHeartbeat(); },
                       .handle_lease = [this](Time expiry) { HandleLease(expiry); },
                       .handle_loss = [this](std::string_view reason) { RestartProcess(reason); }}),
-      election_(context_, detector_, deaths_, leases_, fencer_, admission_,
-                [this] { log_follower_.RequestRead(); }),
+      election_(context_, detector_, deaths_, leases_, fencer_, admission_, log_follower_),
       tick_timer_(environment.scheduler),
       restart_timer_(environment.scheduler) {
   transport.SetReceiver(

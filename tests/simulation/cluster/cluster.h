@@ -56,6 +56,7 @@ class Cluster {
   // Boots a copy of the host of `original`, and powers it off after `duration`.
   void RunClone(NodeId original, Duration duration);
   bool HasRunningClone() const;
+  bool HasStartedClone() const { return !clones_.empty(); }
   // Creates the proof of death of each process that can no longer write, as an administrator does.
   void ConfirmDeaths();
   void DelayRestart(NodeId node, Duration delay);

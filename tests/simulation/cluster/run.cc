@@ -88,8 +88,8 @@ class Run {
     return cluster_.GetViolations().empty();
   }
 
-  // On network storage, a crashed daemon must be fenced, and no node can power off its own host. So
-  // a cluster of one node waits for an administrator.
+  // A crashed daemon on network storage must be fenced, and so must a clone that has taken over. No
+  // node can power off its own host, so a cluster of one node waits for an administrator.
   bool NeedsAdministrator() {
     const auto has_recent_member = [this](Daemon& daemon) {
       const DaemonHistory& history = daemon.GetHistory();
@@ -97,7 +97,7 @@ class Run {
              history.stop_time > simulation_.GetTime() - kAdministratorDelay;
     };
     return cluster_.GetScenario().node_options.membership.node_ids.size() == 1 &&
-           cluster_.GetScenario().has_network_storage &&
+           (cluster_.GetScenario().has_network_storage || cluster_.HasStartedClone()) &&
            cluster_.GetFencingMethod() == membership::FencingMethod::kCommand &&
            simulation_.GetTime() > kAdministratorDelay &&
            std::ranges::none_of(cluster_.GetDaemons(), has_recent_member);

@@ -110,8 +110,9 @@ class AddressServiceTest : public testing::Test {
   }
 
   // The oldest member is the master.
-  void PublishView(std::vector<Member> evicted = {}) {
-    View view{.evicted = std::move(evicted)};
+  void PublishView(std::vector<Member> evicted = {}, bool have_evicted_leases_ended = false) {
+    View view{.evicted = std::move(evicted),
+              .have_evicted_leases_ended = have_evicted_leases_ended};
     for (const auto& [index, node] : live_) view.members.push_back(node->process.GetMember());
     const auto is_member = [&](const TestNode& node) {
       return view.HasMember(node.process.GetMember());
@@ -172,6 +173,13 @@ TEST_F(RunningAddressServiceTest, EvictedNodeKeepsAddressesUntilDeclaredDead) {
   EXPECT_EQ(GetHoldersAfter(20s), "ab|cd|");
   evicted.process.Crash();
   PublishView();
+  EXPECT_EQ(GetHoldersAfter(50ms), "abe|cdf|");
+}
+
+TEST_F(RunningAddressServiceTest, AddressesOfAnUnfencedNodeMoveOnceItsLeaseHasEnded) {
+  TestNode& evicted = *live_.extract(2).mapped();
+  evicted.process.Crash();
+  PublishView({evicted.process.GetMember()}, /*have_evicted_leases_ended=*/true);
   EXPECT_EQ(GetHoldersAfter(50ms), "abe|cdf|");
 }
 

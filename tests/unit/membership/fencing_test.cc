@@ -131,6 +131,24 @@ TEST(FencingTest, ViewStatesTheLeaseEndOfAnUnfencedNodeOnlyAfterIt) {
   EXPECT_EQ(cluster.latest_view, view);
 }
 
+TEST(FencingTest, ViewStatesTheLeaseEndWithoutDelayAndModesChangeBeforeTheFence) {
+  TestCluster cluster(4, kCommand);
+  std::vector<Host::FenceCompletion> agents;
+  cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+    agents.push_back(std::move(completion));
+  };
+  cluster.StartAllNodes();
+  cluster.PowerOffNode(3);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.have_evicted_leases_ended; },
+                               kLeaseDuration + kFencingMargin + 2 * kTickInterval));
+  cluster.RunFor(100ms);
+  cluster.GetDaemon(2).membership->RequestNewView(
+      cluster.latest_view.generation, ModeChange{NodeId{2}, cluster_log::NodeMode::kDrained});
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.latest_view.GetMode(NodeId{2}), cluster_log::NodeMode::kDrained);
+  EXPECT_TRUE(cluster.latest_view.have_evicted_leases_ended);
+}
+
 TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   TestCluster cluster(5, kCommand);
   std::map<int, Host::FenceCompletion> agents;

@@ -32,6 +32,7 @@ set(GODWIT_MODULES
   access
   identity
   addresses
+  notification
   files
   sessions
   inspection

@@ -4,6 +4,7 @@ godwit_add_library(files
     activity_profiler.cc
     attempt_sequence.cc
     attributes.cc
+    change_reports.cc
     close.cc
     coherence_probe.cc
     deletion.cc
@@ -11,6 +12,7 @@ godwit_add_library(files
     descriptor_cache.cc
     directory_cache.cc
     directory_lister.cc
+    directory_watch.cc
     durability.cc
     entry_jobs.cc
     exact_lookup.cc
@@ -46,5 +48,5 @@ godwit_add_library(files
     stored_permissions.cc
     transfer_monitor.cc
     volume_verifier.cc
-  DEPENDS godwit::access godwit::effects godwit::files_proto godwit::records
+  DEPENDS godwit::access godwit::effects godwit::files_proto godwit::notification godwit::records
           PkgConfig::utf8proc PkgConfig::xxhash)

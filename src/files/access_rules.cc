@@ -158,6 +158,10 @@ bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
          (directory.is_stored && IsDescriptorOwner(tree, directory));
 }
 
+bool CanListAndTraverse(const Tree& tree, const SecurityDescriptor& descriptor) {
+  return HasAll(access::GetGrantedAccess(*tree.token, descriptor), kReadData | kExecute);
+}
+
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory) {
   return HasAny(GetDirectoryAccess(tree, directory), is_directory ? kAppendData : kWriteData);
 }

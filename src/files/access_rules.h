@@ -36,6 +36,9 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);
 
+// Returns true if the user can see the names in a directory with `descriptor`, and those below it.
+bool CanListAndTraverse(const Tree& tree, const access::SecurityDescriptor& descriptor);
+
 // Requires: directory.permissions.
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory);
 

@@ -78,6 +78,7 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   } else if (fixed_time) {
     handle.fixed_modification_time = std::make_unique<FileTime>(*fixed_time);
   }
+  co_await ReportAttributeUpdate(*context_, handle, update);
   co_return Status::kSuccess;
 }
 

@@ -32,9 +32,11 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
     if (status != Status::kSuccess) co_return status;
   }
   if (!handle.is_closing) handle.has_set_delete_pending = is_delete_pending;
-  co_return co_await context_->locks.UpdateLink(
+  const Status status = co_await context_->locks.UpdateLink(
       *handle.claim,
       is_delete_pending ? MakeDeletion(handle) : locking::LinkUpdate{.is_delete_pending = false});
+  if (is_delete_pending) ReportDeletePending(*context_, handle);
+  co_return status;
 }
 
 void FileService::AbandonHandle(Handle& handle) {
@@ -46,6 +48,8 @@ Task<Status> FileService::Close(Handle& handle) {
   Context& context = *context_;
   handle.is_closing = true;
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();
+
+  ReportClose(context, handle);
 
   // The sync precedes the release, so that the next editor builds on durable data.
   Status sync_status = Status::kSuccess;

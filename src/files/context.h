@@ -4,6 +4,7 @@
 
 #include "files/abandoned_handles.h"
 #include "files/activity_profiler.h"
+#include "files/change_reports.h"
 #include "files/deletion.h"
 #include "files/descriptor_cache.h"
 #include "files/directory_cache.h"
@@ -18,6 +19,7 @@
 #include "files/rename_barriers.h"
 #include "files/share_roots.h"
 #include "files/transfer_monitor.h"
+#include "notification/notifier.h"
 
 namespace godwit::files {
 
@@ -39,6 +41,11 @@ struct Context {
   records::LockService& locks;
   FileServiceOptions options;
   MemberPoll poll;
+  notification::Notifier notifier{environment, [this](NodeId recipient, auto content) {
+                                    proto::FilesMessage message;
+                                    *message.mutable_notification() = std::move(content);
+                                    poll.SendMessage(recipient, std::move(message));
+                                  }};
   ActivityProfiler profiler{environment.scheduler, locks};
   DescriptorBudget budget{environment,
                           options.max_idle_descriptor_count + options.operation_descriptor_count};

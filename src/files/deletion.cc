@@ -48,11 +48,14 @@ Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std:
   context.environment.counters.Increment("files.deletions");
   std::vector<NameChangeLog::Change> changes{{.directory = &location.parent}};
   // Runs as the daemon: the permission is that of the handle that requested the deletion.
-  co_return ToStatus(
+  const Status status = ToStatus(
       co_await context.changes.ApplyChange(std::move(changes), [&](FileSystem& file_system) {
         return RemoveEntry(file_system, GetEntryName(location), handle.identity,
                            handle.is_directory);
       }));
+  co_await ReportNameChange(
+      context, {.old_path = location.path, .is_directory = handle.is_directory}, status);
+  co_return status;
 }
 
 Task<Result<std::shared_ptr<const ShareRoot>>> OpenShareRoot(Context& context,

@@ -47,6 +47,7 @@ FileService::~FileService() = default;
 
 void FileService::HandleView(const cluster_log::View& view) {
   context_->poll.HandleView(view);
+  context_->notifier.HandleView(view);
   context_->barriers.HandleView();
   context_->roots.HandleView();
   context_->lost_writes.HandleView();
@@ -56,6 +57,8 @@ void FileService::HandleView(const cluster_log::View& view) {
 void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
   if (message.has_response()) {
     context_->poll.HandleResponse(sender, message);
+  } else if (message.has_notification()) {
+    context_->notifier.HandleMessage(sender, message.notification());
   } else if (message.has_read_changes()) {
     context_->changes.HandleRequest(sender, message);
   } else if (message.has_write_loss()) {

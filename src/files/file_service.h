@@ -22,6 +22,8 @@ namespace godwit::files {
 
 class ActivityProfiler;
 struct Context;
+class DirectoryWatch;
+struct WatchOptions;
 
 struct FileServiceOptions {
   std::size_t max_idle_descriptor_count = 6144;
@@ -114,6 +116,10 @@ class FileService {
                               const Tree* caller = nullptr);
 
   Task<Result<ListPage>> List(Handle& directory, ListOptions options);  // Needs kReadData.
+
+  // Needs kReadData. The caller stops the watch before it closes the handle.
+  Task<Result<std::shared_ptr<DirectoryWatch>>> WatchDirectory(Handle& directory,
+                                                               const WatchOptions& options);
 
   // Has the result of Open, QueryInfo, GetHandleInfo and Close, but creates no handle. Fails with
   // kRetry if the caller must make those calls instead: for `options` that can change the file or

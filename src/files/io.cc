@@ -259,6 +259,12 @@ Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::strin
   const auto written = co_await (
       is_append ? context_->appends.RunInOrder(handle, AppendData(*context_, handle, data))
                 : WriteRange(*context_, handle, offset, data));
+  // A write that has failed in the storage may have been applied in part.
+  if (written
+          ? *written > 0
+          : written.error() == Status::kUnexpectedIoError || written.error() == Status::kDiskFull) {
+    co_await ReportModification(*context_, handle, kDataFilter);
+  }
   if (!written) co_return written.error();
   if (handle.is_write_through) co_return co_await SyncHandle(*context_, handle);
   co_return Status::kSuccess;
@@ -297,6 +303,7 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
         });
     context_->descriptors.MarkWritten(**pin);
     if (truncated) truncated = co_await RestoreModificationTime(*context_, **pin);
+    co_await ReportModification(*context_, handle, kDataFilter);
     if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);
   }
   co_return co_await SyncHandle(*context_, handle);

@@ -227,6 +227,10 @@ class OpenAttempt {
         co_await context_.changes.ApplyChange(std::move(changes), [this](FileSystem& file_system) {
           return CreateEntry(file_system, context_.closer, tree_, options_, location_);
         });
+    co_await ReportNameChange(
+        context_,
+        {.new_path = location_.path, .is_directory = options_.kind == FileKind::kDirectory},
+        ToStatus(created));
     co_return ToRetryOrStatus(created);
   }
 
@@ -286,6 +290,9 @@ class OpenAttempt {
     if (const Access access = GetAccessClasses(options_.access); access != granted_access) {
       co_await context_.locks.ReduceAccess(*grant.claim, access);
     }
+    if (action == CreateAction::kOverwritten || action == CreateAction::kSuperseded)
+      co_await ReportModification(context_, handle,
+                                  kDataFilter | notification::Filter::kAttributes);
     co_return OpenResult{&handle, action, grant.version, *info, maximal_access_};
   }
 

@@ -113,18 +113,23 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
   if (!current) co_return current.error();
   const auto permissions = PlanPermissionUpdate(*handle.tree, *current, update);
   if (!permissions) co_return permissions.error();
-  if (!permissions->is_stored) co_return Status::kSuccess;
+  if (!permissions->is_stored) {
+    co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
+    co_return Status::kSuccess;
+  }
 
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
-  co_return ToStatus(
+  const SystemResult<> written =
       co_await context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
         return ExtendedAttributes::List(file_system, *(*pin)->descriptor)
             .and_then([&](const ExtendedAttributes& file) {
               return PreserveReadOnlyAttribute(file).and_then(
                   [&] { return WritePermissions(file, *permissions); });
             });
-      }));
+      });
+  co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
+  co_return ToStatus(written);
 }
 
 }  // namespace godwit::files

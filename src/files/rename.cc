@@ -313,6 +313,11 @@ class NamingAttempt {
     const SystemResult<> changed = co_await context_.changes.ApplyChange(
         std::move(changes), [&job](FileSystem& file_system) { return job.Run(file_system); });
     if (changed) handle_.is_name_durable = was_name_durable;
+    if (changed && IsReplacing()) co_await ReportNameChange(context_, {.old_path = target_.path});
+    const std::string new_path = GetNewPath();
+    const auto old_path = request_.is_hard_link ? std::string_view() : source_.path;
+    co_await ReportNameChange(context_, {old_path, new_path, handle_.is_directory},
+                              ToStatus(changed));
     // After kAccessDenied, the Linux client would delete the target.
     co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
   }

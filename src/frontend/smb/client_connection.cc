@@ -75,6 +75,8 @@ void ClientConnection::MarkAuthenticated(const sessions::User& user) {
 }
 
 void ClientConnection::CancelRequest(std::uint64_t message_id) {
+  const auto callback = cancel_callbacks_.find(message_id);
+  if (callback != cancel_callbacks_.end()) return callback->second();
   for (const auto& [id, session] : sessions_) {
     if (session->core) session->core->CancelLock(sessions::RequestId{message_id});
   }

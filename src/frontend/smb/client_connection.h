@@ -25,6 +25,22 @@ class ClientConnection final
       private Transport::Handler,
       private sessions::ClientLink {
  public:
+  // While it exists, a CANCEL for `message_id` calls `cancel`.
+  class CancelScope {
+   public:
+    CancelScope(ClientConnection& connection, std::uint64_t message_id, Callback cancel)
+        : connection_(connection), message_id_(message_id) {
+      connection_.cancel_callbacks_.emplace(message_id, std::move(cancel));
+    }
+    CancelScope(const CancelScope&) = delete;
+    CancelScope& operator=(const CancelScope&) = delete;
+    ~CancelScope() { connection_.cancel_callbacks_.erase(message_id_); }
+
+   private:
+    ClientConnection& connection_;
+    std::uint64_t message_id_;
+  };
+
   ClientConnection(ServerContext& server, ConnectionId id, SocketFactory create_socket);
 
   ServerContext& GetServer() const { return server_; }
@@ -79,6 +95,7 @@ class ClientConnection final
   const std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();
   sessions::RequestWindow request_window_;
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
+  boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.
 };
 
 using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;

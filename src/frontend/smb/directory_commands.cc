@@ -1,4 +1,4 @@
-// QUERY_DIRECTORY and CHANGE_NOTIFY.
+// QUERY_DIRECTORY.
 
 #include "files/names.h"
 #include "frontend/smb/commands.h"
@@ -154,6 +154,7 @@ Task<Status> ContinueEnumeration(Exchange& exchange, const QueryDirectoryRequest
   if (!enumeration) co_return enumeration.error();
 
   const bool is_first = enumeration->phase == Phase::kSelf;
+  if (is_first) ++exchange.chain.session->listing_count;
   const std::size_t body_offset = exchange.output.size();
   AppendStructure(exchange.output, QueryResponse{});
   EntryWriter writer(exchange.output, layout, request.max_output_size,
@@ -190,10 +191,6 @@ Task<Status> ExecuteQueryDirectory(Exchange& exchange, QueryDirectoryRequest req
   }
   const std::shared_ptr<Semaphore> mutex = open->enumeration_mutex;  // It outlives a CLOSE.
   co_return co_await mutex->RunWithPermit(ContinueEnumeration(exchange, request, *layout));
-}
-
-Task<Status> ExecuteChangeNotify(Exchange& /*exchange*/, ChangeNotifyRequest /*request*/) {
-  co_return Status::kNotSupported;
 }
 
 }  // namespace godwit::frontend::smb

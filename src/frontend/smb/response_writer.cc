@@ -7,7 +7,8 @@ namespace {
 
 bool HasResponseBody(Status status) {
   return status == Status::kSuccess || status == kMoreProcessingRequired ||
-         status == kBufferOverflow || status == kBufferTooSmall;
+         status == kBufferOverflow || status == kBufferTooSmall || status == kNotifyCleanup ||
+         status == kNotifyEnumerateDirectory;
 }
 
 }  // namespace

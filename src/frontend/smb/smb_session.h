@@ -26,12 +26,15 @@ struct Enumeration {
   Phase phase = Phase::kSelf;
 };
 
+struct WatchState;
+
 // What the protocol adds to a handle.
 struct OpenState final : sessions::HandleExtension {
   std::uint64_t position = 0;  // FilePositionInformation; no read or write depends on it.
   std::unique_ptr<Enumeration> enumeration;
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;
+  std::shared_ptr<WatchState> watch;  // The only reference.
 };
 
 // A handle in IPC$.
@@ -83,6 +86,7 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   std::uint32_t last_tree_id = static_cast<std::uint32_t>(platform::GenerateRandomInteger());
   boost::unordered_flat_map<sessions::TreeId, TreeKind> trees;
   std::map<sessions::HandleId, OpenPipe> pipes;
+  std::uint64_t listing_count = 0;  // Of the QUERY_DIRECTORY sequences that have started.
 };
 
 using SmbSessionPointer = boost::intrusive_ptr<SmbSession>;

@@ -6,6 +6,8 @@
 
 namespace godwit::frontend::smb {
 
+inline constexpr Status kNotifyCleanup{0x0000010B};
+inline constexpr Status kNotifyEnumerateDirectory{0x0000010C};
 inline constexpr Status kBufferOverflow{0x80000005};  // The response has the part that fits.
 inline constexpr Status kInvalidInfoClass{0xC0000003};
 inline constexpr Status kInfoLengthMismatch{0xC0000004};
@@ -18,6 +20,7 @@ inline constexpr Status kBadImpersonationLevel{0xC00000A5};
 inline constexpr Status kPipeDisconnected{0xC00000B0};
 inline constexpr Status kRequestNotAccepted{0xC00000D0};
 inline constexpr Status kPipeEmpty{0xC00000D9};
+inline constexpr Status kInternalError{0xC00000E5};
 inline constexpr Status kFsDriverRequired{0xC000019C};
 inline constexpr Status kNoPreauthHashOverlap{0xC05D0000};
 

@@ -19,4 +19,5 @@ godwit_add_test(files
     rename_test.cc
     replacement_test.cc
     times_test.cc
+    watch_test.cc
   DEPENDS godwit::files godwit::recovery godwit::simulation)

@@ -1,0 +1,117 @@
+#include "files/change_reports.h"
+
+#include "files/context.h"
+
+namespace godwit::files {
+namespace {
+
+using notification::Action;
+using notification::Filter;
+
+// Stops at the first directory whose permissions cannot be read.
+Task<notification::Descriptors> ReadAncestors(Context& context, std::string_view path,
+                                              std::size_t count) {
+  return context.storage.Run(JobLength::kShort, [path, count](FileSystem& file_system) mutable {
+    notification::Descriptors descriptors;
+    while (descriptors.size() < count) {
+      path = GetParentPath(path);
+      const auto permissions =
+          file_system.OpenRoot(ToSystemPath(path)).and_then([&](Descriptor opened) {
+            const ScopedDescriptor directory(file_system, opened);
+            return ExtendedAttributes::List(file_system, opened).and_then(ReadPermissions);
+          });
+      if (!permissions) break;
+      descriptors.push_back(permissions->descriptor);
+    }
+    return descriptors;
+  });
+}
+
+// `change.path` is what follows the escaped form of `path`.
+Task<> ReportChange(Context& context, std::string_view path, notification::Change change) {
+  if (IsInternalName(GetLastName(GetParentPath(path)))) co_return;
+  change.path.insert(0, EscapeName(path));
+  const auto read_ancestors = [&](std::size_t count) {
+    return ReadAncestors(context, path, count);
+  };
+  co_await context.notifier.ReportChange(std::move(change), read_ancestors);
+}
+
+}  // namespace
+
+Task<> ReportNameChange(Context& context, NameChange change, Status status) {
+  if (!context.notifier.HasSubscribers() ||
+      (status != Status::kSuccess && status != Status::kUnexpectedIoError)) {
+    co_return;
+  }
+  const auto [old_path, new_path, is_directory] = change;
+  const Filter filter = is_directory ? Filter::kDirectoryName : Filter::kFileName;
+  // The directory's own watches find its new path when they overflow.
+  if (is_directory && !old_path.empty()) context.notifier.OverflowDirectory(EscapeName(old_path));
+
+  if (status != Status::kSuccess) {
+    for (const std::string_view path : {old_path, new_path}) {
+      context.notifier.ReportUncertainChange({.filter = filter, .path = EscapeName(path)});
+    }
+    co_return;
+  }
+  const bool is_rename = !old_path.empty() && !new_path.empty();
+  if (is_rename && GetParentPath(old_path) == GetParentPath(new_path)) {
+    notification::Change rename{.action = Action::kRenamedFrom,
+                                .filter = filter,
+                                .new_name = EscapeName(GetLastName(new_path))};
+    co_await ReportChange(context, old_path, std::move(rename));
+  } else {
+    if (!old_path.empty()) co_await ReportChange(context, old_path, {Action::kRemoved, filter});
+    if (!new_path.empty()) co_await ReportChange(context, new_path, {Action::kAdded, filter});
+  }
+  // As on NTFS, where a rename can change the file's archive attribute and creation time.
+  if (is_rename && !is_directory) {
+    co_await ReportChange(context, new_path,
+                          {Action::kModified, Filter::kAttributes | Filter::kCreation});
+  }
+}
+
+Task<> ReportModification(Context& context, const Handle& handle, Filter filter) {
+  if (!context.notifier.HasSubscribers()) co_return;
+  const std::string path = GetStoredPath(context, handle);
+  co_await ReportChange(context, path, {Action::kModified, filter});
+}
+
+Task<> ReportAttributeUpdate(Context& context, const Handle& handle,
+                             const AttributeUpdate& update) {
+  const auto select = [](bool is_set, Filter filter) { return is_set ? filter : Filter::kNone; };
+  return ReportModification(
+      context, handle,
+      select(update.access_time.has_value(), Filter::kLastAccess) |
+          select(update.modification_time.has_value(), Filter::kLastWrite) |
+          select(update.creation_time.has_value(), Filter::kCreation) |
+          select(update.is_read_only.has_value() || update.dos_attributes, Filter::kAttributes));
+}
+
+Task<> ReportStreamChange(Context& context, const Handle& handle, std::string_view stream,
+                          Action action) {
+  if (!context.notifier.HasSubscribers()) co_return;
+  const std::string path = GetStoredPath(context, handle);
+  const Filter filter = action == Action::kStreamModified
+                            ? Filter::kStreamSize | Filter::kStreamWrite
+                            : Filter::kStreamName;
+  notification::Change change{action, filter, ":" + std::string(stream)};
+  co_await ReportChange(context, path, std::move(change));
+}
+
+void ReportDeletePending(Context& context, const Handle& handle) {
+  if (!handle.is_directory || !context.notifier.HasSubscribers()) return;
+  context.notifier.OverflowDirectory(EscapeName(GetStoredPath(context, handle)));
+}
+
+void ReportClose(Context& context, const Handle& handle) {
+  if (!context.notifier.HasDelayedModifications()) return;
+  context.notifier.FlushModification(EscapeName(GetStoredPath(context, handle)));
+}
+
+std::string GetStoredPath(const Context& context, const Handle& handle) {
+  return std::move(GetCandidatePaths(handle, context.locks.FindLinkState(*handle.claim)).front());
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include <boost/intrusive/list.hpp>
+
+#include "base/status.h"
+#include "effects/wait_queue.h"
+#include "files/types.h"
+#include "notification/watch.h"
+
+namespace godwit::files {
+
+struct Context;
+
+struct WatchOptions {
+  notification::Filter filter = notification::Filter::kNone;
+  bool is_recursive = false;
+};
+
+// The watch of one directory handle, and the requests that wait for its events. It keeps the events
+// between two requests. FileService::WatchDirectory creates it.
+class DirectoryWatch {
+ public:
+  class Request : public boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    // `on_waiting` runs at most once: when there is no event, and the watch is active on all nodes.
+    Request(Scheduler& scheduler, std::size_t max_event_count, Callback on_waiting)
+        : max_event_count_(max_event_count),
+          on_waiting_(std::move(on_waiting)),
+          wakeup_(scheduler) {}
+
+    void Cancel() {
+      is_cancelled_ = true;
+      wakeup_.NotifyAll();
+    }
+
+   private:
+    friend class DirectoryWatch;
+
+    std::size_t max_event_count_;
+    Callback on_waiting_;
+    WaitQueue wakeup_;
+    bool is_cancelled_ = false;
+  };
+
+  DirectoryWatch(Context& context, Handle& directory, WatchOptions options);
+
+  // Waits for at least one event, or for an overflow. Concurrent requests complete in order. Fails
+  // with kCancelled, with kDeletePending, or with kFileClosed after Stop.
+  Task<Result<notification::Events>> WaitForEvents(Request& request);
+
+  bool IsActive() const { return watch_ && watch_->IsActive(); }
+  // Makes the next result an overflow.
+  void ForceOverflow();
+  // Must precede the handle's close.
+  void Stop();
+
+ private:
+  Task<Result<notification::Events>> RunRequest(Request& request);
+  Task<Result<std::string>> LocateDirectory();
+  void WakeRequests();
+
+  Context& context_;
+  Handle& directory_;
+  std::unique_ptr<notification::Watch> watch_;  // Null after Stop.
+  boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests_;
+};
+
+}  // namespace godwit::files

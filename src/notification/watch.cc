@@ -1,0 +1,77 @@
+#include "notification/watch.h"
+
+#include <algorithm>
+#include <span>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+namespace godwit::notification {
+
+Watch::Watch(ChannelTable& channels, WatchKey key) : channels_(channels), key_(std::move(key)) {
+  JoinChannel();
+}
+
+void Watch::SetPath(std::string path) {
+  if (path == key_.path) return;
+  LeaveChannel();
+  key_.path = std::move(path);
+  JoinChannel();
+  has_overflowed_ = true;
+}
+
+Events Watch::TakeEvents(std::size_t max_count, ListCheck can_list) {
+  Events events;
+  if (!has_overflowed_ && !channel_->HasOverflowed(cursor_)) {
+    events = ReadEvents(max_count, can_list);
+  }
+  channel_->RemoveCursor(std::exchange(cursor_, channel_->AddCursor()));
+  has_overflowed_ = !events && !IsActive();
+  if (has_overflowed_) events.emplace();
+  return events;
+}
+
+void Watch::SetListener(Callback callback) {
+  listener_.callback = std::move(callback);
+  if (!listener_.is_linked()) channel_->listeners.push_back(listener_);
+}
+
+void Watch::JoinChannel() {
+  channel_ = &channels_.AcquireChannel(key_);
+  cursor_ = channel_->AddCursor();
+}
+
+void Watch::LeaveChannel() {
+  listener_.unlink();
+  channel_->RemoveCursor(cursor_);
+  channels_.ReleaseChannel(key_);
+}
+
+Events Watch::ReadEvents(std::size_t max_count, ListCheck can_list) const {
+  boost::unordered_flat_map<const access::SecurityDescriptor*, bool> check_results;
+  const auto is_listable = [&](const access::DescriptorPointer& directory) {
+    const auto [entry, is_new] = check_results.try_emplace(directory.get());
+    if (is_new) entry->second = can_list(*directory);
+    return entry->second;
+  };
+
+  std::vector<Event> events;
+  for (std::size_t index = 0; index < channel_->CountChanges(cursor_); ++index) {
+    const Change& change = channel_->GetChange(cursor_, index);
+    Event event{change.action, change.path.substr(key_.path.size() + 1)};
+    const auto distance = static_cast<std::size_t>(std::ranges::count(event.path, '/'));
+    if (distance > change.ancestors.size()) return std::nullopt;
+    if (!std::ranges::all_of(std::span(change.ancestors).first(distance), is_listable)) continue;
+    if (change.IsModification() && !events.empty() && events.back() == event) continue;
+
+    events.push_back(std::move(event));
+    if (change.action == Action::kRenamedFrom) {
+      const std::string& old_path = events.back().path;
+      events.push_back(
+          {Action::kRenamedTo, old_path.substr(0, old_path.rfind('/') + 1) + change.new_name});
+    }
+    if (events.size() > max_count) return std::nullopt;
+  }
+  return events;
+}
+
+}  // namespace godwit::notification

@@ -1,0 +1,108 @@
+"""CHANGE_NOTIFY, with the watching and the changing client on different nodes."""
+
+import struct
+
+import pytest
+
+from smb.raw_client import Command, Status, encode_close
+
+ADDED, REMOVED, MODIFIED, RENAMED_FROM, RENAMED_TO = range(1, 6)
+NAME_FILTER, SIZE_FILTER = 0x3, 0x8
+
+
+def encode_notify(file_id, change_filter=NAME_FILTER, is_recursive=False, max_output_size=4096):
+    return struct.pack("<HHI16sI4x", 32, is_recursive, max_output_size, file_id, change_filter)
+
+
+def decode_events(response):
+    assert response.status == Status.SUCCESS
+    events, entry = [], response.body[8:]
+    while True:
+        next_offset, action, size = struct.unpack_from("<III", entry)
+        events.append((action, entry[12:12 + size].decode("utf-16-le")))
+        if next_offset == 0:
+            return events
+        entry = entry[next_offset:]
+
+
+def start_watch(client, path, **options):
+    """Returns the directory's file ID and the async ID of a request that is waiting."""
+    file_id = client.open_file(path, "r", disposition=1)
+    client.send_request(Command.CHANGE_NOTIFY, encode_notify(file_id, **options))
+    response = client.receive_response()
+    assert response.status == Status.PENDING
+    return file_id, response.async_id
+
+
+def collect_events(client, file_id, count):
+    """Requires that a request is waiting."""
+    events = decode_events(client.receive_response())
+    while len(events) < count:
+        events += decode_events(client.execute_request(Command.CHANGE_NOTIFY,
+                                                       encode_notify(file_id)))
+    return events
+
+
+def test_recursive_watch_gets_the_changes_of_another_node(cluster, connect, connect_smb,
+                                                          test_directory):
+    watcher, session = connect_smb(cluster, 0), connect(cluster, 1)
+    file_id, _ = start_watch(watcher, test_directory, is_recursive=True)
+    session.mkdir("data", f"{test_directory}/plans")
+    session.open("data", f"{test_directory}/plans/Größe", disposition="create").close()
+    session.rename("data", f"{test_directory}/plans/größe", f"{test_directory}/plans/b")
+    session.delete("data", f"{test_directory}/plans/b")
+    assert collect_events(watcher, file_id, 5) == [
+        (ADDED, "plans"), (ADDED, "plans\\Größe"), (RENAMED_FROM, "plans\\Größe"),
+        (RENAMED_TO, "plans\\b"), (REMOVED, "plans\\b"),
+    ]
+
+
+def test_filter_selects_writes(cluster, connect_smb, test_directory, path):
+    watcher, writer = connect_smb(cluster, 0), connect_smb(cluster, 1)
+    start_watch(watcher, test_directory, change_filter=SIZE_FILTER)
+    assert writer.write_data(writer.open_file(path), 0, b"data") == Status.SUCCESS
+    assert decode_events(watcher.receive_response()) == [(MODIFIED, "file")]
+
+
+def test_event_that_does_not_fit_is_an_overflow(cluster, connect_smb, test_directory, path):
+    watcher = connect_smb(cluster, 0)
+    start_watch(watcher, test_directory, max_output_size=16)
+    connect_smb(cluster, 1).open_file(path)
+    response = watcher.receive_response()
+    assert (response.status, response.body[4:8]) == (Status.NOTIFY_ENUM_DIR, bytes(4))
+
+
+def test_cancel_and_close_end_a_request(cluster, connect_smb, test_directory):
+    watcher = connect_smb(cluster)
+    watcher.cancel_request(start_watch(watcher, test_directory)[1])
+    assert watcher.receive_response().status == Status.CANCELLED
+    watcher.send_request(Command.CLOSE, encode_close(start_watch(watcher, test_directory)[0]))
+    assert {watcher.receive_response().status for _ in range(2)} == {
+        Status.SUCCESS, Status.NOTIFY_CLEANUP,
+    }
+
+
+def test_one_change_completes_thousands_of_requests(cluster, connect_smb, test_directory, path):
+    watchers = [connect_smb(cluster, node_id) for node_id in range(3)]
+    for watcher in watchers:
+        for _ in range(1000):
+            start_watch(watcher, test_directory)
+    connect_smb(cluster, 1).open_file(path)
+    for watcher in watchers:
+        for _ in range(1000):
+            assert decode_events(watcher.receive_response()) == [(ADDED, "file")]
+
+
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+def test_node_failure_is_an_overflow_and_the_watch_continues(fresh_cluster, connect_smb, fault):
+    watcher, writer = connect_smb(fresh_cluster, 0), connect_smb(fresh_cluster, 1)
+    file_id, _ = start_watch(watcher, "")
+    getattr(fresh_cluster, fault)(2)
+    assert watcher.receive_response().status == Status.NOTIFY_ENUM_DIR
+    # The node's death can follow its eviction, and is a second overflow.
+    for name in ("first", "second"):
+        writer.open_file(name)
+        response = watcher.execute_request(Command.CHANGE_NOTIFY, encode_notify(file_id))
+        if response.status != Status.NOTIFY_ENUM_DIR:
+            break
+    assert decode_events(response) == [(ADDED, name)]

@@ -29,6 +29,21 @@ The old node closed the connection 50 ms after its notice, and the new one waite
 The reports go to all members because the session can move again. They carry the connection's client
 address, so a report about an earlier connection has no effect.
 
-Nothing can observe the client once the old node has stopped, or its public address is on another host.
-The session then lasts for 10 minutes from the last report. That is a compromise between a paused client
-and a dead one. Moving the TCP connection itself would remove it.
+## After the old node has stopped
+
+Nothing could observe the client once the old node had stopped, or its public address was on another host. The
+session then lasted for 10 minutes from the last report, so a client in a debugger lost its locks to a rolling
+restart.
+
+| Option | Result |
+|---|---|
+| Keep the session while the client's host answers | A client that exits during a move would keep its locks until an administrator closes it |
+| Keep it until a request conflicts | It still loses the lock exactly when that matters |
+| A standby connection to a second node | A rolling restart stops that node too |
+| Move the TCP connection | It needs privileges and a public address, and the fixed address stops with its node |
+| One listening port per client process | A running process must then accept and close the probes, or a session that it has dropped would last forever. Python would need a thread |
+| One listening port per connection, which never accepts | Chosen. It ends exactly when the connection would have |
+
+The probe starts only when the 10 minutes are over, so an ordinary move makes none. It costs a client a descriptor
+and a port; the load generator turns it off, because one host has about 28,000 ports. Where a firewall blocks the
+probe, the 10 minutes remain.

@@ -11,7 +11,8 @@ namespace godwit::bench {
 Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
                                                       const client::Configuration& configuration,
                                                       std::optional<std::uint32_t> client_id) {
-  client::SessionOptions options;
+  // One host has too few ports to give 30,000 clients two each.
+  client::SessionOptions options{.has_probe_port = false};
   if (const auto& nodes = configuration.node_addresses; client_id && !nodes.empty()) {
     options.node = std::next(nodes.begin(), *client_id % std::ssize(nodes))->first;
   }

@@ -15,6 +15,7 @@ from godwit._decoder import FRAME_LENGTH, TLS_RECORD_SIZE, ResponseDecoder
 MAX_FRAME_SIZE = 2 << 20
 
 _BULK_RECEIVE_SIZE = 256 << 10
+_PROBE_BACKLOG = 128  # Each planned move during one pause takes an entry.
 
 
 class Connection:
@@ -35,6 +36,7 @@ class Connection:
         self._tls = config.tls_context.wrap_bio(
             self._tls_input, self._tls_output, server_hostname=config.server_name
         )
+        self._probe_listener: socket.socket | None = None
         self._socket = socket.create_connection(address, timeout)
         self._descriptor = self._socket.fileno()
         try:
@@ -44,6 +46,20 @@ class Connection:
         except BaseException:
             self.close()
             raise
+
+    def open_probe_port(self) -> int:
+        """Listens until the connection is closed; see NegotiateRequest.probe_port.
+
+        Returns the port, or zero if the host has none to spare.
+        """
+        try:
+            self._probe_listener = socket.create_server(
+                (self._socket.getsockname()[0], 0), family=self._socket.family,
+                backlog=_PROBE_BACKLOG
+            )
+        except OSError:
+            return 0
+        return int(self._probe_listener.getsockname()[1])
 
     def send(self, *payloads: bytes) -> bool:
         """Queues one frame for each payload, and returns the result of `flush`."""
@@ -116,13 +132,18 @@ class Connection:
 
     def close(self) -> None:
         self.shut_down()
-        self._socket.close()
+        self._close_sockets()
 
     def reset(self) -> None:
         """Closes with a TCP reset, after which the server keeps the session for a resume."""
         with contextlib.suppress(OSError):  # It is already closed.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._close_sockets()
+
+    def _close_sockets(self) -> None:
         self._socket.close()
+        if self._probe_listener:
+            self._probe_listener.close()
 
     def _run_handshake(self, deadline: float) -> None:
         while True:

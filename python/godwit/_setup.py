@@ -21,9 +21,7 @@ _ATTEMPT_INTERVAL = 0.1
 _OTHER_ADDRESS_DELAY = 0.25
 _LOGON_TIMEOUT = 15.0  # Password checks queue when many clients reconnect at once.
 
-_NEGOTIATE_PAYLOAD = messages.Request(
-    id=1, negotiate={"versions": [messages.PROTOCOL_VERSION_1]}
-).SerializeToString()
+_NEGOTIATE_REQUEST_ID = 1
 SETUP_REQUEST_ID = 2
 
 
@@ -89,7 +87,10 @@ def _attach(
     with contextlib.ExitStack() as cleanup:
         connection = Connection(config, address, _ATTEMPT_TIMEOUT)
         cleanup.callback(connection.close)
-        connection.send(_NEGOTIATE_PAYLOAD, request.SerializeToString())
+        negotiation = messages.Request(id=_NEGOTIATE_REQUEST_ID, negotiate={
+            "versions": [messages.PROTOCOL_VERSION_1], "probe_port": connection.open_probe_port()
+        })
+        connection.send(negotiation.SerializeToString(), request.SerializeToString())
         for operation in ("negotiate", request.WhichOneof("body")):
             response = connection.wait_for_response(timeout)
             if response.HasField("session_moved"):

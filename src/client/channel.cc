@@ -2,11 +2,15 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include "platform/network/socket.h"
+
 namespace godwit::client {
 namespace {
 
 using google::protobuf::io::CodedOutputStream;
 
+// Each planned move during one pause takes an entry.
+constexpr int kProbeBacklog = 128;
 constexpr std::uint8_t kLengthDelimitedWireType = 2;
 constexpr std::uint8_t kDataTag = proto::Request::kDataFieldNumber << 3 | kLengthDelimitedWireType;
 
@@ -17,6 +21,18 @@ Channel::Channel(platform::EventLoop& loop, const platform::TlsContext& tls,
     : address_(address),
       receiver_(&receiver),
       connection_(platform::Connection::Connect(loop, address, {.tls = &tls}, *this)) {}
+
+std::uint16_t Channel::OpenProbePort() {
+  const platform::Endpoint& source = connection_->GetLocalEndpoint();
+  if (source.GetPort() == 0) return 0;  // The connection has already failed.
+  const platform::Endpoint any_port = platform::Endpoint::Parse(source.GetAddress(), 0).value();
+  probe_listener_ = platform::CreateTcpSocket(any_port);
+  if (bind(*probe_listener_, any_port.GetSocketAddress(), any_port.GetSocketAddressSize()) != 0 ||
+      listen(*probe_listener_, kProbeBacklog) != 0) {
+    return 0;
+  }
+  return platform::Endpoint::GetLocalEndpoint(*probe_listener_).GetPort();
+}
 
 void Channel::SendRequest(const proto::Request& request, std::string_view data) {
   const std::size_t data_field_size =

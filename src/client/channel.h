@@ -28,6 +28,10 @@ class Channel final : private platform::Connection::Handler {
   bool HasReachedHost() const { return has_reached_host_; }
   void SetReceiver(Receiver& receiver) { receiver_ = &receiver; }
 
+  // Listens until the channel is destroyed; see NegotiateRequest.probe_port. Returns the port, or
+  // zero if the host has none to spare.
+  std::uint16_t OpenProbePort();
+
   // `data` is sent as Request.data.
   void SendRequest(const proto::Request& request, std::string_view data = {});
   // Resets the connection, which leaves its session resumable.
@@ -42,6 +46,7 @@ class Channel final : private platform::Connection::Handler {
   Receiver* receiver_;
   bool has_reached_host_ = false;
   std::unique_ptr<platform::Connection> connection_;
+  platform::UniqueDescriptor probe_listener_;
 };
 
 }  // namespace godwit::client

@@ -103,6 +103,9 @@ void Connector::AttemptSequence::StartAttempt() {
   proto::Request request;
   request.set_id(kNegotiateRequestId);
   request.mutable_negotiate()->add_versions(proto::PROTOCOL_VERSION_1);
+  if (connector_.options_.has_probe_port) {
+    request.mutable_negotiate()->set_probe_port(channel_->OpenProbePort());
+  }
   channel_->SendRequest(request);
   SendSessionRequest();
   attempt_timer_.Start(attempt_timeout_, [this] { HandleTimeout(); });

@@ -37,6 +37,7 @@ class Connector {
     std::string resume_token;  // Empty starts a new session.
     std::uint64_t acknowledged_sequence_number = 0;
     Duration timeout{};
+    bool has_probe_port = true;
   };
 
   Connector(platform::EventLoop& loop, const Configuration& configuration, Options options,

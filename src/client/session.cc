@@ -264,7 +264,8 @@ void Session::StartConnector() {
                          .can_use_other_addresses = !is_node_required,
                          .resume_token = resume_token_,
                          .acknowledged_sequence_number = acknowledged_sequence_number_,
-                         .timeout = options_.connect_timeout},
+                         .timeout = options_.connect_timeout,
+                         .has_probe_port = options_.has_probe_port},
       static_cast<Connector::Handler&>(*this));
 }
 

@@ -27,6 +27,9 @@ struct SessionOptions {
   Duration connect_timeout = 60s;
   // How long a call repeats a request that gets kRetry. Zero gives kRetry to the caller.
   Duration retry_timeout = 60s;
+  // Takes a second TCP port, through which a node can tell that this process still exists while it
+  // is paused across a planned move. Without it, such a pause may last only 10 minutes.
+  bool has_probe_port = true;
 };
 
 // A user's session with a cluster. It connects for the first call and resumes on a new connection

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -34,6 +35,8 @@ struct Attachment {
   // False if the client's protocol cannot resume the session on another node. A planned move then
   // leaves the session and its address in place, or closes the session if it is forced.
   bool is_transferable = true;
+  // See NegotiateRequest.probe_port. Zero if there is none, or the connection is known to be over.
+  std::uint16_t probe_port = 0;
 };
 
 // Returns the host of "192.0.2.1:4455" or "[2001:db8::1]:4455".

@@ -37,7 +37,7 @@ struct Limits {
   // After a planned move. It equals the time in which TCP keepalive detects a vanished client.
   Duration migration_resume_timeout = 60s;
   // Replaces it for a client that has kept its previous connection, and counts from when that
-  // connection's node last reported so.
+  // connection's node last reported so. Afterwards, the session lasts only while a probe does.
   Duration paused_client_timeout = 600s;
 };
 

@@ -168,6 +168,7 @@ void SessionManager::AttachSession(Session& session, Attachment attachment) {
 
 void SessionManager::DetachSession(Session& session) {
   session.attachment_.link = nullptr;
+  session.attachment_.probe_port = 0;
   StartResumeTimeout(session, context_.limits.resume_timeout);
 }
 
@@ -189,18 +190,42 @@ Duration SessionManager::GetResumeTimeoutAfterMove(const Session& session) const
                                              : session.remaining_timeout_;
 }
 
-void SessionManager::SetResumeTimeoutAfterMove(SessionId id, std::string_view client_address,
-                                               Duration timeout) {
+void SessionManager::SetResumeTimeoutAfterMove(const SessionMessenger::MovedClient& client,
+                                               Duration timeout, bool has_disconnected) {
+  const auto& [id, client_address] = client;
   const SessionPointer session = FindSession(id);
   if (!session || session->attachment_.link != nullptr ||
       session->attachment_.client_address != client_address) {
     return;
   }
+  if (has_disconnected) session->attachment_.probe_port = 0;
   if (session->is_quiesced_) {
     session->remaining_timeout_ = timeout;
   } else {
     StartResumeTimeout(*session, timeout);
   }
+}
+
+void SessionManager::HandleResumeTimeout(Session& session) {
+  const Attachment& attachment = session.attachment_;
+  if (attachment.probe_port != 0) {
+    return tasks_.Spawn(
+        ProbeClient({session.GetId(), attachment.client_address}, attachment.probe_port));
+  }
+  context_.environment.counters.Increment("sessions.expired");
+  AbandonSession(session);
+}
+
+// A paused client cannot follow its session, and its previous node may have stopped. But its kernel
+// still completes connections to the probe port, and resets them when the client closes that port.
+Task<> SessionManager::ProbeClient(SessionMessenger::MovedClient client, std::uint16_t port) {
+  if (!probed_clients_.insert(client).second) co_return;
+  context_.environment.counters.Increment("sessions.client_probes");
+  const bool was_connected = co_await client_probe_(GetHost(client.second), port);
+  probed_clients_.erase(client);
+  // A client that follows its session closes the port before it resumes.
+  SetResumeTimeoutAfterMove(client, was_connected ? context_.limits.resume_timeout : 0s,
+                            /*has_disconnected=*/true);
 }
 
 void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {
@@ -292,8 +317,7 @@ void SessionManager::AdvanceServingClock() {
     Session& session = *entry->second;
     if (session.attachment_.link == nullptr && !session.is_quiesced_ &&
         session.expiry_time_ <= serving_time_) {
-      context_.environment.counters.Increment("sessions.expired");
-      AbandonSession(session);
+      HandleResumeTimeout(session);
     }
   }
   if (!expiry_queue_.empty()) {

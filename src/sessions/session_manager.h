@@ -28,7 +28,14 @@ class SessionManager {
     PeerSender<SessionMessenger::Message> send;
   };
 
+  // Connects to a client's probe port. Returns false if that fails, and otherwise true once the
+  // connection has ended: the client has closed the port or exited, or its host has vanished.
+  using ClientProbe = Function<Task<bool>(std::string host, std::uint16_t port)>;
+
   SessionManager(const Context& context, Dependencies dependencies);
+
+  // Required by a front end that sets Attachment::probe_port.
+  void SetClientProbe(ClientProbe probe) { client_probe_ = std::move(probe); }
 
   const Environment& GetEnvironment() const { return context_.environment; }
   const Limits& GetLimits() const { return context_.limits; }
@@ -118,7 +125,10 @@ class SessionManager {
   void StartResumeTimeout(Session& session, Duration timeout);
   Duration GetResumeTimeoutAfterMove(const Session& session) const;
   // Does nothing if the session's client has arrived, or has had a later connection.
-  void SetResumeTimeoutAfterMove(SessionId id, std::string_view client_address, Duration timeout);
+  void SetResumeTimeoutAfterMove(const SessionMessenger::MovedClient& client, Duration timeout,
+                                 bool has_disconnected);
+  void HandleResumeTimeout(Session& session);
+  Task<> ProbeClient(SessionMessenger::MovedClient client, std::uint16_t port);
   // Logs an error of closing a handle, because no client receives it.
   Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
   Task<> RevokeSession(SessionPointer session);
@@ -134,6 +144,8 @@ class SessionManager {
   Duration serving_time_{};
   std::multimap<Duration, SessionId> expiry_queue_;
   Timer serving_clock_timer_;
+  ClientProbe client_probe_;
+  std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};
   TaskScope tasks_;

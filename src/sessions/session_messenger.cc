@@ -26,8 +26,8 @@ void SessionMessenger::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_response()) return poll_.HandleResponse(sender, message);
   if (message.has_end_session()) return tasks_.Spawn(ServeEndSession(sender, message));
   for (const auto& entry : message.resume_timeouts().entries()) {
-    manager_.SetResumeTimeoutAfterMove(SessionId{entry.session_id()}, entry.client_address(),
-                                       Duration(entry.timeout()));
+    manager_.SetResumeTimeoutAfterMove({SessionId{entry.session_id()}, entry.client_address()},
+                                       Duration(entry.timeout()), entry.has_disconnected());
   }
 }
 
@@ -78,6 +78,7 @@ void SessionMessenger::QueueResumeTimeout(const MovedClient& client, Duration ti
   entry.set_session_id(ToInteger(client.first));
   entry.set_client_address(client.second);
   entry.set_timeout(timeout.count());
+  entry.set_has_disconnected(!move_times_.contains(client));
   if (send_timer_.IsPending()) return;
   send_timer_.Start(0s, [this] {
     const Message message = std::exchange(queued_timeouts_, {});

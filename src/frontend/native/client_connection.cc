@@ -216,6 +216,13 @@ Status ClientConnection::NegotiateVersion(Exchange& exchange) {
     exchange.GetResponse().set_error_message(fmt::format("expected protocol version {}", kVersion));
     return Status::kNotSupported;
   }
+  const std::uint32_t probe_port = exchange.GetRequest().negotiate().probe_port();
+  if (probe_port > UINT16_MAX) {
+    exchange.GetResponse().set_error_message(
+        fmt::format("probe_port={} is invalid; expected probe_port <= {}", probe_port, UINT16_MAX));
+    return Status::kInvalidParameter;
+  }
+  probe_port_ = static_cast<std::uint16_t>(probe_port);
   is_negotiated_ = true;
   exchange.GetResponse().mutable_negotiate()->set_version(kVersion);
   return Status::kSuccess;
@@ -293,7 +300,8 @@ void ClientConnection::HandleFrameDuringLogoff(std::string_view payload) {
 sessions::Attachment ClientConnection::MakeAttachment() {
   return {.link = this,
           .client_address = transport_->GetRemoteEndpoint().ToString(),
-          .server_address = transport_->GetLocalEndpoint().ToString()};
+          .server_address = transport_->GetLocalEndpoint().ToString(),
+          .probe_port = probe_port_};
 }
 
 void ClientConnection::BindSession(sessions::SessionPointer session, Exchange& exchange) {

@@ -84,6 +84,7 @@ class ClientConnection final
   sessions::SessionPointer moved_session_;
   Timer close_timer_;  // Pending without a session, and after an overflow of the buffers.
   std::optional<std::string> frame_after_logoff_;
+  std::uint16_t probe_port_ = 0;
   bool is_negotiated_ = false;
   bool is_logging_off_ = false;
   bool has_overflowed_ = false;

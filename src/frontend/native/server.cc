@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "frontend/native/client_probe.h"
 #include "platform/network/connection_registry.h"
 
 namespace godwit::frontend::native {
@@ -10,7 +11,9 @@ Server::Server(platform::EventLoop& loop, const platform::TlsContext& tls,
                sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
                const ConnectionLimits& limits)
     : context_{
-          .loop = loop, .tls = tls, .sessions = sessions, .registry = registry, .limits = limits} {}
+          .loop = loop, .tls = tls, .sessions = sessions, .registry = registry, .limits = limits} {
+  sessions.SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
+}
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
   auto listener = platform::Listener::Listen(

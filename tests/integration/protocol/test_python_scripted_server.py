@@ -29,7 +29,7 @@ class ScriptedServer:
         connection = self._context.wrap_socket(self._listener.accept()[0], server_side=True)
         self._socket = self._exit_stack.enter_context(connection)
         self._input = self._exit_stack.enter_context(connection.makefile("rb"))
-        self.answer_request()
+        self.probe_port = self.answer_request().negotiate.probe_port
 
     def accept_session(self, node_id):
         """Returns the session_setup or session_resume request."""
@@ -69,6 +69,16 @@ def connect_to_server(cluster, executor, server, tmp_path):
         return future.result()
 
     return connect_client
+
+
+def test_probe_port_is_open_until_the_session_is_closed(executor, server, connect_to_server):
+    session = connect_to_server()
+    with socket.create_connection(("127.0.0.1", server.probe_port), timeout=30) as probe:
+        future = executor.submit(session.close)
+        assert server.answer_request().HasField("logoff")
+        future.result()
+        with pytest.raises(ConnectionResetError):
+            probe.recv(1)
 
 
 def test_retry_repeats_request_with_new_id(executor, server, connect_to_server):

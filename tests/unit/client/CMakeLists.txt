@@ -1,1 +1,1 @@
-godwit_add_test(client SOURCES session_test.cc DEPENDS godwit::client)
+godwit_add_test(client SOURCES session_test.cc DEPENDS godwit::client godwit::native_frontend)

@@ -48,6 +48,7 @@ class ScriptedNode {
   bool is_joining = false;
   int tree_connect_count = 0;
   int resume_count = 0;
+  std::uint16_t probe_port = 0;
   bool is_session_connection_closed = false;
 
  private:
@@ -78,7 +79,9 @@ class ScriptedNode {
       if (response.status() == 0) session_peer_ = &peer;
     } else if (request.has_tree_connect()) {
       ++tree_connect_count;
-    } else if (!request.has_negotiate() && !request.has_echo()) {
+    } else if (request.has_negotiate()) {
+      probe_port = static_cast<std::uint16_t>(request.negotiate().probe_port());
+    } else if (!request.has_echo()) {
       return requests.push_back(request);
     }
     peer.connection->SendFrame(response.SerializeAsString());

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "client/file.h"
 #include "client/run_task.h"
+#include "frontend/native/client_probe.h"
 #include "platform/tls/certificates.h"
 #include "unit/client/scripted_node.h"
 
@@ -85,6 +86,26 @@ class SessionTest : public testing::Test {
   File file{session, session.GetEpoch(), {}};
   std::vector<SessionEvent> events;
 };
+
+TEST_F(SessionTest, ProbeOfItsPortLastsUntilTheSessionIsDestroyed) {
+  auto probed_session =
+      std::make_unique<Session>(loop, configuration, SessionOptions{.node = NodeId{0}});
+  ASSERT_TRUE(RunTask(loop, probed_session->Connect()));
+  const auto probe_client = [&] {
+    return frontend::native::ProbeClient(loop, "127.0.0.1", node.probe_port);
+  };
+  std::optional<bool> was_connected;
+  const auto store_result = [&]() -> Task<> { was_connected = co_await probe_client(); };
+  TaskScope tasks;
+  tasks.Spawn(store_result());
+  ASSERT_TRUE(RunTask(loop, probed_session->Connect()));
+  EXPECT_EQ(was_connected, std::nullopt);
+
+  probed_session.reset();
+  RunUntil([&] { return was_connected.has_value(); });
+  EXPECT_EQ(was_connected, true);
+  EXPECT_FALSE(RunTask(loop, probe_client()));
+}
 
 TEST_F(SessionTest, MatchesPipelinedResponsesInAnyOrder) {
   Call first = StartStat();

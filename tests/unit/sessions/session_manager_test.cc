@@ -183,6 +183,81 @@ TEST_F(MovedClientTest, IgnoresReportsOfEarlierConnection) {
   ExpectReleaseAfter(context.limits.resume_timeout);
 }
 
+class ProbedClientTest : public SessionManagerTest {
+ protected:
+  ProbedClientTest() {
+    lease.ExtendTo(Time::max());
+    manager.SetClientProbe([this](std::string host, std::uint16_t port) -> Task<bool> {
+      probes.push_back(fmt::format("{}:{}", host, port));
+      if (is_port_open) co_await port_close.Wait();
+      co_return is_port_open;
+    });
+    manager.AttachSession(*session,
+                          {.link = &link, .client_address = "192.0.2.1:2", .probe_port = 3});
+  }
+
+  // Moves the session to this node again, and then stops to observe its client.
+  void MoveSession(bool has_disconnected) {
+    SessionTransfer transfer(manager);
+    const auto state = transfer.ExportSession(*session).back();
+    const SessionMessenger::MovedClient client{session->GetId(), state.client_address()};
+    transfer.DiscardSession(*session, "192.0.2.2:4455");
+    session = transfer.ImportSession(simulation.RunTask(transfer.PrepareImport(state)).value(), {});
+    transfer.SetQuiesced(*session, false);
+    manager.GetMessenger().AddMovedClient(client);
+    manager.GetMessenger().RemoveMovedClient(client, has_disconnected);
+  }
+
+  void ExpectEndAfter(Duration delay) {
+    simulation.RunFor(delay - 300ms);
+    EXPECT_FALSE(session->HasEnded());
+    simulation.RunFor(900ms);
+    EXPECT_TRUE(session->HasEnded());
+  }
+
+  bool is_port_open = true;
+  WaitQueue port_close{context.environment.scheduler};
+  std::vector<std::string> probes;
+};
+
+TEST_F(ProbedClientTest, KeepsSessionAcrossMovesUntilTheProbePortCloses) {
+  for (int move = 0; move < 2; ++move) {
+    MoveSession(/*has_disconnected=*/false);
+    simulation.RunFor(3 * context.limits.paused_client_timeout);
+  }
+  EXPECT_THAT(probes, testing::ElementsAre("192.0.2.1:3"));
+  port_close.NotifyAll();
+  ExpectEndAfter(context.limits.resume_timeout);
+}
+
+TEST_F(ProbedClientTest, ExpiresSessionIfTheProbeFails) {
+  is_port_open = false;
+  MoveSession(/*has_disconnected=*/false);
+  ExpectEndAfter(context.limits.paused_client_timeout);
+  EXPECT_THAT(probes, testing::SizeIs(1));
+}
+
+TEST_F(ProbedClientTest, EndOfProbeDoesNotAffectResumedSession) {
+  MoveSession(/*has_disconnected=*/false);
+  simulation.RunFor(2 * context.limits.paused_client_timeout);
+  manager.AttachSession(*session, {.link = &link, .client_address = "192.0.2.1:4"});
+  port_close.NotifyAll();
+  simulation.RunFor(2 * context.limits.resume_timeout);
+  EXPECT_FALSE(session->HasEnded());
+}
+
+TEST_F(ProbedClientTest, DoesNotProbeClientThatHasDisconnected) {
+  MoveSession(/*has_disconnected=*/true);
+  ExpectEndAfter(context.limits.migration_resume_timeout);
+  EXPECT_THAT(probes, testing::IsEmpty());
+}
+
+TEST_F(ProbedClientTest, DoesNotProbeAfterConnectionFailure) {
+  manager.DetachSession(*session);
+  ExpectEndAfter(context.limits.resume_timeout);
+  EXPECT_THAT(probes, testing::IsEmpty());
+}
+
 TEST_F(SessionManagerTest, ForceCloseReleasesHandlesAndClosesConnection) {
   EXPECT_THAT(manager.ListSessions(), testing::ElementsAre(session));
   EXPECT_EQ(simulation.RunTask(manager.ForceCloseSession(session->GetId())), Status::kSuccess);

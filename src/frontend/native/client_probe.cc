@@ -1,0 +1,32 @@
+#include "frontend/native/client_probe.h"
+
+#include "effects/wait_queue.h"
+#include "platform/network/connection.h"
+
+namespace godwit::frontend::native {
+namespace {
+
+struct ProbeHandler final : platform::Connection::Handler {
+  explicit ProbeHandler(Scheduler& scheduler) : end(scheduler) {}
+
+  void HandleTcpConnected() override { was_connected = true; }
+  void HandleFrame(std::string_view /*payload*/) override { end.NotifyAll(); }
+  void HandleClosed(const platform::CloseReason& /*reason*/) override { end.NotifyAll(); }
+
+  WaitQueue end;
+  bool was_connected = false;
+};
+
+}  // namespace
+
+Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_t port) {
+  const auto endpoint = platform::Endpoint::Parse(host, port);
+  if (!endpoint) co_return false;
+  ProbeHandler handler(loop);
+  const auto connection =
+      platform::Connection::Connect(loop, *endpoint, {.max_frame_size = 0}, handler);
+  co_await handler.end.Wait();
+  co_return handler.was_connected;
+}
+
+}  // namespace godwit::frontend::native

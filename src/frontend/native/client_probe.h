@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/task.h"
+#include "platform/runtime/event_loop.h"
+
+namespace godwit::frontend::native {
+
+// Implements SessionManager::ClientProbe. It sends no data.
+Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_t port);
+
+}  // namespace godwit::frontend::native

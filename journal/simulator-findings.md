@@ -42,6 +42,25 @@ A member's delayed proposal is voided by the view that evicts its proposer. Noth
 That alone is not enough: the proposer loses, reads the new state, and proposes again from its old
 observation. Each new state therefore restarts the 4 s.
 
+## A delayed eviction
+
+Seeds 1,033,829 and 1,090,238 evicted a member 8 s after it had recovered, because a stall of the master's storage
+delayed the append. The member had repeated the state as it should, and had lost. That looked like success: some
+later state exists. But it had missed a state during its suspension, and lost to the very state on which the
+eviction was based.
+
+- The member now repeats a state that it has read after its suspension. Repeating until it wins would cost N entries and
+  N squared attempts after an outage of the whole storage.
+- A member that is evicted for a partition is never suspended, and voids nothing. So the proposer also withdraws its
+  proposal before the link, when its plan changes or its lease expires. That happens in 25 of 3,000 seeds. A stall
+  inside `link()` itself cannot be withdrawn.
+
+Both have a `DelayedEvictionTest`.
+
+Seed 1,052,950 was the checker's error. A clone took over a cluster of one node and was powered off. No agent can fence
+it without cutting the only node's power, so the node rightly waits for the `.dead` file. The simulated administrator
+created that only on network storage, and now does after a clone too.
+
 ## Where the simulated client was wrong
 
 Two seeds reported "a move lost a session". The check was right and is unchanged. The client waited
@@ -130,10 +149,5 @@ result of absence (`FencedMountNeverDeniesThatANameExists`).
 
 ## Open findings
 
-Seeds 1,000,000 to 1,099,999 at `658f644` had no conflicting grant, lost data or overtaken waiter. Four failed, one of them as above:
-
-| Seed | Finding |
-|---|---|
-| 1,033,829 | A node was evicted 8 s after it had recovered from a storage stall, because the master's own stall delayed the proposal by 12 s |
-| 1,090,238 | Another eviction without a recent fault; not analyzed |
-| 1,052,950 | A cluster of one node under `command` fencing did not serve again; not analyzed |
+None. Seeds 1,000,000 to 1,099,999 at `658f644` had no conflicting grant, lost data or overtaken waiter. The four that
+failed are described above.

@@ -93,7 +93,7 @@ std::optional<std::uint32_t> Admission::FindProcessId(NodeId id) const {
   return entry->second.process_id;
 }
 
-Joiners Admission::SelectJoiners() const {
+Joiners Admission::SelectJoiners(absl::FunctionRef<bool(NodeId)> is_fencing_target) const {
   const std::vector<Member>& members = context_.GetView().members;
   const Time now = context_.GetTime();
   Joiners joiners;
@@ -101,7 +101,7 @@ Joiners Admission::SelectJoiners() const {
   Time last_ready_time = Time::min();
   for (const auto& [id, join] : pending_joins_) {
     if (!join.ready_time || std::ranges::count(members, id, &Member::id) > 0) continue;
-    if (context_.GetView().IsExcluded(id)) continue;
+    if (context_.GetView().IsExcluded(id) || is_fencing_target(id)) continue;
     if (backoffs_.contains(id) && now < backoffs_.at(id).end_time) continue;
     // A joiner that shares a mount with a member finds that in the view, and exits.
     if (FindNodeWithSharedMount(joiners, id, join.mounts)) continue;

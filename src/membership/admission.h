@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 
+#include <absl/functional/function_ref.h>
+
 #include "membership/context.h"
 
 namespace godwit::membership {
@@ -26,7 +28,7 @@ class Admission {
   std::optional<std::uint32_t> FindProcessId(NodeId id) const;
 
   // Returns the pending joins to admit now.
-  Joiners SelectJoiners() const;
+  Joiners SelectJoiners(absl::FunctionRef<bool(NodeId)> is_fencing_target) const;
 
  private:
   enum class ChallengeState : std::uint8_t { kNone, kWriting, kWritten };

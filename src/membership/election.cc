@@ -103,12 +103,17 @@ std::optional<View> Election::PlanSuccessor() {
       return std::nullopt;
     return view;
   }
-  Joiners joiners;
-  if (round_.is_recovered && !fencer_.IsAgentRunning() && !detector_.IsAnyPeerRunningAgent()) {
-    joiners = admission_.SelectJoiners();
-  }
+  const Joiners joiners = SelectJoiners();
   if (joiners.empty() && !round_.is_new_view_requested) return std::nullopt;
   return BuildView({}, joiners);
+}
+
+Joiners Election::SelectJoiners() const {
+  if (!round_.is_recovered) return {};
+  return admission_.SelectJoiners([this](NodeId id) {
+    return std::ranges::count(context_.GetView().evicted, id, &Member::id) > 0 ||
+           fencer_.GetAgentTargets().contains(id) || detector_.IsAnyPeerRunningAgent(id);
+  });
 }
 
 std::vector<MemberHealth> Election::ListMemberHealth() const {

@@ -64,6 +64,7 @@ class Election {
   bool MustRepeatState() const;
   std::optional<cluster_log::View> PlanTakeover();
   std::optional<cluster_log::View> PlanSuccessor();
+  Joiners SelectJoiners() const;
   std::vector<MemberHealth> ListMemberHealth() const;
   // Returns nullopt while the delay of a planned eviction runs, or an append is in progress.
   std::optional<std::vector<NodeId>> SelectEvictions();

@@ -70,9 +70,10 @@ bool FailureDetector::IsAnyPeerOverloaded() const {
       peers_, [](const auto& entry) { return entry.second.message.heartbeat().is_overloaded(); });
 }
 
-bool FailureDetector::IsAnyPeerRunningAgent() const {
-  return std::ranges::any_of(peers_, [](const auto& entry) {
-    return entry.second.message.heartbeat().is_agent_running();
+bool FailureDetector::IsAnyPeerRunningAgent(NodeId target) const {
+  return std::ranges::any_of(peers_, [target](const auto& entry) {
+    return std::ranges::count(entry.second.message.heartbeat().agent_target_ids(),
+                              ToInteger(target)) > 0;
   });
 }
 

@@ -35,7 +35,7 @@ class FailureDetector {
   bool IsHeartbeatOverdue(const Peer& peer) const;
   bool HasMajorityHeartbeats() const;
   bool IsAnyPeerOverloaded() const;
-  bool IsAnyPeerRunningAgent() const;
+  bool IsAnyPeerRunningAgent(NodeId target) const;
   // Considers only the peers that this node hears.
   bool IsAnyPeerSuspended() const;
   // Returns whether the files of the peer `member` are worth polling.

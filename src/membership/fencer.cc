@@ -76,7 +76,7 @@ bool Fencer::CanDeclareDead(Member member) const {
 }
 
 void Fencer::ReportResults(proto::Heartbeat& heartbeat) const {
-  heartbeat.set_is_agent_running(IsAgentRunning());
+  for (const NodeId id : agent_target_ids_) heartbeat.add_agent_target_ids(ToInteger(id));
   for (const auto& [member, target] : targets_) {
     if (target.is_fenced) heartbeat.add_fenced_incarnations(ToInteger(member.incarnation));
     if (target.is_fenced || target.error.empty()) continue;
@@ -131,13 +131,13 @@ void Fencer::StartAgentIfDue(Member member, Target& target) {
                        target.eviction_time ? "" : ", whose eviction the storage blocks");
   if (!target.eviction_time) context_.counters.Increment("membership.fence_before_eviction");
   target.next_attempt_time = Time::max();
-  ++running_agent_count_;
+  agent_target_ids_.insert(member.id);
   context_.host.RunFenceAgent(member, context_.GetView().GetMounts(member),
                               std::bind_front(&Fencer::HandleAgentResult, this, member));
 }
 
 void Fencer::HandleAgentResult(Member member, Result<void, std::string> result) {
-  --running_agent_count_;
+  agent_target_ids_.erase(agent_target_ids_.find(member.id));
   context_.counters.Increment(result ? "membership.fence_agent_success"
                                      : "membership.fence_agent_failure");
   const auto entry = targets_.find(member);

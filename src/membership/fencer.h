@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "membership/context.h"
@@ -36,8 +37,9 @@ class Fencer {
   bool IsFenced(Member member) const;
   bool CanDeclareDead(Member member) const;
 
-  // An agent that outlives its target could hit the node's next incarnation.
-  bool IsAgentRunning() const { return running_agent_count_ > 0; }
+  // Returns the nodes for which this node is running an agent. One that outlives its target could
+  // hit that node's next incarnation.
+  const std::multiset<NodeId>& GetAgentTargets() const { return agent_target_ids_; }
 
   // Adds the fenced incarnations, and the latest failure of each agent that this node runs.
   void ReportResults(proto::Heartbeat& heartbeat) const;
@@ -66,7 +68,7 @@ class Fencer {
   Callback handle_fence_;
   std::map<Member, Target> targets_;  // The evicted nodes, and the members whose fencing has begun.
   Time view_time_;
-  int running_agent_count_ = 0;
+  std::multiset<NodeId> agent_target_ids_;
 };
 
 }  // namespace godwit::membership

@@ -173,10 +173,12 @@ TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   EXPECT_EQ(results, (std::vector{false, true}));
 
   // The hanging agent could still power off the new incarnation.
+  cluster.StartNode(3);
   cluster.StartNode(4);
-  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 4}, 5s));
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 3}, 1s));
+  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 5s));
   agents.at(4)(Fail(std::string("timeout")));
-  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 4}, 200ms));
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 200ms));
 }
 
 TEST(FencingTest, SuspendedNodeThatHearsNoMajorityIsKilled) {

@@ -1,0 +1,36 @@
+# Suspecting a silent node within 300 ms
+
+**Problem.** A silent node blocked its buckets until its eviction, so survivors' requests waited 3.3 s. A bucket
+takeover is safe without any clock, and needs only a timely signal that is seldom wrong. Heartbeats go from every
+member to every other each 250 ms, or 500 ms above 32 members, which is too slow for that.
+
+## Options
+
+Messages per second in the whole cluster, by arithmetic. Each is a TLS record on a TCP connection.
+
+| Option | 24 nodes | 128 nodes | Verdict |
+|---|---|---|---|
+| The existing heartbeats | 2,208 | 32,512 | They stay, for leases and evictions |
+| All-to-all heartbeats each 75 ms | 7,360 | 216,747 | Quadratic, and the first thing to suffer under overload |
+| Each node probes its two ring successors | +1,280 | +6,827 | Even load, but the decision needs a further hop, and the decider does not know whom it reaches |
+| The master probes all, and a deputy the master (chosen) | +640 | +3,413 | The master bears half of it. It knows at all times which members it reaches both ways |
+
+Other members probe a node only while it is accused, and only one node is accused at a time. Otherwise an overload
+that makes K of N members late would cause K times N probes per interval.
+
+## Decisions
+
+- **Echoes, not heartbeats.** A node that sends but does not receive blocks its buckets too.
+- **Silence counts from the first unanswered probe**, on the clock that stops while the observer does not run. A voter
+  that resumes and finds three queued accusations has thus waited for no time at all. In 50 simulated pauses of the
+  whole host, of 0.1 to 1 s and with nodes resuming up to 100 ms apart, nobody is suspected.
+- **A flapping node stays suspected; its timeout does not grow.** A longer timeout would give up the 0.5 s bound for
+  exactly the node that fails most. Twenty pauses of one node, 4.2 s apart, cause three suspicions.
+- **Short stalls of many nodes lengthen the timeout.** Holding one suspect does not help there, because the next one
+  replaces it. Fifty stalls of 0.5 s, one per second over seven nodes, cause four suspicions. Only silences under 1 s
+  count, so that real failures do not slow the detection of the next one.
+- **The latest verdict wins.** The first version took the union of both probers' suspects. When the master went silent
+  while it still held a returned node, members saw two suspects, and no takeover can omit two nodes.
+
+A stuck record loop stops the echoes only after 2 s, as it does the heartbeats. Long work stalls a healthy loop for
+over 400 ms, and moving its buckets each time would add load.

@@ -5,12 +5,13 @@ import os
 import signal
 import subprocess
 import sys
+import time
 import uuid
 from pathlib import Path
 
 import pytest
 
-from ceph_storage import CephCluster, CephStorage
+from ceph_storage import MAX_REQUEST_AGE, CephCluster, CephStorage
 from local_cluster import BUILD_DIRECTORY, LocalCluster
 from mounted_cluster import MountedCluster
 from slow_storage import SlowStorage
@@ -21,6 +22,19 @@ sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 def pytest_configure():
     # KeyboardInterrupt runs the fixtures' finalizers; SIGTERM's default action would not.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Skips a test that has failed because Ceph's metadata server deadlocked; see cephfs.md."""
+    report = (yield).get_result()
+    ceph = getattr(item, "funcargs", {}).get("ceph")
+    if call.when != "call" or not report.failed or not ceph or not ceph.list_blocked_requests(1):
+        return
+    time.sleep(MAX_REQUEST_AGE)
+    if deadlock := ceph.find_deadlock():
+        report.outcome = "skipped"
+        report.longrepr = (str(item.path), item.location[1], deadlock)
 
 
 @contextlib.contextmanager

@@ -13,6 +13,7 @@ godwit_add_library(fault_checker
     checker/isolation_rules.cc
     checker/lifetimes.cc
     checker/lock_rules.cc
+    checker/lost_write_rules.cc
     checker/replacement_rules.cc
     checker/tree_answers.cc
     checker/tree_model.cc

@@ -13,6 +13,7 @@ from mounted_cluster import MountedCluster, select_loopback_subnet
 
 SCRIPT = Path(__file__).with_name("cephfs")
 CEPHFS_AGENT = BUILD_DIRECTORY / "bin/godwit-cephfs-agent"
+MAX_REQUEST_AGE = 25  # In seconds. Above P3's deadline, and below the timeout for a logoff.
 
 
 class CephStorage:
@@ -62,6 +63,38 @@ class CephStorage:
     def restart_mds(self, delay=0):
         """Kills the metadata server, and starts it after `delay` seconds."""
         self._run_script("restart-mds", delay)
+
+    def list_blocked_requests(self, min_age=MAX_REQUEST_AGE):
+        """Returns the metadata server's requests that are older than `min_age` seconds."""
+        requests = self._ask_mds("dump_ops_in_flight")["ops"]
+        return [request for request in requests if request["age"] > min_age]
+
+    def find_deadlock(self):
+        """Describes a request that is blocked although each session's client runs, or returns None.
+
+        A dead or paused client that keeps its session blocks requests too, but Godwit must fence
+        that. Requires: every client can reach the servers.
+        """
+        clients = [session["client_metadata"] for session in self._ask_mds("session", "ls")]
+        requests = self.list_blocked_requests()
+        if not requests or not all(map(self._is_client_running, clients)):
+            return None
+        oldest = max(requests, key=lambda request: request["age"])
+        return f"Ceph's MDS has blocked {oldest['description']} for {oldest['age']:.0f} s"
+
+    def _is_client_running(self, metadata):
+        if metadata["entity_id"] == "manager-a":
+            return True
+        try:
+            process = Path("/proc", metadata["pid"])
+            state = (process / "stat").read_text().rpartition(")")[2].split()[0]
+            pid_file = f"--pid-file={self.state_directory}/fuse.{metadata['entity_id']}.pid"
+            return state not in "TZ" and pid_file in (process / "cmdline").read_text()
+        except (KeyError, FileNotFoundError, ProcessLookupError):  # The kernel's client has no pid.
+            return False
+
+    def _ask_mds(self, *command):
+        return json.loads(self.run_ceph("tell", "mds.cephfs:0", *command))
 
     def run_ceph(self, *arguments):
         """Returns the output of the `ceph` command."""

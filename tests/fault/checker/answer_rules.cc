@@ -1,19 +1,13 @@
 #include <algorithm>
 
+#include "fault/checker/lost_write_rules.h"
 #include "fault/checker/rules.h"
 
 namespace godwit::fault {
 namespace {
 
-// A handle reports a lost write to each later write, sync and close, and a logoff closes handles.
-Time GetErrorStartTime(const History& history, const Operation& operation) {
-  using enum OperationKind;
-  if (operation.kind == kLogOff) return history.operations[operation.connect_index].send_time;
-  if (operation.open_index == kNoOperation) return operation.send_time;
-  return history.operations[operation.open_index].send_time;
-}
-
-bool IsStatusExpected(const CheckContext& context, const Operation& operation) {
+bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_writes,
+                      const Operation& operation) {
   const FaultSchedule& faults = context.faults;
   const auto is_concurrent = [&](const Fault& fault) {
     return fault.blocked_files.empty() &&
@@ -32,8 +26,8 @@ bool IsStatusExpected(const CheckContext& context, const Operation& operation) {
       return operation.should_cancel;
     case Status::kDiskFull:
     case Status::kUnexpectedIoError:
-      return MayHaveStorageError(faults, GetErrorStartTime(context.history, operation),
-                                 operation.receive_time);
+      return MayHaveStorageError(faults, operation.send_time, operation.receive_time) ||
+             lost_writes.MayReportLoss(operation);
     default:
       return operation.IsRefused() || ReportsClosedHandle(operation);
   }
@@ -106,12 +100,13 @@ bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
 
 void CheckAnswers(const CheckContext& context) {
   Report& report = context.report;
+  const LostWriteRules lost_writes(context);
   for (OperationIndex index = 0; index < context.history.operations.size(); ++index) {
     const Operation& operation = context.history.operations[index];
     ++report.answer_counts[{operation.protocol, operation.kind, operation.status}];
     if (operation.kind == OperationKind::kUseOldHandle && HasReachedFile(operation)) {
       report.AddViolation("old_handle_accepted", operation);
-    } else if (!IsStatusExpected(context, operation)) {
+    } else if (!IsStatusExpected(context, lost_writes, operation)) {
       report.AddViolation("unexpected_status", operation);
     }
     if (operation.queue_time != kNever) {

@@ -404,6 +404,24 @@ TEST_F(CheckerTest, StorageErrorNeedsStorageFault) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
+TEST_F(CheckerTest, LaterStorageErrorNeedsAWriteThatWasUnsyncedDuringTheFault) {
+  faults.push_back(
+      {.start_time = ToTime(10'000), .end_time = ToTime(11'000), .causes_storage_errors = true});
+  AddOperation(0, 10, 11, {.kind = kWritePadding});
+  Operation& flush = AddOperation(0, 20, 21, {.kind = kFlush});
+  Operation& request =
+      AddOperation(0, 20'000, 20'001, {.kind = kClose}, Status::kUnexpectedIoError);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  flush.kind = kWritePadding;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  request.kind = kRead;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  request.kind = kClose;
+  AddOperation(1, 20, 21, {.kind = kFlush});  // Its open may have created the file.
+  AddOperation(1, 20'000, 20'001, {.kind = kClose}, Status::kUnexpectedIoError);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+}
+
 TEST_F(CheckerTest, ReplacementIsVisibleWithItsContent) {
   AddReplacement(0, 10, {1});
   Operation& second = AddReplacement(0, 20, {2});

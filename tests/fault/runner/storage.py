@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import select
 import signal
 import time
 
@@ -12,7 +11,6 @@ from slow_storage import SlowStorage
 
 from .programs import run_command
 
-MAX_REQUEST_AGE = 25  # Above P3's deadline, and below the timeout for the clients' logoff.
 RECONNECTION_TIME = 10
 
 
@@ -120,35 +118,11 @@ class CephFs(MountedStorage):
         self._mount_host(host)
 
     def find_deadlock(self):
-        """A request is old although every session's client runs and is reachable."""
-        if not self._list_blocked_requests():
+        if not self._process_descriptors or not self.ceph.list_blocked_requests():
             return None
         self._network.restore_connectivity()
         time.sleep(RECONNECTION_TIME)
-        # A dead client that keeps its session blocks requests too, and that is Godwit's fault.
-        running_clients = {
-            (f"host{host}", str(self.ceph.get_client_pid(f"host{host}")))
-            for host, descriptor in self._process_descriptors.items()
-            if not select.select([descriptor], [], [], 0)[0]
-        }
-        clients = [session["client_metadata"] for session in self._ask_mds("session", "ls")]
-        has_dead_client = any(
-            client["entity_id"].startswith("host")
-            and (client["entity_id"], client["pid"]) not in running_clients
-            for client in clients
-        )
-        requests = self._list_blocked_requests()
-        if has_dead_client or not requests:
-            return None
-        oldest = max(requests, key=lambda request: request["age"])
-        return f"Ceph's MDS has blocked {oldest['description']} for {oldest['age']:.0f} s"
-
-    def _list_blocked_requests(self):
-        requests = self._ask_mds("dump_ops_in_flight")["ops"] if self._process_descriptors else []
-        return [request for request in requests if request["age"] > MAX_REQUEST_AGE]
-
-    def _ask_mds(self, *command):
-        return json.loads(self.ceph.run_ceph("tell", "mds.cephfs:0", *command))
+        return self.ceph.find_deadlock()
 
     def kill_client(self, host):
         with contextlib.suppress(ProcessLookupError):

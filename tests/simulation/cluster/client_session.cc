@@ -308,10 +308,12 @@ Task<> ClientSession::InterruptLock(ClientHandle& handle, Acquisition& lock,
 
 Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisition) {
   const Request::BodyCase type = request.body_case();
-  // A file remembers a lost write while it is open, but a lookup must not get an earlier error.
-  const bool has_path =
-      request.has_tree_connect() || request.has_open() || request.has_stat() || request.has_list();
-  const Duration error_start_time = has_path ? simulation_.GetTime() : Duration::zero();
+  // A file remembers a lost write while it is open, and only these requests report it.
+  const bool can_report_loss = request.has_write() || request.has_flush() ||
+                               request.has_set_info() || request.has_rename() ||
+                               request.has_hard_link() || request.has_close() ||
+                               request.has_tree_disconnect() || request.has_logoff();
+  const Duration error_start_time = can_report_loss ? Duration::zero() : simulation_.GetTime();
   proto::Response response = co_await connection_.Call(std::move(request), acquisition);
   const bool has_injected_error = IsStorageError(GetStatus(response)) &&
                                   cluster_.GetShareFaults().HasErrorSince(error_start_time);

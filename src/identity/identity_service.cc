@@ -107,6 +107,10 @@ Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::
   auto grant = authorizer_.AuthorizeUser(co_await registry_.ReadRecords(), user, share_name);
   if (!grant) co_return grant;
   const auto share = grant->share;
+  // With several nodes, only some might have the new mount, and would then serve other files.
+  if (dependencies_.is_only_node && co_await AdoptNewMount(*share)) {
+    co_return co_await AuthorizeShare(user, std::move(share_name));
+  }
   // Otherwise clients would save their files in the empty directory on this node's local disk.
   if (share->is_mount_point() && !co_await dependencies_.storage.Run([&](FileSystem& file_system) {
         return IsMountPoint(file_system, share->path());
@@ -116,6 +120,19 @@ Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::
     co_return Fail(Status::kBadNetworkName);
   }
   co_return grant;
+}
+
+Task<bool> IdentityService::AdoptNewMount(const proto::ShareEntry& share) {
+  if (share.is_mount_point()) co_return false;
+  const auto directory = co_await registry_.InspectDirectory(share.path());
+  if (!directory || !directory->is_mount_point) co_return false;
+  proto::AdminRequest request;
+  request.mutable_share_set()->set_name(share.name());
+  request.mutable_share_set()->set_adopt_directory(true);
+  if (!co_await ExecuteRequest(request)) co_return false;
+  dependencies_.environment.logger.warn("share={:?} now serves the volume mounted on path={:?}",
+                                        share.name(), share.path());
+  co_return true;
 }
 
 Task<std::optional<proto::ShareEntry>> IdentityService::FindShare(std::string name) {

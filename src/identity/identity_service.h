@@ -60,6 +60,8 @@ class IdentityService {
   using PasswordCheck = absl::FunctionRef<Task<Status>(const proto::PasswordVerifier&)>;
 
   Task<Result<User>> RunLogon(const LogonAttempt& attempt, PasswordCheck check_password);
+  // Adopts a volume that has been mounted on the share's directory. Returns true if it did.
+  Task<bool> AdoptNewMount(const proto::ShareEntry& share);
 
   Dependencies dependencies_;
   Registry registry_;

@@ -17,6 +17,7 @@ struct Dependencies {
   persistent::DatabaseService& databases;
   Cryptography& cryptography;
   std::string cluster_directory;  // Without symbolic links. No share may overlap it.
+  bool is_only_node = false;      // No other node is configured.
 };
 
 // The asynchronous steps around a change of Records: reading, slow preparation, and the commit.

@@ -49,7 +49,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                  options.persistent),
       database_administration_(environment_.scheduler, databases_),
       identities_({environment_, record_loop.storage, databases_, record_loop.cryptography,
-                   options.membership.cluster_directory}),
+                   options.membership.cluster_directory, options.membership.node_ids.size() == 1}),
       files_(environment_, record_loop.storage, records_.GetLockService(),
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
              AddMountGuard(options.files, administration_)),

@@ -54,6 +54,16 @@ def test_a_node_without_the_volume_serves_nothing(
     assert problem["node"] == 1 and "not mounted" in problem["description"]
 
 
+def test_a_share_is_added_as_the_first_node_sees_it(
+        volume, start_mounted_cluster, tmp_path_factory, connect):
+    cluster = start_mounted_cluster([tmp_path_factory.mktemp("storage")] * 2, [
+        "cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]'])
+    unmount_for_node(cluster, 1, volume)
+    for index in range(10):
+        cluster.run_cli("share", "add", f"cad{index}", volume / "cad", "--write=admin")
+        assert can_connect(connect(cluster, 0), f"cad{index}")
+
+
 def test_a_share_without_an_id_gets_one_at_the_next_start(volume, start_cluster, connect):
     def get_volume_id():
         shares = connect(cluster).administer("share_list").shares
@@ -84,7 +94,7 @@ def test_a_restored_directory_is_served_once_it_is_adopted(volume, start_cluster
 
 def test_a_share_that_moves_to_another_volume_gets_its_own_file_system_id(
         fuse_support, start_cluster, connect, exit_stack):
-    cluster = start_cluster(1)
+    cluster = start_cluster(2)
     path = cluster.share_directory.with_name("cad")
     path.mkdir()
     cluster.run_cli("share", "add", "cad", path, "--write=admin")
@@ -94,6 +104,18 @@ def test_a_share_that_moves_to_another_volume_gets_its_own_file_system_id(
     cluster.run_cli("share", "set", "cad", "--adopt-directory")
     shares = connect(cluster).administer("share_list").shares
     assert len({share.file_system_id for share in shares}) == 2
+
+
+def test_the_only_node_adopts_a_new_mount_and_then_requires_it(
+        fuse_support, start_cluster, connect):
+    cluster = start_cluster(1)
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", cluster.share_directory], check=True)
+    try:
+        (cluster.share_directory / "file").touch()
+        assert connect(cluster).listdir("data") == ["file"]
+    finally:
+        subprocess.run(["umount", "--lazy", cluster.share_directory], check=True)
+    assert not can_connect(connect(cluster), "data")
 
 
 def test_a_directory_on_the_cluster_directorys_volume_can_be_replaced(start_cluster, connect):

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "apps/godwit/admin_requests.h"
+#include "apps/godwit/cluster_status.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
 
@@ -31,6 +32,25 @@ struct AccessArguments {
   std::string access;
 };
 
+// The node that executes the request stores the volume ID in what it sees at the share's path. If
+// the hosts' mounts differ, a random node would make that a random directory.
+CommandTask SendThroughFirstActiveNode(Context& context, AdminRequest request) {
+  const auto status = QueryClusterStatus(context.configuration, std::nullopt, context.timeout);
+  if (!status) co_return Fail(status.error());
+  const auto& nodes = context.configuration.node_addresses;
+  const auto first = std::ranges::find_if(nodes, [&](const auto& node) {
+    return GetNodeState(*status, ToInteger(node.first)) == "active";
+  });
+  if (first == nodes.end()) co_return co_await SendChange(context, std::move(request));
+  client::Session session(
+      context.session.GetLoop(), context.configuration,
+      {.node = first->first, .connect_timeout = context.timeout, .retry_timeout = context.timeout});
+  const auto response = co_await session.SendAdminRequest(std::move(request));
+  if (!response) co_return Fail(response.error());
+  std::ignore = co_await session.LogOff();
+  co_return {};
+}
+
 CommandTask SetShare(Context& context, const SetArguments& arguments) {
   AdminRequest request;
   proto::ShareSetRequest& share = *request.mutable_share_set();
@@ -50,6 +70,9 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
           fmt::format("--guests {:?} is invalid; expected yes or no, or write", *arguments.guests));
     }
     share.set_allows_guests(allows_guests);
+  }
+  if (!context.node && (share.create() || share.adopt_directory())) {
+    co_return co_await SendThroughFirstActiveNode(context, std::move(request));
   }
   co_return co_await SendChange(context, std::move(request));
 }

@@ -174,7 +174,8 @@ class LinuxFileSystem final : public FileSystem {
                                     IoMode io_mode) override {
     const open_how how{.flags = static_cast<std::uint64_t>(ToOpenFlags(mode, io_mode)),
                        .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
-    // EAGAIN: a rename anywhere on the host raced with the resolution of "..".
+    // EAGAIN: a rename anywhere on the host raced with the resolution of "..". EXDEV: unless the
+    // path has "..", a rename has moved a part of it out of `directory` during the call.
     constexpr int kMaxAttemptCount = 64;
     for (int attempt = 1;; ++attempt) {
       const long result = syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how));
@@ -184,8 +185,8 @@ class LinuxFileSystem final : public FileSystem {
         if (opened || opened.error() != std::errc::not_a_directory) return opened;
         return Fail(std::errc::invalid_argument);
       }
-      if (result >= 0 || errno != EAGAIN || attempt == kMaxAttemptCount)
-        return CheckDescriptor(result);
+      const bool has_raced = result < 0 && (errno == EAGAIN || errno == EXDEV);
+      if (!has_raced || attempt == kMaxAttemptCount) return CheckDescriptor(result);
     }
   }
 

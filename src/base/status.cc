@@ -10,6 +10,8 @@ std::string_view GetStatusName(Status status) {
       return "PENDING";
     case Status::kNoMoreFiles:
       return "NO_MORE_FILES";
+    case Status::kNoBreakInProgress:
+      return "UNSUCCESSFUL";
     case Status::kInvalidParameter:
       return "INVALID_PARAMETER";
     case Status::kInvalidDeviceRequest:
@@ -54,6 +56,8 @@ std::string_view GetStatusName(Status status) {
       return "NETWORK_NAME_DELETED";
     case Status::kBadNetworkName:
       return "BAD_NETWORK_NAME";
+    case Status::kRequestNotAccepted:
+      return "REQUEST_NOT_ACCEPTED";
     case Status::kNotSameDevice:
       return "NOT_SAME_DEVICE";
     case Status::kUnexpectedIoError:
@@ -76,6 +80,8 @@ std::string_view GetStatusName(Status status) {
       return "FILE_NOT_AVAILABLE";
     case Status::kCompareFailed:
       return "COMPARE_FAILED";
+    case Status::kLeaseConflict:
+      return "LEASE_CONFLICT";
     case Status::kOtherLinkConflict:
       return "OTHER_LINK_CONFLICT";
   }

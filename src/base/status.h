@@ -13,6 +13,7 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kSuccess = 0x00000000,
   kPending = 0x00000103,
   kNoMoreFiles = 0x80000006,
+  kNoBreakInProgress = 0xC0000001,  // UNSUCCESSFUL
   kInvalidParameter = 0xC000000D,
   kInvalidDeviceRequest = 0xC0000010,
   kEndOfFile = 0xC0000011,
@@ -35,6 +36,7 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kNotSupported = 0xC00000BB,
   kNetworkNameDeleted = 0xC00000C9,
   kBadNetworkName = 0xC00000CC,
+  kRequestNotAccepted = 0xC00000D0,
   kNotSameDevice = 0xC00000D4,
   kUnexpectedIoError = 0xC00000E9,
   kDirectoryNotEmpty = 0xC0000101,
@@ -48,6 +50,7 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kCompareFailed = 0xE0000001,  // A transaction's comparison; customer-defined code.
   // Never sent to clients: a share mode conflicts only with opens through other names of the file.
   kOtherLinkConflict = 0xE0000100,
+  kLeaseConflict = 0xE0000101,  // Never sent to clients: an open must follow a lease break.
 };
 
 // Returns the NTSTATUS name without its STATUS_ prefix, or "UNKNOWN".

@@ -16,6 +16,12 @@ bool AttemptSequence::ShouldRepeat(Status failure) const {
 
 Task<> AttemptSequence::WaitForNextAttempt() {
   context_.environment.counters.Increment("files.retries");
+  if (break_wait_ != nullptr && break_wait_->IsPending()) {
+    // After a cancellation, the next attempt fails if it needs a break too.
+    std::ignore = co_await context_.locks.WaitForLeaseBreak(*break_wait_);
+    is_blocked_ = false;
+    co_return;
+  }
   if (std::exchange(needs_drain_, false)) {
     co_await context_.barriers.DrainOperations();
   } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {

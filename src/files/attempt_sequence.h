@@ -13,11 +13,14 @@ struct Context;
 // operation starts again. The client gets kRetry after kMaxLostRaceCount such attempts.
 class AttemptSequence {
  public:
-  explicit AttemptSequence(Context& context) : context_(context) {}
+  // The next attempt follows the lease break that the previous one has left in `break_wait`.
+  explicit AttemptSequence(Context& context, records::BreakWait* break_wait = nullptr)
+      : context_(context), break_wait_(break_wait) {}
   // For a step that cannot give the client kRetry. Any failure is repeated until `timeout`.
   AttemptSequence(Context& context, Duration timeout);
 
   bool IsFirstAttempt() const { return attempt_count_ == 1; }
+  records::BreakWait* GetBreakWait() const { return break_wait_; }
   bool ShouldRepeat(Status failure) const;
 
   // Requires: if one of the methods below has returned kRetry, the caller holds no
@@ -40,6 +43,7 @@ class AttemptSequence {
   static constexpr int kMaxLostRaceCount = 24;
 
   Context& context_;
+  records::BreakWait* break_wait_ = nullptr;
   std::optional<Time> deadline_;
   int attempt_count_ = 1;
   int lost_race_count_ = 0;

@@ -148,6 +148,7 @@ class FileService {
 
   std::size_t GetHandleCount() const;
   ActivityProfiler& GetProfiler();
+  records::LockService& GetLockService();
 
  private:
   friend class HandleTransfer;

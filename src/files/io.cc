@@ -292,6 +292,7 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     const HandleTable::Call io(context_->handles, handle, HandleTable::Call::Kind::kIo);
     const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
+    const records::ScopedLock change = co_await context_->locks.ReserveSizeChange(*handle.claim);
     records::ScopedLock end_lock;
     if (HasAny(handle.share, Access::kWrite))
       end_lock = co_await LockEndOfFile(context_->locks, GetFileKey(handle));

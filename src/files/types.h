@@ -14,6 +14,7 @@
 #include "base/time.h"
 #include "locking/byte_range.h"
 #include "locking/share_mode.h"
+#include "records/leases/lease_types.h"
 #include "records/record_key.h"
 
 namespace godwit::files {
@@ -95,6 +96,9 @@ struct OpenOptions {
   const access::DescriptorUpdate* descriptor = nullptr;
   bool needs_maximal_access = false;
   std::optional<SessionId> session;  // See records::OpenRequest.
+  // Both can be null; see records::LeaseOptions. The caller keeps them alive.
+  const records::LeaseRequest* lease = nullptr;
+  records::BreakWait* break_wait = nullptr;
 };
 
 struct OpenResult {

@@ -103,11 +103,30 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
   return Status::kSuccess;
 }
 
+void OpenTable::AddCaching(EntryId id, Caching added) {
+  const auto entry = std::ranges::find(caching_entries_, id, &CachingEntry::id);
+  if (entry != caching_entries_.end()) {
+    entry->caching = entry->caching | added;
+  } else if (added != Caching::kNone) {
+    Restore(OpenEntry{.id = id, .link = kCachingLink, .caching = added});
+  }
+}
+
+void OpenTable::ReduceCaching(EntryId id, Caching retained) {
+  const auto entry = std::ranges::find(caching_entries_, id, &CachingEntry::id);
+  if (entry == caching_entries_.end()) return;
+  entry->caching = entry->caching & retained;
+  if (entry->caching != Caching::kNone) return;
+  caching_entries_.remove_if([id](const CachingEntry& other) { return other.id == id; });
+  opens_.erase(id);
+}
+
 void OpenTable::Restore(const OpenEntry& entry) {
   GODWIT_CHECK(!HasShareConflict(entry.mode), "the share mode of open id={} conflicts", entry.id);
   const auto [open, is_new] = opens_.emplace(entry.id, Handle{entry.link, entry.mode, entry.state});
   GODWIT_CHECK(is_new, "open id={} exists", entry.id);
   AddToCounts(open->second, 1);
+  if (entry.caching != Caching::kNone) caching_entries_.push_front({entry.id, entry.caching});
 }
 
 void OpenTable::Restore(const LinkState& link) {
@@ -124,6 +143,9 @@ std::vector<OpenEntry> OpenTable::GetEntries() const {
   entries.reserve(opens_.size());
   for (const auto& [id, handle] : opens_) {
     entries.push_back({id, handle.link, handle.mode, handle.state});
+  }
+  for (const auto& [id, caching] : caching_entries_) {
+    std::ranges::lower_bound(entries, id, {}, &OpenEntry::id)->caching = caching;
   }
   return entries;
 }

@@ -6,6 +6,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/status.h"
+#include "locking/caching.h"
 #include "locking/entry_id.h"
 #include "locking/link.h"
 #include "locking/share_mode.h"
@@ -24,9 +25,18 @@ struct OpenEntry {
   LinkId link{};
   ShareMode mode;
   OpenState state = OpenState::kOpen;
+  Caching caching = Caching::kNone;  // Only of a caching entry.
 
   friend bool operator==(const OpenEntry&, const OpenEntry&) = default;
 };
+
+// Covers the leases of one node's clients. It is stored and moved as an open without access, whose
+// link is kCachingLink. No name resolves to that.
+struct CachingEntry {
+  EntryId id{};
+  Caching caching = Caching::kNone;
+};
+inline constexpr LinkId kCachingLink{ToInteger(kHiddenNameHash)};
 
 // One file's opens and the state of its links. The conflict check takes constant time.
 class OpenTable {
@@ -58,6 +68,13 @@ class OpenTable {
   // Adding a hidden name never fails.
   Status UpdateLink(EntryId id, LinkUpdate update, Version version);
 
+  // A caching entry exists while it has any caching.
+  void AddCaching(EntryId id, Caching added);
+  void ReduceCaching(EntryId id, Caching retained);
+  const std::forward_list<CachingEntry>& GetCachingEntries() const { return caching_entries_; }
+
+  bool HasShareConflict(ShareMode mode) const;
+
   // Adds an open that was granted elsewhere. Aborts if its share mode conflicts.
   void Restore(const OpenEntry& entry);
   // Keeps the state with the higher version.
@@ -87,7 +104,6 @@ class OpenTable {
     std::int32_t deny_count = 0;
   };
 
-  bool HasShareConflict(ShareMode mode) const;
   void AddToCounts(const Handle& handle, int amount);
   Handle& GetHandle(EntryId id);
   const LinkState* FindLink(LinkId link) const;
@@ -99,6 +115,7 @@ class OpenTable {
 
   absl::btree_map<EntryId, Handle> opens_;
   std::forward_list<LinkState> links_;
+  std::forward_list<CachingEntry> caching_entries_;
   std::array<ClassCounts, 3> counts_;
   std::int32_t replacing_count_ = 0;
 };

@@ -35,6 +35,10 @@ class RangeSet {
   std::optional<RangeEntry> Erase(const RangeEntry& entry);
 
   std::size_t GetSize() const { return size_; }
+  // Ignores reservations.
+  bool HasLocks() const {
+    return !GetIndex(RangeMode::kShared).IsEmpty() || !GetIndex(RangeMode::kExclusive).IsEmpty();
+  }
   bool Contains(const RangeEntry& entry) const;
   // Appends entries until `entries` has `max_size`.
   void AppendEntries(std::vector<RangeEntry>& entries,

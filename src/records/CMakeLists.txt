@@ -2,8 +2,14 @@ godwit_add_library(records
   SOURCES
     claim_transfer.cc
     codec.cc
+    lease_conflicts.cc
+    leases/caching_claim.cc
+    leases/file_lease.cc
+    leases/lease_breaker.cc
+    leases/lease_table.cc
     link_updates.cc
     lock_service.cc
+    master/caching_rules.cc
     master/data_master.cc
     master/delegation_policy.cc
     master/delegator.cc

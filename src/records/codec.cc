@@ -54,13 +54,15 @@ void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message) {
   message.set_link(ToInteger(entry.link));
   EncodeShareMode(entry.mode, message);
   message.set_state(ToInteger(entry.state));
+  message.set_caching(ToInteger(entry.caching));
 }
 
 locking::OpenEntry Decode(const wire::OpenEntry& message) {
   return {.id = locking::EntryId{message.id()},
           .link = locking::LinkId{message.link()},
           .mode = DecodeShareMode(message),
-          .state = static_cast<locking::OpenState>(message.state())};
+          .state = static_cast<locking::OpenState>(message.state()),
+          .caching = static_cast<locking::Caching>(message.caching())};
 }
 
 void Encode(const locking::RangeEntry& entry, wire::RangeEntry& message) {

@@ -55,10 +55,12 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   message.set_removal_target(std::move(update.removal_target));
   EncodeAll(update.names, *message.mutable_names());
 
+  const bool is_name_ending = update.is_delete_pending.value_or(false) || update.names.size() > 1;
   Generation generation{};
   const Status status =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         generation = router_.GetGeneration();
+        if (is_name_ending) StartHandleBreak(handle, result);
         links_.StartPropagation(handle, result);
       });
   const bool is_propagated = co_await links_.WaitUntilPropagated(handle, generation);

@@ -1,5 +1,6 @@
 #include "records/lock_service.h"
 
+#include "records/leases/lease_breaker.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/delegate.h"
 #include "records/origin/deletion_backups.h"
@@ -58,39 +59,60 @@ std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::
 }  // namespace
 
 Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
+  if (const Status status = CheckLeaseKey(key, request); status != Status::kSuccess) {
+    co_return Fail(status);
+  }
   OpenGrant grant{.claim = &claims_.AddHandle(key)};
   HandleClaim& handle = *grant.claim;
   handle.needs_versions = request.needs_versions;
   handle.session = request.session.value_or(SessionId{ToInteger(handle.open.id)});
   handle.open.mode = request.mode;
   handle.open.state = request.is_replacing ? OpenState::kReplacing : OpenState::kOpen;
-  if (const auto version = delegate_.TryOpen(handle, request.name)) {
-    StoreOpen(handle, locking::LinkId{ToInteger(request.name)}, /*has_link_state=*/false, *version);
+  handle.intent = request.lease.intent;
+  const std::optional<Version> delegation_version =
+      HasOwnLeaseConflict(key, request) ? std::nullopt : delegate_.TryOpen(handle, request.name);
+  if (delegation_version) {
+    StoreOpen(handle, locking::LinkId{ToInteger(request.name)}, /*has_link_state=*/false,
+              *delegation_version);
+  }
+  if (request.lease.request != nullptr) {
+    leases_.PrepareGrant(handle, *request.lease.request, delegation_version.has_value());
+  }
+  if (delegation_version) {
+    if (handle.awaits_lease) co_await leases_.WaitForClaim(key);
     co_return grant;
   }
 
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_open());
+  EncodeLeaseConflicts(key, request, *operation.mutable_open());
   operation.mutable_open()->set_id(ToInteger(handle.open.id));
-  std::optional<locking::EntryId> blocker;
+  std::optional<wire::OperationResult> refusal;
   Generation generation{};
   bool has_link_state = false;
   verifier_.AddPendingRequest(handle.open.id, 1);
-  const Status status =
+  std::ignore =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         verifier_.RemovePendingRequest(handle.open.id);
         generation = router_.GetGeneration();
         has_link_state = result.has_link_state();
-        blocker = DecodeBlocker(result);
-        if (Status{result.status()} != Status::kSuccess) return;
+        if (Status{result.status()} != Status::kSuccess) {
+          refusal = result;
+          return;
+        }
+        breaker_.StartReadBreak(key, result);
         const Version version = GetVersion(result);
         if (handle.needs_versions) grant.version = version;
         StoreOpen(handle, locking::LinkId{result.link()}, result.has_link_state(), version);
         links_.StartPropagation(*grant.claim, result);
       });
-  if (status != Status::kSuccess) {
+  if (refusal) {
+    leases_.RemoveHandle(handle);
     claims_.RemoveHandle(handle);
-    if (blocker && !co_await VerifyBlocker(*blocker, generation)) {
+    const Status status = BreakConflictingLeases(key, request, *refusal);
+    const std::optional<locking::EntryId> blocker = DecodeBlocker(*refusal);
+    if (blocker && status == Status{refusal->status()} &&
+        !co_await VerifyBlocker(*blocker, generation)) {
       co_return co_await Open(key, request);
     }
     co_return Fail(status);
@@ -142,6 +164,7 @@ Task<Status> LockService::Close(HandleClaim& handle,
     probe.mutable_probe()->set_id(id);
     std::ignore = co_await router_.Execute(key, std::move(probe));
   }
+  leases_.RemoveHandle(handle);
   if (delegate_.TryClose(handle.open.id)) {
     claims_.RemoveHandle(handle);
     co_return Status::kSuccess;
@@ -182,13 +205,6 @@ Task<Status> LockService::Close(HandleClaim& handle,
   co_return status;
 }
 
-Task<Result<Version>> LockService::Lock(HandleClaim& handle,
-                                        std::span<const locking::RangeLock> locks, LockWait* wait) {
-  const auto grant = co_await ranges_.Acquire(handle, locks, wait);
-  if (!grant) co_return Fail(grant.error());
-  co_return grant->version;
-}
-
 Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range) {
   const auto entry = FindLock(handle, range);
   if (!entry) co_return Status::kRangeNotLocked;
@@ -200,6 +216,13 @@ Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range) 
 
 Task<Result<ScopedLock>> LockService::ReserveRange(HandleClaim& handle,
                                                    locking::RangeLock reservation) {
+  const bool is_write =
+      reservation.mode != locking::RangeMode::kRead && reservation.range.length > 0;
+  return is_write ? ReserveWrite(handle, reservation) : AcquireReservation(handle, reservation);
+}
+
+Task<Result<ScopedLock>> LockService::AcquireReservation(HandleClaim& handle,
+                                                         locking::RangeLock reservation) {
   if (reservation.range.length == 0) co_return ScopedLock();
   if (handle.ranges) {
     if (handle.ranges->HasLockConflict(handle.open.id, reservation)) {

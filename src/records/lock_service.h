@@ -10,6 +10,7 @@
 #include "locking/entry_id.h"
 #include "locking/link.h"
 #include "locking/share_mode.h"
+#include "records/leases/lease_types.h"
 #include "records/lock_wait.h"
 #include "records/record_key.h"
 
@@ -17,6 +18,11 @@ namespace godwit::proto::handover {
 class Claim;
 class QueuedLock;
 }  // namespace godwit::proto::handover
+
+namespace godwit::proto::records {
+class Operation_Open;
+class OperationResult;
+}  // namespace godwit::proto::records
 
 namespace godwit::records {
 
@@ -26,6 +32,8 @@ struct HandleClaim;
 class ClaimTable;
 class Delegate;
 class DeletionBackups;
+class LeaseBreaker;
+class LeaseTable;
 class LinkPropagator;
 class RangeRequests;
 class RefusalVerifier;
@@ -45,6 +53,7 @@ struct OpenRequest {
   // The handles of one session pass a waiter that one of them blocks; see locking::RangeTable.
   // Without it, the handle is a session of its own.
   std::optional<SessionId> session;
+  LeaseOptions lease;
 };
 
 struct OpenGrant {
@@ -77,16 +86,20 @@ class [[nodiscard]] ScopedLock {
 class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
-              LinkPropagator& links, DeletionBackups& backups, RefusalVerifier& verifier)
+              LinkPropagator& links, DeletionBackups& backups, RefusalVerifier& verifier,
+              LeaseTable& leases, LeaseBreaker& breaker)
       : router_(router),
         delegate_(delegate),
         claims_(claims),
         ranges_(ranges),
         links_(links),
         backups_(backups),
-        verifier_(verifier) {}
+        verifier_(verifier),
+        leases_(leases),
+        breaker_(breaker) {}
 
-  // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing describes.
+  // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing and LeaseOptions
+  // describe. A lease key that belongs to another file gives kInvalidParameter.
   Task<Result<OpenGrant>> Open(RecordKey key, OpenRequest request);
 
   // Returns the status that Open would, without opening.
@@ -119,8 +132,21 @@ class LockService {
 
   // Keeps conflicting locks from being granted during one read or write, or fails with
   // kFileLockConflict. Takes no message if the handle's own lock or share mode already does so.
+  // A write also breaks other clients' read caching, and keeps new leases from being granted.
   // Requires: a valid range and a reservation mode.
   Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
+  // Has a write's effect on leases, for a change that locks do not restrict.
+  Task<ScopedLock> ReserveSizeChange(HandleClaim& handle);
+
+  // The caller of these two holds no name lock, because a client can take 35 s to answer. Both fail
+  // with kCancelled. Requires: `wait` is pending.
+  Task<Status> WaitForLeaseBreak(BreakWait& wait);
+  // Lets other clients close the handles that they only cache, for a rename or a deletion.
+  // `is_closing` ends the handle's own lease first.
+  Task<Status> BreakHandleLeases(HandleClaim& handle, bool is_closing = false);
+  static SessionId GetSession(const HandleClaim& handle);
+  LeaseTable& GetLeases() { return leases_; }
+  LeaseBreaker& GetLeaseBreaker() { return breaker_; }
 
   // Waits for the name lock `key`, from MakeNameKey.
   // A shared one only excludes changes of the name.
@@ -181,6 +207,21 @@ class LockService {
   Task<> CompleteBackups(RecordKey key);
   Task<> CloseAdoptedHandle(HandleClaim& handle);
   ScopedLock ReleaseOnExit(HandleClaim& name_handle);
+  Task<Result<ScopedLock>> AcquireReservation(HandleClaim& handle, locking::RangeLock reservation);
+
+  // These are in lease_conflicts.cc.
+  Status CheckLeaseKey(const RecordKey& key, const OpenRequest& request) const;
+  bool HasOwnLeaseConflict(const RecordKey& key, const OpenRequest& request) const;
+  void EncodeLeaseConflicts(const RecordKey& key, const OpenRequest& request,
+                            proto::records::Operation_Open& message) const;
+  // Returns the status of the refused open, which is kRetry if a break may remove the cause.
+  Status BreakConflictingLeases(const RecordKey& key, const OpenRequest& request,
+                                const proto::records::OperationResult& refusal);
+  // Does not wait, because a rename holds its name locks. It reaches the leases that were granted
+  // since BreakHandleLeases.
+  void StartHandleBreak(const HandleClaim& handle, const proto::records::OperationResult& result);
+  Task<Result<ScopedLock>> ReserveWrite(HandleClaim& handle, locking::RangeLock reservation);
+  Task<ScopedLock> BeginChange(HandleClaim& handle, ScopedLock reservation);
 
   Router& router_;
   Delegate& delegate_;
@@ -189,6 +230,8 @@ class LockService {
   LinkPropagator& links_;
   DeletionBackups& backups_;
   RefusalVerifier& verifier_;
+  LeaseTable& leases_;
+  LeaseBreaker& breaker_;
   OrphanRemover remove_orphan_;
   TaskScope* orphan_tasks_ = nullptr;
 };

@@ -27,6 +27,8 @@ struct Options {
   Duration delegation_idle_time = 5s;
   // A master withdraws a registration that it has not needed for one to two times this long.
   Duration registration_idle_time = 5s;
+  // A client that has not acknowledged a lease break by then loses the lease. That of Windows.
+  Duration lease_break_timeout = 35s;
   // Recently used records that a data master keeps even if empty, so that a reopen is local.
   std::size_t recent_record_capacity = 8192;
 };

@@ -21,10 +21,13 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       delegate_(environment, options, buckets_, outbox_),
       router_(environment, options, buckets_, clock_, outbox_, data_master_, location_master_),
       verifier_(environment, claims_, buckets_, outbox_),
-      ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, buckets_),
+      leases_(environment, options, claims_, router_),
+      breaker_(environment, leases_, router_, outbox_, buckets_),
+      ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, breaker_, buckets_),
       backups_(environment, claims_, GetStore(), buckets_, outbox_),
       links_(environment, claims_, backups_, buckets_, outbox_),
-      lock_service_(router_, delegate_, claims_, ranges_, links_, backups_, verifier_) {}
+      lock_service_(router_, delegate_, claims_, ranges_, links_, backups_, verifier_, leases_,
+                    breaker_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   const Generation generation{message.generation()};
@@ -36,6 +39,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
   delegate_.HandleMessage(message);
   router_.HandleReplies(message);
   ranges_.HandleMessage(message);
+  breaker_.HandleMessage(sender, message);
   // After the replies, of which one can have brought the record.
   for (const wire::RecordKey& recalled : message.recalled_records()) {
     const RecordKey key = Decode(recalled);
@@ -68,6 +72,7 @@ bool RecordManager::HandleView(const cluster_log::View& view) {
   verifier_.HandleView(dead_nodes);
   ranges_.HandleView();
   links_.HandleView();
+  breaker_.HandleDeadNodes(dead_nodes);
   return true;
 }
 

@@ -4,6 +4,7 @@
 
 #include "effects/environment.h"
 #include "effects/transport.h"
+#include "records/leases/lease_breaker.h"
 #include "records/lock_service.h"
 #include "records/master/location_master.h"
 #include "records/options.h"
@@ -59,6 +60,8 @@ class RecordManager {
   Delegate delegate_;
   Router router_;
   RefusalVerifier verifier_;
+  LeaseTable leases_;
+  LeaseBreaker breaker_;
   RangeRequests ranges_;
   DeletionBackups backups_;
   LinkPropagator links_;

@@ -19,7 +19,7 @@ Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& conne
     auto core = server.sessions.CreateSession(user, connection.GetAttachment(),
                                               sessions::SessionId{session_id});
     if (core != Fail(Status::kRetry)) co_return core;
-    if (scheduler.GetTime() >= deadline) co_return Fail(kRequestNotAccepted);
+    if (scheduler.GetTime() >= deadline) co_return Fail(Status::kRequestNotAccepted);
     co_await SleepFor(scheduler, kPollInterval);
   }
   co_return Fail(Status::kSessionLost);
@@ -98,7 +98,7 @@ Task<Status> ExecuteSessionSetup(Exchange& exchange, SessionSetupRequest request
   ClientConnection& connection = exchange.connection;
   const auto token = request.token.ReadFrom(exchange.message);
   if (!token) co_return Status::kInvalidParameter;
-  if ((request.flags & SessionSetupRequest::kBinding) != 0) co_return kRequestNotAccepted;
+  if ((request.flags & SessionSetupRequest::kBinding) != 0) co_return Status::kRequestNotAccepted;
 
   SmbSessionPointer& session = exchange.chain.session;
   const bool is_new = exchange.header.session_id == 0;
@@ -107,7 +107,8 @@ Task<Status> ExecuteSessionSetup(Exchange& exchange, SessionSetupRequest request
   if (session->core && !session->IsEstablished()) co_return Status::kSessionLost;
   std::unique_ptr<Authenticator> authenticator = std::move(session->authenticator);
   if (!authenticator) {
-    if (!is_new && !session->core) co_return kRequestNotAccepted;  // Another step is in progress.
+    if (!is_new && !session->core)
+      co_return Status::kRequestNotAccepted;  // Another step is in progress.
     authenticator = std::make_unique<Authenticator>(connection.GetServer().log_on,
                                                     connection.GetAttachment().client_address);
   }

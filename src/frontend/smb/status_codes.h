@@ -18,7 +18,6 @@ inline constexpr Status kEasNotSupported{0xC000004F};
 inline constexpr Status kPrivilegeNotHeld{0xC0000061};
 inline constexpr Status kBadImpersonationLevel{0xC00000A5};
 inline constexpr Status kPipeDisconnected{0xC00000B0};
-inline constexpr Status kRequestNotAccepted{0xC00000D0};
 inline constexpr Status kPipeEmpty{0xC00000D9};
 inline constexpr Status kInternalError{0xC00000E5};
 inline constexpr Status kFsDriverRequired{0xC000019C};

@@ -1,5 +1,7 @@
 #include "records/master/delegator.h"
 
+#include "records/master/caching_rules.h"
+
 namespace godwit::records {
 namespace {
 
@@ -38,6 +40,8 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
     case wire::Operation::kCancel:
     case wire::Operation::kExpire:
     case wire::Operation::kHandOff:
+    case wire::Operation::kAcquireCaching:
+    case wire::Operation::kReduceCaching:
     case wire::Operation::KIND_NOT_SET:
       break;
   }
@@ -49,6 +53,7 @@ bool CanDelegate(Record& record, NodeId node, const locking::DelegationScope& sc
   const auto* open = std::get_if<locking::OpenScope>(&scope);
   const auto* lock = std::get_if<locking::RangeLock>(&scope);
   if (record.HasRecalls()) return false;  // The suspended operation could otherwise starve.
+  if (!IsCompatibleWithCaching(record, node, scope)) return false;
   if (record.delegations) {
     const locking::DelegationSet& delegations = record.delegations->scopes;
     if (delegations.GetSize() == kMaxDelegationCount || delegations.FindCovering(node, scope))

@@ -1,6 +1,7 @@
 #include "records/master/record.h"
 
 #include "base/check.h"
+#include "records/master/caching_rules.h"
 #include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
@@ -44,6 +45,10 @@ Status ApplyProbe(const Record& record, const wire::Operation::Open& open,
 Status ApplyOpen(Record& record, Version version, const wire::Operation::Open& open,
                  wire::OperationResult& result) {
   const EntryId id{open.id()};
+  if (HasLeaseConflict(record, open)) {
+    const Status status = ApplyProbe(record, open, result);
+    return status == Status::kSuccess ? Status::kLeaseConflict : status;
+  }
   const auto link = record.table.GetOpens().Open(
       id, locking::NameHash{open.name()}, DecodeShareMode(open), GetOpenState(open), version);
   if (!link) return ApplyProbe(record, open, result);
@@ -132,10 +137,18 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
     case wire::Operation::kHandOff:
       record.table.GetRanges().CompleteHandOff(EntryId{operation.hand_off()}, version, resolutions);
       break;
+    case wire::Operation::kAcquireCaching:
+      result.set_caching(ToInteger(AcquireCaching(record, operation.acquire_caching())));
+      break;
+    case wire::Operation::kReduceCaching:
+      opens.ReduceCaching(EntryId{operation.reduce_caching().id()},
+                          static_cast<locking::Caching>(operation.reduce_caching().caching()));
+      break;
     case wire::Operation::KIND_NOT_SET:
       GODWIT_CHECK(false, "the operation has no known kind");
   }
   result.set_status(ToInteger(status));
+  DescribeCachingConflicts(record, operation, result);
   result.set_generation(ToInteger(generation));
   result.set_sequence_number(ToInteger(record.sequence_number));
   return result;

@@ -27,6 +27,8 @@ std::uint64_t GetHandleId(const wire::Operation& operation) {
     case wire::Operation::kCancel:
     case wire::Operation::kExpire:
     case wire::Operation::kHandOff:
+    case wire::Operation::kAcquireCaching:
+    case wire::Operation::kReduceCaching:
     case wire::Operation::KIND_NOT_SET:
       break;
   }

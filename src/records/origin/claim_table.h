@@ -8,19 +8,24 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "locking/lock_table.h"
+#include "records/leases/lease_types.h"
 #include "records/record_key.h"
 
 namespace godwit::records {
 
 struct FileClaims;
+struct LeaseEntry;
 
-// What one handle or name lock of this node holds.
+// What one handle, name lock or caching entry of this node holds.
 struct HandleClaim : boost::intrusive::list_base_hook<> {
   FileClaims* file = nullptr;
   locking::OpenEntry open;
   std::unique_ptr<locking::RangeSet> ranges;  // Null while it would be empty.
   SessionId session{};                        // Zero for a name lock.
+  LeaseEntry* lease = nullptr;
   std::uint32_t pending_request_count = 0;
+  OpenIntent intent = OpenIntent::kAttributes;
+  bool awaits_lease = false;     // From LeaseTable::PrepareGrant to Grant.
   bool is_open_granted = false;  // False for a pending open and for a name lock.
   bool needs_versions = false;   // See OpenRequest.
 
@@ -46,6 +51,7 @@ struct FileClaims {
   // Owns its elements.
   boost::intrusive::list<HandleClaim, boost::intrusive::constant_time_size<false>> handles;
   std::forward_list<LinkClaim> links;
+  std::uint32_t change_count = 0;  // Of the writes and size changes in progress.
 };
 
 // The authority for what this node's sessions hold. A grant is stored here before its client is

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "records/leases/lease_breaker.h"
+
 namespace godwit::records {
 namespace {
 
@@ -188,8 +190,10 @@ void RangeRequests::StartWait(Request& request) {
 void RangeRequests::Submit(Request& request) {
   wire::Operation operation;
   Encode(request.ranges, *operation.mutable_acquire());
-  router_.Submit(request.handle.file->key, std::move(operation),
-                 [this, id = request.ranges.id](const wire::OperationResult& result) {
+  const RecordKey key = request.handle.file->key;
+  router_.Submit(key, std::move(operation),
+                 [this, key, id = request.ranges.id](const wire::OperationResult& result) {
+                   breaker_.StartReadBreak(key, result);
                    HandleResult(id, result);
                  });
 }

@@ -17,6 +17,8 @@
 
 namespace godwit::records {
 
+class LeaseBreaker;
+
 struct WaiterClaim {
   RecordKey key;
   locking::RangeRequest request;  // Its version is its queue position, or zero if it has none.
@@ -28,12 +30,14 @@ struct WaiterClaim {
 class RangeRequests {
  public:
   RangeRequests(Environment environment, Router& router, Outbox& outbox, Delegate& delegate,
-                ClaimTable& claims, RefusalVerifier& verifier, const BucketMap& buckets)
+                ClaimTable& claims, RefusalVerifier& verifier, LeaseBreaker& breaker,
+                const BucketMap& buckets)
       : environment_(environment),
         router_(router),
         delegate_(delegate),
         claims_(claims),
         verifier_(verifier),
+        breaker_(breaker),
         buckets_(buckets),
         hand_offs_(router, outbox) {}
 
@@ -117,6 +121,7 @@ class RangeRequests {
   Delegate& delegate_;
   ClaimTable& claims_;
   RefusalVerifier& verifier_;
+  LeaseBreaker& breaker_;
   const BucketMap& buckets_;
   HandOffs hand_offs_;
   boost::unordered_flat_map<locking::EntryId, Request*> requests_;  // Owned by their tasks.

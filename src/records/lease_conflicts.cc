@@ -1,0 +1,139 @@
+// The methods of LockService that break the leases with which an operation conflicts.
+
+#include "records/leases/lease_breaker.h"
+#include "records/lock_service.h"
+#include "records/origin/range_requests.h"
+#include "records/origin/router.h"
+
+namespace godwit::records {
+namespace {
+
+using enum Caching;
+
+// Of an open whose share mode conflicts with no other.
+Revocation MakeRevocation(const OpenRequest& request) {
+  const LeaseOptions& options = request.lease;
+  Revocation revocation{.revoked = options.intent == OpenIntent::kTruncation ? kAll : kWrite,
+                        .cause = options.intent == OpenIntent::kAttributes ? kNone : kWrite,
+                        .own_key = options.request != nullptr ? options.request->key : std::nullopt,
+                        .is_for_oplocks = options.intent == OpenIntent::kPermissions};
+  if (options.intent == OpenIntent::kReplacement) revocation.revoked = revocation.cause = kHandle;
+  return revocation;
+}
+
+Revocation MakeRevocation(const HandleClaim& handle, Caching revoked, Caching cause) {
+  const std::optional<LeaseState> own_lease = LeaseTable::GetState(handle);
+  return {.revoked = revoked,
+          .cause = cause,
+          .own_key = own_lease ? own_lease->key : std::nullopt,
+          .own_handle = handle.open.id};
+}
+
+}  // namespace
+
+Status LockService::CheckLeaseKey(const RecordKey& key, const OpenRequest& request) const {
+  const LeaseRequest* lease = request.lease.request;
+  if (lease == nullptr || !lease->key) return Status::kSuccess;
+  return leases_.FindFileKey(*lease->key).value_or(key) == key ? Status::kSuccess
+                                                               : Status::kInvalidParameter;
+}
+
+bool LockService::HasOwnLeaseConflict(const RecordKey& key, const OpenRequest& request) const {
+  return leases_.HasConflict(key, MakeRevocation(request));
+}
+
+void LockService::EncodeLeaseConflicts(const RecordKey& key, const OpenRequest& request,
+                                       wire::Operation::Open& message) const {
+  const Revocation revocation = MakeRevocation(request);
+  if (!revocation.is_for_oplocks) message.set_conflicting_caching(ToInteger(revocation.cause));
+  message.set_has_own_lease_conflict(leases_.HasConflict(key, revocation));
+}
+
+Status LockService::BreakConflictingLeases(const RecordKey& key, const OpenRequest& request,
+                                           const wire::OperationResult& refusal) {
+  const Status status{refusal.status()};
+  BreakWait* const wait = request.lease.wait;
+  Revocation revocation = MakeRevocation(request);
+  if (status != Status::kLeaseConflict) {
+    if (wait == nullptr || refusal.caching_nodes().empty() ||
+        !LeaseBreaker::RecordBlocker(*wait, locking::EntryId{refusal.blocker()})) {
+      return status;
+    }
+    revocation.revoked = revocation.revoked == kAll ? kAll : kHandle;
+    revocation.cause = kHandle;
+    revocation.mode = request.mode;
+  }
+  return breaker_.StartBreak(key, revocation, DecodeCachingNodes(refusal), wait)
+             ? Status::kRetry
+             : Status::kCancelled;
+}
+
+Task<Status> LockService::WaitForLeaseBreak(BreakWait& wait) { return breaker_.WaitForBreak(wait); }
+
+SessionId LockService::GetSession(const HandleClaim& handle) { return handle.session; }
+
+void LockService::StartHandleBreak(const HandleClaim& handle, const wire::OperationResult& result) {
+  const Revocation revocation = MakeRevocation(handle, kHandle, kHandle);
+  const RecordKey key = handle.file->key;
+  if (result.caching_nodes().empty() && !leases_.HasConflict(key, revocation)) return;
+  breaker_.StartBreak(key, revocation, DecodeCachingNodes(result), nullptr);
+}
+
+Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing) {
+  const RecordKey key = handle.file->key;
+  const Revocation revocation = MakeRevocation(handle, kHandle, kHandle);
+  // Otherwise two closing handles would each wait for the other's client.
+  if (is_closing) leases_.RemoveHandle(handle);
+  wire::Operation operation;
+  operation.mutable_probe()->set_id(ToInteger(handle.open.id));
+  operation.mutable_probe()->set_conflicting_caching(ToInteger(kHandle));
+  std::vector<NodeId> nodes;
+  std::ignore = co_await router_.Execute(
+      key, std::move(operation),
+      [&nodes](const wire::OperationResult& result) { nodes = DecodeCachingNodes(result); });
+  if (nodes.empty() && !leases_.HasConflict(key, revocation)) co_return Status::kSuccess;
+  BreakWait wait(handle.session);
+  breaker_.StartBreak(key, revocation, nodes, &wait);
+  co_return co_await breaker_.WaitForBreak(wait);
+}
+
+Task<Result<Version>> LockService::Lock(HandleClaim& handle,
+                                        std::span<const locking::RangeLock> locks, LockWait* wait) {
+  // `handle` may be destroyed before the request ends.
+  const RecordKey key = handle.file->key;
+  const Revocation revocation = MakeRevocation(handle, kAll, kRead);
+  leases_.NoteLockRequest(key);
+  const auto grant = co_await ranges_.Acquire(handle, locks, wait);
+  if (!grant) co_return Fail(grant.error());
+  leases_.Revoke(key, revocation, /*is_remote=*/false);
+  co_return grant->version;
+}
+
+Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
+                                                   locking::RangeLock reservation) {
+  Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
+  if (!reserved) co_return reserved;
+  co_return co_await BeginChange(handle, *std::move(reserved));
+}
+
+Task<ScopedLock> LockService::BeginChange(HandleClaim& handle, ScopedLock reservation) {
+  FileClaims& file = *handle.file;
+  ++file.change_count;
+  ScopedLock change([&file, reservation = std::move(reservation)] { --file.change_count; });
+  leases_.Revoke(file.key, MakeRevocation(handle, kAll, kRead), /*is_remote=*/false);
+  while (breaker_.HasReadBreak(file.key)) co_await breaker_.WaitForReadBreakEnd();
+  co_return change;
+}
+
+Task<ScopedLock> LockService::ReserveSizeChange(HandleClaim& handle) {
+  if (!HasAny(handle.open.mode.share, locking::kDataAccess)) {
+    co_return co_await BeginChange(handle, {});
+  }
+  const RecordKey key = handle.file->key;
+  auto claim = std::make_unique<CachingClaim>(claims_, router_, key);
+  co_await breaker_.AcquireResizeClaim(key, *claim);
+  co_return co_await BeginChange(handle,
+                                 ScopedLock([claim = std::move(claim)] { claim->Retain(kNone); }));
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,51 @@
+#include "records/leases/caching_claim.h"
+
+#include "records/origin/router.h"
+
+namespace godwit::records {
+
+void CachingClaim::Request(Caching caching, ResultHandler handler) {
+  if (claim_ == nullptr) {
+    claim_ = &claims_.AddHandle(key_);
+    claim_->open.link = locking::kCachingLink;
+  }
+  is_request_pending_ = true;
+  acceptable_ = caching;
+  wire::Operation operation;
+  operation.mutable_acquire_caching()->set_id(ToInteger(claim_->open.id));
+  operation.mutable_acquire_caching()->set_caching(ToInteger(caching));
+  router_.Submit(key_, std::move(operation),
+                 [this, handler = std::move(handler)](const wire::OperationResult& result) mutable {
+                   const auto granted = static_cast<Caching>(result.caching());
+                   is_request_pending_ = false;
+                   claim_->open.caching = claim_->open.caching | granted;
+                   claim_->is_open_granted = claim_->open.caching != Caching::kNone;
+                   available_ = available_ | (granted & acceptable_);
+                   RemoveUnusedClaim();
+                   handler(result);
+                 });
+}
+
+void CachingClaim::Withhold(Caching revoked) {
+  available_ = available_ - revoked;
+  acceptable_ = acceptable_ - revoked;
+}
+
+void CachingClaim::Retain(Caching retained) {
+  available_ = available_ & retained;
+  // A reduction that followed the request would also remove what that is about to add.
+  if (is_request_pending_ || claim_ == nullptr || HasAll(retained, claim_->open.caching)) return;
+  claim_->open.caching = claim_->open.caching & retained;
+  wire::Operation operation;
+  operation.mutable_reduce_caching()->set_id(ToInteger(claim_->open.id));
+  operation.mutable_reduce_caching()->set_caching(ToInteger(claim_->open.caching));
+  // The record is built from the claims if it is implied, and then already lacks the entry.
+  RemoveUnusedClaim();
+  router_.Submit(key_, std::move(operation));
+}
+
+void CachingClaim::RemoveUnusedClaim() {
+  if (claim_->open.caching == Caching::kNone) claims_.RemoveHandle(*std::exchange(claim_, nullptr));
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "records/leases/lease_types.h"
+#include "records/origin/claim_table.h"
+#include "records/protocol/pending_operation.h"
+
+namespace godwit::records {
+
+class Router;
+
+// This node's caching entry in one file's record. Like every claim, it is stored here before it is
+// used, and reduced here before the record is told.
+class CachingClaim {
+ public:
+  CachingClaim(ClaimTable& claims, Router& router, const RecordKey& key)
+      : claims_(claims), router_(router), key_(key) {}
+  CachingClaim(const CachingClaim&) = delete;
+  CachingClaim& operator=(const CachingClaim&) = delete;
+
+  // Returns what the node may grant now. That is less than the entry has during a break.
+  Caching GetAvailable() const { return available_; }
+  bool IsRequestPending() const { return is_request_pending_; }
+
+  // Asks the data master for `caching`. `handler` can run inside this call, and may destroy this
+  // object. Requires: no request is pending.
+  void Request(Caching caching, ResultHandler handler);
+
+  // Makes `revoked` unavailable. This includes the result of a pending request, because a break
+  // comes from another node than the grant, and so can overtake it.
+  void Withhold(Caching revoked);
+
+  // Reduces the entry to `retained`. Must be called with kNone before the destruction, unless the
+  // node is stopping.
+  void Retain(Caching retained);
+
+ private:
+  void RemoveUnusedClaim();
+
+  ClaimTable& claims_;
+  Router& router_;
+  RecordKey key_;
+  HandleClaim* claim_ = nullptr;
+  Caching available_ = Caching::kNone;
+  Caching acceptable_ = Caching::kNone;  // Of the pending request's result.
+  bool is_request_pending_ = false;
+};
+
+}  // namespace godwit::records

@@ -1,0 +1,73 @@
+#include "records/leases/file_lease.h"
+
+namespace godwit::records {
+namespace {
+
+using enum Caching;
+
+// Every valid state has read caching, and an oplock caches a handle only together with writes.
+Caching ReduceToValidState(Caching caching, bool is_oplock) {
+  if (!HasAny(caching, kRead)) return kNone;
+  return is_oplock && !HasAny(caching, kWrite) ? kRead : caching;
+}
+
+}  // namespace
+
+FileLease::FileLease(const LeaseRequest& request, Caching allowed)
+    : state_{request.key, ReduceToValidState(request.caching & allowed, !request.key),
+             request.epoch} {
+  if (state_.epoch && state_.caching != kNone) ++*state_.epoch;
+}
+
+Caching FileLease::GetEnforcedCaching() const {
+  return state_.is_breaking && !HasAny(required_, kRead) ? state_.caching - kRead : state_.caching;
+}
+
+void FileLease::Upgrade(Caching requested, Caching allowed) {
+  // A lease without caching gets as much as a new one.
+  if (state_.caching == kNone) requested = requested & allowed;
+  requested = ReduceToValidState(requested, IsOplock());
+  if (state_.is_breaking || requested == state_.caching || !HasAll(requested, state_.caching) ||
+      !HasAll(allowed | state_.caching, requested)) {
+    return;
+  }
+  state_.caching = requested;
+  if (state_.epoch) ++*state_.epoch;
+}
+
+std::optional<LeaseBreak> FileLease::Revoke(Caching revoked) {
+  const Caching current = state_.is_breaking ? required_ : state_.caching;
+  if (!HasAny(current, revoked)) return std::nullopt;
+  required_ = ReduceToValidState(current - revoked, IsOplock());
+  if (IsOplock()) required_ = required_ & kRead;
+  if (state_.is_breaking) return std::nullopt;
+  if (state_.epoch) ++*state_.epoch;
+  return StartBreak(required_);
+}
+
+Result<std::optional<LeaseBreak>> FileLease::Acknowledge(Caching retained) {
+  if (!state_.is_breaking) return Fail(Status::kNoBreakInProgress);
+  if (IsOplock()) retained = retained & notified_;
+  if (!HasAll(notified_, retained)) return Fail(Status::kRequestNotAccepted);
+  state_.caching = ReduceToValidState(retained, IsOplock());
+  state_.is_breaking = false;
+  if (HasAll(required_, state_.caching)) return std::nullopt;
+  // As in Windows, the remaining steps share the first one's epoch, and read caching ends last.
+  const Caching remaining = required_ & state_.caching;
+  return StartBreak(state_.caching == kRead ? remaining : remaining | kRead);
+}
+
+void FileLease::Expire() {
+  state_.caching = kNone;
+  state_.is_breaking = false;
+}
+
+LeaseBreak FileLease::StartBreak(Caching retained) {
+  state_.is_breaking = state_.caching != kRead;
+  const LeaseBreak notification{state_, retained};
+  notified_ = retained;
+  if (!state_.is_breaking) state_.caching = retained;
+  return notification;
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "base/status.h"
+#include "records/leases/lease_types.h"
+
+namespace godwit::records {
+
+// The state of one client's lease, as the client sees it (MS-SMB2 3.3.1.4, 3.3.4.7).
+class FileLease {
+ public:
+  // A new lease continues the epoch of `request`.
+  FileLease(const LeaseRequest& request, Caching allowed);
+  explicit FileLease(const LeaseState& state) : state_(state) {}
+
+  const LeaseState& GetState() const { return state_; }
+  bool IsOplock() const { return !state_.key; }
+  // Returns what others must wait for or break. That excludes read caching once its break has
+  // begun, because nobody waits for that.
+  Caching GetEnforcedCaching() const;
+
+  // Changes the lease only if it can have all of `requested`, and loses nothing by that.
+  void Upgrade(Caching requested, Caching allowed);
+
+  // Returns the notification to send. During a break there is none: the next one follows the
+  // acknowledgement.
+  std::optional<LeaseBreak> Revoke(Caching revoked);
+
+  // Fails with kNoBreakInProgress, or with kRequestNotAccepted if `retained` is more than the
+  // notification allowed.
+  Result<std::optional<LeaseBreak>> Acknowledge(Caching retained);
+
+  // Ends the break, and all caching, without the client's acknowledgement.
+  void Expire();
+
+ private:
+  LeaseBreak StartBreak(Caching retained);
+
+  LeaseState state_;
+  // These two are valid during a break. `required_` is a subset of `notified_`.
+  Caching notified_ = Caching::kNone;
+  Caching required_ = Caching::kNone;
+};
+
+}  // namespace godwit::records

@@ -1,0 +1,303 @@
+#include "records/leases/lease_table.h"
+
+#include <algorithm>
+
+namespace godwit::records {
+namespace {
+
+using enum Caching;
+
+constexpr std::array kCachingKinds = {kRead, kHandle, kWrite};
+constexpr Duration kRefusedRequestInterval = 1s;
+
+bool IsAffected(const LeaseEntry& entry, const Revocation& revocation) {
+  const LeaseState& state = entry.lease.GetState();
+  const auto conflicts = [&](const LeaseHandle& handle) {
+    return HasModeConflict(handle.claim->open.mode, *revocation.mode);
+  };
+  if (entry.lease.IsOplock()) {
+    const bool is_own = entry.handles.front().claim->open.id == revocation.own_handle;
+    if (is_own && state.caching != kRead) return false;
+  } else if (revocation.is_for_oplocks || state.key == revocation.own_key) {
+    return false;
+  }
+  return !revocation.mode || std::ranges::any_of(entry.handles, conflicts);
+}
+
+bool HasLocks(const FileClaims& claims) {
+  return std::ranges::any_of(claims.handles, [](const HandleClaim& handle) {
+    return handle.pending_request_count > 0 || (handle.ranges && handle.ranges->HasLocks());
+  });
+}
+
+}  // namespace
+
+Caching LeasedFile::GetEnforcedCaching() const {
+  Caching caching = kNone;
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    if (counts[index] > 0) caching = caching | kCachingKinds[index];
+  }
+  return caching;
+}
+
+void LeasedFile::CountLease(const FileLease& lease, int amount) {
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    if (HasAny(lease.GetEnforcedCaching(), kCachingKinds[index])) counts[index] += amount;
+  }
+  if (lease.IsOplock() && lease.GetState().caching != kNone) oplock_count += amount;
+}
+
+void LeaseTable::PrepareGrant(HandleClaim& handle, const LeaseRequest& request, bool is_delegated) {
+  const RecordKey key = handle.file->key;
+  std::unique_ptr<LeasedFile>& owner = files_[key];
+  if (!owner) {
+    owner.reset(new LeasedFile{key, {claims_, router_, key}, WaitQueue(environment_.scheduler)});
+  }
+  LeasedFile& file = *owner;
+  handle.awaits_lease = true;
+  ++file.request_count;
+  const Time now = environment_.scheduler.GetTime();
+  if (is_delegated) RetainClaim(file);
+  // Other nodes use a file whose opens are delegated.
+  const Caching requested = is_delegated ? request.caching - kWrite : request.caching;
+  if (!HasAny(requested, kRead) || HasAll(file.claim.GetAvailable(), requested) ||
+      file.claim.IsRequestPending() || history_.IsContended(key, now) ||
+      (is_delegated && now < file.next_request_time)) {
+    return;
+  }
+  file.claim.Request(requested, [this, &file](const wire::OperationResult& /*result*/) {
+    if (file.claim.GetAvailable() == kNone) {
+      file.next_request_time = environment_.scheduler.GetTime() + kRefusedRequestInterval;
+    }
+    UpdateFile(file);
+  });
+}
+
+Task<> LeaseTable::WaitForClaim(RecordKey key) {
+  for (LeasedFile* file = FindFile(key); file != nullptr && file->claim.IsRequestPending();
+       file = FindFile(key)) {
+    co_await file->change.Wait();
+  }
+}
+
+std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseRequest& request) {
+  HandleClaim& claim = *handle.claim;
+  if (!std::exchange(claim.awaits_lease, false)) return std::nullopt;
+  LeasedFile& file = *FindFile(claim.file->key);
+  --file.request_count;
+  const auto known = request.key ? leases_by_key_.find(*request.key) : leases_by_key_.end();
+  LeaseEntry* entry = known == leases_by_key_.end() ? nullptr : known->second;
+  // A concurrent open has used the key for another file.
+  if (entry != nullptr && &entry->file != &file) {
+    UpdateFile(file);
+    return std::nullopt;
+  }
+  const Caching allowed = GetAllowedCaching(file, claim, request, entry);
+  if (entry != nullptr) {
+    ChangeLease(*entry, [&](FileLease& lease) {
+      lease.Upgrade(request.caching, allowed);
+      return std::nullopt;
+    });
+  } else {
+    entry = &file.leases.emplace_back(file, FileLease(request, allowed));
+    entry->position = std::prev(file.leases.end());
+    file.CountLease(entry->lease, 1);
+    if (request.key) leases_by_key_.emplace(*request.key, entry);
+    ++lease_count_;
+  }
+  entry->handles.push_back(handle);
+  claim.lease = entry;
+  UpdateFile(file);
+  if (entry->lease.GetState().caching != kNone) environment_.counters.Increment("leases.granted");
+  return entry->lease.GetState();
+}
+
+Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handle,
+                                      const LeaseRequest& request, const LeaseEntry* own_entry) {
+  FileClaims& claims = *handle.file;
+  const Caching own_caching = own_entry != nullptr ? own_entry->lease.GetEnforcedCaching() : kNone;
+  if (file.may_have_locks) file.may_have_locks = HasLocks(claims);
+  if (file.may_have_locks || claims.change_count > 0 ||
+      HasAny(file.GetEnforcedCaching() - own_caching, kWrite) ||
+      history_.IsContended(file.key, environment_.scheduler.GetTime())) {
+    return kNone;
+  }
+  Caching allowed = file.claim.GetAvailable();
+  const auto excludes_write_caching = [&](const HandleClaim& other) {
+    if (&other == &handle || (own_entry != nullptr && other.lease == own_entry)) return false;
+    return other.intent != OpenIntent::kAttributes ||
+           (other.lease != nullptr && other.lease->lease.GetState().caching != kNone);
+  };
+  if (HasAny(allowed, kWrite) && std::ranges::any_of(claims.handles, excludes_write_caching)) {
+    allowed = allowed - kWrite;
+  }
+  // As in Windows, an oplock and a handle lease exclude each other.
+  if (!request.key && HasAny(file.GetEnforcedCaching(), kHandle)) return kNone;
+  // A cached handle would outlast its name.
+  const LinkClaim* link = claims.FindLink(handle.open.link);
+  const bool is_name_changing =
+      link != nullptr && (link->state.NeedsUnlink() || link->state.names.size() > 1);
+  return file.oplock_count > 0 || is_name_changing ? allowed - kHandle : allowed;
+}
+
+Result<Caching> LeaseTable::Acknowledge(const LeaseKey& key, Caching retained) {
+  const auto entry = leases_by_key_.find(key);
+  if (entry == leases_by_key_.end()) return Fail(Status::kObjectNameNotFound);
+  return AcknowledgeEntry(*entry->second, retained);
+}
+
+Result<Caching> LeaseTable::Acknowledge(const HandleClaim& handle, Caching retained) {
+  if (handle.lease == nullptr || !handle.lease->lease.IsOplock()) {
+    return Fail(Status::kNoBreakInProgress);
+  }
+  return AcknowledgeEntry(*handle.lease, retained);
+}
+
+Result<Caching> LeaseTable::AcknowledgeEntry(LeaseEntry& entry, Caching retained) {
+  Result<std::optional<LeaseBreak>> next_break;
+  ChangeLease(entry, [&](FileLease& lease) {
+    next_break = lease.Acknowledge(retained);
+    return next_break.value_or(std::nullopt);
+  });
+  UpdateFile(entry.file);
+  return next_break.map([&](const std::optional<LeaseBreak>& notification) {
+    return notification ? notification->previous.caching : entry.lease.GetState().caching;
+  });
+}
+
+std::optional<LeaseState> LeaseTable::GetState(const HandleClaim& handle) {
+  return handle.lease != nullptr ? std::optional(handle.lease->lease.GetState()) : std::nullopt;
+}
+
+std::optional<RecordKey> LeaseTable::FindFileKey(const LeaseKey& key) const {
+  const auto entry = leases_by_key_.find(key);
+  return entry == leases_by_key_.end() ? std::nullopt : std::optional(entry->second->file.key);
+}
+
+void LeaseTable::RemoveHandle(HandleClaim& handle) {
+  if (!handle.awaits_lease && handle.lease == nullptr) return;
+  LeasedFile& file = *FindFile(handle.file->key);
+  if (std::exchange(handle.awaits_lease, false)) --file.request_count;
+  if (LeaseEntry* entry = std::exchange(handle.lease, nullptr)) {
+    entry->handles.erase(std::ranges::find(entry->handles, &handle, &LeaseHandle::claim));
+    if (entry->handles.empty()) {
+      file.CountLease(entry->lease, -1);
+      if (const auto& key = entry->lease.GetState().key) leases_by_key_.erase(*key);
+      file.leases.erase(entry->position);
+      --lease_count_;
+    }
+  }
+  UpdateFile(file);
+}
+
+void LeaseTable::NoteLockRequest(const RecordKey& key) {
+  if (LeasedFile* file = FindFile(key)) file->may_have_locks = true;
+}
+
+bool LeaseTable::HasConflict(const RecordKey& key, const Revocation& revocation) const {
+  const LeasedFile* file = FindFile(key);
+  if (file == nullptr || !HasAny(file->GetEnforcedCaching(), revocation.cause)) return false;
+  return std::ranges::any_of(file->leases, [&](const LeaseEntry& entry) {
+    return HasAny(entry.lease.GetEnforcedCaching(), revocation.cause) &&
+           IsAffected(entry, revocation);
+  });
+}
+
+void LeaseTable::Revoke(const RecordKey& key, const Revocation& revocation, bool is_remote) {
+  LeasedFile* file = FindFile(key);
+  if (file == nullptr) return;
+  if (is_remote) file->claim.Withhold(revocation.revoked);
+  bool has_changed = false;
+  bool has_notified = false;
+  if (HasAny(file->GetEnforcedCaching(), revocation.cause)) {
+    for (LeaseEntry& entry : file->leases) {
+      if (!HasAny(entry.lease.GetEnforcedCaching(), revocation.cause) ||
+          !IsAffected(entry, revocation)) {
+        continue;
+      }
+      has_changed = true;
+      has_notified |= !entry.lease.GetState().is_breaking;
+      ChangeLease(entry, [&](FileLease& lease) { return lease.Revoke(revocation.revoked); });
+    }
+  }
+  if (has_notified) history_.CountBreak(key, environment_.scheduler.GetTime());
+  if (has_changed || is_remote) UpdateFile(*file);
+}
+
+Task<> LeaseTable::WaitForAcknowledgements(RecordKey key, Revocation revocation) {
+  const auto is_awaited = [&](const LeaseEntry& entry) {
+    return entry.lease.GetState().is_breaking && IsAffected(entry, revocation);
+  };
+  for (LeasedFile* file = FindFile(key);
+       file != nullptr && std::ranges::any_of(file->leases, is_awaited); file = FindFile(key)) {
+    co_await file->change.Wait();
+  }
+}
+
+LeasedFile* LeaseTable::FindFile(const RecordKey& key) const {
+  const auto entry = files_.find(key);
+  return entry == files_.end() ? nullptr : entry->second.get();
+}
+
+void LeaseTable::ChangeLease(LeaseEntry& entry,
+                             absl::FunctionRef<std::optional<LeaseBreak>(FileLease&)> change) {
+  entry.file.CountLease(entry.lease, -1);
+  const std::optional<LeaseBreak> notification = change(entry.lease);
+  entry.file.CountLease(entry.lease, 1);
+  if (!entry.lease.GetState().is_breaking) {
+    entry.timeout.reset();
+  } else if (notification) {
+    entry.timeout = std::make_unique<Timer>(environment_.scheduler);
+    entry.timeout->Start(options_.lease_break_timeout, [this, &entry] { ExpireLease(entry); });
+  }
+  if (!notification) return;
+  environment_.counters.Increment("leases.breaks");
+  notify_({entry.handles.data(), entry.handles.size()}, *notification);
+}
+
+void LeaseTable::ExpireLease(LeaseEntry& entry) {
+  environment_.counters.Increment("leases.break_timeouts");
+  ChangeLease(entry, [](FileLease& lease) {
+    lease.Expire();
+    return std::nullopt;
+  });
+  UpdateFile(entry.file);
+}
+
+void LeaseTable::UpdateFile(LeasedFile& file) {
+  const bool is_retained = file.retention_end != Time();
+  Caching needed = file.GetEnforcedCaching();
+  if (file.request_count > 0) needed = needed | file.claim.GetAvailable();
+  if (is_retained) needed = needed | (file.claim.GetAvailable() - kWrite);
+  file.claim.Retain(needed);
+  file.change.NotifyAll();
+  if (file.leases.empty() && file.request_count == 0 && !is_retained &&
+      !file.claim.IsRequestPending()) {
+    files_.erase(RecordKey(file.key));
+  }
+}
+
+void LeaseTable::RetainClaim(LeasedFile& file) {
+  const Time end = environment_.scheduler.GetTime() + options_.delegation_idle_time;
+  if (std::exchange(file.retention_end, end) == Time()) retentions_.emplace_back(end, file.key);
+  if (retention_timer_.IsPending()) return;
+  retention_timer_.Start(options_.delegation_idle_time, [this] { ReleaseIdleClaims(); });
+}
+
+void LeaseTable::ReleaseIdleClaims() {
+  const Time now = environment_.scheduler.GetTime();
+  while (!retentions_.empty() && retentions_.front().first <= now) {
+    LeasedFile& file = *FindFile(retentions_.front().second);
+    retentions_.pop_front();
+    if (file.retention_end > now) {
+      retentions_.emplace_back(now + options_.delegation_idle_time, file.key);
+    } else {
+      file.retention_end = {};
+      UpdateFile(file);
+    }
+  }
+  if (retentions_.empty()) return;
+  retention_timer_.Start(retentions_.front().first - now, [this] { ReleaseIdleClaims(); });
+}
+
+}  // namespace godwit::records

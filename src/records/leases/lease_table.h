@@ -1,0 +1,138 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <span>
+
+#include <absl/container/btree_map.h>
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "effects/environment.h"
+#include "effects/wait_queue.h"
+#include "records/leases/break_history.h"
+#include "records/leases/caching_claim.h"
+#include "records/leases/file_lease.h"
+#include "records/options.h"
+
+namespace godwit::records {
+
+// One handle of a lease.
+struct LeaseHandle {
+  HandleClaim* claim = nullptr;
+  std::uint64_t id = 0;  // Opaque here.
+};
+
+struct LeasedFile;
+
+// A lease and its handles. It ends with the last of those.
+struct LeaseEntry {
+  LeasedFile& file;
+  FileLease lease;
+  boost::container::small_vector<LeaseHandle, 1> handles;
+  std::unique_ptr<Timer> timeout;  // Exists during a break.
+  std::list<LeaseEntry>::iterator position;
+};
+
+// This node's leases of one file.
+struct LeasedFile {
+  // Returns all that any lease enforces.
+  Caching GetEnforcedCaching() const;
+  void CountLease(const FileLease& lease, int amount);
+
+  RecordKey key;
+  CachingClaim claim;
+  WaitQueue change;  // Of a lease or of the claim.
+  std::list<LeaseEntry> leases;
+  std::array<int, 3> counts{};  // Of the leases that enforce each kind of caching.
+  int oplock_count = 0;         // Of those with any caching.
+  int request_count = 0;        // The opens in progress that will ask for a lease.
+  bool may_have_locks = true;   // False only if no handle of this node has or awaits a lock.
+  // An open under a delegation takes no message, so the claim is kept for the next one until then.
+  Time retention_end;
+  Time next_request_time;  // For such an open, after the data master has refused.
+};
+
+// What one operation takes from other clients' leases.
+struct Revocation {
+  Caching revoked = Caching::kNone;
+  // A lease that has none of this is left alone. Unless it is kRead, the operation waits.
+  Caching cause = Caching::kNone;
+  // If present, so is a lease none of whose handles conflicts with this mode.
+  std::optional<locking::ShareMode> mode;
+  std::optional<LeaseKey> own_key;
+  locking::EntryId own_handle{};  // Its oplock is broken only if that has just read caching.
+  bool is_for_oplocks = false;
+};
+
+// The leases of this node's clients. Each file's are covered by one CachingClaim, so the record
+// arbitrates between nodes, and this table among the handles of this node.
+class LeaseTable {
+ public:
+  // Sends a notification through one of `handles`. It must not call the LockService.
+  using Notifier = Function<void(std::span<const LeaseHandle> handles, const LeaseBreak&)>;
+
+  LeaseTable(Environment environment, const Options& options, ClaimTable& claims, Router& router)
+      : environment_(environment), options_(options), claims_(claims), router_(router) {}
+
+  void SetNotifier(Notifier notifier) { notify_ = std::move(notifier); }
+
+  // The methods for sessions.
+
+  // Decides on the request of the handle's open. The caller answers the client without suspending,
+  // so no notification precedes the answer. Returns nullopt if the handle gets no lease.
+  std::optional<LeaseState> Grant(LeaseHandle handle, const LeaseRequest& request);
+  // These two return the lease's caching, or fail as FileLease::Acknowledge describes. An unknown
+  // key gives kObjectNameNotFound.
+  Result<Caching> Acknowledge(const LeaseKey& key, Caching retained);
+  Result<Caching> Acknowledge(const HandleClaim& handle, Caching retained);
+  static std::optional<LeaseState> GetState(const HandleClaim& handle);
+  std::optional<RecordKey> FindFileKey(const LeaseKey& key) const;
+  void ForgetBreaks(const RecordKey& key) { history_.Forget(key); }
+  std::size_t GetLeaseCount() const { return lease_count_; }
+
+  // The methods for the LockService.
+
+  // Precedes the open's operation, so that the request for the claim shares its batch.
+  void PrepareGrant(HandleClaim& handle, const LeaseRequest& request, bool is_delegated);
+  Task<> WaitForClaim(RecordKey key);
+  // Ends the handle's request or its share in a lease. Does nothing if it has neither.
+  void RemoveHandle(HandleClaim& handle);
+  void NoteLockRequest(const RecordKey& key);
+
+  // Returns true if `revocation` concerns a lease.
+  bool HasConflict(const RecordKey& key, const Revocation& revocation) const;
+  // Notifies the clients. `is_remote` also keeps the claim from covering new leases.
+  void Revoke(const RecordKey& key, const Revocation& revocation, bool is_remote);
+  // Completes when the leases that Revoke has notified are acknowledged, closed or timed out.
+  Task<> WaitForAcknowledgements(RecordKey key, Revocation revocation);
+
+ private:
+  LeasedFile* FindFile(const RecordKey& key) const;
+  Caching GetAllowedCaching(LeasedFile& file, const HandleClaim& handle,
+                            const LeaseRequest& request, const LeaseEntry* own_entry);
+  // Applies `change` to the lease, and sends the notification that it returns.
+  void ChangeLease(LeaseEntry& entry,
+                   absl::FunctionRef<std::optional<LeaseBreak>(FileLease&)> change);
+  Result<Caching> AcknowledgeEntry(LeaseEntry& entry, Caching retained);
+  void ExpireLease(LeaseEntry& entry);
+  // Reduces the claim to what is still needed. May destroy `file`.
+  void UpdateFile(LeasedFile& file);
+  void RetainClaim(LeasedFile& file);
+  void ReleaseIdleClaims();
+
+  Environment environment_;
+  Options options_;
+  ClaimTable& claims_;
+  Router& router_;
+  Notifier notify_;
+  BreakHistory history_;
+  boost::unordered_flat_map<RecordKey, std::unique_ptr<LeasedFile>> files_;
+  absl::btree_map<LeaseKey, LeaseEntry*> leases_by_key_;
+  std::size_t lease_count_ = 0;
+  std::deque<std::pair<Time, RecordKey>> retentions_;  // In time order.
+  Timer retention_timer_{environment_.scheduler};
+};
+
+}  // namespace godwit::records

@@ -1,0 +1,94 @@
+#pragma once
+
+// The parameters and results of file leases. An oplock is a lease of a single handle.
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "base/function.h"
+#include "base/ids.h"
+#include "locking/caching.h"
+#include "locking/entry_id.h"
+
+namespace godwit::records {
+
+using locking::Caching;
+
+// Chosen by a client.
+using Guid = std::array<char, 16>;
+
+// The handles that one node has with equal keys share a lease, and do not break it.
+struct LeaseKey {
+  Guid client{};
+  Guid key{};
+
+  friend auto operator<=>(const LeaseKey&, const LeaseKey&) = default;
+};
+
+struct LeaseRequest {
+  std::optional<LeaseKey> key;  // Absent for an oplock.
+  Caching caching = Caching::kNone;
+  std::optional<std::uint16_t> epoch;  // Present if the client counts the lease's changes.
+};
+
+struct LeaseState {
+  std::optional<LeaseKey> key;
+  Caching caching = Caching::kNone;
+  std::optional<std::uint16_t> epoch;
+  bool is_breaking = false;  // An acknowledgement is outstanding.
+};
+
+// Tells a client to stop caching.
+struct LeaseBreak {
+  LeaseState previous;  // With the new epoch. `is_breaking` asks for an acknowledgement.
+  Caching retained = Caching::kNone;
+};
+
+// How an open affects the leases of others.
+enum class OpenIntent : std::uint8_t {
+  kAttributes,   // It breaks nothing, and others can cache writes beside it.
+  kPermissions,  // It also reads the security descriptor, which breaks only oplocks.
+  kData,         // It breaks write caching, or handle caching if the share modes conflict.
+  kTruncation,   // As kData, but such a break leaves the holder nothing.
+  kReplacement,  // The open of a rename's target. It breaks all handle caching.
+};
+
+struct BreakRound;
+
+// Lets one request wait for lease breaks between its attempts, while it holds no claim.
+class BreakWait {
+ public:
+  // The end of `session` cancels it. `on_wait` runs before each wait, and must not call the
+  // LockService.
+  explicit BreakWait(SessionId session = {}, Callback on_wait = nullptr)
+      : session_(session), on_wait_(std::move(on_wait)) {}
+
+  // Returns true if the latest attempt has started a break that the next one must follow.
+  bool IsPending() const { return round_ != nullptr; }
+  // Ends the current wait, and makes an attempt that would start another fail with kCancelled.
+  void Cancel();
+
+ private:
+  friend class LeaseBreaker;
+
+  SessionId session_;
+  Callback on_wait_;
+  std::shared_ptr<BreakRound> round_;
+  // The latest open whose handle lease was broken. If it refuses the request again, that is final.
+  std::optional<locking::EntryId> blocker_;
+  bool is_cancelled_ = false;
+};
+
+// The part of an open that concerns leases.
+struct LeaseOptions {
+  OpenIntent intent = OpenIntent::kAttributes;
+  // For LeaseTable::Grant, which follows the open. The caller keeps it alive during the open.
+  const LeaseRequest* request = nullptr;
+  // An open that starts a break fails with kRetry, and leaves this pending. Without it, the caller
+  // polls, and a sharing violation breaks nothing.
+  BreakWait* wait = nullptr;
+};
+
+}  // namespace godwit::records

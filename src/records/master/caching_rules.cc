@@ -1,0 +1,129 @@
+#include "records/master/caching_rules.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "records/protocol/entry_origin.h"
+
+namespace godwit::records {
+namespace {
+
+using locking::Access;
+using locking::Caching;
+
+// Read caching conflicts with the same ranges as this lock.
+constexpr locking::RangeLock kWholeFile{{0, std::numeric_limits<std::uint64_t>::max()},
+                                        locking::RangeMode::kShared};
+
+bool HasOtherCaching(const Record& record, NodeId node, Caching caching) {
+  return std::ranges::any_of(record.table.GetOpens().GetCachingEntries(), [&](const auto& entry) {
+    return HasAny(entry.caching, caching) && GetOrigin(entry.id) != node;
+  });
+}
+
+// Returns true if the file's data can change without a further operation on the record.
+bool MayChangeUnnoticed(Record& record, NodeId node) {
+  if (HasOtherCaching(record, node, Caching::kWrite | Caching::kResize)) return true;
+  // A handle that shares nothing writes without a reservation.
+  const locking::OpenTable& opens = record.table.GetOpens();
+  if (opens.HasShareConflict({Access::kRead, Access::kAll}) && HasOtherOpener(record, node)) {
+    return true;
+  }
+  std::vector<locking::EntryId> delegations;
+  if (record.delegations) record.delegations->scopes.AppendConflicts({&kWholeFile, 1}, delegations);
+  if (!delegations.empty()) return true;
+  const bool has_ranges = record.table.GetSize() > opens.GetSize();
+  return has_ranges && !record.table.GetRanges().IsUncontended(kWholeFile);
+}
+
+bool MayHaveOtherOpener(const Record& record, NodeId node) {
+  if (HasOtherOpener(record, node)) return true;
+  if (!record.delegations) return false;
+  const locking::DelegationSet& scopes = record.delegations->scopes;
+  return scopes.FindHeldBy(node).size() < scopes.GetSize();
+}
+
+void AddCachingNodes(const Record& record, Caching caching, std::optional<NodeId> excluded_node,
+                     wire::OperationResult& result) {
+  for (const locking::CachingEntry& entry : record.table.GetOpens().GetCachingEntries()) {
+    if (HasAny(entry.caching, caching) && GetOrigin(entry.id) != excluded_node) {
+      result.add_caching_nodes(ToInteger(GetOrigin(entry.id)));
+    }
+  }
+}
+
+Caching GetConflictingCaching(const wire::Operation::Open& open, Status status) {
+  if (status == Status::kLeaseConflict) return static_cast<Caching>(open.conflicting_caching());
+  // A handle that shares nothing writes without a reservation, so its open is the only occasion.
+  const locking::ShareMode mode = DecodeShareMode(open);
+  const bool is_sole_writer = status == Status::kSuccess && HasAny(mode.access, Access::kWrite) &&
+                              !HasAny(mode.share, locking::kDataAccess);
+  return is_sole_writer ? Caching::kRead : Caching::kNone;
+}
+
+// The handle that refuses an open may be one that only its client's cache keeps open. If its node
+// has no handle caching, no break can remove the cause.
+void DescribeCachedBlockers(const Record& record, locking::EntryId blocker,
+                            wire::OperationResult& result) {
+  AddCachingNodes(record, Caching::kHandle, std::nullopt, result);
+  if (std::ranges::count(result.caching_nodes(), ToInteger(GetOrigin(blocker))) == 0) {
+    result.clear_caching_nodes();
+  }
+}
+
+}  // namespace
+
+Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) {
+  const locking::EntryId id{request.id()};
+  auto granted = static_cast<Caching>(request.caching());
+  if (granted != Caching::kResize && MayChangeUnnoticed(record, GetOrigin(id))) {
+    return Caching::kNone;
+  }
+  if (HasAny(granted, Caching::kWrite) && MayHaveOtherOpener(record, GetOrigin(id))) {
+    granted = granted - Caching::kWrite;
+  }
+  record.table.GetOpens().AddCaching(id, granted);
+  return granted;
+}
+
+bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open) {
+  return open.has_own_lease_conflict() ||
+         HasOtherCaching(record, GetOrigin(locking::EntryId{open.id()}),
+                         static_cast<Caching>(open.conflicting_caching()));
+}
+
+void DescribeCachingConflicts(const Record& record, const wire::Operation& operation,
+                              wire::OperationResult& result) {
+  if (record.table.GetOpens().GetCachingEntries().empty()) return;
+  const Status status{result.status()};
+  const auto add_other_nodes = [&](std::uint64_t requester, Caching caching) {
+    AddCachingNodes(record, caching, GetOrigin(locking::EntryId{requester}), result);
+  };
+  if (operation.has_open() && result.has_blocker() && status != Status::kDeletePending) {
+    DescribeCachedBlockers(record, locking::EntryId{result.blocker()}, result);
+  } else if (operation.has_open()) {
+    add_other_nodes(operation.open().id(), GetConflictingCaching(operation.open(), status));
+  } else if (operation.has_probe()) {
+    add_other_nodes(operation.probe().id(),
+                    static_cast<Caching>(operation.probe().conflicting_caching()));
+  } else if (operation.has_update_link()) {
+    add_other_nodes(operation.update_link().id(), Caching::kHandle);
+  } else if (operation.has_acquire() && status != Status::kLockNotGranted) {
+    const wire::RangeEntry& range = operation.acquire().entries(0);
+    if (Decode(range).lock.mode != locking::RangeMode::kRead) {
+      add_other_nodes(range.id(), Caching::kRead);
+    }
+  } else if (result.caching() == ToInteger(Caching::kResize)) {
+    add_other_nodes(operation.acquire_caching().id(), Caching::kRead);
+  }
+}
+
+bool IsCompatibleWithCaching(const Record& record, NodeId node,
+                             const locking::DelegationScope& scope) {
+  const auto* lock = std::get_if<locking::RangeLock>(&scope);
+  const bool allows_change =
+      lock != nullptr && HasModeConflict(lock->mode, kWholeFile.mode, /*is_same_owner=*/false);
+  return !HasOtherCaching(record, node, allows_change ? Caching::kAll : Caching::kWrite);
+}
+
+}  // namespace godwit::records

@@ -12,6 +12,7 @@ godwit_add_library(files
     descriptor_cache.cc
     directory_cache.cc
     directory_lister.cc
+    directory_syncer.cc
     directory_watch.cc
     durability.cc
     entry_jobs.cc
@@ -47,6 +48,7 @@ godwit_add_library(files
     stored_attributes.cc
     stored_permissions.cc
     transfer_monitor.cc
+    unsynced_files.cc
     volume_verifier.cc
   DEPENDS godwit::access godwit::effects godwit::files_proto godwit::notification godwit::records
           PkgConfig::utf8proc PkgConfig::xxhash)

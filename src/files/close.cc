@@ -16,6 +16,30 @@ Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_director
   return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
 }
 
+// Returns true if the handle's close is going to leave its file without a name, so that its writes
+// need no sync. Whoever undoes the deletion syncs them.
+Task<bool> IsBeingDeleted(Context& context, Handle& handle) {
+  const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
+  if (link == nullptr || !link->is_delete_pending) co_return false;
+  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return false;
+  const auto metadata = co_await context.storage.Run(
+      GetJobKey(handle), JobLength::kShort,
+      [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
+  co_return metadata && metadata->link_count == 1;
+}
+
+// Syncs what the handles that closed during a deletion have written; see IsBeingDeleted.
+Task<Status> SyncUndeletedFile(Context& context, Handle& handle) {
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  const auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
+  if (!location) co_return location.error();
+  const Status status = co_await SyncAllWrites(context, handle, *location->descriptor);
+  if (status != Status::kSuccess) co_return status;
+  co_return ToStatus(co_await context.directory_syncer.SyncNames(location->parent));
+}
+
 }  // namespace
 
 Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
@@ -36,6 +60,9 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
       *handle.claim,
       is_delete_pending ? MakeDeletion(handle) : locking::LinkUpdate{.is_delete_pending = false});
   if (is_delete_pending) ReportDeletePending(*context_, handle);
+  const bool has_data = !handle.is_directory && !handle.is_special_file;
+  if (status == Status::kSuccess && !is_delete_pending && has_data)
+    co_return co_await SyncUndeletedFile(*context_, handle);
   co_return status;
 }
 
@@ -51,16 +78,24 @@ Task<Status> FileService::Close(Handle& handle) {
 
   ReportClose(context, handle);
 
-  // The sync precedes the release, so that the next editor builds on durable data.
-  Status sync_status = Status::kSuccess;
-  if (handle.is_modified && !handle.is_abandoned) {
-    sync_status = co_await SyncHandle(context, handle);
-  }
   Status delete_status = Status::kSuccess;
   if (handle.is_delete_on_close) {
     delete_status = co_await (handle.is_directory ? SetDeletePending(handle, true)
                                                   : context.locks.UpdateLinkBeforeClose(
                                                         *handle.claim, MakeDeletion(handle)));
+  }
+
+  // The sync precedes the release, so that the next editor builds on durable data.
+  Status sync_status = Status::kSuccess;
+  if (handle.is_modified && handle.is_abandoned) {
+    if (handle.cached_descriptor && handle.cached_descriptor->IsDirty())
+      co_await context.unsynced_files.AddFile(GetFileKey(handle));
+  } else if (handle.is_modified && !co_await IsBeingDeleted(context, handle)) {
+    sync_status = co_await SyncHandle(context, handle);
+  } else if (handle.is_modified && (HasAccess(handle, locking::Access::kRead) ||
+                                    HasAny(handle.share, locking::Access::kRead))) {
+    // If the storage has lost a write, a read may have missed it, and only a sync reports that.
+    sync_status = co_await context.descriptors.SyncWrites(handle);
   }
 
   // The cache may meanwhile have begun to sync and evict an abandoned handle's descriptor.
@@ -69,7 +104,8 @@ Task<Status> FileService::Close(Handle& handle) {
   if (handle.is_modified && sync_status == Status::kSuccess) sync_status = handle.sync_status;
   context.lost_writes.RemoveHandle(handle);
   const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
-  const RenameBarriers::Operation operation(context.barriers);
+  RenameBarriers::Operation operation(context.barriers);
+  operation.ReservePath(GetCandidatePaths(handle, nullptr).front());
   const Status unlink_status = co_await context.locks.Close(
       *handle.claim,
       [&](const locking::LinkState& link) { return RemoveNames(context, handle, link); });

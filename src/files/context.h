@@ -8,6 +8,7 @@
 #include "files/deletion.h"
 #include "files/descriptor_cache.h"
 #include "files/directory_cache.h"
+#include "files/directory_syncer.h"
 #include "files/end_of_file.h"
 #include "files/file_service.h"
 #include "files/handle_table.h"
@@ -19,6 +20,7 @@
 #include "files/rename_barriers.h"
 #include "files/share_roots.h"
 #include "files/transfer_monitor.h"
+#include "files/unsynced_files.h"
 #include "notification/notifier.h"
 
 namespace godwit::files {
@@ -66,6 +68,8 @@ struct Context {
                               budget,
                               lost_writes,
                               options.max_idle_descriptor_count};
+  UnsyncedFiles unsynced_files{environment, poll};
+  DirectorySyncer directory_syncer{environment, storage};
   NameChangeLog changes{environment.scheduler, storage, poll};
   DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
                              options.large_directory_entry_count};

@@ -9,19 +9,39 @@ namespace godwit::files {
 namespace {
 
 constexpr Duration kUnlinkTimeout = 1s;
+constexpr Duration kReuseCheckInterval = 100ms;
+
+// A request for a name lock that can outlive its requester, and then releases the lock at once.
+struct LockRequest {
+  explicit LockRequest(Scheduler& scheduler) : progress(scheduler) {}
+
+  std::optional<records::ScopedLock> lock;
+  WaitQueue progress;
+};
+
+Task<> RunLockRequest(records::LockService& locks, records::RecordKey key,
+                      std::shared_ptr<LockRequest> request) {
+  request->lock = co_await locks.LockName(key);
+  request->progress.NotifyAll();
+}
 
 // Returns the name lock of `location`, or kObjectNameNotFound if the name has a new file.
 //
 // An adopted deletion can run after its origin has unlinked the name. A creator can then give that
 // name a file with the same inode number. It holds the name lock and waits for the file's record,
-// which refuses it until this deletion ends. So this function must not queue for the lock.
+// which refuses it until this deletion ends. So this function checks for such a creator while it
+// waits.
 Task<Result<records::ScopedLock>> LockRemovedName(Context& context, const Location& location) {
-  for (AttemptSequence attempts(context);; co_await attempts.WaitForNextAttempt()) {
-    if (auto lock = co_await context.locks.TryLockName(location.GetNameKey())) co_return lock;
-    if (!co_await context.locks.TryLockName(GetInodeReuseLockKey(location))) {
+  const auto request = std::make_shared<LockRequest>(context.environment.scheduler);
+  context.orphan_removals.Spawn(RunLockRequest(context.locks, location.GetNameKey(), request));
+  while (!request->lock) {
+    Timer timer(context.environment.scheduler);
+    timer.Start(kReuseCheckInterval, [&] { request->progress.NotifyAll(); });
+    co_await request->progress.Wait();
+    if (!request->lock && !co_await context.locks.TryLockName(GetInodeReuseLockKey(location)))
       co_return Fail(Status::kObjectNameNotFound);
-    }
   }
+  co_return *std::move(request->lock);
 }
 
 // Removes the handle's link, if one of `paths` still refers to its file. It opens no descriptor of
@@ -137,7 +157,8 @@ Task<Status> RemoveOrphanedLink(Context& context, records::RecordKey key,
   locking::LinkState named_link = link;
   if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};
 
-  const RenameBarriers::Operation operation(context.barriers);
+  RenameBarriers::Operation operation(context.barriers);
+  operation.ReservePath(target.opened_path());
   const Status status = co_await RemoveNames(context, handle, named_link);
   context.environment.counters.Increment("files.orphaned_deletions");
   if (status != Status::kSuccess && status != Status::kObjectNameNotFound) {

@@ -12,9 +12,7 @@ Task<Status> SyncName(Context& context, Handle& handle) {
   co_await permit.Acquire();
   const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
   if (!location) co_return location.error();
-  const SystemResult<> synced = co_await context.storage.Run([&](FileSystem& file_system) {
-    return SyncDirectory(file_system, *location->parent.descriptor);
-  });
+  const SystemResult<> synced = co_await context.directory_syncer.SyncNames(location->parent);
   if (handle.sync_status == Status::kSuccess) handle.sync_status = ToStatus(synced);
   handle.is_name_durable = synced.has_value();
   co_return handle.sync_status;
@@ -36,6 +34,22 @@ Task<Status> SyncHandle(Context& context, Handle& handle) {
   const std::vector<Status> results =
       co_await RunConcurrently(context.environment.scheduler, std::move(syncs));
   co_return handle.sync_status != Status::kSuccess ? handle.sync_status : results.back();
+}
+
+Task<bool> MayHaveUnsyncedWrites(Context& context, const Handle& handle) {
+  using locking::Access;
+  if (handle.is_directory) co_return true;
+  const bool excludes_writers =
+      GetAccessClasses(handle.access) != Access::kNone && !HasAny(handle.share, Access::kWrite);
+  if (!excludes_writers) {
+    // A close syncs before it releases its share mode. No link has this name, so the probe sees
+    // only share modes.
+    const records::OpenRequest request{.mode = {Access::kDelete, Access::kRead | Access::kDelete},
+                                       .name = kDirectoryLinkHash};
+    if (co_await context.locks.ProbeOpen(GetFileKey(handle), request) != Status::kSuccess)
+      co_return true;
+  }
+  co_return context.unsynced_files.HasFile(GetFileKey(handle));
 }
 
 Task<Status> SyncAllWrites(Context& context, Handle& handle, Descriptor file) {

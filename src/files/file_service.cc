@@ -51,6 +51,7 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->barriers.HandleView();
   context_->roots.HandleView();
   context_->lost_writes.HandleView();
+  context_->unsynced_files.HandleView();
   context_->sweeper.HandleView();
 }
 
@@ -61,6 +62,8 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->notifier.HandleMessage(sender, message.notification());
   } else if (message.has_read_changes()) {
     context_->changes.HandleRequest(sender, message);
+  } else if (message.has_unsynced_file() || message.has_unsynced_duration()) {
+    context_->unsynced_files.HandleMessage(sender, message);
   } else if (message.has_write_loss()) {
     context_->lost_writes.HandleMessage(sender, message);
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||
@@ -79,6 +82,7 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   while (operation.emplace(context_->barriers).IsBlocked(content_path)) {
     co_await operation->YieldToBarrier(content_path);
   }
+  operation->ReservePath(content_path);
 
   DescriptorBudget::Permit permit(context_->budget, 1);
   co_await permit.Acquire();

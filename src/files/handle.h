@@ -13,6 +13,8 @@
 
 namespace godwit::files {
 
+struct HandleGroup;
+
 // A node can have millions, so size matters. Once a handle is flushed and idle, it depends on this
 // node only through `tree` and `claim`. HandleTransfer copies the other fields.
 struct Handle : boost::intrusive::list_base_hook<> {
@@ -21,6 +23,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   FileIdentity identity;
   // Null-terminated and relative to the tree's root. The names in the link state supersede it.
   std::unique_ptr<char[]> opened_path;
+  HandleGroup* group = nullptr;  // Of the directory of `opened_path`.
   std::unique_ptr<CachedDescriptor> cached_descriptor;
   // The modification time that its client has set, and that its writes must not change.
   std::unique_ptr<FileTime> fixed_modification_time;
@@ -42,7 +45,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_closing : 1 = false;
 };
 
-static_assert(sizeof(Handle) <= 96);
+static_assert(sizeof(Handle) <= 104);
 
 constexpr locking::Access GetAccessClasses(AccessMask mask) {
   using enum AccessMask;

@@ -20,52 +20,80 @@ HandleTable::Call::~Call() {
   }
 }
 
+HandleTable::~HandleTable() {
+  for (auto& [key, group] : groups_)
+    group->handles.clear_and_dispose(std::default_delete<Handle>());
+}
+
 Handle& HandleTable::AddHandle(const Tree& tree, const Location& location,
                                records::HandleClaim& claim) {
   const std::string_view path = std::string_view(location.path).substr(tree.root->path.size());
-  Handle& handle = AddHandle(tree, path, claim);
+  Handle& handle = AddHandle(tree, path, location.parent.metadata.inode, claim);
   handle.identity = GetIdentity(*location.metadata);
   handle.is_directory = IsDirectory(*location.metadata);
   handle.is_special_file = !handle.is_directory && location.metadata->type != FileType::kRegular;
   return handle;
 }
 
-Handle& HandleTable::AddHandle(const Tree& tree, std::string_view path,
+Handle& HandleTable::AddHandle(const Tree& tree, std::string_view path, std::uint64_t parent_inode,
                                records::HandleClaim& claim) {
+  // The handle of a share's root joins the group of its entries, since a rename of that directory
+  // is refused anyway.
+  std::string group_path = tree.root->path;
+  group_path.append(GetParentPath(path)).push_back('/');
+  const HandleGroup::Key key{group_path, parent_inode};
+  auto entry = groups_.lower_bound(key);
+  if (entry == groups_.end() || entry->first != key) {
+    auto group = std::make_unique<HandleGroup>(std::move(group_path), parent_inode);
+    entry = groups_.emplace_hint(entry, group->GetKey(), std::move(group));
+  }
+
   auto handle = std::make_unique<Handle>();
   handle->tree = &tree;
   handle->claim = &claim;
   handle->opened_path = std::make_unique<char[]>(path.size() + 1);
   std::ranges::copy(path, handle->opened_path.get());
-  handles_.push_back(*handle.release());
-  return handles_.back();
+  handle->group = entry->second.get();
+  entry->second->handles.push_back(*handle.release());
+  ++handle_count_;
+  return entry->second->handles.back();
 }
 
 std::unique_ptr<Handle> HandleTable::ExtractHandle(Handle& handle) {
-  if (next_searched_ == handles_.iterator_to(handle)) ++next_searched_;
-  handles_.erase(handles_.iterator_to(handle));
+  HandleGroup& group = *std::exchange(handle.group, nullptr);
+  group.handles.erase(group.handles.iterator_to(handle));
+  if (group.handles.empty()) groups_.erase(groups_.find(group.GetKey()));
+  --handle_count_;
   return std::unique_ptr<Handle>(&handle);
 }
 
-Task<bool> HandleTable::SearchHandles(std::string_view directory) {
-  std::string path;  // Unlike GetCandidatePaths, allocates once for all handles.
-  const auto is_below = [&](const Handle& handle) {
-    if (handle.is_opening) return false;
+PathUse HandleTable::FindUseBelow(std::string_view directory) const {
+  const auto has_opened_path = [this](const Handle& handle) {
     const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
-    if (link == nullptr || link->names.empty()) {
-      return IsBelow(path.assign(handle.tree->root->path).append(handle.opened_path.get()),
-                     directory);
-    }
-    return std::ranges::any_of(
-        link->names, [&](const locking::LinkName& name) { return IsBelow(name.path, directory); });
+    return !handle.is_opening && (link == nullptr || link->names.empty());
   };
-  next_searched_ = handles_.begin();
-  const std::size_t handle_count = handles_.size();  // Later handles would keep it from ending.
-  for (std::size_t index = 1; index <= handle_count && next_searched_ != handles_.end(); ++index) {
-    if (is_below(*next_searched_++)) co_return true;
-    if (index % kSearchSliceSize == 0) co_await SleepFor(scheduler_, {});
+  const std::string prefix = JoinPath(directory, "");
+  for (auto entry = groups_.lower_bound({prefix, 0});
+       entry != groups_.end() && entry->first.first.starts_with(prefix); ++entry) {
+    if (std::ranges::any_of(entry->second->handles, has_opened_path)) return PathUse::kOpen;
   }
-  co_return false;
+  PathUse use = PathUse::kNone;
+  locks_.VisitRenamedLinks(
+      [&](records::HandleClaim&, const locking::LinkState& link, bool is_open) {
+        const auto is_below = [&](const locking::LinkName& name) {
+          return IsBelow(name.path, directory);
+        };
+        if (std::ranges::any_of(link.names, is_below))
+          use = std::max(use, is_open ? PathUse::kOpen : PathUse::kClosing);
+      });
+  return use;
+}
+
+std::vector<locking::LinkName> GetCandidateNames(const Handle& handle,
+                                                 const locking::LinkState* link) {
+  if (link != nullptr && !link->names.empty()) return link->names;
+  return {{.path = handle.tree->root->path + handle.opened_path.get(),
+           .parent_inode = handle.group->inode}};
 }
 
 std::vector<std::string> GetCandidatePaths(const Handle& handle, const locking::LinkState* link) {

@@ -1,14 +1,32 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
-#include "effects/semaphore.h"
 #include "effects/wait_queue.h"
 #include "files/handle.h"
 #include "files/location.h"
 
 namespace godwit::files {
+
+// This node's handles that were opened in one directory.
+struct HandleGroup {
+  using Key = std::pair<std::string_view, std::uint64_t>;
+
+  Key GetKey() const { return {path, inode}; }
+
+  std::string path;  // Absolute, with a trailing '/'.
+  std::uint64_t inode = 0;
+  boost::intrusive::list<Handle, boost::intrusive::constant_time_size<false>> handles;
+};
+
+// How this node's handles use the paths below a directory.
+enum class PathUse : std::uint8_t {
+  kNone,
+  kClosing,  // Only a close in progress, which may still unlink such a path.
+  kOpen,
+};
 
 // Owns this node's handles, and tracks their paths and their calls in progress.
 class HandleTable {
@@ -30,22 +48,20 @@ class HandleTable {
   };
 
   HandleTable(Scheduler& scheduler, const records::LockService& locks)
-      : scheduler_(scheduler), locks_(locks), progress_(scheduler), searches_(scheduler, 1) {}
-  ~HandleTable() { handles_.clear_and_dispose(std::default_delete<Handle>()); }
+      : locks_(locks), progress_(scheduler) {}
+  ~HandleTable();
 
   // Requires: the entry at `location` exists.
   Handle& AddHandle(const Tree& tree, const Location& location, records::HandleClaim& claim);
   // `path` is as Handle::opened_path describes. The caller sets the file's identity and type.
-  Handle& AddHandle(const Tree& tree, std::string_view path, records::HandleClaim& claim);
+  Handle& AddHandle(const Tree& tree, std::string_view path, std::uint64_t parent_inode,
+                    records::HandleClaim& claim);
   std::unique_ptr<Handle> ExtractHandle(Handle& handle);
-  std::size_t GetSize() const { return handles_.size(); }
+  std::size_t GetSize() const { return handle_count_; }
 
-  // Visits every handle, because a rename on another node changes a path without notifying this
-  // table. It yields to the event loop, and can miss a handle that is added or moved meanwhile.
-  // Ignores those whose open is in progress, and may still fail.
-  Task<bool> HasHandleBelow(std::string_view directory) {
-    return searches_.RunWithPermit(SearchHandles(directory));
-  }
+  // Visits only the handles below `directory`, and those whose file was renamed while it was open.
+  // Ignores handles whose open is in progress, and may still fail.
+  PathUse FindUseBelow(std::string_view directory) const;
 
   // Resumes when a call ends that a close or an unlock waits for, or after NotifyProgress. All
   // handles share the queue, since few calls overlap with one of those.
@@ -53,20 +69,17 @@ class HandleTable {
   void NotifyProgress() { progress_.NotifyAll(); }
 
  private:
-  static constexpr std::size_t kSearchSliceSize = 2048;
-
-  Task<bool> SearchHandles(std::string_view directory);
-
-  Scheduler& scheduler_;
   const records::LockService& locks_;
-  boost::intrusive::list<Handle> handles_;
+  std::map<HandleGroup::Key, std::unique_ptr<HandleGroup>> groups_;
+  std::size_t handle_count_ = 0;
   WaitQueue progress_;
-  Semaphore searches_;
-  boost::intrusive::list<Handle>::iterator next_searched_ = handles_.end();
 };
 
 // Returns the absolute paths that the handle's link may have, given its state `link`, which can be
 // null. During a rename they are in the order in which the link has them.
 std::vector<std::string> GetCandidatePaths(const Handle& handle, const locking::LinkState* link);
+// The same with their directories. The hashes are not set for a link that was never renamed.
+std::vector<locking::LinkName> GetCandidateNames(const Handle& handle,
+                                                 const locking::LinkState* link);
 
 }  // namespace godwit::files

@@ -21,7 +21,7 @@ const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
 }
 
 std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
-  constexpr std::size_t kMaxFixedSize = 168;  // Of a handle, and of a link state.
+  constexpr std::size_t kMaxFixedSize = 208;  // Of a handle, and of a link state.
   std::size_t size = kMaxFixedSize + std::strlen(handle.opened_path.get());
   if (const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim)) {
     size += kMaxFixedSize;
@@ -34,6 +34,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) con
   ExportClaim(handle, *state.mutable_claim());
   state.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
   state.set_opened_path(handle.opened_path.get());
+  state.set_parent_inode(handle.group->inode);
   state.set_access(ToInteger(handle.access));
   state.set_share(ToInteger(handle.share));
   state.set_sync_status(ToInteger(handle.sync_status));
@@ -72,7 +73,7 @@ void HandleTransfer::ExportWaiter(const records::LockWait& wait, wire::QueuedLoc
 }
 
 Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state) {
-  Handle& handle = context_.handles.AddHandle(tree, state.opened_path(),
+  Handle& handle = context_.handles.AddHandle(tree, state.opened_path(), state.parent_inode(),
                                               context_.locks.ImportClaim(state.claim()));
   handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
   handle.access = static_cast<AccessMask>(state.access());

@@ -55,6 +55,7 @@ class OpenAttempt {
       co_await operation_.YieldToBarrier(location_.path);
       co_return Fail(Status::kRetry);
     }
+    operation_.ReservePath(location_.path);
     co_return co_await (location_.metadata ? OpenExistingFile() : OpenNewFile());
   }
 

@@ -59,15 +59,15 @@ class NamingAttempt {
 
  private:
   Task<Status> SyncNames() {
-    const SystemResult<> synced = co_await context_.storage.Run([this](FileSystem& file_system) {
-      // The new name comes first, so that a power loss leaves at least one.
-      return SyncDirectory(file_system, *target_.parent.descriptor).and_then([&] {
-        if (request_.is_hard_link || HasOneParent()) return SystemResult<>();
-        // The old directory may have been deleted since, and its entry is then no longer needed.
-        const auto result = SyncDirectory(file_system, *source_.parent.descriptor);
-        return !result && IsRemovalError(result.error()) ? SystemResult<>() : result;
-      });
-    });
+    // The new name comes first, so that a power loss leaves at least one.
+    SystemResult<> synced = co_await context_.directory_syncer.SyncNames(target_.parent);
+    if (synced && !request_.is_hard_link && !HasOneParent()) {
+      synced = co_await context_.directory_syncer.SyncNames(source_.parent);
+      // The old directory may have been deleted since, and its entry is then no longer needed.
+      if (!synced && IsRemovalError(synced.error())) synced = {};
+    }
+    // Another call of the handle may have changed the name again since the sync began.
+    if (synced && !request_.is_hard_link && handle_.call_count == 1) handle_.is_name_durable = true;
     // A repeated sync could succeed without storing the name, so a later flush must fail too.
     if (!synced && handle_.sync_status == Status::kSuccess)
       handle_.sync_status = Status::kUnexpectedIoError;
@@ -82,14 +82,15 @@ class NamingAttempt {
                           !handle_.cached_descriptor->is_syncing;
     const Status status = co_await context_.descriptors.SyncWrites(handle_);
     if (status != Status::kSuccess) co_return status;
+    const bool needs_sync =
+        !is_dirty && !handle_.is_special_file && co_await MayHaveUnsyncedWrites(context_, handle_);
     co_await permit_.Acquire();
     auto source = co_await context_.locator.LocateLink(
-        handle_, is_dirty ? std::nullopt : std::optional(OpenMode::kRead));
+        handle_, needs_sync ? std::optional(OpenMode::kRead) : std::nullopt);
     if (!source) co_return source.error();
     source_ = std::move(*source);
     if (!IsSourceReachable()) co_return Status::kAccessDenied;
-    if (handle_.is_special_file) co_return Status::kSuccess;
-    if (is_dirty) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
+    if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
     co_return co_await SyncAllWrites(context_, handle_, *source_.descriptor);
   }
 
@@ -111,6 +112,7 @@ class NamingAttempt {
       co_return Status::kRetry;
     }
 
+    operation.ReservePath(target_.path);
     const std::set<records::RecordKey> name_keys{source_.GetNameKey(), target_.GetNameKey()};
     std::vector<records::ScopedLock> name_locks;
     name_locks.reserve(name_keys.size());

@@ -12,10 +12,18 @@ namespace {
 // Covers every path until this node knows the barriers that were raised before it joined.
 constexpr std::uint64_t kJoinBarrierId = 0;
 
+constexpr Duration kClosePollInterval = 1ms;
+
+bool HasUse(const MemberPoll::Responses& responses) {
+  return std::ranges::any_of(responses,
+                             [](const auto& response) { return response.second.is_in_use(); });
+}
+
 }  // namespace
 
 RenameBarriers::Operation::Operation(RenameBarriers& barriers)
-    : barriers_(barriers), scope_(std::in_place, barriers.operations_) {
+    : barriers_(barriers), scope_(std::in_place, barriers.tracker_) {
+  barriers.operations_.push_back(*this);
   for (const auto& [key, directory] : barriers.barriers_) blocked_paths_.push_back(directory);
 }
 
@@ -24,8 +32,14 @@ bool RenameBarriers::Operation::IsBlocked(std::string_view path) const {
       blocked_paths_, [path](const std::string& directory) { return IsBelow(path, directory); });
 }
 
-Task<> RenameBarriers::Operation::YieldToBarrier(std::string path) {
+void RenameBarriers::Operation::End() {
   scope_.reset();
+  unlink();
+  if (!reserved_path_.empty()) barriers_.operation_completion_.NotifyAll();
+}
+
+Task<> RenameBarriers::Operation::YieldToBarrier(std::string path) {
+  End();
   barriers_.environment_.counters.Increment("files.barrier_waits");
   const auto covers_path = [&path](const auto& barrier) { return IsBelow(path, barrier.second); };
   while (std::ranges::any_of(barriers_.barriers_, covers_path)) {
@@ -39,7 +53,8 @@ RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll, const 
       poll_(poll),
       roots_(roots),
       handles_(handles),
-      operations_(environment.scheduler),
+      tracker_(environment.scheduler),
+      operation_completion_(environment.scheduler),
       barriers_{{{environment.self, kJoinBarrierId}, ""}},
       barrier_removal_(environment.scheduler) {}
 
@@ -61,26 +76,30 @@ void RenameBarriers::HandleView() {
 void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& request) {
   const auto member = std::ranges::find(poll_.GetLiveMembers(), sender, &Member::id);
   if (member == poll_.GetLiveMembers().end()) return;
-  MemberPoll::Response response;
   if (request.has_raise_barrier()) {
-    barriers_[{*member, request.raise_barrier().barrier_id()}] = request.raise_barrier().path();
-    tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
+    const std::string& directory = request.raise_barrier().path();
+    barriers_[{*member, request.raise_barrier().barrier_id()}] = directory;
+    for (Operation& operation : operations_) operation.blocked_paths_.push_back(directory);
+    tasks_.Spawn(CheckUse(*member, request.request_id(), directory, /*must_wait=*/true));
   } else if (request.has_check_use()) {
-    tasks_.Spawn(CheckUse(*member, request.request_id(), request.check_use()));
+    const bool has_barrier = std::ranges::any_of(barriers_, [&](const auto& barrier) {
+      return barrier.first.first == *member && barrier.second == request.check_use();
+    });
+    tasks_.Spawn(CheckUse(*member, request.request_id(), request.check_use(), has_barrier));
   } else if (request.has_drain()) {
-    tasks_.Spawn(RespondWhenDrained(*member, request.request_id(), response));
+    tasks_.Spawn(RespondWhenDrained(*member, request.request_id()));
   } else if (request.has_lower_barrier()) {
     barriers_.erase({*member, request.lower_barrier()});
     barrier_removal_.NotifyAll();
   } else if (request.has_join()) {
     // This node has seen the joiner's view, so HandleView has already sent its barriers.
-    poll_.SendResponse(sender, request.request_id(), response);
+    poll_.SendResponse(sender, request.request_id(), {});
   }
 }
 
 Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string directory) {
-  // A barrier delays opens until the slowest operation of any node has completed. This check spares
-  // them that if the rename would be refused anyway.
+  // A barrier delays the opens below `directory` until the slowest operation there has completed.
+  // This check spares them that if the rename would be refused anyway.
   if (co_await IsInUse(directory)) co_return Fail(Status::kAccessDenied);
 
   const std::uint64_t barrier_id = ++last_barrier_id_;
@@ -88,21 +107,19 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
   raise.mutable_raise_barrier()->set_barrier_id(barrier_id);
   raise.mutable_raise_barrier()->set_path(directory);
   records::ScopedLock barrier([this, barrier_id] { LowerBarrier(barrier_id); });
-  co_await poll_.AskMembers(raise);
+  const bool is_in_use = HasUse(co_await poll_.AskMembers(raise));
   environment_.counters.Increment("files.barriers_raised");
 
   // The check needs its own round: until all nodes have the barrier, one of them can move a file
   // that another has open into the directory.
-  if (co_await IsInUse(std::move(directory))) co_return Fail(Status::kAccessDenied);
+  if (is_in_use || co_await IsInUse(std::move(directory))) co_return Fail(Status::kAccessDenied);
   co_return barrier;
 }
 
 Task<bool> RenameBarriers::IsInUse(std::string directory) {
   proto::FilesMessage check;
   check.set_check_use(std::move(directory));
-  const MemberPoll::Responses responses = co_await poll_.AskMembers(std::move(check));
-  co_return std::ranges::any_of(responses,
-                                [](const auto& response) { return response.second.is_in_use(); });
+  co_return HasUse(co_await poll_.AskMembers(std::move(check)));
 }
 
 Task<> RenameBarriers::DrainOperations() {
@@ -120,19 +137,36 @@ Task<> RenameBarriers::JoinCluster() {
   barrier_removal_.NotifyAll();
 }
 
-Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::string directory) {
+// With `must_wait`, the answer "not in use" follows the operations and closes below `directory`.
+Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::string directory,
+                                bool must_wait) {
   MemberPoll::Response response;
-  response.set_is_in_use(roots_.HasRootAtOrBelow(directory));
-  if (!response.is_in_use()) response.set_is_in_use(co_await handles_.HasHandleBelow(directory));
-  // A close in progress has no handle any more, but may still unlink a path.
-  co_await RespondWhenDrained(sender, request_id, std::move(response));
-}
-
-Task<> RenameBarriers::RespondWhenDrained(Member sender, std::uint64_t request_id,
-                                          MemberPoll::Response response) {
-  co_await operations_.WaitForEarlierOperations();
+  while (true) {
+    const PathUse use =
+        roots_.HasRootAtOrBelow(directory) ? PathUse::kOpen : handles_.FindUseBelow(directory);
+    response.set_is_in_use(use == PathUse::kOpen);
+    if (use == PathUse::kOpen || !must_wait) break;
+    if (HasOperationBelow(directory)) {
+      co_await operation_completion_.Wait();
+    } else if (use == PathUse::kClosing) {
+      co_await SleepFor(environment_.scheduler, kClosePollInterval);
+    } else {
+      break;
+    }
+  }
   // A later incarnation of the sender uses the same request IDs.
   if (poll_.IsLive(sender)) poll_.SendResponse(sender.id, request_id, std::move(response));
+}
+
+bool RenameBarriers::HasOperationBelow(std::string_view directory) const {
+  return std::ranges::any_of(operations_, [directory](const Operation& operation) {
+    return IsBelow(operation.reserved_path_, directory);
+  });
+}
+
+Task<> RenameBarriers::RespondWhenDrained(Member sender, std::uint64_t request_id) {
+  co_await tracker_.WaitForEarlierOperations();
+  if (poll_.IsLive(sender)) poll_.SendResponse(sender.id, request_id, {});
 }
 
 void RenameBarriers::LowerBarrier(std::uint64_t barrier_id) {

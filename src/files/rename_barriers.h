@@ -18,23 +18,35 @@ class ShareRoots;
 // files therefore change only through their own link state. All paths here are absolute.
 class RenameBarriers {
  public:
-  // Spans an operation that resolves a path, and then opens it or gives it to an open file. A
-  // barrier that is raised later waits for the operation; the operation yields to earlier ones.
-  // Its holder must not wait for a barrier, except through YieldToBarrier.
-  class Operation {
+  // Spans an operation that resolves a path, and then opens it, unlinks it or gives it to an open
+  // file. Its holder must not wait for a barrier, except through YieldToBarrier.
+  class Operation : public boost::intrusive::list_base_hook<
+                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
     explicit Operation(RenameBarriers& barriers);
+    Operation(const Operation&) = delete;
+    Operation& operator=(const Operation&) = delete;
+    ~Operation() { End(); }
 
-    // If true, `path` may already be outdated, and must be resolved again in a new Operation.
+    // Returns true if a barrier has covered `path` at any time since this operation began. `path`
+    // may then be outdated, and must be resolved again in a new Operation.
     bool IsBlocked(std::string_view path) const;
+
+    // Makes the barriers that cover `path` wait for this operation. It has one such path.
+    void ReservePath(std::string path) { reserved_path_ = std::move(path); }
 
     // Ends this operation, and waits until no barrier covers `path`.
     Task<> YieldToBarrier(std::string path);
 
    private:
+    friend class RenameBarriers;
+
+    void End();
+
     RenameBarriers& barriers_;
     std::optional<OperationTracker::Scope> scope_;
     std::vector<std::string> blocked_paths_;
+    std::string reserved_path_;
   };
 
   RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
@@ -56,15 +68,18 @@ class RenameBarriers {
 
   Task<bool> IsInUse(std::string directory);
   Task<> JoinCluster();
-  Task<> CheckUse(Member sender, std::uint64_t request_id, std::string directory);
-  Task<> RespondWhenDrained(Member sender, std::uint64_t request_id, MemberPoll::Response response);
+  Task<> CheckUse(Member sender, std::uint64_t request_id, std::string directory, bool must_wait);
+  bool HasOperationBelow(std::string_view directory) const;
+  Task<> RespondWhenDrained(Member sender, std::uint64_t request_id);
   void LowerBarrier(std::uint64_t barrier_id);
 
   Environment environment_;
   MemberPoll& poll_;
   const ShareRoots& roots_;
   HandleTable& handles_;
-  OperationTracker operations_;
+  OperationTracker tracker_;
+  boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;
+  WaitQueue operation_completion_;
   std::map<BarrierKey, std::string> barriers_;  // Those in force on this node.
   WaitQueue barrier_removal_;
   std::vector<Member> previous_members_;

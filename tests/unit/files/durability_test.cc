@@ -1,3 +1,4 @@
+#include "files/unsynced_files.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -43,6 +44,98 @@ TEST_F(FileClusterTest, SaveSyncsADirectoryWhoseCreatorDied) {
   EXPECT_EQ(second.Create("new/file"), kSuccess);
   LosePower();
   EXPECT_EQ(volume.ReadFile("/share/new/file"), "");
+}
+
+class SyncCountTest : public FileClusterTest {
+ protected:
+  SyncCountTest() {
+    volume.SetFaultInjector([this](const FileCall& call) {
+      if (call.operation == FileOperation::kSync) synced_paths.emplace_back(call.path);
+      return std::nullopt;
+    });
+  }
+  ~SyncCountTest() override { volume.SetFaultInjector(nullptr); }
+
+  std::vector<std::string> synced_paths;
+};
+
+TEST_F(SyncCountTest, RenameDoesNotSyncAFileWithoutAWriter) {
+  second.Open("file", "r");
+  EXPECT_EQ(first.Rename("file", "moved"), kSuccess);
+  EXPECT_THAT(synced_paths, ElementsAre(testing::Not(testing::HasSubstr("file"))));
+}
+
+TEST_F(SyncCountTest, CloseDoesNotSyncAFileThatItDeletes) {
+  OpenOptions options = MakeOptions("wd", "d", Disposition::kCreate);
+  options.is_delete_on_close = true;
+  OpenFile file = first.Open("temporary", options);
+  EXPECT_EQ(file.Write("data"), kSuccess);
+  EXPECT_EQ(file.Close(), kSuccess);
+  EXPECT_THAT(synced_paths, ElementsAre());
+}
+
+TEST_F(SyncCountTest, ConcurrentRenamesShareTheSyncOfTheirDirectory) {
+  constexpr int kRenameCount = 20;
+  const auto get_path = [](int index) { return fmt::format("directory/{}", index); };
+  std::deque<std::string> paths;
+  for (int index = 0; index < 2 * kRenameCount; ++index) paths.push_back(get_path(index));
+  for (int index = 0; index < kRenameCount; ++index) volume.WriteFile("/share/" + paths[index], "");
+  const auto stall = StallCalls(0, FileOperation::kSync);
+  std::deque<Future<Status>> renames;
+  for (int index = 0; index < kRenameCount; ++index)
+    renames.emplace_back(first.StartRename(paths[index], paths[kRenameCount + index]));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  for (auto& rename : renames) EXPECT_EQ(rename.GetResult(), kSuccess);
+  EXPECT_EQ(synced_paths.size(), 2);
+  LosePower();
+  for (int index = kRenameCount; index < 2 * kRenameCount; ++index)
+    EXPECT_TRUE(volume.FindInode("/share/" + paths[index]));
+}
+
+TEST(RenameDurabilityTest, SyncsTheWritesOfAHandleThatWasAbandonedOrLost) {
+  for (const bool is_lost : {false, true}) {
+    for (const bool is_joiner : {false, true}) {
+      SCOPED_TRACE(fmt::format("is_lost={} is_joiner={}", is_lost, is_joiner));
+      FileCluster cluster;
+      cluster.CrashNode(2);
+      cluster.PublishView();
+      cluster.simulation.RunFor(2 * UnsyncedFiles::kWritebackTime);
+      OpenFile file = cluster.Connect(0).Open("temporary", kCreation);
+      ASSERT_EQ(file.Write("data"), kSuccess);
+      if (is_lost) {
+        cluster.CrashNode(0);
+        cluster.PublishView();
+      } else {
+        file.service.AbandonHandle(file.handle);
+        ASSERT_EQ(file.Close(), kSuccess);
+      }
+      cluster.StartNode(2);
+      cluster.PublishView();
+      EXPECT_EQ(cluster.Connect(is_joiner ? 2 : 1).Rename("temporary", "file", true), kSuccess);
+      cluster.LosePower();
+      EXPECT_EQ(cluster.volume.ReadFile("/share/file"), "data");
+    }
+  }
+}
+
+TEST_F(FileClusterTest, ConfirmedCloseOfAFileThatOutlivesItsDeletionSurvivesPowerLoss) {
+  const auto write_file = [&](const char* path) {
+    OpenFile file = first.Open(path, "wd", "d");
+    EXPECT_EQ(file.Write("new"), kSuccess);
+    EXPECT_EQ(file.SetDeletePending(), kSuccess);
+    EXPECT_EQ(file.Close(), kSuccess);
+  };
+  OpenFile other = second.Open("file", "d");
+  write_file("file");
+  EXPECT_EQ(other.SetDeletePending(false), kSuccess);
+  volume.WriteFile("/share/linked", "old");
+  volume.CreateHardLink("/share/link", "/share/linked");
+  write_file("linked");
+  LosePower();
+  EXPECT_EQ(volume.ReadFile("/share/file"), "new");
+  EXPECT_EQ(volume.ReadFile("/share/link"), "new");
 }
 
 // The steps with which applications replace "file" with a completely written "temporary".

@@ -145,6 +145,38 @@ TEST_F(FileClusterTest, RefusedDirectoryRenameDelaysNoOpen) {
   EXPECT_EQ(first.GetCount("files.barriers_raised"), 0);
 }
 
+TEST_F(FileClusterTest, DirectoryRenameWaitsOnlyForOperationsBelowIt) {
+  volume.CreateDirectories("/share/other");
+  const auto stall = StallCalls(1, FileOperation::kCreate);
+  Future creation(second.StartOpen("directory/new", {.disposition = Disposition::kCreate}));
+  RunUntilIdle();
+  Future related(first.StartRename("directory", "moved"));
+  Future unrelated(first.StartRename("other", "renamed"));
+  RunUntilIdle();
+  EXPECT_EQ(unrelated.GetResult(), kSuccess);
+  EXPECT_FALSE(related.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(creation.GetResult()), kSuccess);
+  EXPECT_EQ(related.GetResult(), kAccessDenied);
+}
+
+TEST_F(FileClusterTest, DirectoryRenameWaitsForTheUnlinkOfAFileThatWasMovedBelowIt) {
+  OpenFile reader = second.Open("file", "r");
+  ASSERT_EQ(first.Rename("file", "directory/file"), kSuccess);
+  ASSERT_EQ(first.Delete("directory/file"), kSuccess);
+  const auto stall = simulation.StallStorage(NodeId{1});
+  Future close(second.service.Close(reader.handle));
+  RunUntilIdle();
+  Future rename(first.StartRename("directory", "moved"));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(close.GetResult(), kSuccess);
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+  EXPECT_THAT(first.ListNames("moved"), ElementsAre());
+}
+
 TEST_F(FileClusterTest, DirectoryRenameFindsOneOfManyHandlesWhileOthersClose) {
   volume.WriteFile("/share/directory/file", "");
   std::deque<Handle*> handles;

@@ -60,6 +60,9 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
       *handle.claim,
       is_delete_pending ? MakeDeletion(handle) : locking::LinkUpdate{.is_delete_pending = false});
   if (is_delete_pending) ReportDeletePending(*context_, handle);
+  // A handle that another client only caches would keep the name after this one's close.
+  if (is_delete_pending && !handle.is_directory)
+    std::ignore = co_await context_->locks.BreakHandleLeases(*handle.claim);
   const bool has_data = !handle.is_directory && !handle.is_special_file;
   if (status == Status::kSuccess && !is_delete_pending && has_data)
     co_return co_await SyncUndeletedFile(*context_, handle);
@@ -83,6 +86,9 @@ Task<Status> FileService::Close(Handle& handle) {
     delete_status = co_await (handle.is_directory ? SetDeletePending(handle, true)
                                                   : context.locks.UpdateLinkBeforeClose(
                                                         *handle.claim, MakeDeletion(handle)));
+    if (!handle.is_directory && !handle.is_abandoned) {
+      std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim, /*is_closing=*/true);
+    }
   }
 
   // The sync precedes the release, so that the next editor builds on durable data.

@@ -135,6 +135,8 @@ std::string FileService::GetStorageError(NodeId node) const {
 
 std::size_t FileService::GetHandleCount() const { return context_->handles.GetSize(); }
 
+records::LockService& FileService::GetLockService() { return context_->locks; }
+
 ActivityProfiler& FileService::GetProfiler() { return context_->profiler; }
 
 }  // namespace godwit::files

@@ -6,6 +6,7 @@
 #include "files/deletion.h"
 #include "files/end_of_file.h"
 #include "files/entry_jobs.h"
+#include "files/lease_options.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
 
@@ -129,6 +130,7 @@ class OpenAttempt {
     if (options_.needs_maximal_access) maximal_access_ = GetMaximalAccess(tree_, location_);
 
     request.mode = {GetInitialAccess(options_), options_.share};
+    request.lease = MakeLeaseOptions(options_, IsDirectory(*location_.metadata));
     // A caller who can write neither the directory nor the file must not exclude other readers.
     if (!HasAny(request.mode.access, Access::kWrite) &&
         !(location_.parent.permissions &&
@@ -154,7 +156,9 @@ class OpenAttempt {
   // lost the name.
   Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
     const records::RecordKey key = location_.GetFileKey();
-    if (refusal == Status::kRetry) co_return attempts_.HandleRecordStatus(refusal);
+    if (refusal == Status::kRetry || refusal == Status::kCancelled) {
+      co_return attempts_.HandleRecordStatus(refusal);
+    }
     if (has_abandoned_handle_) co_return attempts_.RetryAfterPendingCloses(key);
     if (refusal == Status::kOtherLinkConflict) {
       refusal = co_await attempts_.HandleOtherLinkConflict(key, request);
@@ -205,6 +209,8 @@ class OpenAttempt {
   // A refusal comes from a removed file with this inode number. If its node has failed during the
   // removal, that lasts until the recovery.
   Task<Result<records::OpenGrant>> OpenNewRecord(records::OpenRequest request) {
+    request.lease = MakeLeaseOptions(options_, IsDirectory(*location_.metadata));
+    request.lease.wait = nullptr;  // This loop polls.
     records::ScopedLock reuse_lock;
     for (AttemptSequence attempts(context_, kReusedInodeTimeout);;) {
       const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
@@ -241,6 +247,10 @@ class OpenAttempt {
     handle.is_opening = true;
     const OpenMode mode =
         action == CreateAction::kCreated ? OpenMode::kReadWrite : GetOpenMode(granted_access);
+    records::ScopedLock size_change;
+    if (action != CreateAction::kCreated && IsTruncating(options_.disposition)) {
+      size_change = co_await context_.locks.ReserveSizeChange(*grant.claim);
+    }
     records::ScopedLock attribute_lock;
     if (action != CreateAction::kOpened) attribute_lock = co_await LockAttributes(action);
     const Status status = co_await RestoreDescriptors(mode);
@@ -268,6 +278,7 @@ class OpenAttempt {
       info = co_await context_.storage.Run(prepare_file);
     }
     end_lock = {};
+    size_change = {};
     if (!info) {
       permit_.AllowRevocation();
       // The name lock has kept other opens away from the new file.
@@ -357,7 +368,9 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   const AccessMask reduced_limit =
       ~(AccessMask::kWriteData | AccessMask::kAppendData) | options.access;
   AccessMask access_limit = ~AccessMask::kNone;
-  AttemptSequence attempts(context);
+  records::BreakWait break_wait(options.session.value_or(SessionId{}));
+  if (options.break_wait == nullptr) options.break_wait = &break_wait;
+  AttemptSequence attempts(context, options.break_wait);
   while (true) {
     const auto result = co_await OpenAttempt(*this, context, attempts, tree, *normalized_path,
                                              options, access_limit)

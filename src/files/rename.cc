@@ -197,9 +197,11 @@ class NamingAttempt {
   // The target's handles, which all share delete access, keep its content through a hidden link.
   // They learn that name before it exists, and so find the content whenever this node dies.
   Task<Status> ReplaceTarget() {
-    const records::OpenRequest request{.mode = {Access::kDelete, Access::kAll},
-                                       .name = target_.GetNameHash(),
-                                       .is_replacing = true};
+    const records::OpenRequest request{
+        .mode = {Access::kDelete, Access::kAll},
+        .name = target_.GetNameHash(),
+        .is_replacing = true,
+        .lease = {.intent = records::OpenIntent::kReplacement, .wait = attempts_.GetBreakWait()}};
     const auto grant = co_await context_.locks.Open(target_.GetFileKey(), request);
     if (!grant && grant.error() == Status::kOtherLinkConflict) {
       co_return co_await attempts_.HandleOtherLinkConflict(target_.GetFileKey(), request);
@@ -384,7 +386,12 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
   }
 
   const HandleTable::Call call(context.handles, handle);
-  AttemptSequence attempts(context);
+  if (!request.is_hard_link && !handle.is_directory) {
+    const Status status = co_await context.locks.BreakHandleLeases(*handle.claim);
+    if (status != Status::kSuccess) co_return status;
+  }
+  records::BreakWait break_wait(records::LockService::GetSession(*handle.claim));
+  AttemptSequence attempts(context, &break_wait);
   while (true) {
     const Status status = co_await NamingAttempt(service, context, attempts, handle, request).Run();
     if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;

@@ -44,7 +44,7 @@ godwit_add_executable(godwit-bench
     workloads/replay.cc
     workloads/save_storm.cc
     workloads/shared_database.cc
-  DEPENDS godwit::access godwit::allocation_cache godwit::bench godwit::client godwit::smb_channel)
+  DEPENDS godwit::access godwit::allocator godwit::bench godwit::client godwit::smb_channel)
 
 godwit_add_library(smb_channel
   SOURCES smb/ntlm_client.cc smb/smb_channel.cc smb/smb_compound.cc

@@ -20,11 +20,12 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   target_link_libraries(godwit_network PRIVATE IPSec_MB)
 endif()
 
-# A program that depends on it gets its operator new and operator delete.
-godwit_add_library(allocation_cache SOURCES runtime/allocation_cache.cc DEPENDS godwit::base)
-
-# A program that depends on it gets its malloc and free.
-godwit_add_library(control_heap SOURCES runtime/control_heap.cc DEPENDS godwit::base Boost::headers)
+# A program that depends on it gets mimalloc's malloc and operator new. The sanitizers need theirs.
+godwit_add_library(allocator SOURCES runtime/allocator.cc DEPENDS godwit::base)
+if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES -fsanitize)
+  target_link_libraries(godwit_allocator PUBLIC mimalloc)
+  target_compile_definitions(godwit_allocator PRIVATE GODWIT_USES_MIMALLOC)
+endif()
 
 godwit_add_library(settings SOURCES host/setting.cc DEPENDS godwit::network tomlplusplus::tomlplusplus)
 

@@ -38,5 +38,6 @@ godwit_add_executable(godwit
     text_input.cc
     transfer_commands.cc
     user_commands.cc
-  DEPENDS godwit::client godwit::files godwit::identity godwit::platform Boost::json CLI11::CLI11 csv)
+  DEPENDS godwit::allocator godwit::client godwit::files godwit::identity godwit::platform
+          Boost::json CLI11::CLI11 csv)
 target_compile_definitions(godwit PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

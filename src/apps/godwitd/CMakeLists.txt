@@ -1,7 +1,7 @@
 godwit_add_library(daemon_configuration
   SOURCES configuration.cc instrumentation.cc memory_budget.cc
           node_credentials.cc process_setup.cc
-  DEPENDS godwit::node godwit::platform godwit::settings)
+  DEPENDS godwit::allocator godwit::node godwit::platform godwit::settings)
 
 godwit_add_library(daemon_monitoring
   SOURCES hooks.cc host_checks.cc http_server.cc metric_set.cc monitoring.cc
@@ -10,7 +10,7 @@ target_compile_definitions(godwit_daemon_monitoring PRIVATE GODWIT_VERSION="${PR
 
 godwit_add_executable(godwitd
   SOURCES daemon.cc main.cc
-  DEPENDS godwit::allocation_cache godwit::control_heap godwit::daemon_monitoring
+  DEPENDS godwit::daemon_monitoring
           godwit::native_frontend godwit::openssl_cryptography godwit::public_addresses
           godwit::smb_frontend godwit::sqlite_replica CLI11::CLI11)
 target_compile_definitions(godwitd PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

@@ -14,7 +14,6 @@
 #include "platform/network/tcp_reliable_transport.h"
 #include "platform/runtime/allocator.h"
 #include "platform/runtime/async_log.h"
-#include "platform/runtime/control_heap.h"
 #include "platform/runtime/fork_join_pool.h"
 #include "platform/runtime/signals.h"
 #include "platform/storage/inline_storage.h"
@@ -151,7 +150,6 @@ class Daemon {
       LeaveCluster();
     }).detach();
     pthread_setname_np(signal_thread.native_handle(), "signal");
-    platform::uses_control_heap = true;
     control_.events.Run();
     host_.ExitProcess("the control loop stopped");
   }
@@ -188,11 +186,7 @@ class Daemon {
 
   void ScheduleMemoryRelease(Duration delay) {
     memory_release_timer_.Start(delay, [this] {
-      // Not on the record thread, which could be preempted with the kernel's lock on the address
-      // space.
-      control_.events.Post([this] {
-        control_.storage.Submit([](FileSystem&) { platform::ReleaseFreeMemory(); }, [] {});
-      });
+      platform::ReleaseFreeMemory();
       ScheduleMemoryRelease(kMemoryReleaseInterval);
     });
   }

@@ -5,7 +5,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -65,8 +64,6 @@ void ConfigureProcess() {
   umask(0);
   PreallocateDescriptorTable();
   platform::ConfigureAllocator();
-  // The record loop changes threads. With an arena per thread, it could not reuse its free memory.
-  mallopt(M_ARENA_MAX, 1);
 }
 
 }  // namespace godwit::daemon

@@ -1,17 +1,13 @@
 #pragma once
 
-#include <malloc.h>
-
+// The programs use mimalloc, which has a heap per thread and no lock. So a starved thread that is
+// preempted inside malloc stops neither heartbeats nor lease renewals; see journal/allocator.md.
 namespace godwit::platform {
 
-// Makes the process reuse the memory of large frames. By default glibc returns it to the kernel,
-// and each frame faults it in again.
-inline void ConfigureAllocator() {
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 16 << 20);
-}
+// Makes the process reuse the memory of large frames, instead of faulting it in for each.
+void ConfigureAllocator();
 
-// Returns the free pages of glibc's heap to the kernel, and locks that heap for some milliseconds.
-inline void ReleaseFreeMemory() { malloc_trim(0); }
+// Returns the free memory of the calling thread, and of threads that have exited, to the kernel.
+void ReleaseFreeMemory();
 
 }  // namespace godwit::platform

@@ -14,7 +14,7 @@ class ByteQueue {
  public:
   bool IsEmpty() const { return begin_ == end_; }
   std::size_t GetSize() const { return end_ - begin_; }
-  std::size_t GetCapacity() const { return storage_.get_deleter().capacity; }
+  std::size_t GetCapacity() const { return capacity_; }
   // Valid until the next modification.
   std::string_view GetBytes() const { return {storage_.get() + begin_, GetSize()}; }
 
@@ -47,23 +47,17 @@ class ByteQueue {
  private:
   static constexpr std::size_t kMinCapacity = 512;
 
-  // Unlike delete[], it passes the size, which lets the allocation cache reuse the memory.
-  struct Deleter {
-    void operator()(char* bytes) const { std::allocator<char>().deallocate(bytes, capacity); }
-
-    std::size_t capacity;
-  };
-  using Buffer = std::unique_ptr<char, Deleter>;
-
   void Reallocate(std::size_t capacity) {
-    Buffer storage(std::allocator<char>().allocate(capacity), {capacity});
+    auto storage = std::make_unique_for_overwrite<char[]>(capacity);
     GetBytes().copy(storage.get(), GetSize());
     end_ = GetSize();
     begin_ = 0;
     storage_ = std::move(storage);
+    capacity_ = capacity;
   }
 
-  Buffer storage_;
+  std::unique_ptr<char[]> storage_;
+  std::size_t capacity_ = 0;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
 };

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include "base/check.h"
-#include "platform/runtime/control_heap.h"
 #include "platform/storage/limited_file_system.h"
 
 namespace godwit::platform {
@@ -50,10 +49,7 @@ void ThreadPoolStorage::WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock) 
   ++thread_count_;
   lock.unlock();
   try {
-    std::thread([this, creator_uses_control_heap = uses_control_heap] {
-      uses_control_heap = creator_uses_control_heap;
-      RunThread();
-    }).detach();
+    std::thread([this] { RunThread(); }).detach();
   } catch (const std::system_error& error) {
     // At the system's thread limit, the queued jobs wait for the existing threads.
     const std::lock_guard relock(mutex_);

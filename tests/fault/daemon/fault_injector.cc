@@ -82,9 +82,14 @@ int FailIfWriteWasLost(bool was_lost, int result) {
   return -1;
 }
 
-// Holds the lock of glibc's heap nearly all the time.
+// Spends nearly all the time in the allocator, or with the lock of glibc's heap, which the daemon
+// must not use.
 void SpinInAllocatorWhile(const std::atomic<std::int32_t>& flag) {
-  while (flag != 0) mallinfo2();
+  for (std::size_t size = 1; flag != 0; size = size % 100'000 + 1) {
+    void* volatile block = malloc(size);
+    mallinfo2();
+    free(block);
+  }
 }
 
 void PollHangFlag(Scheduler& scheduler, const std::atomic<std::int32_t>& flag,

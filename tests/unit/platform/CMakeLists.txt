@@ -23,12 +23,3 @@ godwit_add_test(sqlite_replica
 godwit_add_test(openssl_cryptography
   SOURCES openssl_cryptography_test.cc
   DEPENDS godwit::openssl_cryptography)
-
-# The sanitizers replace malloc themselves.
-if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES -fsanitize)
-  godwit_add_test(control_heap
-    SOURCES control_heap_test.cc
-    DEPENDS godwit::control_heap godwit::platform)
-endif()
-
-godwit_add_test(allocation_cache SOURCES allocation_cache_test.cc DEPENDS godwit::allocation_cache)

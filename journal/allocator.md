@@ -1,0 +1,21 @@
+# mimalloc in place of our own allocators
+
+The daemon had two pieces of allocator code that no sanitizer covered: [free lists](runtime-costs.md) in front of
+glibc's `malloc`, and a [second heap](priority-inversion.md) behind an interposed `malloc`, so that the control
+loop never waited for the lock of the only arena. mimalloc had been rejected only because a record had to fit in
+512 bytes. The limit is now 768, and I/O threads would all have shared that one lock.
+
+mimalloc has a heap per thread, and a block that another thread frees goes to a lock-free list. That replaces both
+pieces, about 400 lines with their tests.
+
+| | glibc, free lists and control heap | mimalloc 2.0.9 |
+|---|---|---|
+| Per record with one handle, with 1 million | 598 B | 713 B |
+| `starved-in-allocator`, `starved-record-loop` | Pass | Pass |
+
+`starved-in-allocator` used to hold glibc's lock. It still does, which shows that nothing in the control loop uses
+that heap, and it now also allocates and frees.
+
+mimalloc is not wait-free. A thread that retires a page or a segment yields until another has finished a few
+instructions on it, so a starved thread that is preempted exactly there could still delay the control loop. That
+needs a block of the control loop's heap, of which the record loop frees only a few per second.

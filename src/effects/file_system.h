@@ -47,6 +47,11 @@ struct DirectoryEntry {
   std::uint64_t inode = 0;
 };
 
+struct DataExtent {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+
 struct SpaceUsage {
   std::uint64_t total_bytes = 0;
   std::uint64_t available_bytes = 0;
@@ -123,7 +128,8 @@ class FileSystem {
 
   // Opens a configured directory for reading.
   virtual SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) = 0;
-  // Never blocks on a FIFO. A directory can be opened with kPath or kRead.
+  // Never blocks on a FIFO. Waits while the kernel breaks another program's lease on the file
+  // (F_SETLEASE, or an NFS server's delegation). A directory can be opened with kPath or kRead.
   virtual SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
                                             OpenMode mode, IoMode io_mode = IoMode::kBuffered) = 0;
   // Creates a regular file and opens it for reading and writing, or fails with file_exists.
@@ -192,6 +198,13 @@ class FileSystem {
   // Drops the file's unmodified data from this host's cache, and revalidates its size.
   virtual SystemResult<> DiscardCachedData(Descriptor file) = 0;
   virtual SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) = 0;
+  // Zeros a range and frees its blocks, without changing the size. Needs PublishWrites like a
+  // write. Some storage fails with operation_not_supported.
+  virtual SystemResult<> PunchHole(Descriptor file, std::uint64_t offset, std::uint64_t length) = 0;
+  // Returns the first data at or after `offset`, or nullopt if only a hole follows. Storage that
+  // does not track holes reports the whole file as data.
+  virtual SystemResult<std::optional<DataExtent>> FindData(Descriptor file,
+                                                           std::uint64_t offset) = 0;
   // Makes a file's data, or a directory's names, durable. Includes PublishWrites.
   virtual SystemResult<> SyncFile(Descriptor file) = 0;
 

@@ -102,6 +102,12 @@ class LimitedFileSystem final : public FileSystem {
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
     return RunFileCall(file, [&] { return base_->TruncateFile(file, size); });
   }
+  SystemResult<> PunchHole(Descriptor file, std::uint64_t offset, std::uint64_t length) override {
+    return RunFileCall(file, [&] { return base_->PunchHole(file, offset, length); });
+  }
+  SystemResult<std::optional<DataExtent>> FindData(Descriptor file, std::uint64_t offset) override {
+    return RunFileCall(file, [&] { return base_->FindData(file, offset); });
+  }
   SystemResult<> SyncFile(Descriptor file) override {
     // The storage withholds only the data of regular files.
     if (S_ISDIR(ReadCachedStatus(file).stx_mode))

@@ -186,7 +186,12 @@ class LinuxFileSystem final : public FileSystem {
         return Fail(std::errc::invalid_argument);
       }
       const bool has_raced = result < 0 && (errno == EAGAIN || errno == EXDEV);
-      if (!has_raced || attempt == kMaxAttemptCount) return CheckDescriptor(result);
+      if (has_raced && attempt < kMaxAttemptCount) continue;
+      if (!has_raced || errno != EAGAIN || mode == OpenMode::kPath) return CheckDescriptor(result);
+      // With O_NONBLOCK, another program's lease gives EAGAIN too.
+      return OpenFile(directory, path, OpenMode::kPath, io_mode).and_then([&](Descriptor opened) {
+        return OpenAgain(*ScopedDescriptor(*this, opened), mode, io_mode);
+      });
     }
   }
 
@@ -358,6 +363,21 @@ class LinuxFileSystem final : public FileSystem {
     return CheckDescriptorCall(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
   }
 
+  SystemResult<> PunchHole(Descriptor file, std::uint64_t offset, std::uint64_t length) override {
+    return CheckDescriptorCall(RunWrite([&] {
+      return fallocate(ToInteger(file), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length);
+    }));
+  }
+
+  SystemResult<std::optional<DataExtent>> FindData(Descriptor file, std::uint64_t offset) override {
+    const off_t begin = lseek(ToInteger(file), offset, SEEK_DATA);
+    const off_t end = begin < 0 ? begin : lseek(ToInteger(file), begin, SEEK_HOLE);
+    if (end < 0 && errno == ENXIO) return std::nullopt;
+    return CheckDescriptorCall(end).map([&] {
+      return DataExtent{static_cast<std::uint64_t>(begin), static_cast<std::uint64_t>(end)};
+    });
+  }
+
   SystemResult<> SyncFile(Descriptor file) override {
     // If its pool is full, ceph-fuse reports the lost writes to a close, and fsync succeeds.
     return CheckDescriptorCall(fsync(ToInteger(file))).and_then([&] {
@@ -469,7 +489,16 @@ SystemResult<> CheckAccess(Descriptor file, OpenMode mode) {
 }
 
 SystemResult<Descriptor> OpenAgain(Descriptor file, OpenMode mode, IoMode io_mode) {
-  return CheckDescriptor(open(GetProcPath(file).c_str(), ToOpenFlags(mode, io_mode)));
+  const std::string path = GetProcPath(file);
+  const int flags = ToOpenFlags(mode, io_mode);
+  const auto opened = CheckDescriptor(open(path.c_str(), flags));
+  struct stat status{};
+  if (opened != Fail(std::errc::resource_unavailable_try_again) ||
+      fstat(ToInteger(file), &status) != 0 || !S_ISREG(status.st_mode)) {
+    return opened;
+  }
+  // The kernel ends the other program's lease after /proc/sys/fs/lease-break-time at the latest.
+  return CheckDescriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags & ~O_NONBLOCK)));
 }
 
 std::unique_ptr<FileSystem> CreateLinuxFileSystem(LeaseGuard* lease_guard) {

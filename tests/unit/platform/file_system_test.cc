@@ -1,6 +1,10 @@
 // The same cases run on Linux and on the simulator's file system, whose results count only as far
 // as the two agree.
 
+#include <csignal>
+#include <thread>
+
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
@@ -313,6 +317,31 @@ TEST_P(FileSystemTest, TransfersUnalignedRangesOfAnUncachedFile) {
       Track(OpenUncachedFile(file_system, root, "file", OpenMode::kReadWrite, IoMode::kDirectSync));
   EXPECT_TRUE(file_system.WriteFile(file, 1, "X"));
   EXPECT_EQ(ReadContent(file, 1), "Xcde");
+}
+
+TEST_P(FileSystemTest, FindsTheDataAroundAHole) {
+  constexpr std::uint64_t kPartSize = 1 << 16;
+  const Descriptor file = CreateFile("file", std::string(3 * kPartSize, 'x'));
+  const SystemResult<> punched = file_system.PunchHole(file, kPartSize, kPartSize);
+  EXPECT_EQ(file_system.FindData(file, 1).value().value().begin, 1);
+  EXPECT_EQ(file_system.FindData(file, 3 * kPartSize).value().has_value(), false);
+  if (GetError(punched) == errc::operation_not_supported) return;
+  EXPECT_EQ(ReadContent(file, kPartSize), std::string(100, '\0'));
+  EXPECT_EQ(file_system.FindData(file, 0).value().value().end, kPartSize);
+  EXPECT_EQ(file_system.FindData(file, kPartSize).value().value().begin, 2 * kPartSize);
+}
+
+TEST_P(FileSystemTest, OpenWaitsForTheBreakOfAKernelLease) {
+  if (GetParam() == Backend::kSimulated) GTEST_SKIP() << "the simulator has no leases";
+  const int holder = open((root_path + "/file").c_str(), O_CREAT | O_RDONLY | O_CLOEXEC, 0666);
+  ASSERT_EQ(fcntl(holder, F_SETSIG, SIGURG), 0);  // Ignored by default.
+  if (fcntl(holder, F_SETLEASE, F_RDLCK) != 0) GTEST_SKIP() << "requires kernel leases";
+  const std::jthread release([holder] {
+    while (fcntl(holder, F_GETLEASE) == F_RDLCK) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(50ms);
+    close(holder);
+  });
+  EXPECT_EQ(GetOpenError("file", OpenMode::kWrite), errc());
 }
 
 class DeferredOpenTest : public FileSystemTest {

@@ -112,6 +112,19 @@ SystemResult<> SimulatedFileSystem::TruncateFile(Descriptor file, std::uint64_t 
   });
 }
 
+// Like NFS 3, the volume has no holes.
+SystemResult<> SimulatedFileSystem::PunchHole(Descriptor /*file*/, std::uint64_t /*offset*/,
+                                              std::uint64_t /*length*/) {
+  return Fail(errc::operation_not_supported);
+}
+
+SystemResult<std::optional<DataExtent>> SimulatedFileSystem::FindData(Descriptor file,
+                                                                      std::uint64_t offset) {
+  return GetMetadata(file).map([offset](const FileMetadata& metadata) {
+    return offset < metadata.size ? std::optional(DataExtent{offset, metadata.size}) : std::nullopt;
+  });
+}
+
 SystemResult<> SimulatedFileSystem::SyncFile(Descriptor file) {
   return RunCall(FileOperation::kSync, file, "", [&](File& target) -> SystemResult<> {
     if (target.mode == OpenMode::kPath) return Fail(errc::bad_file_descriptor);

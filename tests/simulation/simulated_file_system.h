@@ -98,6 +98,8 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> PublishWrites(Descriptor file) override;
   SystemResult<> DiscardCachedData(Descriptor file) override;
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override;
+  SystemResult<> PunchHole(Descriptor file, std::uint64_t offset, std::uint64_t length) override;
+  SystemResult<std::optional<DataExtent>> FindData(Descriptor file, std::uint64_t offset) override;
   SystemResult<> SyncFile(Descriptor file) override;
   SystemResult<bool> TryLockFile(Descriptor file) override;
   SystemResult<std::vector<DirectoryEntry>> ListDirectory(Descriptor directory) override;

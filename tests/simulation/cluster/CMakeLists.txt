@@ -20,6 +20,7 @@ godwit_add_library(cluster_simulation
     share_faults.cc
     transaction_workload.cc
     tree_workload.cc
+    watch_workload.cc
     workload.cc
   DEPENDS
     godwit::fault_checker godwit::fault_recording godwit::native_frontend godwit::node

@@ -48,6 +48,10 @@ Task<proto::Response> ClientConnection::Call(proto::Request request, Acquisition
   co_return std::move(calls_.extract(id).mapped().response).value_or(loss);
 }
 
+void ClientConnection::RunOnNode(Function<Task<>(sessions::SessionPointer, Process&)> task) {
+  if (session_) PostTask(task(session_, daemon_->GetProcess()));
+}
+
 void ClientConnection::Close() {
   if (session_ && !IsLost()) PostTask(AbandonSession());
   MarkAbandoned(Duration::zero());

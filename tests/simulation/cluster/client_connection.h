@@ -25,6 +25,10 @@ class ClientConnection final : sessions::ClientLink {
   // Stores the times and the status in `acquisition`, unless that is null.
   Task<proto::Response> Call(proto::Request request, Acquisition* acquisition);
 
+  // For what the native protocol lacks: runs `task` on the record loop of the session's node,
+  // unless the session has left it by then.
+  void RunOnNode(Function<Task<>(sessions::SessionPointer, Process&)> task);
+
   void EnableFailures() { can_fail_ = true; }
 
   // An orderly close, which ends the session.

@@ -43,6 +43,8 @@ constexpr std::string_view kRequiredCounters[] = {
     "membership.restart",
     "node.dead_sender_message_dropped",
     "node.message_held",
+    "notification.answers",
+    "notification.overflows",
     "persistent.append_conflict",
     "persistent.append_retried",
     "persistent.log_compacted",

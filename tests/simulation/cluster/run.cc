@@ -27,7 +27,7 @@ class Run {
     }
     for (const auto create_workload :
          {CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload, CreateNameWorkload,
-          CreateTransactionWorkload, CreateTreeWorkload}) {
+          CreateTransactionWorkload, CreateTreeWorkload, CreateWatchWorkload}) {
       if (random_.DrawBool(0.4)) workloads_.push_back(create_workload(cluster_));
     }
     if (workloads_.empty()) workloads_.push_back(CreateLockWorkload(cluster_));

@@ -43,6 +43,9 @@ std::unique_ptr<Workload> CreateNameWorkload(Cluster& cluster);
 // Changes a few names and files, and stats and lists them. No name, size or time is ever stale.
 std::unique_ptr<Workload> CreateTreeWorkload(Cluster& cluster);
 
+// Mirrors a directory tree through a watch. Every change of a name gets an event or an overflow.
+std::unique_ptr<Workload> CreateWatchWorkload(Cluster& cluster);
+
 // A counter in two persistent keys. A commit is atomic, applied once, and visible on every node.
 std::unique_ptr<Workload> CreateTransactionWorkload(Cluster& cluster);
 

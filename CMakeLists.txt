@@ -28,6 +28,7 @@ set(GODWIT_MODULES
   membership
   records
   recovery
+  namespace
   persistent
   access
   identity

@@ -15,7 +15,9 @@ godwit_add_library(files
     directory_syncer.cc
     directory_watch.cc
     durability.cc
+    entry_claims.cc
     entry_jobs.cc
+    entry_value.cc
     exact_lookup.cc
     extended_attributes.cc
     file_service.cc
@@ -50,5 +52,6 @@ godwit_add_library(files
     transfer_monitor.cc
     unsynced_files.cc
     volume_verifier.cc
-  DEPENDS godwit::access godwit::effects godwit::files_proto godwit::notification godwit::records
+  DEPENDS godwit::access godwit::effects godwit::entries_proto godwit::files_proto
+          godwit::namespace godwit::notification godwit::records
           PkgConfig::utf8proc PkgConfig::xxhash)

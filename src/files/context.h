@@ -10,6 +10,7 @@
 #include "files/directory_cache.h"
 #include "files/directory_syncer.h"
 #include "files/end_of_file.h"
+#include "files/entry_claims.h"
 #include "files/file_service.h"
 #include "files/handle_table.h"
 #include "files/hidden_link_sweeper.h"
@@ -29,10 +30,12 @@ namespace godwit::files {
 // attributes.cc, permissions.cc, path_snapshot.cc, rename.cc and list.cc.
 struct Context {
   Context(Environment node_environment, Storage& node_storage, records::LockService& lock_service,
-          PeerSender<proto::FilesMessage> send, FileServiceOptions service_options)
+          names::NameService& name_service, PeerSender<proto::FilesMessage> send,
+          FileServiceOptions service_options)
       : environment(node_environment),
         storage(node_storage),
         locks(lock_service),
+        names(name_service),
         options(std::move(service_options)),
         poll(environment.scheduler, std::move(send)) {
     locks.SetOrphanRemover(std::bind_front(RemoveOrphanedLink, std::ref(*this)), orphan_removals);
@@ -41,8 +44,11 @@ struct Context {
   Environment environment;
   Storage& storage;
   records::LockService& locks;
+  names::NameService& names;
   FileServiceOptions options;
   MemberPoll poll;
+  EntryDecoder decoder;
+  EntryClaims claims{names, decoder};
   notification::Notifier notifier{environment, [this](NodeId recipient, auto content) {
                                     proto::FilesMessage message;
                                     *message.mutable_notification() = std::move(content);

@@ -39,8 +39,9 @@ Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_vie
 }  // namespace
 
 FileService::FileService(Environment environment, Storage& storage, records::LockService& locks,
-                         PeerSender<proto::FilesMessage> send, FileServiceOptions options)
-    : context_(std::make_unique<Context>(environment, storage, locks, std::move(send),
+                         names::NameService& names, PeerSender<proto::FilesMessage> send,
+                         FileServiceOptions options)
+    : context_(std::make_unique<Context>(environment, storage, locks, names, std::move(send),
                                          std::move(options))) {}
 
 FileService::~FileService() = default;

@@ -18,6 +18,10 @@
 #include "godwit/proto/files.pb.h"
 #include "records/lock_service.h"
 
+namespace godwit::names {
+class NameService;
+}  // namespace godwit::names
+
 namespace godwit::files {
 
 class ActivityProfiler;
@@ -50,7 +54,8 @@ struct PathSnapshot {
 class FileService {
  public:
   FileService(Environment environment, Storage& storage, records::LockService& locks,
-              PeerSender<proto::FilesMessage> send, FileServiceOptions options = {});
+              names::NameService& names, PeerSender<proto::FilesMessage> send,
+              FileServiceOptions options = {});
   ~FileService();
 
   void HandleView(const cluster_log::View& view);

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "files/names.h"
+
 namespace godwit::node {
 
 using proto::PeerEnvelope;
@@ -50,7 +52,10 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       database_administration_(environment_.scheduler, databases_),
       identities_({environment_, record_loop.storage, databases_, record_loop.cryptography,
                    options.membership.cluster_directory, options.membership.node_ids.size() == 1}),
-      files_(environment_, record_loop.storage, records_.GetLockService(),
+      names_(environment_, record_loop.storage, records_.GetBuckets(), lease_,
+             dispatcher_.ConnectModule<names::wire::NamesMessage>(PeerEnvelope::NAMES, &names_),
+             files::MatchPattern, options.names),
+      files_(environment_, record_loop.storage, records_.GetLockService(), names_,
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
              AddMountGuard(options.files, administration_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
@@ -94,6 +99,7 @@ void Node::AddNode(NodeId id, const Options& options) {
 void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);
+  names_.HandleView(view);
   addresses_.HandleView(view);
   databases_.HandleView(view);
   files_.HandleView(view);

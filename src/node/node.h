@@ -9,6 +9,7 @@
 #include "inspection/inspector.h"
 #include "membership/membership.h"
 #include "membership/node_lease.h"
+#include "namespace/name_service.h"
 #include "node/access_control.h"
 #include "node/peer_dispatcher.h"
 #include "records/record_manager.h"
@@ -23,6 +24,7 @@ struct Options {
   recovery::Options recovery;
   addresses::Options addresses;
   persistent::Options persistent;
+  names::Options names;
   files::FileServiceOptions files;
   sessions::Limits sessions;
   handover::ClientAddresses client_addresses;
@@ -115,6 +117,7 @@ class Node {
   persistent::DatabaseService databases_;
   persistent::Administration database_administration_;
   identity::IdentityService identities_;
+  names::NameService names_;
   files::FileService files_;
   ClusterAdministration administration_;
   AccessControl access_control_;

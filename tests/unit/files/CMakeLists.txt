@@ -20,4 +20,4 @@ godwit_add_test(files
     replacement_test.cc
     times_test.cc
     watch_test.cc
-  DEPENDS godwit::files godwit::recovery godwit::simulation)
+  DEPENDS godwit::files godwit::namespace godwit::recovery godwit::simulation)

@@ -1,5 +1,7 @@
 #include "unit/files/file_cluster.h"
 
+#include "files/names.h"
+
 namespace godwit::files {
 
 INSTANTIATE_TEST_SUITE_P(Placements, SemanticsTest,
@@ -54,10 +56,15 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
       records(process.GetEnvironment(), cluster.record_bus_.CreateSender(process), {}),
       recovery(process.GetEnvironment(), records, cluster.recovery_bus_.CreateSender(process),
                {.evict_member = [](Generation, NodeId) {}, .on_thawed = [](Generation) {}}, {}),
-      files(process.GetEnvironment(), *this, records.GetLockService(),
+      lease(process.GetEnvironment().scheduler),
+      names(process.GetEnvironment(), *this, records.GetBuckets(), lease,
+            cluster.names_bus_.CreateSender(process), MatchPattern, {}),
+      files(process.GetEnvironment(), *this, records.GetLockService(), names,
             cluster.files_bus_.CreateSender(process), cluster.options_) {
   cluster.record_bus_.Attach(process, records);
   cluster.recovery_bus_.Attach(process, recovery);
+  lease.ExtendTo(Time::max());
+  cluster.names_bus_.Attach(process, names);
   cluster.files_bus_.Attach(process, files);
 }
 
@@ -90,6 +97,7 @@ void FileCluster::PublishView(std::optional<int> evicted_node) {
   for (const Member member : view.members) {
     nodes_[ToInteger(member.id)]->recovery.HandleView(view);
     nodes_[ToInteger(member.id)]->recovery.ReportClaims();
+    nodes_[ToInteger(member.id)]->names.HandleView(view);
     nodes_[ToInteger(member.id)]->files.HandleView(view);
   }
 }

@@ -8,6 +8,7 @@
 #include <gtest/gtest.h>
 
 #include "files/file_service.h"
+#include "namespace/name_service.h"
 #include "recovery/recovery.h"
 #include "simulation/peer_bus.h"
 
@@ -136,11 +137,14 @@ class FileCluster {
     simulation::Process process;
     records::RecordManager records;
     recovery::Recovery recovery;
+    membership::NodeLease lease;
+    names::NameService names;
     FileService files;
   };
 
   simulation::PeerBus<records::wire::RecordMessage> record_bus_{simulation};
   simulation::PeerBus<recovery::wire::RecoveryMessage> recovery_bus_{simulation};
+  simulation::PeerBus<names::wire::NamesMessage> names_bus_{simulation};
   simulation::PeerBus<proto::FilesMessage> files_bus_{simulation};
   FileServiceOptions options_;
   Generation generation_{};

@@ -1,0 +1,61 @@
+#include "namespace/takeover_tracker.h"
+
+#include <algorithm>
+
+namespace godwit::names {
+
+std::vector<NodeId> TakeoverTracker::HandleView(const cluster_log::View& view) {
+  std::vector<NodeId> dead_nodes;
+  for (const auto* members : {&view_.members, &view_.evicted}) {
+    for (const Member member : *members) {
+      if (view.HasMember(member) || std::ranges::count(view.evicted, member) != 0) continue;
+      dead_nodes.push_back(member.id);
+      StopAwaiting(member.id, generation_);
+    }
+  }
+  view_ = view;
+  return dead_nodes;
+}
+
+std::vector<NodeId> TakeoverTracker::HandleBucketChange() {
+  const Generation previous_generation = std::exchange(generation_, buckets_.GetGeneration());
+  if (buckets_.GetLastMoveGeneration() <= previous_generation) return {};
+  std::vector<NodeId> nodes = buckets_.GetParticipants();
+  takeovers_.push_back({previous_generation, generation_, {nodes.begin(), nodes.end()}});
+  return nodes;
+}
+
+void TakeoverTracker::HandleMarker(NodeId sender, Generation generation) {
+  StopAwaiting(sender, generation);
+}
+
+std::size_t TakeoverTracker::CountOutdatedNodes(const records::RecordKey& key) const {
+  const Takeover* takeover = FindTakeover(key);
+  if (takeover == nullptr) return 0;
+  return static_cast<std::size_t>(std::ranges::count_if(
+      takeover->missing_nodes, [this](NodeId node) { return CanAnswerClients(node); }));
+}
+
+bool TakeoverTracker::CanAnswerClients(NodeId node) const {
+  return IsMember(node) || (view_.CanEvictedNodeAnswer() &&
+                            std::ranges::count(view_.evicted, node, &Member::id) != 0);
+}
+
+const TakeoverTracker::Takeover* TakeoverTracker::FindTakeover(
+    const records::RecordKey& key) const {
+  for (const Takeover& takeover : takeovers_) {
+    const Generation moved = buckets_.GetMoveGeneration(key);
+    if (takeover.previous_generation < moved && moved <= takeover.generation) return &takeover;
+  }
+  return nullptr;
+}
+
+void TakeoverTracker::StopAwaiting(NodeId node, Generation generation) {
+  for (Takeover& takeover : takeovers_) {
+    if (takeover.generation <= generation) takeover.missing_nodes.erase(node);
+  }
+  std::erase_if(takeovers_,
+                [](const Takeover& takeover) { return takeover.missing_nodes.empty(); });
+}
+
+}  // namespace godwit::names

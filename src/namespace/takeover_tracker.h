@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "cluster_log/view.h"
+#include "records/protocol/bucket_map.h"
+
+namespace godwit::names {
+
+// Knows, for the buckets that have moved to this node, whose markers are missing. A node sends its
+// marker once it has the new bucket map, has given up its holds, and has restored its claims.
+class TakeoverTracker {
+ public:
+  explicit TakeoverTracker(const records::BucketMap& buckets) : buckets_(buckets) {}
+
+  // Returns the nodes that `view` declares dead.
+  std::vector<NodeId> HandleView(const cluster_log::View& view);
+  // Returns the nodes to ask for a marker.
+  std::vector<NodeId> HandleBucketChange();
+  void HandleMarker(NodeId sender, Generation generation);
+
+  // Returns true if a node may have a claim that this one does not know.
+  bool IsProvisional(const records::RecordKey& key) const { return FindTakeover(key) != nullptr; }
+
+  // Returns how many nodes may still answer clients by an earlier map of the key's bucket.
+  std::size_t CountOutdatedNodes(const records::RecordKey& key) const;
+
+  // Returns false once the node's lease has ended. Its storage calls can still take effect.
+  bool CanAnswerClients(NodeId node) const;
+  bool IsMember(NodeId node) const { return view_.HasNode(node); }
+
+ private:
+  // Of the buckets that moved after `previous_generation`, up to `generation`.
+  struct Takeover {
+    Generation previous_generation{};
+    Generation generation{};
+    std::set<NodeId> missing_nodes;  // Never empty.
+  };
+
+  const Takeover* FindTakeover(const records::RecordKey& key) const;
+  void StopAwaiting(NodeId node, Generation generation);
+
+  const records::BucketMap& buckets_;
+  cluster_log::View view_;
+  Generation generation_{};
+  std::vector<Takeover> takeovers_;
+};
+
+}  // namespace godwit::names

@@ -1,0 +1,61 @@
+#pragma once
+
+// The vocabulary of the directory records; see "Names" in docs/architecture.md.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "records/record_key.h"
+
+namespace godwit::names {
+
+struct DirectoryId {
+  records::RecordKey key;
+  // If known, it separates the records of two directories that have had one inode number.
+  WallTime birth_time;
+};
+
+// The stored names that one folded name may have. Several exist at once only during a change of
+// case, or after direct access to the storage.
+using Spellings = absl::InlinedVector<std::string, 1>;
+
+// What is cached of an existing entry. This module does not interpret the encodings.
+struct Value {
+  std::string info;
+  std::string permissions;  // Empty if they were not read. Equal ones are stored once.
+  Time read_time;           // By this node's clock.
+};
+
+struct Entry {
+  Spellings spellings;
+  std::optional<Value> value;  // Requires one spelling. Without it, the storage must be read.
+};
+
+// The moment of a master's reply. What the requester reads after that moment is cached only if no
+// claim on the name has begun or ended since.
+struct Stamp {
+  Generation generation{};
+  std::uint64_t time = 0;  // By the master's clock. Zero if no master was asked.
+};
+
+// One result of a directory scan.
+struct ScannedName {
+  std::string key;  // The folded name.
+  std::string spelling;
+
+  friend auto operator<=>(const ScannedName&, const ScannedName&) = default;
+};
+
+// A value is cached this many times longer than a name, as long as scans confirm its name.
+inline constexpr int kValueAgeFactor = 6;
+
+// Returns true if a stored name matches a listing's pattern.
+using PatternMatcher = bool (*)(std::string_view pattern, std::string_view spelling);
+
+}  // namespace godwit::names

@@ -51,6 +51,7 @@ struct LinkState {
   std::vector<LinkName> names;
   // While it is delete-pending: what a node without a handle needs to remove it. Opaque here.
   std::string removal_target;
+  bool is_undeleted = false;  // It was delete-pending, and has kept its name.
 
   friend bool operator==(const LinkState&, const LinkState&) = default;
 };
@@ -60,6 +61,7 @@ struct LinkUpdate {
   std::optional<bool> is_delete_pending;
   std::vector<LinkName> names;  // Empty leaves the names unchanged.
   std::string removal_target;   // Counts only with `is_delete_pending`.
+  bool is_removed = false;      // Delete-pending ends because the name no longer exists.
 };
 
 }  // namespace godwit::locking

@@ -89,6 +89,8 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
   }
   state.version = version;
   if (update.is_delete_pending) {
+    state.is_undeleted = (state.is_delete_pending || state.is_undeleted) &&
+                         !*update.is_delete_pending && !update.is_removed;
     state.is_delete_pending = *update.is_delete_pending;
     state.removal_target = std::move(update.removal_target);
   }

@@ -13,6 +13,7 @@ godwit_add_library(records
     master/data_master.cc
     master/delegation_policy.cc
     master/delegator.cc
+    master/deletion_copies.cc
     master/location_master.cc
     master/migration_policy.cc
     master/pause_detector.cc

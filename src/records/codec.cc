@@ -38,6 +38,7 @@ void Encode(const locking::LinkState& link, wire::LinkState& message) {
   message.set_is_delete_pending(link.is_delete_pending);
   EncodeAll(link.names, *message.mutable_names());
   message.set_removal_target(link.removal_target);
+  message.set_is_undeleted(link.is_undeleted);
 }
 
 locking::LinkState Decode(const wire::LinkState& message) {
@@ -46,7 +47,8 @@ locking::LinkState Decode(const wire::LinkState& message) {
           .version = Decode(message.version()),
           .is_delete_pending = message.is_delete_pending(),
           .names = DecodeAll(message.names()),
-          .removal_target = message.removal_target()};
+          .removal_target = message.removal_target(),
+          .is_undeleted = message.is_undeleted()};
 }
 
 void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message) {

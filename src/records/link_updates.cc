@@ -53,6 +53,7 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   message.set_request_id(ToInteger(request_id));
   if (update.is_delete_pending) message.set_is_delete_pending(*update.is_delete_pending);
   message.set_removal_target(std::move(update.removal_target));
+  message.set_is_removed(update.is_removed);
   EncodeAll(update.names, *message.mutable_names());
 
   const bool is_name_ending = update.is_delete_pending.value_or(false) || update.names.size() > 1;
@@ -81,7 +82,9 @@ Task<> LockService::CloseAdoptedHandle(HandleClaim& handle) {
   const RecordKey key = handle.file->key;
   // A client's close that the takeover repeats must come first. Otherwise this handle would get the
   // duty to unlink, and that close would be acknowledged while the name still exists.
-  std::ignore = co_await FindConflictingOpen(key, {});
+  // The update also gives the deletion to the other handles, which its dead origin may not have
+  // done.
+  std::ignore = co_await UpdateLinkBeforeClose(handle, {});
   std::ignore = co_await Close(
       handle, [this, key](const locking::LinkState& link) { return remove_orphan_(key, link); });
 }

@@ -192,9 +192,11 @@ Task<Status> LockService::Close(HandleClaim& handle,
   if (handle.open.state == OpenState::kUnlinking) {
     const locking::LinkState link = *FindLinkState(handle);
     status = co_await unlink(link);
+    const bool is_removed = status == Status::kSuccess || status == Status::kObjectNameNotFound;
     // Otherwise another closing handle could restore the deletion in a recovery, and apply it to a
     // new file with the same name and inode.
-    std::ignore = co_await UpdateLink(handle, {.is_delete_pending = false});
+    std::ignore =
+        co_await UpdateLink(handle, {.is_delete_pending = false, .is_removed = is_removed});
   }
   claims_.RemoveHandle(handle);
   // While the record has the entry, every later update of the link waits for this too.

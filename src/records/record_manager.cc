@@ -24,8 +24,9 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       leases_(environment, options, claims_, router_),
       breaker_(environment, leases_, router_, outbox_, buckets_),
       ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, breaker_, buckets_),
-      backups_(environment, claims_, GetStore(), buckets_, outbox_),
-      links_(environment, claims_, backups_, buckets_, outbox_),
+      backups_(environment, claims_, buckets_, outbox_),
+      copies_(environment.self.id, buckets_, outbox_),
+      links_(environment, claims_, backups_, copies_, buckets_, outbox_),
       lock_service_(router_, delegate_, claims_, ranges_, links_, backups_, verifier_, leases_,
                     breaker_) {}
 
@@ -34,6 +35,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
   if (!buckets_.IsFromParticipant(sender, generation)) return;
   ObserveSendTime(Duration(message.clock()));
   verifier_.HandleMessage(sender, message);
+  copies_.HandleMessage(sender, message);  // A notice in the same message can supersede a copy.
   if (generation == buckets_.GetGeneration()) links_.HandleMessage(sender, message);
   backups_.HandleMessage(sender, message);
   delegate_.HandleMessage(message);
@@ -58,7 +60,8 @@ bool RecordManager::HandleView(const cluster_log::View& view) {
   const std::vector<NodeId> dead_nodes = buckets_.ApplyView(view);
   if (!buckets_.IsInitialized()) return false;
   router_.Freeze();
-  std::vector<PendingDeletion> deletions = backups_.HandleView(dead_nodes);
+  backups_.HandleView(dead_nodes);
+  std::vector<PendingDeletion> deletions = copies_.HandleDeaths(dead_nodes);
   std::ranges::move(location_master_.FindEndangeredDeletions(dead_nodes),
                     std::back_inserter(deletions));
   if (buckets_.GetLastMoveGeneration() == view.generation) {
@@ -79,7 +82,6 @@ bool RecordManager::HandleView(const cluster_log::View& view) {
 void RecordManager::Thaw() {
   thawed_generation_ = buckets_.GetGeneration();
   registrations_.RepeatRegistrations();
-  backups_.UpdateAllBackups();
   router_.Thaw();
   ranges_.HandleThaw();
   location_master_.ResumeAllWork();

@@ -37,15 +37,18 @@ class RecordManager {
   // Sends the unanswered operations, so that they precede any later message.
   void Thaw();
 
+  // Completes a deletion whose origin is dead. Requires: this node is the key's location master.
+  void AdoptDeletion(const PendingDeletion& deletion);
+
   const BucketMap& GetBuckets() const { return buckets_; }
   const ClaimTable& GetClaims() const { return claims_; }
   const ClusterClock& GetClock() const { return clock_; }
+  DeletionCopies& GetDeletionCopies() { return copies_; }
   LocationMaster& GetLocationMaster() { return location_master_; }
   RangeRequests& GetRangeRequests() { return ranges_; }
   RecordStore& GetStore() { return data_master_.GetStore(); }
 
  private:
-  void AdoptDeletion(const PendingDeletion& deletion);
   void SendMessage(NodeId recipient, wire::RecordMessage message);
 
   Environment environment_;
@@ -64,6 +67,7 @@ class RecordManager {
   LeaseBreaker breaker_;
   RangeRequests ranges_;
   DeletionBackups backups_;
+  DeletionCopies copies_;
   LinkPropagator links_;
   LockService lock_service_;
   Generation thawed_generation_{};

@@ -97,7 +97,10 @@ void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message
     }
     withholding_members_.erase(sender);
     if (message.is_recovered()) unrecovered_members_.erase(sender);
-    unrecovered_members_.empty() ? progress_timer_.Cancel() : RestartProgressTimer();
+    unrecovered_members_.empty() ? CommitRecovery() : RestartProgressTimer();
+  }
+  if (message.is_committed() && generation == view_.generation) {
+    records_.GetDeletionCopies().HandleCommit();
   }
   MergeReport(sender, message, records_);
   if (message.is_report_complete()) HandleMarker(sender, message);
@@ -191,6 +194,13 @@ void Recovery::FinishRecovery() {
   SendMessage(view_.recovery_master, std::move(message));
   environment_.counters.Increment("recovery.completed");
   handlers_.on_thawed(view_.generation);
+}
+
+void Recovery::CommitRecovery() {
+  progress_timer_.Cancel();
+  wire::RecoveryMessage message;
+  message.set_is_committed(true);
+  for (const Member member : view_.members) SendMessage(member.id, message);
 }
 
 // A member whose marker this node has, but that does not recover, lacks another member's.

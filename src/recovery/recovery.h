@@ -82,6 +82,7 @@ class Recovery {
   void HandleMarker(NodeId sender, const wire::RecoveryMessage& message);
   void FinishTakeovers();
   void FinishRecovery();
+  void CommitRecovery();
   // Returns the members to evict when the recovery makes no progress.
   std::set<NodeId> FindStalledMembers() const;
   void RestartProgressTimer(int expiry_number = 1);

@@ -44,6 +44,13 @@ void ReportWriter::SendClaims(Generation generation) {
     if (buckets.GetMoveGeneration(key) <= generation) continue;
     AddContents(buckets.GetMaster(key), key, {.waiters = {request}});
   }
+  for (const auto& [origin, deletion] : records_.GetDeletionCopies().ListCopies()) {
+    if (buckets.GetMoveGeneration(deletion.key) <= generation) continue;
+    wire::DeletionCopy& copy = *AddItems(buckets.GetMaster(deletion.key), 1).add_deletion_copies();
+    Encode(deletion.key, *copy.mutable_key());
+    Encode(deletion.link, *copy.mutable_state());
+    if (origin) copy.set_origin(ToInteger(*origin));
+  }
 }
 
 void ReportWriter::SendBounds(const Bounds& bounds) {
@@ -105,6 +112,17 @@ void MergeReport(NodeId sender, const wire::RecoveryMessage& message,
   for (const wire::FileClaims& claims : message.claims()) {
     const RecordKey key = Decode(claims.key());
     if (is_current(key)) master.MergeClaims(key, Decode(claims.contents()));
+  }
+  for (const wire::DeletionCopy& copy : message.deletion_copies()) {
+    records::PendingDeletion deletion{Decode(copy.key()), Decode(copy.state())};
+    if (!is_current(deletion.key)) continue;
+    const auto origin = static_cast<NodeId>(copy.origin());
+    if (copy.has_origin() &&
+        records.GetBuckets().IsFromParticipant(origin, Generation{message.generation()})) {
+      records.GetDeletionCopies().AddReportedCopy(origin, std::move(deletion));
+    } else {
+      records.AdoptDeletion(deletion);
+    }
   }
 }
 

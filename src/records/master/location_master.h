@@ -50,7 +50,7 @@ class LocationMaster {
 
   // The methods below follow a view, and are in takeover.cc.
 
-  // Returns the deletions in the records that are about to be discarded or to lose a handle.
+  // Returns the deletions in the records that stay here and are about to lose a handle.
   std::vector<PendingDeletion> FindEndangeredDeletions(std::span<const NodeId> dead_nodes);
   // Discards what this node has of the buckets that have just moved. Returns its own deferred
   // operations on those, in order.

@@ -61,7 +61,8 @@ Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::U
                        wire::OperationResult& result) {
   const EntryId id{message.id()};
   locking::LinkUpdate update{.names = DecodeAll(message.names()),
-                             .removal_target = message.removal_target()};
+                             .removal_target = message.removal_target(),
+                             .is_removed = message.is_removed()};
   if (message.is_delete_pending()) record.deletion_request = EntryId{message.request_id()};
   if (message.has_is_delete_pending()) update.is_delete_pending = message.is_delete_pending();
   const Status status = record.table.GetOpens().UpdateLink(id, std::move(update), version);

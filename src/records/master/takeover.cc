@@ -16,7 +16,7 @@ std::vector<PendingDeletion> LocationMaster::FindEndangeredDeletions(
     for (const locking::LinkState& link : record.table.GetOpens().GetLinkStates()) {
       if (!link.is_delete_pending) continue;
       const auto is_opener = [&](NodeId node) { return HasOpener(record, node); };
-      if (buckets_.HasJustMoved(key) || std::ranges::any_of(dead_nodes, is_opener)) {
+      if (!buckets_.HasJustMoved(key) && std::ranges::any_of(dead_nodes, is_opener)) {
         deletions.push_back({key, link});
       }
     }

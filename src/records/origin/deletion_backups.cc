@@ -1,7 +1,6 @@
 #include "records/origin/deletion_backups.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace godwit::records {
 
@@ -9,18 +8,13 @@ using locking::LinkId;
 
 void DeletionBackups::UpdateBackups(const RecordKey& key) {
   std::vector<LinkId> ids;
-  for (const auto& [link, backup] : FindBackups(key)) ids.push_back(link.second);
+  for (const auto& [link, backups] : FindBackups(key)) ids.push_back(link.second);
   if (const FileClaims* file = claims_.Find(key)) {
     for (const LinkClaim& link : file->links) {
       if (link.state.is_delete_pending) ids.push_back(link.state.id);
     }
   }
-  for (const LinkId id : ids) UpdateBackup(key, id);
-}
-
-bool DeletionBackups::IsAcknowledged(const RecordKey& key) const {
-  return std::ranges::all_of(
-      FindBackups(key), [](const auto& entry) { return entry.second.unacknowledged_count == 0; });
+  for (const LinkId id : ids) UpdateBackups(key, id);
 }
 
 Task<> DeletionBackups::WaitUntilAcknowledged(RecordKey key) {
@@ -28,53 +22,38 @@ Task<> DeletionBackups::WaitUntilAcknowledged(RecordKey key) {
 }
 
 void DeletionBackups::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
-  const Generation generation{message.generation()};
-  for (const wire::DeletionBackup& item : message.backups()) {
-    const RecordKey key = Decode(item.key());
-    if (!buckets_.IsCurrent(key, generation)) continue;
-    const LinkId id{item.state().id()};
-    if (item.state().is_delete_pending()) {
-      copies_[{key, id, sender}] = Decode(item.state());
-    } else {
-      copies_.erase({key, id, sender});
-    }
-    wire::DeletionBackup& answer = *outbox_.GetMessage(sender).add_acknowledged_backups();
-    *answer.mutable_key() = item.key();
-    answer.mutable_state()->set_id(item.state().id());
-  }
   for (const wire::DeletionBackup& item : message.acknowledged_backups()) {
     const RecordKey key = Decode(item.key());
-    const auto entry = backups_.find({key, LinkId{item.state().id()}});
-    if (!buckets_.IsCurrent(key, generation) || entry == backups_.end()) continue;
-    Backup& backup = entry->second;
-    if (backup.witness != sender || --backup.unacknowledged_count > 0) continue;
-    if (!backup.version) backups_.erase(entry);
+    const LinkId id{item.state().id()};
+    const auto entry = backups_.find({key, id});
+    if (entry == backups_.end()) continue;
+    const auto backup = std::ranges::find(entry->second, sender, &Backup::node);
+    if (backup == entry->second.end() || --backup->unacknowledged_count > 0) continue;
+    RemoveCompletedWithdrawals(key, id);
     acknowledgement_.NotifyAll();
   }
 }
 
-std::vector<PendingDeletion> DeletionBackups::HandleView(std::span<const NodeId> dead_nodes) {
-  // An evicted witness handles no further view, so it never adopts its copy.
-  for (auto& [link, backup] : backups_) {
-    const bool has_member_witness =
-        backup.witness && std::ranges::binary_search(buckets_.GetMasters(), *backup.witness);
-    if (!has_member_witness || buckets_.HasJustMoved(link.first)) backup = {};
+// An evicted node handles no further view, so it never uses its copy.
+void DeletionBackups::HandleView(std::span<const NodeId> dead_nodes) {
+  const auto links = std::views::keys(backups_);
+  for (const auto& [key, id] : std::vector(links.begin(), links.end())) {
+    std::erase_if(backups_.at({key, id}), [&](const Backup& backup) {
+      return !std::ranges::binary_search(buckets_.GetMasters(), backup.node) ||
+             std::ranges::count(dead_nodes, backup.node) > 0;
+    });
+    UpdateBackups(key, id);
   }
   acknowledgement_.NotifyAll();
-
-  std::vector<PendingDeletion> deletions;
-  std::erase_if(copies_, [&](const auto& entry) {
-    const auto& [key, id, origin] = entry.first;
-    if (!buckets_.HasJustMoved(key) && std::ranges::count(dead_nodes, origin) == 0) return false;
-    deletions.push_back({key, entry.second});
-    return true;
-  });
-  return deletions;
 }
 
-void DeletionBackups::UpdateAllBackups() {
-  const auto links = std::views::keys(backups_);
-  for (const auto& [key, id] : std::vector(links.begin(), links.end())) UpdateBackup(key, id);
+bool DeletionBackups::IsAcknowledged(const RecordKey& key) const {
+  const auto is_acknowledged = [](const Backup& backup) {
+    return backup.unacknowledged_count == 0;
+  };
+  return std::ranges::all_of(FindBackups(key), [&](const auto& entry) {
+    return std::ranges::all_of(entry.second, is_acknowledged);
+  });
 }
 
 const locking::LinkState* DeletionBackups::FindPendingLink(const RecordKey& key, LinkId id) const {
@@ -87,27 +66,32 @@ const locking::LinkState* DeletionBackups::FindPendingLink(const RecordKey& key,
   return is_open ? &link->state : nullptr;
 }
 
-std::optional<NodeId> DeletionBackups::SelectWitness(const RecordKey& key) const {
-  const NodeId master = buckets_.GetMaster(key);
-  if (master != environment_.self.id) {
-    return store_.Contains(key) ? std::optional(master) : std::nullopt;
-  }
-  return buckets_.FindWitness(master);
-}
-
-void DeletionBackups::UpdateBackup(const RecordKey& key, LinkId id) {
+void DeletionBackups::UpdateBackups(const RecordKey& key, LinkId id) {
   const locking::LinkState* link = FindPendingLink(key, id);
-  Backup& backup = backups_[{key, id}];
-  if (link != nullptr && !backup.witness) backup.witness = SelectWitness(key);
+  std::vector<Backup>& backups = backups_[{key, id}];
+  if (link != nullptr) {
+    for (const NodeId node : buckets_.ListSuccessors(key, environment_.self.id, kBackupNodeCount)) {
+      if (std::ranges::count(backups, node, &Backup::node) == 0) backups.push_back({node});
+    }
+  }
   const auto version = link != nullptr ? std::optional(link->version) : std::nullopt;
-  if (backup.witness && std::exchange(backup.version, version) != version) {
-    wire::DeletionBackup& item = *outbox_.GetMessage(*backup.witness).add_backups();
+  for (Backup& backup : backups) {
+    if (std::exchange(backup.version, version) == version) continue;
+    wire::DeletionBackup& item = *outbox_.GetMessage(backup.node).add_backups();
     Encode(key, *item.mutable_key());
     Encode(link != nullptr ? *link : locking::LinkState{.id = id}, *item.mutable_state());
     ++backup.unacknowledged_count;
     environment_.counters.Increment("records.deletion_backups");
   }
-  if (link == nullptr && backup.unacknowledged_count == 0) backups_.erase({key, id});
+  RemoveCompletedWithdrawals(key, id);
+}
+
+void DeletionBackups::RemoveCompletedWithdrawals(const RecordKey& key, LinkId id) {
+  const auto entry = backups_.find({key, id});
+  std::erase_if(entry->second, [](const Backup& backup) {
+    return !backup.version && backup.unacknowledged_count == 0;
+  });
+  if (entry->second.empty() && FindPendingLink(key, id) == nullptr) backups_.erase(entry);
 }
 
 }  // namespace godwit::records

@@ -1,5 +1,7 @@
 #include "records/origin/link_propagator.h"
 
+#include <set>
+
 namespace godwit::records {
 
 void LinkPropagator::StartPropagation(const HandleClaim& handle,
@@ -7,8 +9,14 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
   if (!result.has_link_state()) return;
   const locking::LinkState state = Decode(result.link_state());
   if (claims_.StoreLink(*handle.file, state).is_propagated) return;
-  for (const std::uint32_t opener : result.opener_nodes()) {
-    const auto node = static_cast<NodeId>(opener);
+  std::set<NodeId> nodes;
+  for (const std::uint32_t opener : result.opener_nodes())
+    nodes.insert(static_cast<NodeId>(opener));
+  if (state.is_undeleted) {
+    copies_.DiscardOlderCopies(handle.file->key, state);
+    nodes.insert(buckets_.GetMasters().begin(), buckets_.GetMasters().end());
+  }
+  for (const NodeId node : nodes) {
     if (node == environment_.self.id || !buckets_.IsParticipant(node)) continue;
     wire::LinkNotice& notice = *outbox_.GetMessage(node).add_link_notices();
     Encode(handle.file->key, *notice.mutable_key());
@@ -30,7 +38,9 @@ Task<bool> LinkPropagator::WaitUntilPropagated(const HandleClaim& handle, Genera
 void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   for (const wire::LinkNotice& notice : message.link_notices()) {
     const RecordKey key = Decode(notice.key());
-    if (FileClaims* file = claims_.Find(key)) claims_.StoreLink(*file, Decode(notice.state()));
+    const locking::LinkState state = Decode(notice.state());
+    if (FileClaims* file = claims_.Find(key)) claims_.StoreLink(*file, state);
+    if (state.is_undeleted) copies_.DiscardOlderCopies(key, state);
     tasks_.Spawn(AcknowledgeNotice(sender, key, notice.notice_id()));
   }
   for (const std::uint64_t id : message.acknowledged_notice_ids()) {

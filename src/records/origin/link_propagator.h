@@ -5,6 +5,7 @@
 
 #include "effects/environment.h"
 #include "effects/wait_queue.h"
+#include "records/master/deletion_copies.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/deletion_backups.h"
 #include "records/protocol/bucket_map.h"
@@ -14,13 +15,17 @@ namespace godwit::records {
 
 // Copies a link's state, which has no single owner, into the claims of every node that has the
 // file open, so that it survives as long as any of them does.
+//
+// An undeleted state goes to all members. Any of them can have a copy of the deletion whose
+// withdrawal was lost with its origin, and a takeover would otherwise restore that.
 class LinkPropagator {
  public:
   LinkPropagator(Environment environment, ClaimTable& claims, DeletionBackups& backups,
-                 const BucketMap& buckets, Outbox& outbox)
+                 DeletionCopies& copies, const BucketMap& buckets, Outbox& outbox)
       : environment_(environment),
         claims_(claims),
         backups_(backups),
+        copies_(copies),
         buckets_(buckets),
         outbox_(outbox),
         completion_(environment.scheduler) {}
@@ -56,6 +61,7 @@ class LinkPropagator {
   Environment environment_;
   ClaimTable& claims_;
   DeletionBackups& backups_;
+  DeletionCopies& copies_;
   const BucketMap& buckets_;
   Outbox& outbox_;
   std::map<locking::EntryId, Propagation> propagations_;  // By handle.

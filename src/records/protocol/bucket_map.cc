@@ -8,12 +8,16 @@
 namespace godwit::records {
 namespace {
 
+using Rank = std::pair<std::uint64_t, NodeId>;
+
+Rank GetRank(std::uint64_t bucket_index, NodeId node) {
+  const std::uint64_t pair = bucket_index * kMaxNodeCount + ToInteger(node);
+  return {XXH3_64bits(&pair, sizeof pair), node};
+}
+
 NodeId SelectMaster(std::uint64_t bucket_index, std::span<const NodeId> nodes) {
-  std::pair<std::uint64_t, NodeId> highest;
-  for (const NodeId node : nodes) {
-    const std::uint64_t pair = bucket_index * kMaxNodeCount + ToInteger(node);
-    highest = std::max(highest, {XXH3_64bits(&pair, sizeof pair), node});
-  }
+  Rank highest;
+  for (const NodeId node : nodes) highest = std::max(highest, GetRank(bucket_index, node));
   return highest.second;
 }
 
@@ -64,6 +68,18 @@ std::optional<NodeId> BucketMap::FindWitness(NodeId node) const {
   if (masters_.size() < 2) return std::nullopt;
   const auto next = std::ranges::upper_bound(masters_, node);
   return next != masters_.end() ? *next : masters_.front();
+}
+
+std::vector<NodeId> BucketMap::ListSuccessors(const RecordKey& key, NodeId excluded_node,
+                                              std::size_t max_count) const {
+  const std::size_t index = hash_value(key) % kBucketCount;
+  std::vector<NodeId> nodes = masters_;
+  std::erase(nodes, excluded_node);
+  const auto end = nodes.begin() + std::min<std::ptrdiff_t>(std::ssize(nodes), max_count);
+  std::ranges::partial_sort(nodes, end, std::greater(),
+                            [index](NodeId node) { return GetRank(index, node); });
+  nodes.erase(end, nodes.end());
+  return nodes;
 }
 
 std::vector<NodeId> BucketMap::UpdateParticipants(const cluster_log::View& view) {

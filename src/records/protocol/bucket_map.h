@@ -54,6 +54,9 @@ class BucketMap {
   std::span<const NodeId> GetMasters() const { return masters_; }
   // Returns the master that follows `node`, cyclically, unless there is no other.
   std::optional<NodeId> FindWitness(NodeId node) const;
+  // Returns the key's master, and then those that would take its bucket over, in that order.
+  std::vector<NodeId> ListSuccessors(const RecordKey& key, NodeId excluded_node,
+                                     std::size_t max_count) const;
 
  private:
   static constexpr std::size_t kBucketCount = 8192;

@@ -92,7 +92,7 @@ class TreeWorkload final : public Workload {
   }
 
  private:
-  // A deletion is on two nodes, if the cluster has two members.
+  // A deletion is on five nodes, or on all members of a smaller cluster.
   bool MayUndoDeletions(Time start, Time end) {
     int failure_count = 0;
     int member_count = 0;
@@ -102,7 +102,7 @@ class TreeWorkload final : public Workload {
       failure_count += Time(std::min(history.stop_time, history.eviction_time)) <= end;
       member_count += Time(history.admission_time) <= start;
     }
-    return failure_count > 1 || (failure_count == 1 && member_count == 1) ||
+    return failure_count >= std::clamp(member_count, 1, 5) ||
            cluster_.GetShareFaults().HasErrorSince(start.time_since_epoch());
   }
 

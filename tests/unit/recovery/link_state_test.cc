@@ -43,17 +43,19 @@ TEST_F(LinkStateTest, UnfinishedUpdateThatAnOpenObservedIsNotReverted) {
   RunUntilIdle();
   HoldLink(0, 3);
   const Future update(SetDeletePending(dead, false));
-  Close(Open(2));
+  Future open(GetRecords(2).GetLockService().Open(key, {kShareAll}));
+  RunUntilIdle();
   ASSERT_FALSE(update.IsReady());
   CrashNode(0);
   Recover();
+  Close({GetRecords(2).GetLockService(), *open.GetResult().value().claim});
   Close(survivor);
   EXPECT_EQ(unlink_count, 0);
 }
 
 TEST_F(LinkStateTest, RefusalWaitsUntilTheDeletionIsDurable) {
   const Handle deleter = Open(0);
-  HoldLink(0, 1);  // Node 1 is its witness.
+  HoldLink(0, 1);  // Node 1 is one of its backup nodes.
   const Future update(SetDeletePending(deleter, true));
   Future probe(GetRecords(2).GetLockService().ProbeOpen(key, {}));
   RunUntilIdle();
@@ -61,7 +63,9 @@ TEST_F(LinkStateTest, RefusalWaitsUntilTheDeletionIsDurable) {
   EXPECT_FALSE(probe.IsReady());
   CrashNode(0);
   Recover();
-  EXPECT_EQ(probe.GetResult(), Status::kSuccess);
+  // The other backup nodes have the deletion, so it takes effect.
+  EXPECT_NE(probe.GetResult(), Status::kDeletePending);
+  EXPECT_EQ(unlink_count, 1);
 }
 
 // The parameters are the nodes of the deleter and of the last reader, and whether all buckets are
@@ -103,14 +107,55 @@ TEST_P(LastReaderCrashTest, WithdrawnDeletionRemovesNothing) {
   EXPECT_EQ(Probe(3), Status::kSuccess);
 }
 
-TEST_F(LinkStateTest, DeletionGetsANewWitnessAfterTheFirstHasCrashed) {
-  ASSERT_EQ(simulation.RunTask(SetDeletePending(Open(0), true)), Status::kSuccess);
-  for (const int node : {1, 0}) {
-    EXPECT_EQ(unlink_count, 0);
+// The parameters are the last reader's node, the only survivor, and whether the nodes are declared
+// dead one by one. In that case the survivor hears nothing of the others in between.
+class SimultaneousCrashTest : public EagerRecordCluster,
+                              public testing::WithParamInterface<std::tuple<int, int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, SimultaneousCrashTest,
+                         testing::Combine(testing::Range(0, 2), testing::Range(2, 5),
+                                          testing::Bool()));
+
+TEST_P(SimultaneousCrashTest, OneSurvivorOfFiveCompletesTheDeletion) {
+  const auto [reader_node, survivor, has_separate_views] = GetParam();
+  Open(reader_node);
+  const Handle deleter = Open(1);
+  ASSERT_EQ(simulation.RunTask(SetDeletePending(deleter, true)), Status::kSuccess);
+  Close(deleter);
+  for (int node = 0; node < kNodeCount; ++node) {
+    if (node == survivor) continue;
     CrashNode(node);
+    if (has_separate_views) StartRecovery();
+  }
+  Recover();
+  EXPECT_EQ(unlink_count, 1);
+}
+
+TEST_F(LinkStateTest, DeletionGetsNewBackupNodesWhenAllOthersAreReplaced) {
+  ASSERT_EQ(simulation.RunTask(SetDeletePending(Open(0), true)), Status::kSuccess);
+  for (int node = 1; node < kNodeCount; ++node) {
+    CrashNode(node);
+    StartNode(node);
     Recover();
   }
+  EXPECT_EQ(unlink_count, 0);
+  CrashNode(0);
+  Recover();
   EXPECT_EQ(unlink_count, 1);
+}
+
+// Node 3 keeps the dead deleter's copy until the commit, which the held link prevents.
+TEST_F(LinkStateTest, CopyOfADeadNodeDoesNotRestoreAClearedDeletion) {
+  const Handle reader = Open(2);
+  ASSERT_EQ(simulation.RunTask(SetDeletePending(Open(1), true)), Status::kSuccess);
+  HoldLink(4, 3);
+  CrashNode(1);
+  StartRecovery();
+  ASSERT_EQ(simulation.RunTask(SetDeletePending(reader, false)), Status::kSuccess);
+  Close(reader);
+  ReleaseLink(4, 3);
+  CrashNode(kLocationMaster);
+  Recover();
+  EXPECT_EQ(unlink_count, 0);
 }
 
 }  // namespace

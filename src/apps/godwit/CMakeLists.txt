@@ -27,6 +27,11 @@ godwit_add_executable(godwit
     lock_commands.cc
     main.cc
     maintenance_commands.cc
+    migration/parameter_table.cc
+    migration/plan.cc
+    migration/share_access.cc
+    migration/smb_conf.cc
+    migration_commands.cc
     node_commands.cc
     output.cc
     process.cc

@@ -29,4 +29,30 @@ inline Task<Result<proto::AdminResponse, Error>> FetchAllPages(
   }
 }
 
+inline Task<Result<proto::AdminResponse, Error>> FetchShares(Context& context) {
+  proto::AdminRequest first_request;
+  first_request.mutable_share_list();
+  return FetchAllPages(
+      context, first_request,
+      [](proto::AdminRequest& request, const proto::AdminResponse& response) {
+        const auto& page = response.share_list();
+        if (!page.has_more()) return false;
+        request.mutable_share_list()->set_start_after(page.shares().rbegin()->name());
+        return true;
+      });
+}
+
+inline Task<Result<proto::AdminResponse, Error>> FetchGroups(Context& context) {
+  proto::AdminRequest first_request;
+  first_request.mutable_group_list();
+  return FetchAllPages(
+      context, first_request,
+      [](proto::AdminRequest& request, const proto::AdminResponse& response) {
+        const auto& page = response.group_list();
+        if (!page.has_more()) return false;
+        request.mutable_group_list()->set_start_after(page.groups().rbegin()->name());
+        return true;
+      });
+}
+
 }  // namespace godwit::cli

@@ -19,6 +19,7 @@ void AddGroupCommands(Command root);
 void AddIdMapCommands(Command root);
 void AddIdMapImportCommand(Command id_map);
 void AddShareCommands(Command root);
+void AddMigrationCommands(Command root);
 void AddDatabaseCommands(Command root);
 void AddBackupCommands(Command database);
 void AddSessionCommands(Command root);

@@ -46,15 +46,7 @@ CommandTask SetMembers(Context& context, const MemberArguments& arguments) {
 }
 
 CommandTask ListGroups(Context& context) {
-  AdminRequest first_request;
-  first_request.mutable_group_list();
-  const auto listing = co_await FetchAllPages(
-      context, first_request, [](AdminRequest& request, const proto::AdminResponse& response) {
-        const auto& page = response.group_list();
-        if (!page.has_more()) return false;
-        request.mutable_group_list()->set_start_after(page.groups().rbegin()->name());
-        return true;
-      });
+  const auto listing = co_await FetchGroups(context);
   if (!listing) co_return Fail(listing.error());
   boost::json::array groups;
   Table table = {{"NAME", "SID", "GID"}};

@@ -18,6 +18,7 @@ void AddCommands(Command root) {
   AddGroupCommands(root);
   AddIdMapCommands(root);
   AddShareCommands(root);
+  AddMigrationCommands(root);
   AddDatabaseCommands(root);
 }
 

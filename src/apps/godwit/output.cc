@@ -9,7 +9,11 @@ namespace godwit::cli {
 
 std::string EscapeText(std::string_view text) {
   std::string quoted = fmt::format("{:?}", text);
-  return quoted.size() == text.size() + 2 ? std::string(text) : quoted;
+  // DOMAIN\NAME stays as it is. Only quoted text starts with a quotation mark, so that is
+  // unambiguous.
+  const std::size_t escape_count = std::ranges::count(text, '\\') + std::ranges::count(text, '"');
+  const bool is_printable = quoted.size() == text.size() + escape_count + 2;
+  return is_printable && !text.starts_with('"') ? std::string(text) : quoted;
 }
 
 void PrintTable(Table table) {

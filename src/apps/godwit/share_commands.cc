@@ -102,15 +102,7 @@ const char* DescribeGuestAccess(const proto::ShareEntry& share) {
 }
 
 CommandTask ListShares(Context& context) {
-  AdminRequest first_request;
-  first_request.mutable_share_list();
-  const auto listing = co_await FetchAllPages(
-      context, first_request, [](AdminRequest& request, const proto::AdminResponse& response) {
-        const auto& page = response.share_list();
-        if (!page.has_more()) return false;
-        request.mutable_share_list()->set_start_after(page.shares().rbegin()->name());
-        return true;
-      });
+  const auto listing = co_await FetchShares(context);
   if (!listing) co_return Fail(listing.error());
   boost::json::array shares;
   Table table = {{"NAME", "PATH", "FILE SYSTEM", "GID", "GUESTS", "WRITE", "READ"}};

@@ -1,0 +1,100 @@
+#include "apps/godwit/migration/parameter_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/ascii.h>
+
+namespace godwit::cli::migration {
+namespace {
+
+// Keys, separated by spaces.
+using KeyList = std::string_view;
+
+bool HasKey(KeyList keys, std::string_view key) {
+  return std::ranges::count(SplitList(keys), key) > 0;
+}
+
+constexpr std::pair<KeyList, std::string_view> kSynonyms[] = {
+    {"writeable writable writeok", "readonly"},  // With the opposite value.
+    {"public", "guestok"},
+    {"directory", "path"},
+    {"printok", "printable"},
+    {"group", "forcegroup"},
+    {"allowhosts", "hostsallow"},
+    {"denyhosts", "hostsdeny"},
+    {"smbencrypt", "serversmbencrypt"},
+    {"vfsobject", "vfsobjects"}};
+
+constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
+    {"clustering ctdbdsocket ctdbtimeout clusteraddresses fileid:algorithm",
+     "not needed: Godwit is always clustered"},
+    {"loglevel logfile logging maxlogsize syslog debuglevel",
+     "the log goes to standard error; see log_level"},
+    {"security realm serverrole kerberosmethod passwordserver dedicatedkeytabfile",
+     "join the domain with the godwit command, or use its local users"},
+    {"passdbbackend smbpasswdfile", "import the users with `godwit user import`"},
+    {"interfaces bindinterfacesonly", "each node listens on its client and public addresses"},
+    {"smbports", "see smb.port"},
+    {"serversigning", "see smb.signing, which is required by default"},
+    {"serversmbencrypt", "smb.encryption applies to all shares"},
+    {"maptoguest guestaccount guestonly onlyguest",
+     "only an anonymous logon is a guest, with UID 65534"},
+    {"adminusers forceuser", "each user accesses files as itself"},
+    {"hostsallow hostsdeny", "limit the hosts with a firewall"},
+    {"invalidusers", "a share has no list of exclusions; deny those users in its ACL"},
+    {"vetofiles dontdescend", "Godwit serves all names; deny access in their ACLs"},
+    {"createmask createmode directorymask directorymode forcecreatemode forcedirectorymode "
+     "inheritpermissions inheritacls",
+     "new files inherit their directory's ACL, or else its permission bits"},
+    {"storedosattributes easupport ntaclsupport mapaclinherit",
+     "not needed: ACLs and attributes are always stored, in Samba's formats"},
+    {"vfsobjects", "Godwit has no modules; it reads what acl_xattr has stored"},
+    {"locking strictlocking posixlocking blockinglocks kernelsharemodes",
+     "not needed: locks and share modes always apply, on all nodes"},
+    {"browseable browsable accessbasedshareenum", "each user sees the shares that it may read"},
+    {"loadprinters printing printcapname disablespoolss", "Godwit serves no printers"},
+    {"include configbackend registryshares",
+     "this command reads neither the registry nor a file whose name has a variable; pass it the "
+     "output of `testparm -s`, with --ignore include"}};
+
+}  // namespace
+
+std::string_view ResolveSynonym(std::string_view key) {
+  for (const auto& [synonyms, usual_key] : kSynonyms) {
+    if (HasKey(synonyms, key)) return usual_key;
+  }
+  return key;
+}
+
+bool IsShareParameter(std::string_view key) {
+  return HasKey(
+      "path readonly guestok validusers readlist writelist forcegroup available printable", key);
+}
+
+bool CanRestrictAccess(std::string_view key) {
+  return HasKey(
+      "hostsallow hostsdeny invalidusers vetofiles dontdescend serversmbencrypt include vfsobjects "
+      "preexecclose rootpreexecclose",
+      key);
+}
+
+bool RestrictsAccess(const Parameter& parameter) {
+  const std::string_view key = ResolveSynonym(parameter.key);
+  const std::string value = absl::AsciiStrToLower(parameter.value);
+  if (value.empty() || !CanRestrictAccess(key)) return false;
+  if (key == "invalidusers") return value != "root";  // No client acts as root.
+  if (key == "serversmbencrypt") return HasKey("required mandatory force forced enforced", value);
+  if (key == "vfsobjects") return HasKey(value, "worm") || HasKey(value, "readonly");
+  if (key.ends_with("preexecclose")) return !HasKey("no false off 0", value);
+  return true;
+}
+
+std::string_view ExplainOmission(const Parameter& parameter) {
+  for (const auto& [keys, explanation] : kExplanations) {
+    if (HasKey(keys, ResolveSynonym(parameter.key))) return explanation;
+  }
+  return "Godwit has no such setting";
+}
+
+}  // namespace godwit::cli::migration

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string_view>
+
+#include "apps/godwit/migration/smb_conf.h"
+
+// What the migration knows about Samba's parameters. Each is named by its Parameter::key.
+namespace godwit::cli::migration {
+
+// Returns the key of the usual name, such as "guestok" for "public".
+std::string_view ResolveSynonym(std::string_view key);
+
+// Returns whether the plan of a share uses the parameter. `key` is that of its usual name.
+bool IsShareParameter(std::string_view key);
+
+// Returns whether some value of the parameter limits access in a way that no share's lists can.
+bool CanRestrictAccess(std::string_view key);
+bool RestrictsAccess(const Parameter& parameter);
+
+// Returns why a parameter is not carried over, and what replaces it.
+std::string_view ExplainOmission(const Parameter& parameter);
+
+}  // namespace godwit::cli::migration

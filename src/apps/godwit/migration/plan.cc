@@ -1,0 +1,232 @@
+#include "apps/godwit/migration/plan.h"
+
+#include <deque>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "apps/godwit/migration/parameter_table.h"
+#include "apps/godwit/migration/share_access.h"
+#include "base/parse_integer.h"
+#include "identity/names.h"
+
+namespace godwit::cli::migration {
+namespace {
+
+constexpr std::string_view kIdMapPrefix = "idmapconfig";
+
+tl::unexpected<Error> FailValue(const Parameter& parameter, std::string_view expected) {
+  return FailUsage(fmt::format("{}: {}={:?} is invalid; expected {}", parameter.location,
+                               parameter.name, parameter.value, expected));
+}
+
+std::optional<bool> ParseBoolean(const Parameter& parameter) {
+  const std::string text = absl::AsciiStrToLower(parameter.value);
+  if (text != "yes" && text != "true" && text != "on" && text != "1") {
+    if (text != "no" && text != "false" && text != "off" && text != "0") return std::nullopt;
+    return false;
+  }
+  return true;
+}
+
+const Parameter* FindParameter(const ShareParameters& parameters, std::string_view key) {
+  const auto entry = parameters.find(key);
+  return entry == parameters.end() ? nullptr : entry->second;
+}
+
+std::string GetValue(const ShareParameters& parameters, std::string_view key) {
+  const Parameter* parameter = FindParameter(parameters, key);
+  if (parameter == nullptr) return "";
+  const std::string& value = parameter->value;
+  const bool is_quoted = value.size() >= 2 && value.starts_with('"') && value.ends_with('"');
+  return is_quoted ? value.substr(1, value.size() - 2) : value;
+}
+
+// Requires: the value is valid.
+bool GetFlag(const ShareParameters& parameters, std::string_view key, bool default_value) {
+  const Parameter* parameter = FindParameter(parameters, key);
+  if (parameter == nullptr) return default_value;
+  const bool is_inverted = key == "readonly" && parameter->key != key;
+  return ParseBoolean(*parameter) != is_inverted;
+}
+
+class Planner {
+ public:
+  explicit Planner(const Options& options) : options_(options) {}
+
+  CommandResult AddParameter(const Parameter& parameter) {
+    const bool is_global = parameter.section == kGlobalSection;
+    ShareParameters& parameters = is_global ? defaults_ : FindOrAddShare(parameter).parameters;
+    if (parameter.IsHeader()) return {};
+    const std::string key(ResolveSynonym(parameter.key));
+    const bool is_flag =
+        key == "readonly" || key == "guestok" || key == "available" || key == "printable";
+    if (is_flag && !ParseBoolean(parameter).has_value()) return FailValue(parameter, "yes or no");
+
+    if (options_.ignored_keys.contains(key)) {
+      Omit(parameter, "ignored as requested");
+    } else if (IsShareParameter(key)) {
+      parameters[key] = &parameter;
+    } else if (key == "copy" && !is_global) {
+      const auto source = share_indexes_.find(identity::FoldName(parameter.value));
+      if (source == share_indexes_.end()) return FailValue(parameter, "an earlier share's name");
+      parameters = shares_[source->second].parameters;
+    } else if (is_global && key.starts_with(kIdMapPrefix) && absl::StrContains(key, ':')) {
+      const std::size_t end = key.find(':');
+      const std::string domain = key.substr(kIdMapPrefix.size(), end - kIdMapPrefix.size());
+      id_maps_[domain][key.substr(end + 1)] = &parameter;
+    } else {
+      if (CanRestrictAccess(key)) parameters[key] = &parameter;
+      if (is_global) globals_[key] = &parameter;
+      if (key == "winbindseparator" || key == "restrictanonymous") return {};
+      Omit(parameter, std::string(ExplainOmission(parameter)));
+    }
+    return {};
+  }
+
+  Result<Plan, Error> BuildPlan() && {
+    const NameRules rules = GetNameRules();
+    for (const Share& share : shares_) PlanShare(share, rules);
+    for (const auto& [domain, parameters] : id_maps_) {
+      if (const auto planned = PlanRange(domain, parameters); !planned)
+        return Fail(planned.error());
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  struct Share {
+    const Parameter* header;
+    ShareParameters parameters;
+  };
+
+  // A share gets the defaults that precede its first header.
+  Share& FindOrAddShare(const Parameter& parameter) {
+    const auto [entry, is_new] =
+        share_indexes_.try_emplace(identity::FoldName(parameter.section), shares_.size());
+    if (is_new) shares_.push_back({&parameter, defaults_});
+    return shares_[entry->second];
+  }
+
+  void Omit(const Parameter& parameter, std::string reason, bool needs_action = false) {
+    plan_.omissions.push_back({parameter, std::move(reason), needs_action});
+  }
+
+  NameRules GetNameRules() const {
+    NameRules rules;
+    if (const std::string separator = GetValue(globals_, "winbindseparator"); !separator.empty()) {
+      rules.domain_separator = separator;
+    }
+    const std::string security = NormalizeName(GetValue(globals_, "security"));
+    const std::string role = NormalizeName(GetValue(globals_, "serverrole"));
+    const bool is_in_domain = security == "ads" || security == "domain" ||
+                              (!role.empty() && role != "auto" && !role.starts_with("standalone"));
+    if (!is_in_domain) rules.local_domain = NormalizeName(GetValue(globals_, "workgroup"));
+    return rules;
+  }
+
+  void PlanShare(const Share& share, const NameRules& rules) {
+    const auto& [header, parameters] = share;
+    const std::string name = identity::FoldName(header->section);
+    const std::string path = GetValue(parameters, "path");
+    if (name == "ipc$") return Omit(*header, "not needed: Godwit provides it");
+    if (name == "printers" || GetFlag(parameters, "printable", false)) {
+      return Omit(*header, "Godwit serves no printers");
+    }
+    if (!GetFlag(parameters, "available", true)) return Omit(*header, "it is not available");
+    if (name == "homes" || absl::StrContains(path, '%')) {
+      return Omit(*header,
+                  "a share has one fixed path; export the parent directory, and protect each "
+                  "subdirectory with an ACL",
+                  /*needs_action=*/true);
+    }
+    if (!path.starts_with('/')) return Omit(*header, "it has no absolute path", true);
+    for (const auto& [key, parameter] : parameters) {
+      if (!RestrictsAccess(*parameter)) continue;
+      return Omit(*header,
+                  fmt::format("without `{0}` it would allow more than Samba does; replace that "
+                              "restriction, then add --ignore {0:?}",
+                              parameter->name),
+                  /*needs_action=*/true);
+    }
+
+    SharePlan& plan = plan_.shares.emplace_back(SharePlan{.header = *header, .path = path});
+    PlanShareLists(parameters, GetFlag(parameters, "readonly", true), rules, plan, plan_.omissions);
+    // The guest account is an ordinary user to Samba's lists.
+    if (GetFlag(parameters, "guestok", false) && GetValue(globals_, "restrictanonymous") != "2") {
+      if (std::ranges::count(plan.write_list, identity::kEveryUser) > 0) {
+        plan.guest_access = GuestAccess::kWrite;
+      } else if (std::ranges::count(plan.read_list, identity::kEveryUser) > 0) {
+        plan.guest_access = GuestAccess::kRead;
+      } else {
+        Omit(*FindParameter(parameters, "guestok"),
+             fmt::format("share {:?} admits no guests, because it has `valid users`",
+                         header->section));
+      }
+    }
+    if (const std::string group = GetValue(parameters, "forcegroup"); group.starts_with('+')) {
+      Omit(*FindParameter(parameters, "forcegroup"), "a share's group applies to all its users");
+    } else {
+      plan.group = ConvertName(group, rules);
+    }
+  }
+
+  CommandResult PlanRange(const std::string& domain, const ShareParameters& parameters) {
+    const std::string backend = NormalizeName(GetValue(parameters, "backend"));
+    const Parameter* range = FindParameter(parameters, "range");
+    const bool is_rid = backend == "rid" && range != nullptr;
+    for (const auto& [key, parameter] : parameters) {
+      if (is_rid && (key == "backend" || key == "range" || key == "base_rid")) continue;
+      Omit(*parameter, backend == "autorid"
+                           ? "give each line of `net idmap get ranges` to `godwit idmap range add`"
+                           : "import the existing IDs with `godwit idmap import`");
+    }
+    if (!is_rid) return {};
+
+    const std::pair<std::string, std::string> bounds =
+        absl::StrSplit(NormalizeName(range->value), absl::MaxSplits('-', 1));
+    const auto first_id = ParseInteger<std::uint32_t>(bounds.first);
+    const auto last_id = ParseInteger<std::uint32_t>(bounds.second);
+    if (!first_id || !last_id || *first_id > *last_id) return FailValue(*range, "FIRST_ID-LAST_ID");
+    RangePlan plan{*range};
+    plan.range.set_first_id(*first_id);
+    plan.range.set_last_id(*last_id);
+    if (const Parameter* base = FindParameter(parameters, "base_rid")) {
+      const auto first_relative_id = ParseInteger<std::uint32_t>(base->value);
+      if (!first_relative_id) return FailValue(*base, "only digits");
+      plan.range.set_first_relative_id(*first_relative_id);
+    }
+    if (const auto sid = options_.domain_sids.find(domain); sid != options_.domain_sids.end()) {
+      plan.range.set_domain_sid(sid->second);
+      plan_.ranges.push_back(std::move(plan));
+    } else {
+      Omit(*range,
+           fmt::format("add --domain-sid {}=SID, with the SID that `net getdomainsid` prints",
+                       absl::AsciiStrToUpper(domain)),
+           /*needs_action=*/true);
+    }
+    return {};
+  }
+
+  const Options& options_;
+  ShareParameters defaults_;
+  ShareParameters globals_;  // Those that are not carried over.
+  std::deque<Share> shares_;
+  std::map<std::string, std::size_t> share_indexes_;  // By folded name.
+  std::map<std::string, ShareParameters> id_maps_;    // By domain.
+  Plan plan_;
+};
+
+}  // namespace
+
+Result<Plan, Error> BuildPlan(const std::vector<Parameter>& parameters, const Options& options) {
+  Planner planner(options);
+  for (const Parameter& parameter : parameters) {
+    if (const auto added = planner.AddParameter(parameter); !added) return Fail(added.error());
+  }
+  return std::move(planner).BuildPlan();
+}
+
+}  // namespace godwit::cli::migration

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "apps/godwit/migration/smb_conf.h"
+#include "godwit/proto/admin.pb.h"
+
+namespace godwit::cli::migration {
+
+struct Options {
+  std::set<std::string> ignored_keys;              // See Parameter::key.
+  std::map<std::string, std::string> domain_sids;  // By NormalizeName(domain).
+};
+
+enum class GuestAccess : std::uint8_t { kNone, kRead, kWrite };
+
+struct SharePlan {
+  Parameter header;
+  std::string path;
+  std::vector<std::string> write_list;
+  std::vector<std::string> read_list;
+  GuestAccess guest_access = GuestAccess::kNone;
+  std::string group;  // Empty to keep the default.
+};
+
+struct RangePlan {
+  Parameter parameter;
+  proto::IdRange range;
+};
+
+// A line that is not carried over, or only in part.
+struct Omission {
+  Parameter parameter;
+  std::string reason;
+  bool needs_action = false;  // A share, a user's access or an ID range is missing because of it.
+};
+
+// What corresponds to a Samba configuration. It gives nobody access that Samba's lists refuse.
+struct Plan {
+  std::vector<SharePlan> shares;
+  std::vector<RangePlan> ranges;
+  std::vector<Omission> omissions;
+};
+
+// Fails for a value that Samba would not accept either.
+Result<Plan, Error> BuildPlan(const std::vector<Parameter>& parameters, const Options& options);
+
+}  // namespace godwit::cli::migration

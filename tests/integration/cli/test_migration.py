@@ -1,0 +1,154 @@
+"""`godwit migrate`, which reads Samba's configuration."""
+
+import json
+import re
+from pathlib import Path
+
+import pytest
+
+from local_cluster import run_program
+
+SAMPLE = (Path(__file__).parents[1] / "samples/smb.conf").read_text()
+DOMAIN_SID = "S-1-5-21-7-8-9"
+
+
+def run_plan(text, *arguments, **options):
+    return run_program("godwit", "migrate", "plan", "-", *arguments, input=text, **options)
+
+
+def parse_shares(output):
+    """Returns the first table's rows as {share: {column: cell}}."""
+    header, *rows = output.split("\n\n")[0].splitlines()
+    starts = [match.start() for match in re.finditer(r"\S+", header)]
+    cells = [[row[start:end].strip() for start, end in zip(starts, [*starts[1:], None])]
+             for row in rows]
+    return {row[0]: dict(zip(header.split()[1:], row[1:])) for row in cells}
+
+
+@pytest.mark.parametrize("lines, write_list, read_list, guests", [
+    ("", "", "*", "no"),
+    ("read only = no", "*", "", "no"),
+    ("Write OK = TRUE|public = on", "*", "", "write"),
+    ("writeable = yes|read only = yes|guest ok = 1", "", "*", "yes"),
+    ("write list = a, +g", "a,g", "*", "no"),
+    ("valid users = a b|write list = B|guest ok = yes", "b", "a", "no"),
+    ("valid users = %S|read only = no", "s", "", "no"),
+    ("valid users = a;b|read list = b|read only = no", "a", "b", "no"),
+    ("valid users = a b|read list = b|write list = b|read only = no", "a,b", "", "no"),
+    # A member of both lists could otherwise write, or connect, although Samba refuses that.
+    ("valid users = @g|read list = a|read only = no", "", "g", "no"),
+    ("valid users = a|read list = @g|read only = no", "", "a", "no"),
+    ("read list = &netgroup|read only = no|guest ok = yes", "", "*", "yes"),
+    ("valid users = @g|write list = a", "", "g", "no"),
+    ("valid users = %U *|read only = no", "", "", "no"),
+])
+def test_lists_never_allow_more_than_in_samba(lines, write_list, read_list, guests):
+    output = run_plan("[s]\npath = /s\n" + lines.replace("|", "\n")).stdout
+    share = parse_shares(output)["s"]
+    assert (share["WRITE"], share["READ"], share["GUESTS"]) == (write_list, read_list, guests)
+
+
+def test_defaults_copies_includes_and_repeated_sections_apply_in_order(tmp_path):
+    (tmp_path / "users.conf").write_text('valid users = "@CORP+Domain Users"\n')
+    (tmp_path / "smb.conf").write_text("""
+        winbind separator = +
+        [early]
+        path = /early
+        [GLOBAL]
+        read only = no
+        [late]
+        include = users.conf
+        [copied]
+        copy = LATE
+        path = "/copied"
+        [Late]
+        path = /late""")
+    shares = parse_shares(run_program("godwit", "migrate", "plan", tmp_path / "smb.conf").stdout)
+    assert {name: (share["PATH"], share["WRITE"]) for name, share in shares.items()} == {
+        "early": ("/early", ""),
+        "late": ("/late", r"CORP\Domain Users"),
+        "copied": ("/copied", r"CORP\Domain Users")}
+
+
+@pytest.mark.parametrize("line", [
+    "allow hosts = 10.", "invalid users = root bob", "veto files = /*.key/",
+    "smb encrypt = required", "include = registry", "include = %m.conf", "vfs objects = acl worm"])
+def test_share_with_another_restriction_needs_consent(line):
+    text = f"[global]\n{line}\n[s]\npath = /s"
+    assert parse_shares(run_plan(text).stdout) == {}
+    assert "s" in parse_shares(run_plan(text, "--ignore", line.split(" =")[0]).stdout)
+
+
+def test_spelling_does_not_change_the_plan():
+    respelled = "\ufeff" + SAMPLE.replace("valid users", "ValidUsers").replace(" = ", "=\t")
+    expected = parse_shares(run_plan(SAMPLE).stdout)
+    assert parse_shares(run_plan(respelled.replace("\n", "\r\n")).stdout) == expected
+    assert list(expected) == ["CAD", "public"]
+
+
+@pytest.mark.parametrize("text, message", [
+    ("[s]\nread only = no ; comment", '-:2: read only="no ; comment" is invalid'),
+    ("[s]\nvalid users alice", '-:2: "valid users alice" is invalid'),
+    ("[s\npath = /s", '-:1: "[s" is invalid'),
+    ("[s]\ncopy = t", "expected an earlier share's name"),
+    ("[s]\ninclude = /absent.conf", 'cannot open "/absent.conf"'),
+    ("idmap config A:backend = rid\nidmap config A:range = 9-1", "expected FIRST_ID-LAST_ID"),
+    ("# Only a comment.", "has no settings"),
+])
+def test_invalid_file_is_refused_with_its_line(text, message):
+    result = run_plan(text, check=False)
+    assert result.returncode != 0 and message in result.stderr and not result.stdout
+
+
+def test_file_that_includes_itself_is_refused(tmp_path):
+    (tmp_path / "smb.conf").write_text("include = smb.conf\ninclude = smb.conf")
+    result = run_program("godwit", "migrate", "plan", tmp_path / "smb.conf", check=False)
+    assert result.returncode == 2 and "nested too deeply" in result.stderr
+
+
+def test_apply_creates_what_it_can_and_can_be_repeated(start_cluster, connect):
+    cluster = start_cluster(1)
+    storage = cluster.directory / "storage"
+    for name in ("cad", "public", "hr"):
+        (storage / name).mkdir()
+    (storage / "public/notice").write_text("text")
+    cluster.run_cli("group", "add", "cad staff", "--gid", 4000)
+    cluster.run_cli("user", "import", "-", input="name\nalice\nbob")
+
+    def apply_sample(*arguments):
+        result = cluster.run_cli("migrate", "apply", "-", "--json", *arguments, check=False,
+                                 input=SAMPLE.replace("/srv", str(storage)))
+        assert result.returncode == 9, result.stderr
+        return [(omission["section"], omission["reason"])
+                for omission in json.loads(result.stdout)["omissions"] if omission["needs_action"]]
+
+    def list_shares():
+        return {share["name"]: share
+                for share in json.loads(cluster.run_cli("share", "list", "--json").stdout)}
+
+    omissions = apply_sample()
+    assert [section for section, _ in omissions] == ["hr", "homes", "global", "CAD"]
+    assert "carol" in omissions[-1][1]
+    shares = list_shares()
+    assert set(shares) == {"data", "CAD", "public"}
+    assert sorted(shares["CAD"]["write_list"]) == ["bob", "cad staff"]
+    assert shares["CAD"]["gid"] == 4000
+    assert (shares["public"]["write_list"], shares["public"]["read_list"]) == (["alice"], ["*"])
+    assert shares["public"]["allows_guests"] and not shares["public"]["allows_guest_writes"]
+    assert connect(cluster).listdir("public") == ["notice"]
+
+    cluster.run_cli("user", "import", "-", input="name\ncarol")
+    for _ in range(2):
+        omissions = apply_sample("--domain-sid", f"corp={DOMAIN_SID}", "--ignore", "hosts allow")
+        assert [section for section, _ in omissions] == ["homes"]
+    shares = list_shares()
+    assert "carol" in shares["CAD"]["write_list"] and shares["hr"]["write_list"] == ["*"]
+    assert cluster.run_cli("idmap", "get", f"{DOMAIN_SID}-1104", "--allocate").stdout == "100104\n"
+
+
+def test_apply_leaves_another_share_with_the_same_name(cluster):
+    result = cluster.run_cli("migrate", "apply", "-", check=False,
+                             input="[DATA]\npath = /other\nguest ok = yes")
+    assert result.returncode == 9 and "a share with this name has path=" in result.stdout
+    shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert not next(share for share in shares if share["name"] == "data")["allows_guests"]

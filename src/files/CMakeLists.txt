@@ -30,6 +30,7 @@ godwit_add_library(files
     list.cc
     lost_writes.cc
     metadata.cc
+    modification_claims.cc
     name_change_log.cc
     names.cc
     naming_job.cc
@@ -50,6 +51,7 @@ godwit_add_library(files
     stored_attributes.cc
     stored_permissions.cc
     transfer_monitor.cc
+    tunnel_cache.cc
     unsynced_files.cc
     volume_verifier.cc
   DEPENDS godwit::access godwit::effects godwit::entries_proto godwit::files_proto

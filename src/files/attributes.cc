@@ -65,13 +65,14 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   if (!pin) co_return pin.error();
   const Descriptor file = *(*pin)->descriptor;
   std::optional<FileTime> fixed_time = update.modification_time;
-  const SystemResult<> applied =
-      co_await context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+  const SystemResult<> applied = co_await context_->modifications.RunModification(
+      handle, ChangesStoredAttributes(update) ? Modification::kAttributes : Modification::kData,
+      context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
         const SystemResult<> result = ApplyUpdate(file_system, file, update);
         if (!result || fixed_time || update.keeps_modification_time != true) return result;
         return file_system.GetMetadata(file).map(
             [&](const FileMetadata& metadata) { fixed_time = metadata.modification_time; });
-      });
+      }));
   if (!applied) co_return ToStatus(applied);
   if (update.keeps_modification_time == false) {
     handle.fixed_modification_time.reset();

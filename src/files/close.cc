@@ -1,5 +1,6 @@
 // FileService::Close, AbandonHandle and SetDeletePending.
 
+#include "effects/concurrent_tasks.h"
 #include "files/context.h"
 #include "files/deletion.h"
 #include "files/durability.h"
@@ -7,13 +8,53 @@
 namespace godwit::files {
 namespace {
 
-Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_directory) {
-  const auto info = ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
-  if (!info) return ToStatus(info);
-  if (info->is_read_only) return Status::kCannotDelete;
-  if (!is_directory) return Status::kSuccess;
-  const auto is_empty = file_system.IsDirectoryEmpty(file);
-  return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
+using locking::Access;
+
+Task<Status> CheckEmptiness(Context& context, Handle& directory) {
+  const auto pin = co_await context.descriptors.AcquireDescriptor(directory);
+  if (!pin) co_return pin.error();
+  const auto is_empty = co_await context.storage.Run(
+      GetJobKey(directory),
+      [&](FileSystem& file_system) { return file_system.IsDirectoryEmpty(*(*pin)->descriptor); });
+  co_return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
+}
+
+void RememberCreationTime(Context& context, const Handle& handle, const FileInfo& info) {
+  if (handle.is_directory || handle.is_special_file) return;
+  const locking::LinkName name =
+      GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim)).front();
+  context.tunnels.AddName(
+      records::MakeFileKey(GetFileKey(handle).file_system_id, name.parent_inode),
+      GetLastName(name.path), info.creation_time);
+}
+
+Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handle) {
+  if (handle.is_directory) co_return co_await service.SetDeletePending(handle, true);
+  // A file that its own writer deletes is a temporary one.
+  if (!handle.is_modified && !handle.is_abandoned) {
+    const auto info = co_await service.QueryInfo(handle);
+    if (info) RememberCreationTime(context, handle, *info);
+  }
+  co_return co_await context.modifications.RunModification(
+      handle, Modification::kAttributes,
+      context.locks.UpdateLinkBeforeClose(*handle.claim, MakeDeletion(handle)));
+}
+
+Task<Result<FileMetadata>> ReadMetadata(Context& context, Handle& handle) {
+  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  const auto metadata = co_await context.storage.Run(
+      GetJobKey(handle), JobLength::kShort,
+      [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
+  if (!metadata) co_return Fail(ToStatus(metadata));
+  co_return *metadata;
+}
+
+// One call here saves the next reader of the entry several.
+Task<Status> CompleteEntryValue(Context& context, Handle& handle) {
+  const auto metadata = co_await ReadMetadata(context, handle);
+  if (metadata) context.modifications.SetMetadata(handle, *metadata);
+  co_return Status::kSuccess;
 }
 
 // Returns true if the handle's close is going to leave its file without a name, so that its writes
@@ -21,11 +62,7 @@ Status CheckDeletable(FileSystem& file_system, Descriptor file, bool is_director
 Task<bool> IsBeingDeleted(Context& context, Handle& handle) {
   const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
   if (link == nullptr || !link->is_delete_pending) co_return false;
-  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
-  if (!pin) co_return false;
-  const auto metadata = co_await context.storage.Run(
-      GetJobKey(handle), JobLength::kShort,
-      [&](FileSystem& file_system) { return file_system.GetMetadata(*(*pin)->descriptor); });
+  const auto metadata = co_await ReadMetadata(context, handle);
   co_return metadata && metadata->link_count == 1;
 }
 
@@ -40,25 +77,46 @@ Task<Status> SyncUndeletedFile(Context& context, Handle& handle) {
   co_return ToStatus(co_await context.directory_syncer.SyncNames(location->parent));
 }
 
+// Precedes the release of the share mode, so that the next editor builds on durable data.
+Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
+  if (handle.is_abandoned) {
+    if (handle.cached_descriptor && handle.cached_descriptor->IsDirty())
+      co_await context.unsynced_files.AddFile(GetFileKey(handle));
+    co_return Status::kSuccess;
+  }
+  if (co_await IsBeingDeleted(context, handle)) {
+    // If the storage has lost a write, a read may have missed it, and only a sync reports that.
+    if (!HasAccess(handle, Access::kRead) && !HasAny(handle.share, Access::kRead))
+      co_return Status::kSuccess;
+    co_return co_await context.descriptors.SyncWrites(handle);
+  }
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(SyncHandle(context, handle));
+  if (context.modifications.NeedsMetadata(handle))
+    tasks.push_back(CompleteEntryValue(context, handle));
+  co_return (co_await RunConcurrently(context.environment.scheduler, std::move(tasks))).front();
+}
+
 }  // namespace
 
 Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
   if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context_->handles, handle);
   if (is_delete_pending) {
-    const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
-    if (!pin) co_return pin.error();
-    const JobLength length = handle.is_directory ? JobLength::kLong : JobLength::kShort;
-    const Status status =
-        co_await context_->storage.Run(GetJobKey(handle), length, [&](FileSystem& file_system) {
-          return CheckDeletable(file_system, *(*pin)->descriptor, handle.is_directory);
-        });
+    const auto info = co_await QueryInfo(handle);
+    if (!info) co_return info.error();
+    if (info->is_read_only) co_return Status::kCannotDelete;
+    Status status = Status::kSuccess;
+    if (handle.is_directory) status = co_await CheckEmptiness(*context_, handle);
     if (status != Status::kSuccess) co_return status;
+    RememberCreationTime(*context_, handle, *info);
   }
   if (!handle.is_closing) handle.has_set_delete_pending = is_delete_pending;
-  const Status status = co_await context_->locks.UpdateLink(
-      *handle.claim,
-      is_delete_pending ? MakeDeletion(handle) : locking::LinkUpdate{.is_delete_pending = false});
+  locking::LinkUpdate update =
+      is_delete_pending ? MakeDeletion(handle) : locking::LinkUpdate{.is_delete_pending = false};
+  const Status status = co_await context_->modifications.RunModification(
+      handle, Modification::kAttributes,
+      context_->locks.UpdateLink(*handle.claim, std::move(update)));
   if (is_delete_pending) ReportDeletePending(*context_, handle);
   // A handle that another client only caches would keep the name after this one's close.
   if (is_delete_pending && !handle.is_directory)
@@ -83,32 +141,21 @@ Task<Status> FileService::Close(Handle& handle) {
 
   Status delete_status = Status::kSuccess;
   if (handle.is_delete_on_close) {
-    delete_status = co_await (handle.is_directory ? SetDeletePending(handle, true)
-                                                  : context.locks.UpdateLinkBeforeClose(
-                                                        *handle.claim, MakeDeletion(handle)));
+    delete_status = co_await DeleteOnClose(*this, context, handle);
     if (!handle.is_directory && !handle.is_abandoned) {
       std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim, /*is_closing=*/true);
     }
   }
 
-  // The sync precedes the release, so that the next editor builds on durable data.
   Status sync_status = Status::kSuccess;
-  if (handle.is_modified && handle.is_abandoned) {
-    if (handle.cached_descriptor && handle.cached_descriptor->IsDirty())
-      co_await context.unsynced_files.AddFile(GetFileKey(handle));
-  } else if (handle.is_modified && !co_await IsBeingDeleted(context, handle)) {
-    sync_status = co_await SyncHandle(context, handle);
-  } else if (handle.is_modified && (HasAccess(handle, locking::Access::kRead) ||
-                                    HasAny(handle.share, locking::Access::kRead))) {
-    // If the storage has lost a write, a read may have missed it, and only a sync reports that.
-    sync_status = co_await context.descriptors.SyncWrites(handle);
-  }
+  if (handle.is_modified) sync_status = co_await SyncBeforeClose(context, handle);
 
   // The cache may meanwhile have begun to sync and evict an abandoned handle's descriptor.
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();
   co_await context.descriptors.CloseDescriptor(handle);
   if (handle.is_modified && sync_status == Status::kSuccess) sync_status = handle.sync_status;
   context.lost_writes.RemoveHandle(handle);
+  context.modifications.ReleaseClaims(handle);
   const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
   RenameBarriers::Operation operation(context.barriers);
   operation.ReservePath(GetCandidatePaths(handle, nullptr).front());

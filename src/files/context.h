@@ -16,11 +16,13 @@
 #include "files/hidden_link_sweeper.h"
 #include "files/link_locator.h"
 #include "files/member_poll.h"
+#include "files/modification_claims.h"
 #include "files/name_change_log.h"
 #include "files/path_resolver.h"
 #include "files/rename_barriers.h"
 #include "files/share_roots.h"
 #include "files/transfer_monitor.h"
+#include "files/tunnel_cache.h"
 #include "files/unsynced_files.h"
 #include "notification/notifier.h"
 
@@ -74,6 +76,8 @@ struct Context {
                               budget,
                               lost_writes,
                               options.max_idle_descriptor_count};
+  ModificationClaims modifications{environment, storage, locks, claims};
+  TunnelCache tunnels{environment.scheduler};
   UnsyncedFiles unsynced_files{environment, poll};
   DirectorySyncer directory_syncer{environment, storage};
   NameChangeLog changes{environment.scheduler, storage, poll};

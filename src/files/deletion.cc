@@ -66,6 +66,9 @@ Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std:
     location = std::move(*found);
   }
   context.environment.counters.Increment("files.deletions");
+  EntryClaim claim = co_await context.claims.ClaimEntry(
+      location.parent.GetKey(), location.GetName(),
+      handle.is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry);
   std::vector<NameChangeLog::Change> changes{{.directory = &location.parent}};
   // Runs as the daemon: the permission is that of the handle that requested the deletion.
   const Status status = ToStatus(

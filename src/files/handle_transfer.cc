@@ -102,6 +102,7 @@ Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::Q
 void HandleTransfer::DiscardHandle(Handle& handle) {
   context_.descriptors.RemoveDescriptor(handle);
   context_.lost_writes.RemoveHandle(handle);
+  context_.modifications.ReleaseClaims(handle);
   context_.locks.DiscardClaim(*handle.claim);
   context_.handles.ExtractHandle(handle);
 }

@@ -87,8 +87,8 @@ Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor&
   co_return {};
 }
 
-Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& entry,
-                                          std::uint64_t offset, std::string_view data) {
+Task<SystemResult<std::size_t>> WriteClaimedData(Context& context, CachedDescriptor& entry,
+                                                 std::uint64_t offset, std::string_view data) {
   const DataAccess access(entry, true);
   if (!access.is_local) co_await context.descriptors.BeginWrite(entry);
   const std::uint64_t earlier_write_count = entry.write_count;
@@ -122,6 +122,24 @@ Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& en
   co_return written.and_then([&] { return published; }).and_then([&] { return restored; }).map([&] {
     return data.size();
   });
+}
+
+Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& entry,
+                                          std::uint64_t offset, std::string_view data) {
+  return context.modifications.RunModification(entry.handle, Modification::kData,
+                                               WriteClaimedData(context, entry, offset, data));
+}
+
+Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std::uint64_t size) {
+  const DataAccess access(entry, true);
+  const SystemResult<> truncated =
+      co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
+        access.SelectCredentials(file_system);
+        return file_system.TruncateFile(access.file, size);
+      });
+  context.descriptors.MarkWritten(entry);
+  if (!truncated) co_return truncated;
+  co_return co_await RestoreModificationTime(context, entry);
 }
 
 // Awaits `transfer(entry)`, which returns a byte count, while no conflicting lock can be granted on
@@ -296,14 +314,8 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     records::ScopedLock end_lock;
     if (HasAny(handle.share, Access::kWrite))
       end_lock = co_await LockEndOfFile(context_->locks, GetFileKey(handle));
-    const DataAccess access(**pin, true);
-    SystemResult<> truncated =
-        co_await context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
-          access.SelectCredentials(file_system);
-          return file_system.TruncateFile(access.file, size);
-        });
-    context_->descriptors.MarkWritten(**pin);
-    if (truncated) truncated = co_await RestoreModificationTime(*context_, **pin);
+    const SystemResult<> truncated = co_await context_->modifications.RunModification(
+        handle, Modification::kData, TruncateData(*context_, **pin, size));
     co_await ReportModification(*context_, handle, kDataFilter);
     if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);
   }

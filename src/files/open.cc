@@ -200,7 +200,8 @@ class OpenAttempt {
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
     // A deleted file whose close is in progress keeps its last path in the record.
     if (context_.locks.FindLinkState(*grant->claim) != nullptr) {
-      locking::LinkUpdate update{.names = {{request.name, location_.path}}};
+      locking::LinkUpdate update{
+          .names = {{request.name, location_.path, location_.parent.metadata.inode}}};
       std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
     }
     co_return co_await CompleteOpen(*grant, request.mode.access, CreateAction::kCreated);
@@ -227,6 +228,7 @@ class OpenAttempt {
     if (parent_status != Status::kSuccess) co_return attempts_.HandleRecordStatus(parent_status);
     const Status sync_status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
     if (sync_status != Status::kSuccess) co_return sync_status;
+    claim_ = co_await context_.claims.ClaimEntry(location_.parent.GetKey(), location_.GetName());
     const Status restore_status = co_await RestoreDescriptors(std::nullopt);
     if (restore_status != Status::kSuccess) co_return restore_status;
     std::vector<NameChangeLog::Change> changes{{&location_.parent, location_.GetName()}};
@@ -273,9 +275,15 @@ class OpenAttempt {
       end_lock = co_await LockEndOfFile(context_.locks, location_.GetFileKey());
     }
     Result<FileInfo> info = Fail(status);
-    if (status == Status::kSuccess) info = co_await context_.storage.Run(length, prepare_file);
+    const auto run_job = [&] {
+      Task<Result<FileInfo>> job = context_.storage.Run(length, prepare_file);
+      if (action == CreateAction::kCreated || !HasAny(granted_access, Access::kWrite)) return job;
+      return context_.modifications.RunModification(handle, Modification::kAttributes,
+                                                    std::move(job));
+    };
+    if (status == Status::kSuccess) info = co_await run_job();
     if (!info && info.error() == Status::kRetry && co_await FollowRename(handle, mode)) {
-      info = co_await context_.storage.Run(prepare_file);
+      info = co_await run_job();
     }
     end_lock = {};
     size_change = {};
@@ -343,6 +351,7 @@ class OpenAttempt {
   DescriptorBudget::Permit permit_;
   Location location_;
   records::ScopedLock name_lock_;
+  EntryClaim claim_;  // Of a new entry.
   AccessMask maximal_access_ = AccessMask::kNone;
   bool is_name_locked_ = false;
   bool has_abandoned_handle_ = false;  // The file had one before this attempt's record operation.

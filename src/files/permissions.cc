@@ -120,14 +120,15 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
 
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
-  const SystemResult<> written =
-      co_await context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+  const SystemResult<> written = co_await context_->modifications.RunModification(
+      handle, Modification::kPermissions,
+      context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
         return ExtendedAttributes::List(file_system, *(*pin)->descriptor)
             .and_then([&](const ExtendedAttributes& file) {
               return PreserveReadOnlyAttribute(file).and_then(
                   [&] { return WritePermissions(file, *permissions); });
             });
-      });
+      }));
   co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
   co_return ToStatus(written);
 }

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "effects/concurrent_tasks.h"
 #include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
@@ -25,7 +26,7 @@ struct NamingRequest {
 };
 
 locking::LinkName GetLinkName(const Location& location) {
-  return {location.GetLinkHash(*location.metadata), location.path};
+  return {location.GetLinkHash(*location.metadata), location.path, location.parent.metadata.inode};
 }
 
 // One attempt to give an open file a new name. It fails with kRetry if it loses a race for either
@@ -244,8 +245,10 @@ class NamingAttempt {
   // Every node that has the link open learns each name that it may have before it has that name,
   // and so finds the file whenever this node dies.
   Task<Status> MoveLink() {
-    const locking::LinkName new_name{target_.GetLinkHash(*source_.metadata), GetNewPath()};
-    locking::LinkUpdate update{.names = {GetLinkName(source_), {new_name.hash, GetInitialPath()}}};
+    const locking::LinkName new_name{target_.GetLinkHash(*source_.metadata), GetNewPath(),
+                                     target_.parent.metadata.inode};
+    locking::LinkUpdate update{
+        .names = {GetLinkName(source_), {new_name.hash, GetInitialPath(), new_name.parent_inode}}};
     if (update.names.back() != new_name) update.names.push_back(new_name);
     Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
     if (status == Status::kDeletePending) co_return Status::kAccessDenied;
@@ -296,7 +299,20 @@ class NamingAttempt {
     co_return suspension;
   }
 
+  Task<std::vector<EntryClaim>> ClaimEntries() {
+    const ClaimKind kind = handle_.is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry;
+    std::vector<Task<EntryClaim>> requests;
+    requests.push_back(
+        context_.claims.ClaimEntry(source_.parent.GetKey(), source_.GetName(), kind));
+    requests.push_back(context_.claims.ClaimEntry(target_.parent.GetKey(),
+                                                  std::string(GetLastName(GetNewPath()))));
+    if (GetInitialPath() != GetNewPath())
+      requests.push_back(context_.claims.ClaimEntry(target_.parent.GetKey(), target_.GetName()));
+    return RunConcurrently(context_.environment.scheduler, std::move(requests));
+  }
+
   Task<Status> ChangeEntries() {
+    const std::vector<EntryClaim> claims = co_await ClaimEntries();
     if (const Status status = co_await RestoreDescriptors(); status != Status::kSuccess) {
       co_return status;
     }

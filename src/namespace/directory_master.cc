@@ -13,6 +13,8 @@ void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request)
       !buckets_.IsCurrent(directory.key, Generation{request.generation()})) {
     return;
   }
+  // HandleView has erased a dead node's claims, and nothing would erase a later one.
+  if (!buckets_.IsFromParticipant(sender, Generation{request.generation()})) return;
   if (request.has_claim() && !CanAddClaim(directory.key, request.claim())) {
     environment_.counters.Increment("names.deferred_claims");
     deferred_claims_.emplace_back(sender, request);

@@ -1,0 +1,44 @@
+#include "files/tunnel_cache.h"
+
+#include "files/names.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr Duration kLifetime = 15s;  // As on NTFS.
+constexpr std::size_t kMaxNameCount = 1 << 16;
+
+// Applications reuse such names in every save. Storing a time that nobody sees would cost calls.
+bool IsTemporaryName(std::string_view name) {
+  return name.starts_with('~') || FoldName(name).ends_with(".TMP");
+}
+
+}  // namespace
+
+void TunnelCache::AddName(records::RecordKey directory, std::string_view name,
+                          FileTime creation_time) {
+  if (IsTemporaryName(name)) return;
+  const Key key{directory, HashName(name)};
+  Entry& entry = entries_[key];
+  entry = {creation_time, entry.addition_count + 1};
+  expiries_.emplace_back(scheduler_.GetTime() + kLifetime, key);
+  RemoveExpiredNames();
+}
+
+std::optional<FileTime> TunnelCache::FindCreationTime(records::RecordKey directory,
+                                                      std::string_view name) {
+  RemoveExpiredNames();
+  const auto entry = entries_.find({directory, HashName(name)});
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->second.creation_time);
+}
+
+void TunnelCache::RemoveExpiredNames() {
+  while (!expiries_.empty() &&
+         (expiries_.front().first <= scheduler_.GetTime() || expiries_.size() > kMaxNameCount)) {
+    const auto entry = entries_.find(expiries_.front().second);
+    if (--entry->second.addition_count == 0) entries_.erase(entry);
+    expiries_.pop_front();
+  }
+}
+
+}  // namespace godwit::files

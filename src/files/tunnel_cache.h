@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "base/file_time.h"
+#include "effects/scheduler.h"
+#include "records/record_key.h"
+
+namespace godwit::files {
+
+// Remembers the creation times of the files whose names this node has recently removed, so that a
+// file that takes such a name gets that time too (MS-FSA 2.1.1.2). A document then keeps its
+// creation time through a save by rename, all of whose steps one node executes.
+class TunnelCache {
+ public:
+  explicit TunnelCache(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void AddName(records::RecordKey directory, std::string_view name, FileTime creation_time);
+  std::optional<FileTime> FindCreationTime(records::RecordKey directory, std::string_view name);
+
+ private:
+  using Key = std::pair<records::RecordKey, std::uint64_t>;  // With the hash of the name.
+
+  struct Entry {
+    FileTime creation_time;
+    std::size_t addition_count = 0;  // Its elements in `expiries_`.
+  };
+
+  void RemoveExpiredNames();
+
+  Scheduler& scheduler_;
+  std::map<Key, Entry> entries_;
+  std::deque<std::pair<Time, Key>> expiries_;
+};
+
+}  // namespace godwit::files

@@ -37,6 +37,7 @@ godwit_add_executable(godwit-bench
     workloads/data_transfer.cc
     workloads/failure.cc
     workloads/failure_results.cc
+    workloads/first_listing.cc
     workloads/hold.cc
     workloads/locking.cc
     workloads/office_peak.cc

@@ -24,6 +24,8 @@ constexpr std::uint32_t kMebibyte = 1 << 20;
 
 constexpr Parameter kClients{"--clients", &Options::client_count, 1, 1'000'000, "Connections"};
 constexpr Parameter kFiles{"--files", &Options::file_count, 1, kMaxCount, "Files, in total"};
+constexpr Parameter kDirectoryFiles{"--files", &Options::file_count, 1, 4'000'000,
+                                    "Files per directory"};
 constexpr Parameter kFileSize{"--file-size", &Options::file_size, 1, UINT32_MAX, "Bytes per file"};
 constexpr Parameter kRequestSize{"--request-size", &Options::request_size, 1, kMebibyte,
                                  "Bytes per request"};
@@ -83,6 +85,8 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
        {{kClients, 800}, {kFiles, 100'000}}},
       {"assembly-storm", "Clients arrive during --duration and load the same files",
        MakeAssemblyStorm, {{kClients, 800}, {kFiles, 300}, {kFileSize, 16 * 1024}}, 5s},
+      {"first-listing", "Clients list directories that no node has read", MakeFirstListing,
+       {{kClients, 1}, {kDirectoryFiles, 10'000}}},
       {"save-storm", "Clients save documents as Word, Excel and AutoCAD do", MakeSaveStorm,
        {{kClients, 800}, {kSaveRate, 10'000}, {kReaders, 200}, {kFiles, 100'000},
         {kFileSize, 64 * 1024}}},
@@ -213,10 +217,22 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   app.add_option("--workers", result.worker_count,
                  "Client processes [a quarter to three quarters of the cores, by workload]")
       ->check(CLI::Range(1, 4096).description(""));
-  app.add_option_function<std::string>(
+  CLI::Option* share_directory = app.add_option_function<std::string>(
       "--share-directory", [&](const std::string& path) { result.share_directory = path; },
       "Directory of the share `data`, in which the set-up creates files directly; \"\" creates "
       "them through the cluster [storage/data beside --config, if it exists]");
+  CLI::Option* smb_user = app.add_option("--smb-user", result.smb_user, "The user of --smb-server");
+  app.add_option("--smb-password", result.smb_password, "That user's password")
+      ->envname("GODWIT_BENCH_PASSWORD");
+  app.add_option_function<std::vector<std::string>>(
+         "--smb-server",
+         [&](const std::vector<std::string>& servers) {
+           result.smb_servers = servers;
+           result.protocol = Protocol::kSmb;
+         },
+         "ADDRESS:PORT of each node of another SMB server, to measure instead of --config")
+      ->allow_extra_args(false)
+      ->needs(share_directory, smb_user);
 
   CLI::App& run = *app.add_subcommand("run", "Run a workload");
   for (const auto& workload : GetWorkloadDefinitions()) AddWorkloadCommand(run, workload, result);
@@ -244,6 +260,13 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   }
   if (result.protocol == Protocol::kSmb && IsWorkload(result.command, MakePersistent)) {
     ExitWithError("--protocol smb is invalid for `persistent`; SMB has no transactions");
+  }
+  const bool needs_cluster = std::holds_alternative<FailureCommand>(result.command) ||
+                             std::holds_alternative<HoldCommand>(result.command) ||
+                             result.share_directory == "";
+  if (!result.smb_servers.empty() && needs_cluster) {
+    ExitWithError(
+        "--smb-server needs a --share-directory, and excludes `failover`, `recovery` and `hold`");
   }
   return result;
 }

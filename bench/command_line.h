@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "bench/workloads/options.h"
 #include "bench/workloads/roofline.h"
@@ -38,6 +39,10 @@ struct CommandLine {
   Protocol protocol = Protocol::kNative;
   std::uint32_t user_count = 100;  // Of the SMB clients.
   std::string config_path;
+  // Of a server other than Godwit. If it is empty, so is the user.
+  std::vector<std::string> smb_servers;
+  std::string smb_user;
+  std::string smb_password;
   std::string history_path;
   std::optional<std::string> share_directory;
   std::uint32_t worker_count = 0;  // Zero selects it from the core count.

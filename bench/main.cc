@@ -58,13 +58,29 @@ client::Configuration LoadConfiguration(const CommandLine& command_line) {
   return std::move(*configuration);
 }
 
-Target PrepareTarget(const CommandLine& command_line, const client::Configuration& configuration,
+std::optional<client::Configuration> LoadConfigurationUnlessForeign(
+    const CommandLine& command_line) {
+  if (!command_line.smb_servers.empty()) return std::nullopt;
+  return LoadConfiguration(command_line);
+}
+
+Target PrepareTarget(const CommandLine& command_line,
+                     const std::optional<client::Configuration>& configuration,
                      const Workload& workload) {
   Target target{configuration};
-  if (command_line.protocol == Protocol::kSmb) {
+  if (!configuration) {
+    target.smb = {.users = {command_line.smb_user}, .password = command_line.smb_password};
+    for (const std::string& server : command_line.smb_servers) {
+      const auto endpoint = platform::Endpoint::Parse(server);
+      if (!endpoint) {
+        ExitWithError(fmt::format("--smb-server={:?} is invalid; expected ADDRESS:PORT", server));
+      }
+      target.smb->servers.push_back(*endpoint);
+    }
+  } else if (command_line.protocol == Protocol::kSmb) {
     const std::uint32_t user_count =
         std::clamp(workload.GetClientCount(), 1U, command_line.user_count);
-    target.smb = PrepareSmbAccess(target.configuration, user_count);
+    target.smb = PrepareSmbAccess(*configuration, user_count);
   }
   return target;
 }
@@ -108,8 +124,8 @@ void PrintReport(const CommandLine& command_line, const Measurement& measurement
   std::fflush(stdout);
 }
 
-int MeasureWorkload(const CommandLine& command_line, const client::Configuration& configuration,
-                    Workload& workload) {
+int MeasureWorkload(const CommandLine& command_line,
+                    const std::optional<client::Configuration>& configuration, Workload& workload) {
   const Target target = PrepareTarget(command_line, configuration, workload);
   std::vector<DataSetBuilder> builders;
   for (const DataSet* data_set : workload.GetDataSets()) {
@@ -147,7 +163,7 @@ int MeasureWorkload(const CommandLine& command_line, const client::Configuration
 }
 
 int RunCommand(const CommandLine& command_line, WorkloadFactory make_workload) {
-  return MeasureWorkload(command_line, LoadConfiguration(command_line),
+  return MeasureWorkload(command_line, LoadConfigurationUnlessForeign(command_line),
                          *make_workload(command_line.options));
 }
 
@@ -156,7 +172,7 @@ int RunCommand(const CommandLine& command_line, const ReplayCommand& replay) {
   if (!input) ExitWithError(fmt::format("{}: {}", replay.trace_path, std::strerror(errno)));
   Result<Trace, std::string> trace = ParseTrace(input);
   if (!trace) ExitWithError(fmt::format("{}: {}", replay.trace_path, trace.error()));
-  return MeasureWorkload(command_line, LoadConfiguration(command_line),
+  return MeasureWorkload(command_line, LoadConfigurationUnlessForeign(command_line),
                          *MakeReplay(std::move(*trace)));
 }
 

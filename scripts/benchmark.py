@@ -33,12 +33,16 @@ MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
 SLOW_STORAGE_DELAY_SECONDS = 0.0005
 SLOW_STORAGE_THREAD_COUNT = 8
 CEPH_SIZE_GIB = 16
+# Longer than a node caches a file's attributes, so that the measurement includes their rereading.
+NETWORK_STORAGE_WARMUP_SECONDS = 65
+WARMED_WORKLOADS = ("office-peak", "save-storm")
 SYNC_CALLS = ("fsync", "fsyncdir")
 
 
 class Cluster(NamedTuple):
     config_path: Path
     share_directory: Path  # Where the set-up creates files.
+    is_on_network: bool = True
     # Returns the calls since the previous invocation, if the storage counts them.
     take_call_counts: Callable[[], collections.Counter[str]] = collections.Counter
 
@@ -110,20 +114,25 @@ def read_usage(process_ids: list[int]) -> Usage:
 
 
 def summarize_costs(start: Usage, end: Usage, call_counts: collections.Counter[str],
-                    request_count: int) -> dict[str, float]:
+                    request_count: int) -> dict[str, Any]:
     host_ticks, stolen_ticks, node_ticks = (after - before for before, after in zip(start, end))
     node_microseconds = node_ticks * 1e6 / os.sysconf("SC_CLK_TCK")
     return {
         "node_cpu_us_per_request": max(node_microseconds, 0) / request_count,
         "storage_calls_per_request": call_counts.total() / request_count,
         "syncs_per_request": sum(call_counts[name] for name in SYNC_CALLS) / request_count,
+        "storage_calls_by_kind": ",".join(f"{name}:{count / request_count:.2g}"
+                                          for name, count in call_counts.most_common()),
         "stolen_percent": 100 * stolen_ticks / max(host_ticks, 1)}
 
 
 def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[str, bool]:
     """Returns the summary, and whether the run has succeeded."""
     command = [str(PROGRAM_DIRECTORY / "godwit-bench"), "--config", str(cluster.config_path),
-               "--json", "run", *shlex.split(workload)]
+               "--json", *([] if workload.startswith("replay ") else ["run"]),
+               *shlex.split(workload)]
+    if cluster.is_on_network and workload.startswith(WARMED_WORKLOADS) and "--warm" not in workload:
+        command += ["--warmup", str(NETWORK_STORAGE_WARMUP_SECONDS)]
     if "--share-directory" not in workload:
         command += ["--share-directory", str(cluster.share_directory)]
     start = read_usage(process_ids)
@@ -173,7 +182,7 @@ def run_local_cluster(directory: Path, arguments: argparse.Namespace) -> Iterato
         subprocess.run([*command, "start", "--dir", directory, "--nodes", str(arguments.nodes),
                         *(f"--set={setting}" for setting in arguments.set)],
                        check=True, stdout=subprocess.DEVNULL)
-        yield Cluster(directory / "client.toml", directory / "storage/data")
+        yield Cluster(directory / "client.toml", directory / "storage/data", is_on_network=False)
     finally:
         subprocess.run([*command, "stop", "--dir", directory], check=True)
 
@@ -184,7 +193,7 @@ def run_slow_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator
                       SLOW_STORAGE_THREAD_COUNT) as storage,
           run_local_cluster(directory, arguments) as cluster):
         yield Cluster(cluster.config_path, storage.backing_directory / "data",
-                      lambda: collections.Counter(storage.take_statistics().call_counts))
+                      take_call_counts=lambda: storage.take_statistics().call_counts)
 
 
 @contextlib.contextmanager
@@ -205,7 +214,8 @@ DEFAULT_NODE_COUNTS = {"tmpfs": 24, "slow": 6, "cephfs": 4}
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workloads", nargs="+", help="arguments of `godwit-bench run`, quoted")
+    parser.add_argument("workloads", nargs="+",
+                        help="arguments of `godwit-bench run`, or `replay TRACE`, quoted")
     parser.add_argument("--storage", choices=CLUSTER_RUNNERS, default="tmpfs",
                         help="slow is FUSE with 0.5 ms per call; it and cephfs need root")
     parser.add_argument("--nodes", type=int, help=f"by default {DEFAULT_NODE_COUNTS}")

@@ -28,7 +28,8 @@ Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
                                                      const Target& target,
                                                      std::uint32_t client_id) {
   if (!target.smb) {
-    co_return MakeNativeSession(co_await ConnectSession(loop, target.configuration, client_id));
+    co_return MakeNativeSession(
+        co_await ConnectSession(loop, target.configuration.value(), client_id));
   }
   const auto& [servers, users, password] = *target.smb;
   // The sum spreads each user's clients over the servers even if the counts have a common factor.

@@ -20,8 +20,9 @@ struct SmbAccess {
 
 // The cluster under load.
 struct Target {
-  client::Configuration configuration;  // The set-up always uses it, and the native protocol.
-  std::optional<SmbAccess> smb;         // If present, the workload's clients use it.
+  // The set-up uses it, with the native protocol. Absent if the server is not Godwit.
+  std::optional<client::Configuration> configuration;
+  std::optional<SmbAccess> smb;  // If present, the workload's clients use it.
 };
 
 // Both start a session on node `client_id` modulo the node count, and exit the program on failure.

@@ -181,10 +181,10 @@ void DataSetBuilder::CreateFiles(std::span<const PathId> ids) const {
 // The storage is case-sensitive: only the cluster finds an existing name in another letter case.
 bool DataSetBuilder::CanCreateDirectly(std::span<const PathId> ids) const {
   if (share_directory_.empty()) return false;
-  if (data_set_.HasFixedLetterCase()) return true;
+  if (data_set_.HasFixedLetterCase() || !configuration_) return true;
   bool are_all_absent = true;
   boost::unordered_flat_set<std::string> root_names;
-  RemoteWriter writer(configuration_);
+  RemoteWriter writer(configuration_.value());
   writer.Run(ids.size(), [&](std::size_t index) -> Task<> {
     const std::string path = data_set_.GetPath(ids[index]);
     const auto [name, is_new] = root_names.insert(path.substr(0, path.find('/')));
@@ -216,7 +216,7 @@ void DataSetBuilder::CreateFilesDirectly(std::span<const PathId> ids) const {
 }
 
 void DataSetBuilder::CreateFilesThroughCluster(std::span<const PathId> ids) const {
-  RemoteWriter writer(configuration_);
+  RemoteWriter writer(configuration_.value());
   writer.Run(ids.size(), [&](std::size_t index) {
     return writer.CreateFile(data_set_.GetPath(ids[index]), data_set_.GetInitialState(ids[index]));
   });
@@ -227,8 +227,12 @@ std::string DataSetBuilder::GetMarkerPath(bool has_acls) const {
 }
 
 bool DataSetBuilder::DeleteMarkers() const {
+  if (!configuration_) {
+    unlink((share_directory_ / GetMarkerPath(!stores_acls_)).c_str());
+    return unlink((share_directory_ / GetMarkerPath(stores_acls_)).c_str()) == 0;
+  }
   bool is_deleted = false;
-  RemoteWriter writer(configuration_);
+  RemoteWriter writer(configuration_.value());
   writer.Run(1, [&](std::size_t) -> Task<> {
     co_await writer.DeleteFile(GetMarkerPath(!stores_acls_));
     is_deleted = co_await writer.DeleteFile(GetMarkerPath(stores_acls_));
@@ -237,7 +241,12 @@ bool DataSetBuilder::DeleteMarkers() const {
 }
 
 void DataSetBuilder::CreateMarker() const {
-  RemoteWriter writer(configuration_);
+  if (!configuration_) {
+    const std::filesystem::path path = share_directory_ / GetMarkerPath(stores_acls_);
+    if (!WriteFile(path, {})) ExitWithCreationError(path.native(), std::strerror(errno));
+    return;
+  }
+  RemoteWriter writer(configuration_.value());
   writer.Run(1, [&](std::size_t) { return writer.CreateFile(GetMarkerPath(stores_acls_), {}); });
 }
 

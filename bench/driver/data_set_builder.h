@@ -14,7 +14,8 @@ namespace godwit::bench {
 class DataSetBuilder {
  public:
   // Files are written directly into `share_directory` if it is set and that is safe, and otherwise
-  // through the cluster. For SMB clients, root gives those that it writes directly an ACL.
+  // through the cluster. For SMB clients, root gives those that it writes directly an ACL. A
+  // target without a configuration needs `share_directory`.
   DataSetBuilder(const DataSet& data_set, const Target& target,
                  std::filesystem::path share_directory);
 
@@ -35,7 +36,7 @@ class DataSetBuilder {
   void CreateMarker() const;
 
   const DataSet& data_set_;
-  const client::Configuration& configuration_;
+  const std::optional<client::Configuration>& configuration_;
   std::filesystem::path share_directory_;
   bool stores_acls_;
 };

@@ -18,6 +18,7 @@ std::unique_ptr<Workload> MakeHotOpen(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeHotQueue(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakePrivateFiles(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeAssemblyStorm(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeFirstListing(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeSaveStorm(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeSharedDatabase(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeBulkIo(const WorkloadOptions& options);

@@ -74,6 +74,7 @@ WORKLOADS = {
     "hot-queue": ("--clients 6", "lock unlock", "handoff_ms"),
     "private-files": ("--clients 6 --files 30", "open close lock unlock", "requests_per_client"),
     "assembly-storm": ("--clients 6 --files 20", "open read", "load_time_ms"),
+    "first-listing": ("--clients 6 --files 20", "list", "entries_per_second"),
     "bulk-io": ("--file-size 8388608", "open read write", "mib_per_second"),
     "save-storm": ("--clients 6 --readers 6 --files 300 --rate 100",
                    "open close read write flush stat list delete rename", "saves_per_second"),
@@ -180,6 +181,19 @@ def test_the_benchmark_script_reports_costs(request, storage):
     fields = dict(field.split("=") for field in output.removeprefix(f"{workload}: ").split())
     assert {"open", "node_cpu_us_per_request", "stolen_percent"} <= set(fields)
     assert ("storage_calls_per_request" in fields) == (storage == "slow")
+    assert ("open:" in fields.get("storage_calls_by_kind", "")) == (storage == "slow")
+
+
+def test_another_smb_server_needs_no_configuration(cluster):
+    cluster.run_cli("user", "add", "alice", input="Test-Passw0rd\n")
+    cluster.run_cli("share", "access", "data", "alice", "write")
+    servers = [f"--smb-server={node['smb_address']}" for node in cluster.get_status()["nodes"]]
+    result = run_program(
+        "godwit-bench", "run", *SMALL_OFFICE.split(), "--duration", 1, "--json", *servers,
+        "--smb-user=alice", "--smb-password=Test-Passw0rd", "--share-directory",
+        cluster.share_directory)
+    report = json.loads(result.stdout)
+    assert report["request_count"] > 0 == report["violation_count"] == report["error_count"]
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])

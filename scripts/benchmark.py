@@ -193,7 +193,8 @@ def run_slow_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator
                       SLOW_STORAGE_THREAD_COUNT) as storage,
           run_local_cluster(directory, arguments) as cluster):
         yield Cluster(cluster.config_path, storage.backing_directory / "data",
-                      take_call_counts=lambda: storage.take_statistics().call_counts)
+                      take_call_counts=lambda: collections.Counter(
+                          storage.take_statistics().call_counts))
 
 
 @contextlib.contextmanager

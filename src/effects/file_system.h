@@ -91,7 +91,7 @@ enum class IoMode : std::uint8_t {
   kDirectSync,  // O_DIRECT | O_DSYNC: a write is also durable when it returns.
 };
 
-// Whether a transfer makes the additional call with which it sees, or is seen by, other hosts.
+// Whether a call makes the additional request with which it sees, or is seen by, other hosts.
 enum class Coherence : std::uint8_t {
   kEnforced,  // A short read revalidates the file's size; a write is followed by PublishWrites.
   kSkipped,
@@ -149,10 +149,12 @@ class FileSystem {
   // Makes `file` refer to what `replacement` does, also in other jobs. Both remain open.
   virtual SystemResult<> ReplaceDescriptor(Descriptor file, Descriptor replacement) = 0;
 
-  // These two bypass this host's attribute cache.
-  virtual SystemResult<FileMetadata> GetMetadata(Descriptor file) = 0;
-  virtual SystemResult<FileMetadata> GetMetadataAt(Descriptor directory,
-                                                   const std::string& name) = 0;
+  // These two bypass this host's attribute cache. With Coherence::kSkipped they return what the
+  // storage sent with its latest answer about the file, such as that to the lookup of `name`.
+  virtual SystemResult<FileMetadata> GetMetadata(Descriptor file,
+                                                 Coherence coherence = Coherence::kEnforced) = 0;
+  virtual SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name,
+                                                   Coherence coherence = Coherence::kEnforced) = 0;
   virtual SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
                                                      const std::string& name) = 0;
   // Limited by the quotas of the current user and group.

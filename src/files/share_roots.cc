@@ -13,7 +13,8 @@ constexpr Duration kVerificationInterval = 30s;
 // After the last attempt to connect. The share may have been removed since.
 constexpr Duration kErrorLifetime = 600s;
 
-void SetMount(ShareRoot& root, Mount mount) {
+void SetMount(ShareRoot& root, Mount mount, const FileMetadata& metadata) {
+  root.lookup_coherence = SelectLookupCoherence(mount.info, metadata);
   root.io_mode = mount.io_mode;
   root.is_on_fuse = mount.info.type.starts_with("fuse");
   root.mount = std::move(mount);
@@ -49,7 +50,7 @@ Task<ShareResult<std::uint64_t>> ShareRoots::DiagnoseShare(ShareAddress address,
 Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const ShareAddress& address) {
   auto directory = co_await OpenShareDirectory(storage_, closer_, address);
   if (!directory) co_return Fail(directory.error());
-  const FileMetadata& metadata = directory->metadata;
+  const FileMetadata metadata = directory->metadata;
   Entry& entry = entries_.at(address.path);
   const auto is_current = [&](const std::shared_ptr<ShareRoot>& root) {
     return root && root->device == metadata.device && root->inode == metadata.inode;
@@ -66,7 +67,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
   if (!mount) co_return Fail(mount.error());
   std::shared_ptr<ShareRoot> root = entry.root.lock();
   if (root && root->device != metadata.device) {
-    SetMount(*root, *mount);
+    SetMount(*root, *mount, metadata);
     const auto moved = co_await MoveRoot(*root, *directory);
     if (!moved) co_return Fail(ToShareError(moved.error()));
   } else if (!is_current(root)) {
@@ -77,7 +78,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
                              .inode = metadata.inode});
     entry.root = root;
   }
-  SetMount(*root, std::move(*mount));
+  SetMount(*root, std::move(*mount), metadata);
   co_return root;
 }
 

@@ -27,6 +27,9 @@ struct ShareRoot {
   // Every call by name then costs a lookup, so several calls on one file share an O_PATH
   // descriptor. NFS would rename a file that has one before removing it.
   std::atomic<bool> is_on_fuse = false;
+  // For a GetMetadataAt, or a GetMetadata that directly follows the lookup, creation or change of
+  // its file in one job. See SelectLookupCoherence.
+  std::atomic<Coherence> lookup_coherence = Coherence::kEnforced;
   std::uint64_t inode = 0;
   Mount mount;
   bool has_moved = false;

@@ -120,7 +120,7 @@ SystemResult<> SimulatedFileSystem::PunchHole(Descriptor /*file*/, std::uint64_t
 
 SystemResult<std::optional<DataExtent>> SimulatedFileSystem::FindData(Descriptor file,
                                                                       std::uint64_t offset) {
-  return GetMetadata(file).map([offset](const FileMetadata& metadata) {
+  return GetMetadata(file, Coherence::kEnforced).map([offset](const FileMetadata& metadata) {
     return offset < metadata.size ? std::optional(DataExtent{offset, metadata.size}) : std::nullopt;
   });
 }

@@ -143,14 +143,16 @@ SystemResult<> SimulatedFileSystem::ReplaceDescriptor(Descriptor file, Descripto
   return {};
 }
 
-SystemResult<FileMetadata> SimulatedFileSystem::GetMetadata(Descriptor file) {
+SystemResult<FileMetadata> SimulatedFileSystem::GetMetadata(Descriptor file,
+                                                            Coherence /*coherence*/) {
   return RunCall(
       FileOperation::kGetMetadata, file, "",
       [&](File& target) -> SystemResult<FileMetadata> { return ReadMetadata(*target.inode); });
 }
 
 SystemResult<FileMetadata> SimulatedFileSystem::GetMetadataAt(Descriptor directory,
-                                                              const std::string& name) {
+                                                              const std::string& name,
+                                                              Coherence /*coherence*/) {
   return RunCall(FileOperation::kGetMetadata, directory, name, [&](File& parent) {
     return LookUpName(parent.inode, name).map([&](const InodePointer& inode) {
       return ReadMetadata(*inode);

@@ -71,8 +71,9 @@ class SimulatedFileSystem final : public FileSystem {
   SystemResult<> CloseFile(Descriptor file) override;
   SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override;
   SystemResult<> ReplaceDescriptor(Descriptor file, Descriptor replacement) override;
-  SystemResult<FileMetadata> GetMetadata(Descriptor file) override;
-  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override;
+  SystemResult<FileMetadata> GetMetadata(Descriptor file, Coherence coherence) override;
+  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name,
+                                           Coherence coherence) override;
   SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
                                              const std::string& name) override;
   SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override;

@@ -123,11 +123,13 @@ class LimitedFileSystem final : public FileSystem {
                                       std::uint32_t mode, IoMode io_mode) override {
     return RunCall(directory, [&] { return base_->CreateFile(directory, name, mode, io_mode); });
   }
-  SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
+  SystemResult<FileMetadata> GetMetadata(Descriptor file, Coherence coherence) override {
+    if (coherence == Coherence::kSkipped) return base_->GetMetadata(file, coherence);
     return RunCall(file, [&] { return base_->GetMetadata(file); });
   }
-  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override {
-    return RunCall(directory, [&] { return base_->GetMetadataAt(directory, name); });
+  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name,
+                                           Coherence coherence) override {
+    return RunCall(directory, [&] { return base_->GetMetadataAt(directory, name, coherence); });
   }
   SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
                                              const std::string& name) override {

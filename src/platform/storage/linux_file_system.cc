@@ -216,12 +216,13 @@ class LinuxFileSystem final : public FileSystem {
     return CheckResult(dup3(ToInteger(replacement), ToInteger(file), O_CLOEXEC));
   }
 
-  SystemResult<FileMetadata> GetMetadata(Descriptor file) override {
-    return ReadMetadata(file, "", AT_EMPTY_PATH).map_error(ToDescriptorError);
+  SystemResult<FileMetadata> GetMetadata(Descriptor file, Coherence coherence) override {
+    return ReadMetadata(file, "", AT_EMPTY_PATH, coherence).map_error(ToDescriptorError);
   }
 
-  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name) override {
-    return ReadMetadata(directory, name.c_str(), AT_SYMLINK_NOFOLLOW);
+  SystemResult<FileMetadata> GetMetadataAt(Descriptor directory, const std::string& name,
+                                           Coherence coherence) override {
+    return ReadMetadata(directory, name.c_str(), AT_SYMLINK_NOFOLLOW, coherence);
   }
 
   SystemResult<std::string> ReadSymbolicLink(Descriptor directory,
@@ -451,8 +452,15 @@ class LinuxFileSystem final : public FileSystem {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
   }
 
-  SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, int flags) {
+  SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, int flags,
+                                          Coherence coherence) {
     constexpr unsigned kMask = STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID;
+    if (coherence == Coherence::kSkipped) {
+      struct statx status{};
+      if (statx(ToInteger(directory), name, flags | AT_STATX_DONT_SYNC, kMask, &status) != 0)
+        return FailWithErrno();
+      return ToFileMetadata(status);
+    }
     // The mount is known only afterwards, so the call assumes that of the previous one.
     while (true) {
       const bool is_forced = needs_forced_sync_;

@@ -19,6 +19,7 @@ enum class AccessMask : std::uint32_t {
   kDeleteChild = 0x40,
   kReadAttributes = 0x80,
   kWriteAttributes = 0x100,
+  kStreamData = 0x200,  // Reserved in Windows, and needs no permission; see locking::Access.
   kDelete = 0x10000,
   kReadPermissions = 0x20000,
   kWritePermissions = 0x40000,

@@ -5,6 +5,7 @@ godwit_add_library(files
     attempt_sequence.cc
     attributes.cc
     change_reports.cc
+    client_attributes.cc
     close.cc
     coherence_probe.cc
     deletion.cc
@@ -48,8 +49,12 @@ godwit_add_library(files
     rename_barriers.cc
     share_directory.cc
     share_roots.cc
+    sparse_files.cc
     stored_attributes.cc
     stored_permissions.cc
+    stream_format.cc
+    stream_io.cc
+    stream_open.cc
     transfer_monitor.cc
     tunnel_cache.cc
     unsynced_files.cc

@@ -137,7 +137,7 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
   if (!HasAll(available, granted == kNone ? kReadAttributes : granted)) {
     return Fail(Status::kAccessDenied);
   }
-  return granted;
+  return granted | (desired_access & kStreamData);
 }
 
 Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location) {

@@ -2,6 +2,7 @@
 
 #include "files/access_rules.h"
 #include "files/context.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -29,17 +30,19 @@ HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
   // A file that has left the share, or has been replaced, keeps the path that the client knows.
   path = IsBelow(path, root_path) && !is_replaced ? path.substr(root_path.size())
                                                   : handle.opened_path.get();
-  return {.path = EscapeName(path.erase(0, 1)),
-          .key = GetFileKey(handle),
-          .access = handle.access,
-          .share = handle.share,
-          .is_directory = handle.is_directory,
-          .is_delete_on_close = handle.is_delete_on_close,
-          .is_write_through = handle.is_write_through,
-          .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
+  HandleInfo info{.path = EscapeName(path.erase(0, 1)),
+                  .key = GetFileKey(handle),
+                  .access = handle.access,
+                  .share = handle.share,
+                  .is_directory = handle.is_directory,
+                  .is_delete_on_close = handle.is_delete_on_close,
+                  .is_write_through = handle.is_write_through,
+                  .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
+  return handle.stream ? AddStreamInfo(*context_, handle, std::move(info)) : info;
 }
 
 Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
+  if (handle.stream) co_return co_await QueryStreamInfo(*context_, handle);
   const HandleTable::Call call(context_->handles, handle);
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
@@ -53,8 +56,13 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
 }
 
 Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
-  if (!HasAny(handle.access, AccessMask::kWriteAttributes)) co_return Status::kAccessDenied;
-  if (handle.is_directory && IsTemporary(update.dos_attributes)) {
+  const bool sets_only_sparse = update == AttributeUpdate{.is_sparse = update.is_sparse == true};
+  if (!HasAny(handle.access, AccessMask::kWriteAttributes) &&
+      !(sets_only_sparse &&
+        HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite))) {
+    co_return Status::kAccessDenied;
+  }
+  if (handle.is_directory && (IsTemporary(update.dos_attributes) || update.is_sparse.has_value())) {
     co_return Status::kInvalidParameter;
   }
   const HandleTable::Call call(context_->handles, handle);

@@ -81,12 +81,13 @@ Task<> ReportModification(Context& context, const Handle& handle, Filter filter)
 Task<> ReportAttributeUpdate(Context& context, const Handle& handle,
                              const AttributeUpdate& update) {
   const auto select = [](bool is_set, Filter filter) { return is_set ? filter : Filter::kNone; };
-  return ReportModification(
-      context, handle,
-      select(update.access_time.has_value(), Filter::kLastAccess) |
-          select(update.modification_time.has_value(), Filter::kLastWrite) |
-          select(update.creation_time.has_value(), Filter::kCreation) |
-          select(update.is_read_only.has_value() || update.dos_attributes, Filter::kAttributes));
+  return ReportModification(context, handle,
+                            select(update.access_time.has_value(), Filter::kLastAccess) |
+                                select(update.modification_time.has_value(), Filter::kLastWrite) |
+                                select(update.creation_time.has_value(), Filter::kCreation) |
+                                select(update.is_read_only.has_value() || update.dos_attributes ||
+                                           update.is_sparse.has_value(),
+                                       Filter::kAttributes));
 }
 
 Task<> ReportStreamChange(Context& context, const Handle& handle, std::string_view stream,

@@ -4,6 +4,7 @@
 #include "files/context.h"
 #include "files/deletion.h"
 #include "files/durability.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -100,6 +101,8 @@ Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
 }  // namespace
 
 Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
+  if (handle.stream)
+    co_return co_await SetStreamDeletePending(*context_, handle, is_delete_pending);
   if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context_->handles, handle);
   if (is_delete_pending) {
@@ -138,6 +141,8 @@ Task<Status> FileService::Close(Handle& handle) {
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();
 
   ReportClose(context, handle);
+  Status sync_status = Status::kSuccess;
+  if (handle.stream) sync_status = co_await CloseStream(context, handle);
 
   Status delete_status = Status::kSuccess;
   if (handle.is_delete_on_close) {
@@ -147,8 +152,8 @@ Task<Status> FileService::Close(Handle& handle) {
     }
   }
 
-  Status sync_status = Status::kSuccess;
-  if (handle.is_modified) sync_status = co_await SyncBeforeClose(context, handle);
+  if (handle.is_modified && sync_status == Status::kSuccess)
+    sync_status = co_await SyncBeforeClose(context, handle);
 
   // The cache may meanwhile have begun to sync and evict an abandoned handle's descriptor.
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();

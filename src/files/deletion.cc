@@ -4,6 +4,7 @@
 #include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/hidden_links.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -99,7 +100,7 @@ records::RecordKey GetInodeReuseLockKey(const Location& location) {
   return records::MakeNameKey(location.parent.file_system_id, location.metadata->inode, hash);
 }
 
-locking::LinkUpdate MakeDeletion(const Handle& handle) {
+proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
   proto::RemovalTarget target;
   target.set_opened_path(GetCandidatePaths(handle, nullptr).front());
   target.set_root_path(handle.tree->root->path);
@@ -107,7 +108,12 @@ locking::LinkUpdate MakeDeletion(const Handle& handle) {
   target.set_colocated_path(handle.tree->options.volume.colocated_path);
   target.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
   target.set_is_directory(handle.is_directory);
-  return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
+  return target;
+}
+
+locking::LinkUpdate MakeDeletion(const Handle& handle) {
+  return {.is_delete_pending = true,
+          .removal_target = DescribeRemovalTarget(handle).SerializeAsString()};
 }
 
 Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link) {
@@ -157,6 +163,8 @@ Task<Status> RemoveOrphanedLink(Context& context, records::RecordKey key,
   handle.tree = tree;
   handle.identity = {key.inode, WallTime(Duration(target.birth_time()))};
   handle.is_directory = target.is_directory();
+  if (!target.stream_name().empty())
+    co_return co_await RemoveOrphanedStream(context, handle, target);
   locking::LinkState named_link = link;
   if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};
 

@@ -2,10 +2,13 @@
 
 #include "files/handle.h"
 #include "files/location.h"
+#include "godwit/proto/files.pb.h"
 
 namespace godwit::files {
 
 struct Context;
+
+proto::RemovalTarget DescribeRemovalTarget(const Handle& handle);
 
 // Returns the update that makes the handle's link delete-pending.
 locking::LinkUpdate MakeDeletion(const Handle& handle);

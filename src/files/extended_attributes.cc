@@ -34,6 +34,7 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::ListAgain() const {
 
 // Storage can have attributes that it cannot list.
 SystemResult<> ExtendedAttributes::ProbeKeys() {
+  can_list_keys_ = false;
   for (const char* key : {kNtaclKey, kUnprivilegedNtaclKey, kAccessAclKey, kDefaultAclKey,
                           kDosAttributeKey, kArchivedTimeKey, kFirstFormatKey}) {
     const auto value = file_system_->ReadExtendedAttribute(directory_, name_, key);

@@ -18,6 +18,8 @@ inline constexpr char kArchivedTimeKey[] = "user.godwit.archived_time";
 // Version 0.1.0 wrote this one. It takes precedence until the next change removes it.
 inline constexpr char kFirstFormatKey[] = "user.godwit.attributes";
 
+inline constexpr std::size_t kMaxExtendedAttributeKeySize = 255;
+
 // The extended attributes of one file, inside a Storage job. One call lists their keys, so an
 // absent attribute costs none. Symbolic links and special files have none.
 class ExtendedAttributes {
@@ -35,6 +37,9 @@ class ExtendedAttributes {
   const FileMetadata& GetMetadata() const { return metadata_; }
   FileSystem& GetFileSystem() const { return *file_system_; }
 
+  const std::vector<std::string>& GetKeys() const { return keys_; }
+  // If false, GetKeys has only those of the constants above that exist.
+  bool CanListKeys() const { return can_list_keys_; }
   bool HasKey(std::string_view key) const;
   bool HasDescriptor() const { return HasKey(kNtaclKey) || HasKey(kUnprivilegedNtaclKey); }
 
@@ -64,6 +69,7 @@ class ExtendedAttributes {
   std::string name_;
   FileMetadata metadata_;
   std::vector<std::string> keys_;
+  bool can_list_keys_ = true;
 };
 
 }  // namespace godwit::files

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -101,7 +102,8 @@ class FileService {
 
   HandleInfo GetHandleInfo(const Handle& handle) const;
   Task<Result<FileInfo>> QueryInfo(Handle& handle);
-  Task<Status> SetAttributes(Handle& handle, AttributeUpdate update);     // Needs kWriteAttributes.
+  // Needs kWriteAttributes. For an update of `is_sparse` alone, write or append access suffices.
+  Task<Status> SetAttributes(Handle& handle, AttributeUpdate update);
   Task<Status> SetSize(Handle& handle, std::uint64_t size);               // Needs kWriteData.
   Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);  // Needs kDelete.
 
@@ -112,6 +114,25 @@ class FileService {
 
   // Truncates a longer file, and reserves no space. Needs kWriteData.
   Task<Status> SetAllocationSize(Handle& handle, std::uint64_t size);
+
+  // Zeros the part of `range` that is inside the file, as a write would. Needs kWriteData.
+  Task<Status> ZeroRange(Handle& handle, locking::ByteRange range);
+  // Returns the first parts of `range` that are no holes. Only a file with DosAttributes::kSparse
+  // shows its holes. Needs kReadData.
+  Task<Result<std::vector<locking::ByteRange>>> ListAllocatedRanges(Handle& handle,
+                                                                    locking::ByteRange range,
+                                                                    std::size_t max_count);
+
+  // The first is the file's own data, unless it is a directory.
+  Task<Result<std::vector<StreamInfo>>> ListStreams(Handle& handle);
+  // Needs kReadExtendedAttributes.
+  Task<Result<std::vector<ClientAttribute>>> QueryClientAttributes(Handle& handle);
+  // Stops at the first failure. Needs kWriteExtendedAttributes, unless the attributes are part of
+  // an open that has created or truncated the file.
+  Task<Status> SetClientAttributes(Handle& handle, std::span<const ClientAttribute> attributes,
+                                   bool is_part_of_open);
+  // Returns true if the tree's storage can keep streams and client attributes.
+  Task<Result<bool>> HasExtendedAttributes(const Tree& tree);
 
   // `new_path` is in the handle's tree. Both are durable when they succeed. Rename needs kDelete.
   // `caller` is a newer connection to that tree, whose permissions then apply to the new name.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 
 #include <boost/intrusive/list.hpp>
 
@@ -15,6 +16,16 @@ namespace godwit::files {
 
 struct HandleGroup;
 
+// What a handle of a named stream has in addition; see streams.h.
+struct StreamState {
+  records::HandleClaim* claim = nullptr;
+  std::string name;                       // As stored.
+  AccessMask access = AccessMask::kNone;  // The rights to the stream's data, and kDelete.
+  locking::Access share = locking::Access::kAll;
+  bool is_delete_on_close = false;
+  bool has_unsynced_data = false;
+};
+
 // A node can have millions, so size matters. Once a handle is flushed and idle, it depends on this
 // node only through `tree` and `claim`. HandleTransfer copies the other fields.
 struct Handle : boost::intrusive::list_base_hook<> {
@@ -27,6 +38,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   std::unique_ptr<CachedDescriptor> cached_descriptor;
   // The modification time that its client has set, and that its writes must not change.
   std::unique_ptr<FileTime> fixed_modification_time;
+  std::unique_ptr<StreamState> stream;
   AccessMask access = AccessMask::kNone;
   Status sync_status = Status::kSuccess;  // The first failure; see LostWrites.
   std::uint32_t call_count = 0;           // Calls in progress, except pending locks.
@@ -45,14 +57,15 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_closing : 1 = false;
 };
 
-static_assert(sizeof(Handle) <= 104);
+static_assert(sizeof(Handle) <= 112);
 
 constexpr locking::Access GetAccessClasses(AccessMask mask) {
   using enum AccessMask;
   using locking::Access;
   return (HasAny(mask, kReadData | kExecute) ? Access::kRead : Access::kNone) |
          (HasAny(mask, kWriteData | kAppendData) ? Access::kWrite : Access::kNone) |
-         (HasAny(mask, kDelete) ? Access::kDelete : Access::kNone);
+         (HasAny(mask, kDelete) ? Access::kDelete : Access::kNone) |
+         (HasAny(mask, kStreamData) ? Access::kStream : Access::kNone);
 }
 
 constexpr OpenMode GetOpenMode(locking::Access access) {
@@ -67,6 +80,14 @@ inline records::RecordKey GetFileKey(const Handle& handle) {
 
 inline JobKey GetJobKey(const Handle& handle) {
   return MakeFileJobKey(handle.tree->options.file_system_id, handle.identity.inode);
+}
+
+// These two concern the data that the handle's client reads and locks: the file's, or a stream's.
+inline AccessMask GetDataAccess(const Handle& handle) {
+  return handle.stream ? handle.stream->access : handle.access;
+}
+inline records::HandleClaim& GetDataClaim(const Handle& handle) {
+  return *(handle.stream ? handle.stream->claim : handle.claim);
 }
 
 inline bool HasAccess(const Handle& handle, locking::Access classes) {

@@ -13,7 +13,8 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
   if (handle.call_count == 0 && handle.cached_descriptor && handle.cached_descriptor->IsDirty()) {
     context_.descriptors.StartEviction(handle);
   }
-  return handle.call_count == 0;
+  // The export has no stream state. Clients keep a stream open only briefly.
+  return handle.call_count == 0 && !handle.stream;
 }
 
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {

@@ -5,6 +5,8 @@
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/end_of_file.h"
+#include "files/sparse_files.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -87,17 +89,18 @@ Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor&
   co_return {};
 }
 
+// Runs `write(file_system, descriptor)`, which changes `size` bytes, in a job. Returns `size`.
+template <typename Write>
 Task<SystemResult<std::size_t>> WriteClaimedData(Context& context, CachedDescriptor& entry,
-                                                 std::uint64_t offset, std::string_view data) {
+                                                 std::size_t size, Write write) {
   const DataAccess access(entry, true);
   if (!access.is_local) co_await context.descriptors.BeginWrite(entry);
   const std::uint64_t earlier_write_count = entry.write_count;
   SystemResult<> published;
   const SystemResult<> written = co_await context.storage.Run(
-      GetJobKey(entry.handle), GetJobLength(data.size()), [&](FileSystem& file_system) {
-        const auto result = access.RunTransfer(file_system, [&] {
-          return file_system.WriteFile(access.file, offset, data, Coherence::kSkipped);
-        });
+      GetJobKey(entry.handle), GetJobLength(size), [&](FileSystem& file_system) {
+        const auto result =
+            access.RunTransfer(file_system, [&] { return write(file_system, access.file); });
         if (!access.is_local) published = file_system.PublishWrites(access.file);
         return result;
       });
@@ -120,14 +123,17 @@ Task<SystemResult<std::size_t>> WriteClaimedData(Context& context, CachedDescrip
   if (entry.handle.fixed_modification_time)
     restored = co_await RestoreModificationTime(context, entry);
   co_return written.and_then([&] { return published; }).and_then([&] { return restored; }).map([&] {
-    return data.size();
+    return size;
   });
 }
 
 Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& entry,
                                           std::uint64_t offset, std::string_view data) {
-  return context.modifications.RunModification(entry.handle, Modification::kData,
-                                               WriteClaimedData(context, entry, offset, data));
+  const auto write = [offset, data](FileSystem& file_system, Descriptor file) {
+    return file_system.WriteFile(file, offset, data, Coherence::kSkipped);
+  };
+  return context.modifications.RunModification(
+      entry.handle, Modification::kData, WriteClaimedData(context, entry, data.size(), write));
 }
 
 Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std::uint64_t size) {
@@ -261,8 +267,24 @@ Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::stri
 
 }  // namespace
 
+Task<Result<bool>> PunchRange(Context& context, Handle& handle, locking::ByteRange range) {
+  bool is_supported = true;
+  const auto punch = [&](FileSystem& file_system, Descriptor file) {
+    const SystemResult<> punched = file_system.PunchHole(file, range.offset, range.length);
+    is_supported = punched != Fail(std::errc::operation_not_supported);
+    return is_supported ? punched : SystemResult<>();
+  };
+  const auto byte_count = co_await TransferData(
+      context, handle, {range, RangeMode::kWrite}, [&](CachedDescriptor& entry) {
+        return context.modifications.RunModification(
+            handle, Modification::kData, WriteClaimedData(context, entry, range.length, punch));
+      });
+  co_return byte_count.map([&](std::size_t) { return is_supported; });
+}
+
 Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset,
                                             std::span<char> buffer) {
+  if (handle.stream) return ReadStreamData(*context_, handle, offset, buffer);
   return TransferData(*context_, handle, {{offset, buffer.size()}, RangeMode::kRead},
                       [this, offset, buffer](CachedDescriptor& entry) {
                         return ReadData(*context_, entry, offset, buffer);
@@ -270,6 +292,7 @@ Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset
 }
 
 Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
+  if (handle.stream) co_return co_await WriteStreamData(*context_, handle, offset, data);
   if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
   const HandleTable::Call call(context_->handles, handle);
   const bool is_append = HasAny(handle.access, AccessMask::kAppendData) &&
@@ -289,7 +312,9 @@ Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::strin
 }
 
 Task<Status> FileService::Flush(Handle& handle) {
-  if (!HasAccess(handle, Access::kWrite)) co_return Status::kAccessDenied;
+  if (!HasAny(GetAccessClasses(GetDataAccess(handle)), Access::kWrite))
+    co_return Status::kAccessDenied;
+  if (handle.stream) co_return co_await SyncStream(*context_, handle);
   const HandleTable::Call call(context_->handles, handle);
   {
     const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
@@ -300,6 +325,7 @@ Task<Status> FileService::Flush(Handle& handle) {
 }
 
 Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
+  if (handle.stream) co_return co_await SetStreamSize(*context_, handle, size);
   if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
   if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
   const HandleTable::Call call(context_->handles, handle);
@@ -323,8 +349,9 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
 }
 
 Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) {
-  if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
-  if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
+  if (!HasAny(GetDataAccess(handle), AccessMask::kWriteData)) co_return Status::kAccessDenied;
+  if ((handle.is_directory && !handle.stream) || size > kMaxFileSize)
+    co_return Status::kInvalidParameter;
   const HandleTable::Call call(context_->handles, handle);
   const auto info = co_await QueryInfo(handle);
   if (!info) co_return info.error();

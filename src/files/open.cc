@@ -9,6 +9,7 @@
 #include "files/lease_options.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -362,6 +363,8 @@ class OpenAttempt {
 
 Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view path,
                                            OpenOptions options) {
+  if (!options.stream_name.empty())
+    co_return co_await OpenStream(*this, *context_, tree, path, options);
   const auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   if (const Status status = CheckOptions(tree, options); status != Status::kSuccess) {

@@ -5,6 +5,7 @@
 #include "files/handle.h"
 #include "files/open_rules.h"
 #include "files/share_roots.h"
+#include "files/stream_format.h"
 
 namespace godwit::files {
 namespace {
@@ -42,7 +43,10 @@ Result<FileMetadata> OverwriteFile(FileSystem& file_system, const Tree& tree,
   if (HasSetIdBit(metadata)) file_system.SetCredentials(tree.options.credentials);
   const SystemResult<> truncated = file_system.TruncateFile(file, 0);
   file_system.SetCredentials(std::nullopt);
-  if (!truncated) return Fail(ToStatus(truncated));
+  const SystemResult<> emptied = truncated.and_then([&] {
+    return ExtendedAttributes::List(file_system, file, "", metadata).and_then(RemoveAllStreams);
+  });
+  if (!emptied) return Fail(ToStatus(emptied));
   return ReadMetadata(file_system, file);
 }
 

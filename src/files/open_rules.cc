@@ -84,13 +84,14 @@ Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
   // As in Windows, a creator gets what it requests, whatever the new file's descriptor says.
   return HasAny(options.access, AccessMask::kMaximumAllowed)
              ? AccessMask::kFileAll
-             : options.access & AccessMask::kFileAll;
+             : options.access & (AccessMask::kFileAll | AccessMask::kStreamData);
 }
 
 std::optional<AttributeUpdate> GetAttributeUpdate(const OpenOptions& options,
                                                   const FileInfo& info) {
   const DosAttributes attributes =
-      options.dos_attributes.value_or(info.dos_attributes) |
+      SetSparse(options.dos_attributes.value_or(info.dos_attributes),
+                IsSparse(info.dos_attributes)) |
       (info.is_directory ? DosAttributes::kNone : DosAttributes::kArchive);
   if (attributes == info.dos_attributes && options.is_created_read_only == info.is_read_only)
     return std::nullopt;

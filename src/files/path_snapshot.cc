@@ -9,7 +9,7 @@ namespace godwit::files {
 namespace {
 
 bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
-  return options.disposition == Disposition::kOpen &&
+  return options.disposition == Disposition::kOpen && options.stream_name.empty() &&
          GetInitialAccess(options) == locking::Access::kNone &&
          !HasAny(options.access, AccessMask::kMaximumAllowed) &&
          CheckOptions(tree, options) == Status::kSuccess;

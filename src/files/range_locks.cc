@@ -54,7 +54,7 @@ Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const Lock
     } else if (!range.IsValid()) {
       status = Status::kInvalidLockRange;
     } else {
-      status = co_await context.locks.Unlock(*handle.claim, range);
+      status = co_await context.locks.Unlock(GetDataClaim(handle), range);
     }
     if (status != Status::kSuccess) break;
   }
@@ -70,8 +70,9 @@ Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const Lock
 Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
                                                std::span<const LockElement> elements,
                                                records::LockWait* wait) {
-  if (elements.empty() || handle.is_directory) co_return Fail(Status::kInvalidParameter);
-  if (!HasAny(handle.access, AccessMask::kReadData | AccessMask::kWriteData)) {
+  if (elements.empty() || (handle.is_directory && !handle.stream))
+    co_return Fail(Status::kInvalidParameter);
+  if (!HasAny(GetDataAccess(handle), AccessMask::kReadData | AccessMask::kWriteData)) {
     co_return Fail(Status::kAccessDenied);
   }
   {
@@ -90,7 +91,8 @@ Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
   if (HasInternalConflict(*locks)) co_return Fail(Status::kLockNotGranted);
   if ((elements.front().flags & LockElement::kFailImmediately) != 0) wait = nullptr;
   // Close does not wait for this request, so `handle` may be destroyed before it ends.
-  co_return co_await context_->locks.Lock(*handle.claim, {locks->data(), locks->size()}, wait);
+  co_return co_await context_->locks.Lock(GetDataClaim(handle), {locks->data(), locks->size()},
+                                          wait);
 }
 
 }  // namespace godwit::files

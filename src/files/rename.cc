@@ -391,6 +391,7 @@ class NamingAttempt {
 
 Task<Status> AddName(FileService& service, Context& context, Handle& handle,
                      NamingRequest request) {
+  if (handle.stream) co_return Status::kNotSupported;
   auto path = NormalizePath(request.path);
   if (!path) co_return path.error();
   if (path->empty()) co_return Status::kObjectNameInvalid;

@@ -102,7 +102,8 @@ records::RecordKey GetAttributeLockKey(records::RecordKey file_key) {
 }
 
 bool ChangesStoredAttributes(const AttributeUpdate& update) {
-  return update.is_read_only.has_value() || update.creation_time || update.dos_attributes;
+  return update.is_read_only.has_value() || update.creation_time || update.dos_attributes ||
+         update.is_sparse.has_value();
 }
 
 SystemResult<> UpdateStoredAttributes(const ExtendedAttributes& file,
@@ -114,7 +115,8 @@ SystemResult<> UpdateStoredAttributes(const ExtendedAttributes& file,
   FileInfo info = current;
   info.is_read_only = update.is_read_only.value_or(current.is_read_only);
   info.creation_time = update.creation_time.value_or(current.creation_time);
-  info.dos_attributes = update.dos_attributes.value_or(current.dos_attributes);
+  info.dos_attributes = SetSparse(update.dos_attributes.value_or(current.dos_attributes),
+                                  update.is_sparse.value_or(IsSparse(current.dos_attributes)));
   const bool is_mode_sufficient =
       info.dos_attributes == current.dos_attributes &&
       ToWindowsTime(info.creation_time) == ToWindowsTime(current.creation_time);

@@ -47,8 +47,9 @@ enum class DosAttributes : std::uint16_t {
   kSystem = 0x4,
   kArchive = 0x20,     // A regular file gets it with every modification.
   kTemporary = 0x100,  // Invalid for a directory.
+  kSparse = 0x200,     // Only AttributeUpdate::is_sparse changes it.
   kNotIndexed = 0x2000,
-  kAll = kHidden | kSystem | kArchive | kTemporary | kNotIndexed,
+  kAll = kHidden | kSystem | kArchive | kTemporary | kSparse | kNotIndexed,
 };
 
 // Drops the other bits of `attributes`.
@@ -66,6 +67,15 @@ constexpr DosAttributes operator&(DosAttributes left, DosAttributes right) {
 
 constexpr bool IsTemporary(std::optional<DosAttributes> attributes) {
   return attributes && (*attributes & DosAttributes::kTemporary) != DosAttributes::kNone;
+}
+
+constexpr bool IsSparse(DosAttributes attributes) {
+  return (attributes & DosAttributes::kSparse) != DosAttributes::kNone;
+}
+
+constexpr DosAttributes SetSparse(DosAttributes attributes, bool is_sparse) {
+  return ToDosAttributes(ToInteger(attributes) & ~ToInteger(DosAttributes::kSparse)) |
+         (is_sparse ? DosAttributes::kSparse : DosAttributes::kNone);
 }
 
 struct FileInfo {
@@ -99,6 +109,8 @@ struct OpenOptions {
   // Both can be null; see records::LeaseOptions. The caller keeps them alive.
   const records::LeaseRequest* lease = nullptr;
   records::BreakWait* break_wait = nullptr;
+  // Opens this named stream of the file, without a lease; see ParseStreamPath.
+  std::string_view stream_name;
 };
 
 struct OpenResult {
@@ -130,7 +142,27 @@ struct AttributeUpdate {
   std::optional<bool> is_read_only;
   std::optional<FileTime> creation_time;
   std::optional<DosAttributes> dos_attributes;
+  std::optional<bool> is_sparse;
+
+  friend bool operator==(const AttributeUpdate&, const AttributeUpdate&) = default;
 };
+
+struct StreamInfo {
+  std::string name;  // Empty for the file's own data.
+  std::uint64_t size = 0;
+  std::uint64_t allocated_size = 0;
+};
+
+// An extended attribute in the sense of Windows. Names are compared without case.
+struct ClientAttribute {
+  std::string name;
+  std::string value;  // Setting an empty one removes the attribute.
+};
+
+inline constexpr std::size_t kMaxClientAttributeSize = 0xFFFF;
+
+// Returns false if `name` is too long, or has a character that MS-FSCC 2.4.15 forbids.
+bool IsValidAttributeName(std::string_view name);
 
 // One element of a lock request, with the flags of an SMB2_LOCK_ELEMENT.
 struct LockElement {

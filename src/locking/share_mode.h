@@ -5,7 +5,16 @@
 namespace godwit::locking {
 
 // A set of access classes. The values are those of the SMB2 ShareAccess field.
-enum class Access : std::uint8_t { kNone = 0, kRead = 1, kWrite = 2, kDelete = 4, kAll = 7 };
+enum class Access : std::uint8_t {
+  kNone = 0,
+  kRead = 1,
+  kWrite = 2,
+  kDelete = 4,
+  kAll = 7,
+  // To the data of a named stream. Every handle shares it, so its only effect is that the share
+  // mode of its own open counts.
+  kStream = 8,
+};
 
 constexpr Access operator|(Access left, Access right) {
   return static_cast<Access>(static_cast<unsigned>(left) | static_cast<unsigned>(right));
@@ -30,7 +39,8 @@ struct ShareMode {
 
 constexpr bool HasModeConflict(ShareMode left, ShareMode right) {
   return left.access != Access::kNone && right.access != Access::kNone &&
-         (!HasAll(left.share, right.access) || !HasAll(right.share, left.access));
+         (!HasAll(left.share | Access::kStream, right.access) ||
+          !HasAll(right.share | Access::kStream, left.access));
 }
 
 }  // namespace godwit::locking

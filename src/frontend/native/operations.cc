@@ -85,15 +85,15 @@ Task<Status> OpenFile(Session& session, Exchange& exchange) {
                     ToInteger(locking::Access::kAll))) {
     co_return Status::kInvalidParameter;
   }
-  const auto opened =
-      co_await session.Open(TreeId{request.tree_id()}, request.path(),
-                            {.access = files::AccessMask{request.access()},
-                             .share = static_cast<locking::Access>(request.share_access()),
-                             .disposition = kDispositions[disposition],
-                             .kind = kKinds[kind],
-                             .is_delete_on_close = request.delete_on_close(),
-                             .is_write_through = request.write_through(),
-                             .needs_versions = request.fencing_tokens()});
+  const auto opened = co_await session.Open(
+      TreeId{request.tree_id()}, request.path(),
+      {.access = files::AccessMask{request.access()} & ~files::AccessMask::kStreamData,
+       .share = static_cast<locking::Access>(request.share_access()),
+       .disposition = kDispositions[disposition],
+       .kind = kKinds[kind],
+       .is_delete_on_close = request.delete_on_close(),
+       .is_write_through = request.write_through(),
+       .needs_versions = request.fencing_tokens()});
   if (!opened) co_return opened.error();
   proto::OpenResponse& response = *exchange.GetResponse().mutable_open();
   response.set_handle_id(ToInteger(opened->handle_id));

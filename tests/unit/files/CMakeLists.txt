@@ -18,6 +18,7 @@ godwit_add_test(files
     permissions_test.cc
     rename_test.cc
     replacement_test.cc
+    stream_test.cc
     times_test.cc
     watch_test.cc
   DEPENDS godwit::files godwit::namespace godwit::recovery godwit::simulation)

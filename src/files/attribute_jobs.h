@@ -1,0 +1,33 @@
+#pragma once
+
+#include <type_traits>
+
+#include "files/context.h"
+
+namespace godwit::files {
+
+// Returns `job(attributes)`, which is a SystemResult, from a Storage job on the handle's file.
+// The caller holds a HandleTable::Call.
+template <typename Job, typename Value = std::invoke_result_t<Job, ExtendedAttributes>::value_type>
+Task<Result<Value>> RunAttributeJob(Context& context, Handle& handle, Job job) {
+  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  auto result = co_await context.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+    return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(job);
+  });
+  co_return std::move(result).map_error([](std::errc error) { return ToStatus(error); });
+}
+
+// The same for a job that writes an attribute, which advances the file's change time. The caller
+// also holds LockAttributes.
+template <typename Job>
+Task<Result<void>> RunAttributeChange(Context& context, Handle& handle, Job job) {
+  return context.modifications.RunModification(handle, Modification::kData,
+                                               RunAttributeJob(context, handle, std::move(job)));
+}
+
+inline Task<records::ScopedLock> LockAttributes(Context& context, const Handle& handle) {
+  return context.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,150 @@
+// The data of named streams. The storage replaces an extended attribute as a whole, so each change
+// reads and writes the whole stream, under the file's attribute lock.
+
+#include <algorithm>
+
+#include "files/attribute_jobs.h"
+#include "files/durability.h"
+#include "files/stream_format.h"
+#include "files/streams.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+using locking::RangeMode;
+
+bool HasStreamAccess(const Handle& handle, Access classes) {
+  return HasAny(GetAccessClasses(handle.stream->access), classes);
+}
+
+Task<Result<std::string>> ReadWholeStream(Context& context, Handle& handle) {
+  return RunAttributeJob(context, handle, [&handle](const ExtendedAttributes& file) {
+    return ReadStream(file, handle.stream->name);
+  });
+}
+
+// Awaits `change(data)`, which modifies the stream's data in memory or fails, and stores the
+// result. Its ScopedLock lasts until then.
+template <typename Change>
+Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
+  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
+  const HandleTable::Call call(context.handles, handle);
+  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  {
+    const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
+    const records::ScopedLock lock = co_await LockAttributes(context, handle);
+    auto data = co_await ReadWholeStream(context, handle);
+    if (!data) co_return data.error();
+    const Result<records::ScopedLock> reservation = co_await change(*data);
+    if (!reservation) co_return reservation.error();
+    const auto written = co_await RunAttributeChange(context, handle, [&](const auto& file) {
+      return WriteStream(file, handle.stream->name, *std::move(data));
+    });
+    if (!written) co_return written.error();
+    handle.stream->has_unsynced_data = true;
+  }
+  co_await ReportStreamChange(context, handle, handle.stream->name,
+                              notification::Action::kStreamModified);
+  co_return handle.is_write_through ? co_await SyncStream(context, handle) : Status::kSuccess;
+}
+
+}  // namespace
+
+Task<Result<std::size_t>> ReadStreamData(Context& context, Handle& handle, std::uint64_t offset,
+                                         std::span<char> buffer) {
+  if (!HasStreamAccess(handle, Access::kRead)) co_return Fail(Status::kAccessDenied);
+  const locking::ByteRange range{offset, buffer.size()};
+  if (!range.IsValid()) co_return Fail(Status::kInvalidParameter);
+  if (buffer.empty()) co_return 0;
+  const HandleTable::Call call(context.handles, handle);
+  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
+  const auto reservation =
+      co_await context.locks.ReserveRange(*handle.stream->claim, {range, RangeMode::kRead});
+  if (!reservation) co_return Fail(reservation.error());
+  const auto data = co_await ReadWholeStream(context, handle);
+  if (!data) co_return Fail(data.error());
+  if (offset >= data->size()) co_return Fail(Status::kEndOfFile);
+  co_return data->copy(buffer.data(), buffer.size(), offset);
+}
+
+Task<Status> WriteStreamData(Context& context, Handle& handle, std::uint64_t offset,
+                             std::string_view data) {
+  if (!HasStreamAccess(handle, Access::kWrite)) co_return Status::kAccessDenied;
+  if (data.empty()) co_return Status::kSuccess;
+  const auto write = [&](std::string& content) -> Task<Result<records::ScopedLock>> {
+    if (!HasAny(handle.stream->access, AccessMask::kWriteData)) offset = content.size();
+    if (offset > kMaxStreamSize || data.size() > kMaxStreamSize - offset)
+      co_return Fail(Status::kDiskFull);
+    content.resize(std::max(content.size(), offset + data.size()));
+    content.replace(offset, data.size(), data);
+    co_return co_await context.locks.ReserveRange(*handle.stream->claim,
+                                                  {{offset, data.size()}, RangeMode::kWrite});
+  };
+  co_return co_await ChangeStream(context, handle, write);
+}
+
+Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size) {
+  if (!HasAny(handle.stream->access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
+  if (size > kMaxStreamSize) co_return Status::kDiskFull;
+  const auto resize = [size](std::string& content) -> Task<Result<records::ScopedLock>> {
+    content.resize(size);
+    co_return records::ScopedLock();
+  };
+  co_return co_await ChangeStream(context, handle, resize);
+}
+
+// The handle's own descriptor has no access to data, which a sync needs.
+Task<Status> SyncStream(Context& context, Handle& handle) {
+  const HandleTable::Call call(context.handles, handle);
+  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
+  handle.stream->has_unsynced_data = false;
+  Status status = Status::kSuccess;
+  {
+    DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+    co_await permit.Acquire();
+    const auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
+    status = location ? co_await SyncAllWrites(context, handle, *location->descriptor)
+                      : location.error();
+  }
+  if (handle.sync_status == Status::kSuccess) handle.sync_status = status;
+  co_return co_await SyncHandle(context, handle);
+}
+
+Task<Result<FileInfo>> QueryStreamInfo(Context& context, Handle& handle) {
+  const HandleTable::Call call(context.handles, handle);
+  co_return co_await RunAttributeJob(context, handle, [&handle](const ExtendedAttributes& file) {
+    return ReadStream(file, handle.stream->name).and_then([&](const std::string& data) {
+      return ReadFileInfo(file).map(
+          [&](const FileInfo& info) { return ToStreamInfo(info, data.size()); });
+    });
+  });
+}
+
+HandleInfo AddStreamInfo(const Context& context, const Handle& handle, HandleInfo info) {
+  const StreamState& stream = *handle.stream;
+  const locking::LinkState* link = context.locks.FindLinkState(*stream.claim);
+  info.path.append(":").append(stream.name);
+  info.access = (info.access & AccessMask::kFileAll) | stream.access;
+  info.share = stream.share;
+  info.is_directory = false;
+  info.is_delete_on_close = stream.is_delete_on_close;
+  info.is_delete_pending |= link != nullptr && link->is_delete_pending;
+  return info;
+}
+
+Task<Result<std::vector<StreamInfo>>> FileService::ListStreams(Handle& handle) {
+  const HandleTable::Call call(context_->handles, handle);
+  co_return co_await RunAttributeJob(*context_, handle, [](const ExtendedAttributes& file) {
+    return files::ListStreams(file).map([&](std::vector<StreamInfo> streams) {
+      for (StreamInfo& stream : streams) stream.allocated_size = stream.size;
+      const FileMetadata& metadata = file.GetMetadata();
+      if (!IsDirectory(metadata))
+        streams.insert(streams.begin(), {"", metadata.size, metadata.allocated_size});
+      return streams;
+    });
+  });
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,242 @@
+// Opens, closes and deletes named streams.
+
+#include "files/attempt_sequence.h"
+#include "files/attribute_jobs.h"
+#include "files/deletion.h"
+#include "files/open_rules.h"
+#include "files/stream_format.h"
+#include "files/streams.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+using notification::Action;
+
+// The rights that apply to the stream. The others apply to its file.
+constexpr AccessMask kStreamRights = AccessMask::kReadData | AccessMask::kWriteData |
+                                     AccessMask::kAppendData | AccessMask::kExecute |
+                                     AccessMask::kDelete;
+
+// A file's own key has no hash, and the hash of a name lock is odd.
+records::RecordKey GetStreamKey(const Handle& handle, std::string_view name) {
+  records::RecordKey key = GetFileKey(handle);
+  key.name_hash = static_cast<std::uint32_t>(HashName(name)) << 2U | 2U;
+  return key;
+}
+
+OpenOptions MakeFileOptions(const OpenOptions& options) {
+  OpenOptions file{
+      .access = options.access & AccessMask::kFileAll & ~kStreamRights,
+      .disposition = CanCreate(options.disposition) ? Disposition::kOpenIf : Disposition::kOpen,
+      .is_created_read_only = options.is_created_read_only,
+      .dos_attributes = options.dos_attributes,
+      .descriptor = options.descriptor,
+      .needs_maximal_access = true,
+      .session = options.session,
+      .break_wait = options.break_wait};
+  // MS-FSA 2.1.5.1.2.1
+  if (GetInitialAccess(options) != Access::kNone && !HasAny(options.share, Access::kDelete)) {
+    file.access |= AccessMask::kStreamData;
+    file.share = Access::kRead | Access::kWrite;
+  }
+  return file;
+}
+
+// One attempt to open a stream of a file that is open. It fails with kRetry during a recovery.
+class StreamOpenAttempt {
+ public:
+  // `available` are the rights that the file's permissions give.
+  StreamOpenAttempt(Context& context, const OpenResult& file, const OpenOptions& options,
+                    AccessMask available)
+      : context_(context),
+        file_(file),
+        handle_(*file.handle),
+        options_(options),
+        available_(available) {}
+
+  Task<Result<OpenResult>> Run() {
+    // Explorer asks for absent streams of most files, so that answer takes no lock.
+    if (!CanCreate(options_.disposition)) {
+      if (const Status status = co_await LookUpStream(); status != Status::kSuccess)
+        co_return Fail(status);
+    }
+    const records::ScopedLock lock = co_await LockAttributes(context_, handle_);
+    if (const Status status = co_await LookUpStream(); status != Status::kSuccess)
+      co_return Fail(status);
+    const CreateAction action =
+        stored_ ? GetActionOnExistingFile(options_.disposition) : CreateAction::kCreated;
+    if (action != CreateAction::kOpened && !HasAny(available_, AccessMask::kWriteData))
+      co_return Fail(Status::kAccessDenied);
+
+    const Access initial_access = GetInitialAccess(options_);
+    const records::OpenRequest request{.mode = {initial_access, options_.share},
+                                       .session = options_.session};
+    const auto grant =
+        co_await context_.locks.Open(GetStreamKey(handle_, options_.stream_name), request);
+    if (!grant) co_return Fail(grant.error());
+    handle_.stream = std::make_unique<StreamState>(
+        StreamState{.claim = grant->claim,
+                    .name = stored_ ? stored_->name : std::string(options_.stream_name),
+                    .access = options_.access & kStreamRights,
+                    .share = options_.share});
+    if (action != CreateAction::kOpened) {
+      if (const Status status = co_await StoreEmptyStream(); status != Status::kSuccess)
+        co_return Fail(status);
+    }
+    if (const Access access = GetAccessClasses(options_.access); access != initial_access)
+      co_await context_.locks.ReduceAccess(*grant->claim, access);
+    handle_.stream->is_delete_on_close = options_.is_delete_on_close;
+    handle_.is_write_through = options_.is_write_through;
+    co_return OpenResult{
+        &handle_, action, grant->version,
+        ToStreamInfo(file_.info, action == CreateAction::kOpened ? stored_->size : 0),
+        file_.maximal_access};
+  }
+
+ private:
+  // Sets `stored_`, and checks the disposition.
+  Task<Status> LookUpStream() {
+    auto found = co_await RunAttributeJob(
+        context_, handle_,
+        [this](const ExtendedAttributes& file) -> SystemResult<std::optional<StreamInfo>> {
+          if (!file.CanListKeys() && CanCreate(options_.disposition))
+            return Fail(std::errc::operation_not_supported);
+          const auto name = FindStream(file, options_.stream_name);
+          if (!name) return std::nullopt;
+          return ReadStream(file, *name).map([&](const std::string& data) {
+            return StreamInfo{*name, data.size()};
+          });
+        });
+    if (!found) co_return found.error();
+    stored_ = *std::move(found);
+    if (!stored_ && !CanCreate(options_.disposition)) co_return Status::kObjectNameNotFound;
+    const bool collides = stored_ && options_.disposition == Disposition::kCreate;
+    co_return collides ? Status::kObjectNameCollision : Status::kSuccess;
+  }
+
+  Task<Status> StoreEmptyStream() {
+    StreamState& stream = *handle_.stream;
+    const auto written = co_await RunAttributeChange(
+        context_, handle_,
+        [&](const ExtendedAttributes& file) { return WriteStream(file, stream.name, ""); });
+    if (!written) co_return written.error();
+    stream.has_unsynced_data = true;
+    co_await ReportStreamChange(context_, handle_, stream.name,
+                                stored_ ? Action::kStreamModified : Action::kStreamAdded);
+    co_return Status::kSuccess;
+  }
+
+  Context& context_;
+  const OpenResult& file_;
+  Handle& handle_;
+  const OpenOptions& options_;
+  AccessMask available_;
+  std::optional<StreamInfo> stored_;
+};
+
+Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& file,
+                                          OpenOptions options) {
+  Handle& handle = *file.handle;
+  if (handle.is_special_file) co_return Fail(Status::kAccessDenied);
+  const AccessMask available =
+      file.action == CreateAction::kCreated ? AccessMask::kFileAll : file.maximal_access;
+  const bool is_read_only =
+      file.info.is_read_only && !file.info.is_directory && file.action != CreateAction::kCreated;
+  const AccessMask usable =
+      is_read_only ? available & ~(AccessMask::kWriteData | AccessMask::kAppendData) : available;
+  if (!HasAll(usable, options.access & kStreamRights)) co_return Fail(Status::kAccessDenied);
+  if (options.is_delete_on_close && is_read_only) co_return Fail(Status::kCannotDelete);
+  if (HasAny(options.access, AccessMask::kMaximumAllowed)) {
+    options.access |= usable;
+    handle.access |= usable & ~kStreamRights;
+  }
+
+  const HandleTable::Call call(context.handles, handle);
+  for (AttemptSequence attempts(context);; co_await attempts.WaitForNextAttempt()) {
+    const auto opened = co_await StreamOpenAttempt(context, file, options, usable).Run();
+    if (opened || handle.stream || !attempts.ShouldRepeat(opened.error())) co_return opened;
+  }
+}
+
+locking::LinkUpdate MakeStreamDeletion(const Context& context, const Handle& handle) {
+  proto::RemovalTarget target = DescribeRemovalTarget(handle);
+  target.set_opened_path(GetStoredPath(context, handle));
+  target.set_stream_name(handle.stream->name);
+  return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
+}
+
+Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::string& name) {
+  const records::ScopedLock lock = co_await LockAttributes(context, handle);
+  const auto removed = co_await RunAttributeChange(
+      context, handle, [&](const ExtendedAttributes& file) { return RemoveStream(file, name); });
+  if (!removed) co_return removed.error();
+  co_await ReportStreamChange(context, handle, name, Action::kStreamRemoved);
+  co_return Status::kSuccess;
+}
+
+}  // namespace
+
+Task<Result<OpenResult>> OpenStream(FileService& service, Context& context, const Tree& tree,
+                                    std::string_view path, OpenOptions options) {
+  if (options.kind == FileKind::kDirectory) co_return Fail(Status::kNotADirectory);
+  if (const Status status = CheckOptions(tree, options); status != Status::kSuccess)
+    co_return Fail(status);
+  const auto file = co_await service.Open(tree, path, MakeFileOptions(options));
+  if (!file) co_return file;
+  const auto opened = co_await OpenStreamOfFile(context, *file, options);
+  if (!opened) std::ignore = co_await service.Close(*file->handle);
+  co_return opened;
+}
+
+Task<Status> CloseStream(Context& context, Handle& handle) {
+  const HandleTable::Call call(context.handles, handle);
+  const StreamState& stream = *handle.stream;
+  Status status = Status::kSuccess;
+  if (stream.is_delete_on_close) {
+    status = co_await context.locks.UpdateLinkBeforeClose(*stream.claim,
+                                                          MakeStreamDeletion(context, handle));
+  } else if (stream.has_unsynced_data && !handle.is_abandoned) {
+    status = co_await SyncStream(context, handle);
+  }
+  if (status == Status::kSuccess) status = handle.sync_status;
+  const std::unique_ptr<StreamState> closing = std::move(handle.stream);
+  const Status removal_status =
+      co_await context.locks.Close(*closing->claim, [&](const locking::LinkState&) {
+        return RemoveDeletedStream(context, handle, closing->name);
+      });
+  co_return status == Status::kSuccess ? removal_status : status;
+}
+
+Task<Status> SetStreamDeletePending(Context& context, Handle& handle, bool is_delete_pending) {
+  if (!HasAny(handle.stream->access, AccessMask::kDelete)) co_return Status::kAccessDenied;
+  const HandleTable::Call call(context.handles, handle);
+  locking::LinkUpdate update{.is_delete_pending = false};
+  if (is_delete_pending) {
+    const auto info = co_await RunAttributeJob(context, handle, ReadFileInfo);
+    if (!info) co_return info.error();
+    if (info->is_read_only && !info->is_directory) co_return Status::kCannotDelete;
+    update = MakeStreamDeletion(context, handle);
+  }
+  co_return co_await context.locks.UpdateLink(*handle.stream->claim, std::move(update));
+}
+
+Task<Status> RemoveOrphanedStream(Context& context, const Handle& file,
+                                  const proto::RemovalTarget& target) {
+  const records::ScopedLock lock = co_await LockAttributes(context, file);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  const auto location = co_await context.locator.SearchPaths(
+      file, std::vector(1, target.opened_path()), OpenMode::kPath);
+  if (!location) co_return location.error();
+  const EntryClaim claim =
+      co_await context.claims.ClaimEntry(location->parent.GetKey(), location->GetName());
+  co_return ToStatus(co_await context.storage.Run([&](FileSystem& file_system) {
+    return ExtendedAttributes::List(file_system, *location->descriptor)
+        .and_then([&](const ExtendedAttributes& attributes) {
+          return RemoveStream(attributes, target.stream_name());
+        });
+  }));
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,136 @@
+#include "files/stream_format.h"
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Disposition;
+using enum Status;
+
+OpenOptions MakeStreamOptions(std::string_view access, std::string_view share = "rwd",
+                              Disposition disposition = kOpenIf) {
+  OpenOptions options = MakeOptions(access, share, disposition);
+  options.stream_name = "notes";
+  return options;
+}
+
+class StreamTest : public FileClusterTest {
+ protected:
+  std::optional<std::string> GetStoredValue(const std::string& path = "/share/file") {
+    const auto& values = volume.FindInode(path)->extended_attributes;
+    const auto entry = values.find("user.DosStream.notes:$DATA");
+    return entry == values.end() ? std::nullopt : std::optional(entry->second);
+  }
+};
+
+TEST(StreamPathTest, SplitsOrRefusesAPath) {
+  struct TestCase {
+    std::string_view path;
+    std::optional<std::string_view> stream;
+  };
+  const std::string long_path = "a:" + std::string(235, 'x');
+  for (const auto& [path, stream] : std::initializer_list<TestCase>{{"a", ""},
+                                                                    {"a::$DATA", ""},
+                                                                    {"a:b", "b"},
+                                                                    {"a:?b*:$dAta", "?b*"},
+                                                                    {"a:", std::nullopt},
+                                                                    {"a:b:", std::nullopt},
+                                                                    {"a:b:$FOO", std::nullopt},
+                                                                    {"a:b\\c", std::nullopt},
+                                                                    {long_path, std::nullopt}}) {
+    SCOPED_TRACE(path);
+    const auto parts = ParseStreamPath(path);
+    EXPECT_EQ(parts ? std::optional(parts->stream) : std::nullopt, stream);
+  }
+}
+
+TEST_F(StreamTest, DispositionAppliesToTheStreamAndLeavesTheFile) {
+  EXPECT_EQ(first.TryOpen("file", MakeStreamOptions("r", "rwd", kOpen)), kObjectNameNotFound);
+  OpenFile stream = first.Open("file", MakeStreamOptions("rw", "rwd", kCreate));
+  EXPECT_EQ(stream.action, CreateAction::kCreated);
+  EXPECT_EQ(stream.Write("data", 2), kSuccess);
+  EXPECT_EQ(GetStoredValue(), std::string("\0\0data\0", 7));
+  EXPECT_EQ(second.TryOpen("file", MakeStreamOptions("r", "rwd", kCreate)), kObjectNameCollision);
+  EXPECT_EQ(second.TryOpen("file", MakeStreamOptions("w", "rwd", kOverwrite)), kSuccess);
+  EXPECT_EQ(GetStatus(stream.Read()), kEndOfFile);
+  EXPECT_EQ(stream.Write("x", kMaxStreamSize), kDiskFull);
+  EXPECT_EQ(stream.Close(), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "old");
+}
+
+TEST_F(StreamTest, ConcurrentWritesOfTwoNodesAreAllKept) {
+  OpenFile streams[] = {first.Open("directory", MakeStreamOptions("rw")),
+                        second.Open("directory", MakeStreamOptions("rw"))};
+  constexpr std::string_view kContent = "0123456789";
+  std::deque<Future<Status>> writes;
+  for (std::size_t offset = 0; offset < kContent.size(); ++offset) {
+    OpenFile& stream = streams[offset % 2];
+    writes.emplace_back(stream.service.Write(stream.handle, offset, kContent.substr(offset, 1)));
+  }
+  RunUntilIdle();
+  for (auto& write : writes) EXPECT_EQ(write.GetResult(), kSuccess);
+  EXPECT_EQ(streams[0].Read().value(), kContent);
+}
+
+TEST_F(StreamTest, OnlyAStreamThatDeniesDeletionProtectsItsFile) {
+  OpenFile denying = first.Open("file", MakeStreamOptions("r", "rw"));
+  EXPECT_EQ(second.Delete("file"), kSharingViolation);
+  EXPECT_EQ(second.TryOpen("file", MakeOptions("rw", "")), kSuccess);
+  OpenFile sharing = first.Open("file", MakeStreamOptions("rw"));
+  ASSERT_EQ(denying.Close(), kSuccess);
+
+  EXPECT_EQ(second.Delete("file"), kSuccess);
+  EXPECT_EQ(second.TryOpen("file", MakeStreamOptions("r")), kDeletePending);
+  EXPECT_EQ(sharing.Write("x"), kSuccess);
+  EXPECT_EQ(sharing.Close(), kSuccess);
+  EXPECT_EQ(second.Stat("file"), kObjectNameNotFound);
+}
+
+TEST_F(StreamTest, DeletionWaitsForTheLastHandleAndKeepsTheFile) {
+  OpenFile reader = first.Open("file", MakeStreamOptions("r"));
+  OpenOptions options = MakeStreamOptions("d");
+  options.is_delete_on_close = true;
+  ASSERT_EQ(second.TryOpen("file", options), kSuccess);
+  EXPECT_TRUE(reader.GetInfo().is_delete_pending);
+  EXPECT_EQ(second.TryOpen("file", MakeStreamOptions("r")), kDeletePending);
+  EXPECT_EQ(second.TryOpen("file", MakeOptions("r")), kSuccess);
+  EXPECT_EQ(reader.Rename("other"), kNotSupported);
+  ASSERT_EQ(reader.Close(), kSuccess);
+  EXPECT_EQ(GetStoredValue(), std::nullopt);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "old");
+}
+
+TEST_F(StreamTest, HasThePermissionsOfItsFile) {
+  ASSERT_EQ(first.TryOpen("file", MakeStreamOptions("w")), kSuccess);
+  volume.FindInode("/share")->metadata.mode = 0755;
+  Client bob = Connect(1, {.root_path = "/share", .credentials = Credentials{1002, 2001}});
+  volume.FindInode("/share/file")->metadata.mode = 0644;
+  EXPECT_EQ(bob.Open("file", MakeStreamOptions("r")).Write("x"), kAccessDenied);
+  EXPECT_EQ(bob.TryOpen("file", MakeStreamOptions("w")), kAccessDenied);
+  EXPECT_EQ(bob.TryOpen("file", MakeStreamOptions("d")), kAccessDenied);
+  EXPECT_EQ(bob.TryOpen("file", MakeStreamOptions("r", "rwd", kOverwrite)), kAccessDenied);
+  OpenOptions other_stream = MakeStreamOptions("r");
+  other_stream.stream_name = "other";
+  EXPECT_EQ(bob.TryOpen("file", other_stream), kAccessDenied);
+  volume.FindInode("/share/file")->metadata.mode = 0600;
+  EXPECT_EQ(bob.TryOpen("file", MakeStreamOptions("r")), kAccessDenied);
+}
+
+TEST_F(StreamTest, CloseReportsAFailedSync) {
+  OpenFile stream = first.Open("file", MakeStreamOptions("w"));
+  ASSERT_EQ(stream.Write("x"), kSuccess);
+  volume.SetFaultInjector([](const FileCall& call) {
+    return call.operation == FileOperation::kSync ? std::optional(simulation::FileFault{})
+                                                  : std::nullopt;
+  });
+  EXPECT_EQ(stream.Close(), kUnexpectedIoError);
+}
+
+TEST_F(StreamTest, ZeroingWritesZerosWhereTheStorageHasNoHoles) {
+  OpenFile file = first.Open("file", "rw");
+  EXPECT_EQ(simulation.RunTask(first.service.ZeroRange(file.handle, {1, 100})), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), std::string("o\0\0", 3));
+}
+
+}  // namespace
+}  // namespace godwit::files

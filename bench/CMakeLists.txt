@@ -54,8 +54,8 @@ target_include_directories(godwit_smb_channel PUBLIC ${PROJECT_SOURCE_DIR})
 
 # scripts/compare-samba builds it; the default target does not.
 godwit_add_executable(godwit-smb-load
-  SOURCES smb/guest_client.cc smb/load_main.cc
-  DEPENDS godwit::bench godwit::smb_channel CLI11::CLI11)
+  SOURCES smb/load_client.cc smb/load_main.cc
+  DEPENDS godwit::allocator godwit::bench godwit::smb_channel CLI11::CLI11)
 set_target_properties(godwit-smb-load PROPERTIES EXCLUDE_FROM_ALL ON)
 add_dependencies(unit_tests godwit-smb-load)
 

@@ -11,6 +11,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 PROGRAM_DIRECTORY = Path(__file__).resolve().parents[2] / "build" / "release" / "bin"
 SHARE = "bench"
@@ -21,7 +22,7 @@ STOP_TIMEOUT = 60
 
 SAMBA_CONFIGURATION = """
 [global]
-clustering = yes
+clustering = {is_clustered}
 netbios name = COMPARISON
 interfaces = {address}/8
 bind interfaces only = yes
@@ -52,6 +53,13 @@ realtime scheduling = false
 """
 
 
+class Deployment(NamedTuple):
+    share_directory: Path
+    node_count: int
+    cores: str  # Of all nodes together, in the syntax of taskset.
+    samba_root: Path
+
+
 def run_command(*command: object, standard_input: str = "") -> str:
     return subprocess.run([str(argument) for argument in command], input=standard_input,
                           stdout=subprocess.PIPE, text=True, check=True, timeout=900).stdout
@@ -67,15 +75,16 @@ def wait_until_listeners_close() -> None:
 
 
 @contextlib.contextmanager
-def run_godwit(directory: Path, share_directory: Path, node_count: int) -> Iterator[list[str]]:
+def run_godwit(directory: Path, deployment: Deployment) -> Iterator[list[str]]:
     program = PROGRAM_DIRECTORY / "godwit"
     client = [program, "--config", directory / "client.toml"]
     # As with Samba, only a client that asks for it is encrypted; a signed one would be too.
-    run_command(program, "cluster", "start", "--dir", directory, "--nodes", node_count,
+    run_command("taskset", "--cpu-list", deployment.cores, program, "cluster", "start",
+                "--dir", directory, "--nodes", deployment.node_count,
                 "--no-restart", "--set", "smb.encryption=optional")
     try:
         run_command(*client, "user", "add", USER, standard_input=PASSWORD)
-        run_command(*client, "share", "add", SHARE, share_directory, "--guests", "write")
+        run_command(*client, "share", "add", SHARE, deployment.share_directory, "--guests", "write")
         run_command(*client, "share", "access", SHARE, "*", "write")
         status = json.loads(run_command(*client, "status", "--json"))
         yield [node["smb_address"] for node in status["nodes"]]
@@ -84,9 +93,9 @@ def run_godwit(directory: Path, share_directory: Path, node_count: int) -> Itera
 
 
 @contextlib.contextmanager
-def run_samba(directory: Path, share_directory: Path, node_count: int,
-              tuning: str) -> Iterator[list[str]]:
-    addresses = [f"127.0.1.{index + 1}" for index in range(node_count)]
+def run_samba(directory: Path, deployment: Deployment, mode: str) -> Iterator[list[str]]:
+    """`mode` is the argument of samba-node."""
+    addresses = [f"127.0.1.{index + 1}" for index in range(deployment.node_count)]
     with contextlib.ExitStack() as stack:
         stack.callback(wait_until_listeners_close)
         processes = {}
@@ -98,18 +107,21 @@ def run_samba(directory: Path, share_directory: Path, node_count: int,
             (node / "etc/ctdb/ctdb.conf").write_text(
                 CTDB_CONFIGURATION.format(address=address, lock_path=directory / "cluster.lock"))
             (node / "etc/samba/smb.conf").write_text(SAMBA_CONFIGURATION.format(
-                address=address, share=SHARE, share_directory=share_directory))
+                address=address, share=SHARE, share_directory=deployment.share_directory,
+                is_clustered=mode != "standalone"))
             processes[node] = stack.enter_context(subprocess.Popen(
-                ["unshare", "--pid", "--mount-proc", "--kill-child",
-                 Path(__file__).with_name("samba-node"), tuning],
-                cwd=node, env=os.environ | {"USER": USER, "PASSWORD": PASSWORD}))
+                ["taskset", "--cpu-list", deployment.cores, "unshare", "--pid", "--mount-proc",
+                 "--kill-child", Path(__file__).with_name("samba-node"), mode],
+                cwd=node, env=os.environ | {"USER": USER, "PASSWORD": PASSWORD,
+                                            "SAMBA_ROOT": str(deployment.samba_root)}))
             stack.callback(processes[node].kill)
 
         deadline = time.monotonic() + START_TIMEOUT
         for node, process in processes.items():
             while not (node / "ready").exists():
                 if process.poll() is not None or time.monotonic() > deadline:
-                    log = (node / "var/log/ctdb.log").read_text()
+                    log = "".join(path.read_text() for pattern in ("ctdb.log", "samba/log.smbd")
+                                  for path in (node / "var/log").glob(pattern))
                     raise RuntimeError(f"Samba node {node.name} did not start:\n{log}")
                 time.sleep(0.2)
         yield [f"{address}:445" for address in addresses]

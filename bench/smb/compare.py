@@ -15,18 +15,28 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
 
-from clusters import PASSWORD, PROGRAM_DIRECTORY, SHARE, USER, run_command, run_godwit, run_samba
+from clusters import (
+    PASSWORD, PROGRAM_DIRECTORY, SHARE, USER, Deployment, run_command, run_godwit, run_samba
+)
 
-SERVERS: dict[str, Callable[[Path, Path, int], AbstractContextManager[list[str]]]] = {
-    "Samba": functools.partial(run_samba, tuning="default"),
-    "Samba, sticky records": functools.partial(run_samba, tuning="sticky"),
+Server = Callable[[Path, Deployment], AbstractContextManager[list[str]]]
+CLUSTERED_SERVERS: dict[str, Server] = {
+    "Samba": functools.partial(run_samba, mode="default"),
+    "Samba, sticky records": functools.partial(run_samba, mode="sticky"),
     "Godwit": run_godwit,
 }
-WORKLOADS = ["single-hot-lock", "single-private", "copy", "list", "private", "zipf", "hot-open",
-             "hot-lock"]
+# One Samba server is faster without CTDB.
+SINGLE_SERVERS: dict[str, Server] = {
+    "Samba": functools.partial(run_samba, mode="standalone"),
+    "Godwit": run_godwit,
+}
+TRANSFER_WORKLOADS = ["write", "read"]
+WORKLOADS = ["single-hot-lock", "single-private", "copy", "list", *TRANSFER_WORKLOADS, "private",
+             "zipf", "hot-open", "hot-lock"]
 MEBIBYTE = 1 << 20
 
 Rates = Iterator[tuple[str, float]]  # Each has the label of its row.
+Rows = dict[str, dict[str, list[float]]]  # By label and server.
 
 
 def parse_options() -> argparse.Namespace:
@@ -34,6 +44,10 @@ def parse_options() -> argparse.Namespace:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--nodes", type=int, default=24, help="nodes per cluster")
     parser.add_argument("--clients", type=int, default=800, help="concurrent sessions")
+    parser.add_argument("--transfer-clients", type=int, default=32, help="of write and read")
+    parser.add_argument("--guests", action="store_true", help="use unencrypted guest sessions")
+    parser.add_argument("--server-cores", type=int, help="cores that only the nodes use")
+    parser.add_argument("--samba-root", type=Path, default="/", help="see bench/smb/install-samba")
     parser.add_argument("--files", type=int, default=100_000, help="files to open, and to list")
     parser.add_argument("--copy-size", type=int, default=2048, help="in MiB")
     parser.add_argument("--duration", type=int, default=10, help="seconds per request workload")
@@ -41,7 +55,19 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--directory", default="/dev/shm", help="parent of the temporary files")
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS,
                         metavar="NAME", help="what to measure")
-    return parser.parse_args()
+    options = parser.parse_args()
+    core_count = len(os.sched_getaffinity(0))
+    if options.server_cores is not None and not 0 < options.server_cores < core_count:
+        parser.error(f"--server-cores {options.server_cores} is invalid; expected 1 to "
+                     f"{core_count - 1}")
+    return options
+
+
+def assign_cores(server_core_count: int | None) -> str:
+    """Returns the servers' cores, and moves this process and its clients to the others."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[server_core_count:])
+    return ",".join(map(str, cores[:server_core_count]))
 
 
 def create_files(share_directory: Path, options: argparse.Namespace) -> None:
@@ -90,40 +116,76 @@ def measure_workload(workload: str, addresses: list[str], share_directory: Path,
             raise RuntimeError(f"the listing has {entry_count} files; expected {options.files}")
         yield "list, entries/s", entry_count / duration
     else:
-        is_single = workload.startswith("single-")
-        report = json.loads(run_command(
-            PROGRAM_DIRECTORY / "godwit-smb-load", workload.removeprefix("single-"),
-            *addresses, "--share", SHARE, "--clients", 1 if is_single else options.clients,
-            "--files", options.files, "--duration", options.duration))
-        print(f"{workload}, latency in ms: {report['latency_ms']}", file=sys.stderr)
-        yield f"{workload}, requests/s", report["requests_per_second"]
+        yield measure_load(workload, addresses, options)
 
 
-def print_table(rows: dict[str, dict[str, list[float]]]) -> None:
-    print("| Workload |", " | ".join(SERVERS), "| Ratio of medians to the better Samba |")
-    print("|---" * (len(SERVERS) + 2) + "|")
+def measure_load(workload: str, addresses: list[str],
+                 options: argparse.Namespace) -> tuple[str, float]:
+    is_transfer = workload in TRANSFER_WORKLOADS
+    client_count = options.transfer_clients if is_transfer else options.clients
+    # A guest's dialect has no requests of 1 MiB.
+    is_guest = options.guests and not is_transfer
+    report = json.loads(run_command(
+        PROGRAM_DIRECTORY / "godwit-smb-load", workload.removeprefix("single-"), *addresses,
+        "--share", SHARE, "--clients", 1 if workload.startswith("single-") else client_count,
+        "--threads", max(len(os.sched_getaffinity(0)) // 2, 1),
+        "--files", options.files, "--duration", options.duration,
+        *([] if is_guest else ["--user", USER, "--password", PASSWORD])))
+    print(f"{workload}, latency in ms: {report['latency_ms']}", file=sys.stderr)
+    return f"{workload}, {'MiB' if is_transfer else 'requests'}/s", report["requests_per_second"]
+
+
+def measure_server(name: str, server: Server, deployment: Deployment, options: argparse.Namespace,
+                   rows: Rows) -> list[str]:
+    """Runs all workloads, on a new cluster after each failure. Returns the failures."""
+    failures = []
+    workloads = collections.deque(options.workloads)
+    while workloads:
+        directory = Path(tempfile.mkdtemp(dir=deployment.share_directory.parent))
+        directory.chmod(0o755)
+        try:
+            with server(directory / "cluster", deployment) as addresses:
+                while workloads:
+                    for label, rate in measure_workload(workloads[0], addresses,
+                                                        deployment.share_directory, options):
+                        print(f"{name}: {label}: {rate:,.0f}", file=sys.stderr)
+                        rows[label].setdefault(name, []).append(rate)
+                    workloads.popleft()
+        except (subprocess.SubprocessError, RuntimeError, TimeoutError) as error:
+            print(error, getattr(error, "output", None) or "", file=sys.stderr)
+            failures.append(f"{name} failed in {workloads.popleft() if workloads else 'its stop'}.")
+    return failures
+
+
+def print_table(servers: list[str], rows: Rows) -> None:
+    print("| Workload |", " | ".join(servers), "| Ratio of medians to the better Samba |")
+    print("|---" * (len(servers) + 2) + "|")
     for label, rates in rows.items():
-        cells = [" / ".join(f"{rate:,.0f}" for rate in rates[server]) for server in SERVERS]
-        *samba_medians, godwit_median = (statistics.median(rates[server]) for server in SERVERS)
-        print(f"| {label} |", " | ".join(cells), f"| {godwit_median / max(samba_medians):.2f} |")
+        cells = [" / ".join(f"{rate:,.0f}" for rate in rates.get(name, [])) for name in servers]
+        *samba_medians, godwit_median = (statistics.median(rates.get(name, [0]))
+                                         for name in servers)
+        has_ratio = godwit_median > 0 and max(samba_medians) > 0
+        ratio = f"{godwit_median / max(samba_medians):.2f}" if has_ratio else ""
+        print(f"| {label} |", " | ".join(cells), f"| {ratio} |")
 
 
-def main() -> None:
+def main() -> int:
     options = parse_options()
-    rows: dict[str, dict[str, list[float]]] = collections.defaultdict(dict)
+    servers = SINGLE_SERVERS if options.nodes == 1 else CLUSTERED_SERVERS
+    rows: Rows = collections.defaultdict(dict)
+    failures = []
     with tempfile.TemporaryDirectory(prefix="smb-comparison-", dir=options.directory) as root:
         os.chmod(root, 0o755)
-        share_directory = Path(root).resolve() / "share"
-        create_files(share_directory, options)
-        for run_index, server in enumerate(list(SERVERS) * options.rounds):
-            directory = share_directory.with_name(f"run{run_index}")
-            with SERVERS[server](directory, share_directory, options.nodes) as addresses:
-                for name in options.workloads:
-                    for label, rate in measure_workload(name, addresses, share_directory, options):
-                        print(f"{server}: {label}: {rate:,.0f}", file=sys.stderr)
-                        rows[label].setdefault(server, []).append(rate)
-    print_table(rows)
+        deployment = Deployment(Path(root).resolve() / "share", options.nodes,
+                                assign_cores(options.server_cores), options.samba_root.resolve())
+        create_files(deployment.share_directory, options)
+        for name in list(servers) * options.rounds:
+            failures += measure_server(name, servers[name], deployment, options, rows)
+    print_table(list(servers), rows)
+    for failure in failures:
+        print(f"\n{failure}")
+    return 1 if failures else 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

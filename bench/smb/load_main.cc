@@ -8,7 +8,9 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/history/report.h"
-#include "bench/smb/guest_client.h"
+#include "bench/smb/load_client.h"
+#include "platform/runtime/allocator.h"
+#include "platform/tls/random.h"
 
 namespace godwit::bench {
 namespace {
@@ -16,11 +18,23 @@ namespace {
 constexpr double kZipfExponent = 0.99;
 constexpr std::size_t kFilesPerDirectory = 1000;
 constexpr Duration kWarmUpDuration = 2s;
+// Of the workloads `write` and `read`.
+constexpr std::size_t kBlockSize = std::size_t{1} << 20;
+constexpr std::size_t kBlockCountPerFile = 64;
+constexpr std::size_t kQueueDepth = 4;
+
+// Differs between neighboring blocks, and between neighboring clients.
+std::string_view GetBlockContent(std::size_t client_index, std::size_t block_index) {
+  constexpr std::size_t kShiftCount = 251;
+  static const std::string bytes = platform::GenerateRandomBytes(kBlockSize + kShiftCount);
+  return std::string_view(bytes).substr((client_index + block_index) % kShiftCount, kBlockSize);
+}
 
 struct LoadOptions {
   std::string workload;
   std::vector<platform::Endpoint> servers;
   std::string share = "data";
+  SmbCredentials credentials;
   std::size_t client_count = 1;
   std::size_t thread_count = 8;
   std::size_t file_count = 100'000;
@@ -42,23 +56,23 @@ class Worker {
       clients_.emplace_back(loop_, options_.servers[index % options_.servers.size()]);
     }
     RunTasks(1, [this](std::size_t) -> Task<> {
-      for (GuestClient& client : clients_) co_await client.ConnectShare(options_.share);
+      for (std::size_t index = 0; index < clients_.size(); ++index) co_await PrepareClient(index);
     });
-    if (options_.workload == "hot-lock") {
-      RunTasks(1, [this](std::size_t) -> Task<> {
-        for (GuestClient& client : clients_)
-          hot_file_ids_.push_back(co_await client.OpenFile("hot"));
-      });
-    }
     barrier.arrive_and_wait();
     start_time_ = loop_.GetTime() + kWarmUpDuration;
     end_time_ = start_time_ + std::chrono::seconds(options_.duration_seconds);
-    RunTasks(clients_.size(), std::bind_front(&Worker::RunClient, this));
+    for (LoadClient& client : clients_) {
+      client.SetObserver(std::bind_front(&Worker::RecordResponse, this));
+    }
+    if (IsTransferWorkload()) {
+      RunTasks(clients_.size() * kQueueDepth, std::bind_front(&Worker::RunTransfers, this));
+    } else {
+      RunTasks(clients_.size(), std::bind_front(&Worker::RunClient, this));
+    }
     // Closing earlier would delay the last requests of other threads.
     barrier.arrive_and_wait();
     RunTasks(1, [this](std::size_t) -> Task<> {
-      for (std::size_t index = 0; index < hot_file_ids_.size(); ++index)
-        co_await clients_[index].CloseFile(hot_file_ids_[index]);
+      for (std::size_t index = 0; index < file_ids_.size(); ++index) co_await FinishClient(index);
     });
   }
 
@@ -78,19 +92,63 @@ class Worker {
     loop_.Run();
   }
 
+  bool IsTransferWorkload() const {
+    return options_.workload == "write" || options_.workload == "read";
+  }
+  std::size_t GetClientIndex(std::size_t local_index) const {
+    return index_ + local_index * options_.thread_count;
+  }
+
+  void RecordResponse(Time send_time, Time receive_time) {
+    if (receive_time < start_time_ || send_time >= end_time_) return;
+    latencies_.push_back(receive_time - send_time);
+    if (receive_time < end_time_) ++response_count_;
+  }
+
+  Task<> PrepareClient(std::size_t local_index) {
+    LoadClient& client = clients_[local_index];
+    co_await client.ConnectShare(options_.credentials, options_.share);
+    if (options_.workload == "hot-lock") file_ids_.push_back(co_await client.OpenFile("hot"));
+    if (!IsTransferWorkload()) co_return;
+    file_ids_.push_back(co_await client.OpenFile(GetPath(GetClientIndex(local_index))));
+    for (std::size_t block = 0; block < kBlockCountPerFile; ++block) {
+      co_await TransferBlock(local_index, block, &LoadClient::WriteBlock);
+    }
+  }
+
+  Task<> FinishClient(std::size_t local_index) {
+    for (std::size_t block = 0; options_.workload == "write" && block < kBlockCountPerFile;
+         ++block) {
+      co_await TransferBlock(local_index, block, &LoadClient::ReadBlock);
+    }
+    co_await clients_[local_index].CloseFile(file_ids_[local_index]);
+  }
+
+  Task<> TransferBlock(std::size_t local_index, std::size_t block_index,
+                       decltype(&LoadClient::ReadBlock) transfer) {
+    return (clients_[local_index].*transfer)(
+        file_ids_[local_index], block_index * kBlockSize,
+        GetBlockContent(GetClientIndex(local_index), block_index));
+  }
+
+  // Each client has kQueueDepth of these tasks.
+  Task<> RunTransfers(std::size_t task_index) {
+    const auto transfer =
+        options_.workload == "write" ? &LoadClient::WriteBlock : &LoadClient::ReadBlock;
+    for (std::size_t block = task_index % kQueueDepth; loop_.GetTime() < end_time_;
+         block += kQueueDepth) {
+      co_await TransferBlock(task_index / kQueueDepth, block % kBlockCountPerFile, transfer);
+    }
+  }
+
   Task<> RunClient(std::size_t local_index) {
-    GuestClient& client = clients_[local_index];
-    const std::size_t client_index = index_ + local_index * options_.thread_count;
-    client.SetObserver([this](Time send_time, Time receive_time) {
-      if (receive_time < start_time_ || send_time >= end_time_) return;
-      latencies_.push_back(receive_time - send_time);
-      if (receive_time < end_time_) ++response_count_;
-    });
-    const bool opens_files = hot_file_ids_.empty();
+    LoadClient& client = clients_[local_index];
+    const std::size_t client_index = GetClientIndex(local_index);
+    const bool opens_files = file_ids_.empty();
     const bool locks_ranges = options_.workload != "hot-open";
     while (loop_.GetTime() < end_time_) {
-      const smb::FileId file_id = opens_files ? co_await client.OpenFile(ChoosePath(client_index))
-                                              : hot_file_ids_[local_index];
+      const smb::FileId file_id =
+          opens_files ? co_await client.OpenFile(ChoosePath(client_index)) : file_ids_[local_index];
       if (locks_ranges) {
         co_await client.LockByte(file_id, client_index);
         co_await client.UnlockByte(file_id, client_index);
@@ -106,6 +164,10 @@ class Worker {
         options_.workload == "zipf"
             ? zipf_distribution_(random_)
             : random_() % private_file_count * options_.client_count + client_index;
+    return GetPath(number);
+  }
+
+  static std::string GetPath(std::size_t number) {
     return fmt::format("d{}\\f{}", number / kFilesPerDirectory, number);
   }
 
@@ -114,8 +176,8 @@ class Worker {
   std::mt19937_64 random_{std::random_device()()};
   std::discrete_distribution<std::size_t> zipf_distribution_;
   platform::EventLoop loop_;
-  std::deque<GuestClient> clients_;
-  std::vector<smb::FileId> hot_file_ids_;
+  std::deque<LoadClient> clients_;
+  std::vector<smb::FileId> file_ids_;  // By client, if the files stay open.
   Time start_time_;
   Time end_time_;
   std::size_t response_count_ = 0;
@@ -144,11 +206,11 @@ boost::json::object MeasureLoad(const LoadOptions& options) {
 
 int RunProgram(int argument_count, char** arguments) {
   LoadOptions options;
-  CLI::App program("Measures an SMB server's request rate with guest sessions");
+  CLI::App program("Measures an SMB server's request rate");
   program.option_defaults()->always_capture_default();
   program.add_option("WORKLOAD", options.workload)
       ->required()
-      ->check(CLI::IsMember({"hot-lock", "hot-open", "zipf", "private"}));
+      ->check(CLI::IsMember({"hot-lock", "hot-open", "zipf", "private", "write", "read"}));
   const auto parse_servers = [&](const std::vector<std::string>& addresses) {
     for (const std::string& address : addresses) {
       const auto endpoint = platform::Endpoint::Parse(address);
@@ -159,6 +221,8 @@ int RunProgram(int argument_count, char** arguments) {
   program.add_option_function<std::vector<std::string>>("SERVER", parse_servers, "IP_ADDRESS:PORT")
       ->required();
   program.add_option("--share", options.share, "Has the files `hot` and d<N / 1000>/f<N>");
+  program.add_option("--user", options.credentials.user, "Encrypts; by default a guest");
+  program.add_option("--password", options.credentials.password);
   program.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
   program.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   program.add_option("--files", options.file_count, "The limit of N")->check(CLI::PositiveNumber);
@@ -177,4 +241,7 @@ int RunProgram(int argument_count, char** arguments) {
 }  // namespace
 }  // namespace godwit::bench
 
-int main(int argc, char** argv) { return godwit::bench::RunProgram(argc, argv); }
+int main(int argc, char** argv) {
+  godwit::platform::ConfigureAllocator();
+  return godwit::bench::RunProgram(argc, argv);
+}

@@ -19,6 +19,7 @@ using smb::ToLe16;
 // Enough for 64 transfers of 1 MiB.
 constexpr std::uint16_t kCreditCount = 1024;
 constexpr std::size_t kKeySize = 16;
+constexpr std::uint32_t kEncryptionCapability = 0x40;
 
 // What follows a NegotiateRequest for SMB 3.1.1 (MS-SMB2 2.2.3.1).
 struct NegotiatePayload {
@@ -173,6 +174,7 @@ Task<Status> SmbChannel::Negotiate(bool is_guest) {
   request.context_offset =
       kPayloadOffset<smb::NegotiateRequest> + offsetof(NegotiatePayload, preauth_header);
   request.context_count = 2;
+  request.capabilities = kEncryptionCapability;  // Without it, Samba ignores the ciphers.
   preauth_hash_.emplace();
   const NegotiatePayload payload{.salt = GenerateRandomArray<sizeof(NegotiatePayload::salt)>()};
   const Status status = co_await ExecuteRequest(Command::kNegotiate, request, GetBytes(payload));

@@ -4,6 +4,9 @@
 #include <string>
 #include <string_view>
 
+#include "records/leases/lease_types.h"
+#include "sessions/ids.h"
+
 namespace godwit::sessions {
 
 // A front end's connection, as its session sees it.
@@ -13,6 +16,10 @@ class ClientLink {
 
   // Sends one encoded response, which is `head` followed by `tail`.
   virtual void SendResponse(std::string_view head, std::string_view tail) = 0;
+
+  // Only for a front end that requests leases. It must not call a session or the lock service.
+  virtual void SendLeaseBreak(SessionId /*session_id*/, HandleId /*handle_id*/,
+                              const records::LeaseBreak& /*notification*/) {}
 
   // Closes the connection, which the session no longer refers to.
   virtual void HandleDetached() = 0;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "effects/work_quota.h"
+#include "records/leases/lease_breaker.h"
 
 namespace godwit::sessions {
 namespace {
@@ -98,6 +99,7 @@ Task<> Session::WaitForTreeConnect(TreeId tree_id) {
 Task<Status> Session::DisconnectTree(TreeId tree_id) {
   co_await WaitForTreeConnect(tree_id);
   if (trees_.erase(tree_id) == 0) co_return Status::kNetworkNameDeleted;
+  CancelBreakWaits(tree_id);
   const auto& handle_ids = handle_ids_by_tree_[tree_id];
   std::vector<HandleId> orphaned_ids(handle_ids.begin(), handle_ids.end());
   handle_ids_by_tree_.erase(tree_id);
@@ -139,32 +141,6 @@ Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
   }
   entry->second = *authorized;
   co_return authorized->tree;
-}
-
-Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
-                                       files::OpenOptions options) {
-  const auto tree = co_await FindTree(tree_id);
-  if (!tree) co_return Fail(tree.error());
-  if (handles_.size() >= context_.limits.max_handle_count ||
-      !charge_.CheckAvailable(Resource::kHandles, 1)) {
-    co_return Fail(Status::kInsufficientResources);
-  }
-  const OperationTracker::Scope change(path_changes_);
-  options.session = GetId();
-  const auto opened = co_await context_.files.Open(**tree, path, options);
-  if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
-  if (!opened) co_return Fail(opened.error());
-
-  if (!trees_.contains(tree_id)) {
-    context_.environment.counters.Increment("sessions.opens_after_disconnect");
-    context_.files.AbandonHandle(*opened->handle);
-    std::ignore = co_await context_.files.Close(*opened->handle);
-    co_return Fail(Status::kNetworkNameDeleted);
-  }
-  const HandleId handle_id = AllocateHandleId();
-  AddHandle(handle_id, *opened->handle, tree_id, path.size());
-  co_return OpenedFile{handle_id, opened->action, opened->version, opened->info,
-                       opened->maximal_access};
 }
 
 Task<Status> Session::Close(HandleId handle_id) {
@@ -283,7 +259,12 @@ Task<Status> Session::ReleaseAll(CloseMode mode) {
   has_ended_ = true;
   trees_.clear();
   handle_ids_by_tree_.clear();
-  co_return co_await CloseOrphanedHandles(ListHandleIds(), mode);
+  // The release follows the requests in progress, which must therefore wait for no other client.
+  records::LeaseBreaker& breaker = context_.files.GetLockService().GetLeaseBreaker();
+  breaker.SetSessionEnding(id_, true);
+  const Status status = co_await CloseOrphanedHandles(ListHandleIds(), mode);
+  breaker.SetSessionEnding(id_, false);
+  co_return status;
 }
 
 }  // namespace godwit::sessions

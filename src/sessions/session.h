@@ -9,6 +9,7 @@
 #include <type_traits>
 #include <vector>
 
+#include <boost/intrusive/list.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -50,6 +51,7 @@ struct OpenedFile {
   Version version;
   files::FileInfo info;
   files::AccessMask maximal_access{};
+  std::optional<records::LeaseState> lease;  // If OpenOptions requests one, and it is a file.
 };
 
 // What a front end adds to a handle. It is destroyed when the handle is closed.
@@ -119,6 +121,10 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
 
   Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options);
   Task<Status> Close(HandleId handle_id);
+  // See records::LeaseTable::Acknowledge. The second is for an oplock.
+  Result<records::Caching> AcknowledgeBreak(const records::LeaseKey& key,
+                                            records::Caching retained);
+  Result<records::Caching> AcknowledgeBreak(HandleId handle_id, records::Caching retained);
   Task<Result<Version>> ChangeLocks(HandleId handle_id,
                                     std::span<const files::LockElement> elements,
                                     std::optional<WaitOptions> wait_options = std::nullopt);
@@ -216,6 +222,12 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     std::unique_ptr<HandleExtension> extension;
   };
 
+  struct PendingOpen : boost::intrusive::list_base_hook<
+                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    TreeId tree_id{};
+    records::BreakWait* break_wait = nullptr;
+  };
+
   struct Waiter {
     records::LockWait* wait = nullptr;  // Null once there is an outcome.
     HandleId handle_id{};
@@ -240,6 +252,12 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Result<TreeEntry>> AuthorizeTree(TreeEntry entry);
   Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
   Task<> WaitForTreeConnect(TreeId tree_id);
+  Task<bool> WouldCreateFileForUsedKey(const files::Tree& tree, std::string_view path,
+                                       const files::OpenOptions& options);
+  void CancelBreakWaits(TreeId tree_id);
+  // Returns false if the handle is closing, or the session has no connection.
+  bool SendLeaseBreak(HandleId handle_id, const records::LeaseBreak& notification) const;
+  records::LeaseTable& GetLeases() const;
   // Only these two change `handles_`.
   void AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id, std::size_t path_size);
   files::Handle& RemoveHandle(HandleId handle_id);
@@ -282,6 +300,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Indexes `handles_`, so that a disconnect costs no more than its own handles.
   boost::unordered_flat_map<TreeId, boost::unordered_flat_set<HandleId>> handle_ids_by_tree_;
   boost::unordered_flat_map<RequestId, Waiter> waiters_;
+  boost::intrusive::list<PendingOpen, boost::intrusive::constant_time_size<false>> pending_opens_;
   std::size_t charged_tree_count_ = 0;  // The most that `trees_` has had.
   std::uint64_t last_handle_id_;
   WaitQueue state_change_;  // Of a waiter, or of `is_quiesced_`.

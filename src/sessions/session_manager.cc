@@ -17,7 +17,10 @@ constexpr std::size_t kSecretSize = 16;
 SessionManager::SessionManager(const Context& context, Dependencies dependencies)
     : context_(context),
       dependencies_(std::move(dependencies)),
-      serving_clock_timer_(context.environment.scheduler) {}
+      serving_clock_timer_(context.environment.scheduler) {
+  context_.files.GetLockService().GetLeases().SetNotifier(
+      std::bind_front(&SessionManager::SendLeaseBreak, this));
+}
 
 void SessionManager::HandleView(const cluster_log::View& view) {
   view_ = view;
@@ -304,6 +307,15 @@ Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mo
     context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
                                      session->GetUser().name, session->attachment_.client_address,
                                      GetStatusName(status));
+  }
+}
+
+// If no handle can deliver it, all are being closed, which ends the break too.
+void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handles,
+                                    const records::LeaseBreak& notification) {
+  for (const records::LeaseHandle& handle : handles) {
+    const SessionPointer session = FindSession(handle.claim->session);
+    if (session && session->SendLeaseBreak(HandleId{handle.id}, notification)) return;
   }
 }
 

@@ -11,6 +11,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster_log/view.h"
+#include "records/leases/lease_table.h"
 #include "sessions/redirect_resolver.h"
 #include "sessions/session.h"
 #include "sessions/session_messenger.h"
@@ -133,6 +134,8 @@ class SessionManager {
   Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
   Task<> RevokeSession(SessionPointer session);
   void AdvanceServingClock();
+  void SendLeaseBreak(std::span<const records::LeaseHandle> handles,
+                      const records::LeaseBreak& notification);
 
   Context context_;
   Dependencies dependencies_;

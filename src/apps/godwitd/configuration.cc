@@ -182,6 +182,9 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
     configuration.smb.encryption_mode =
         encryption.GetEnumerator<frontend::smb::EncryptionMode>(kEncryptionModeNames);
   }
+  if (const Setting leases = table["leases"]; leases.IsPresent()) {
+    configuration.smb.has_leases = leases.GetBoolean();
+  }
 }
 
 void ReadHooks(const Setting& table, HookSettings& hooks) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "frontend/smb/compound.h"
+#include "frontend/smb/leases.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -85,6 +86,19 @@ void ClientConnection::CancelRequest(std::uint64_t message_id) {
 void ClientConnection::SendResponses(std::span<char> messages,
                                      std::uint64_t encrypting_session_id) {
   if (transport_) transport_->SendResponses(messages, encrypting_session_id);
+}
+
+// A lease belongs to no session, so its notification has no key to be signed or encrypted with.
+void ClientConnection::SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
+                                      const records::LeaseBreak& notification) {
+  const SmbSessionPointer session = FindSession(ToInteger(session_id));
+  if (!session) return;
+  for (UnsentGrant& grant : unsent_grants_) grant.send_responses_();
+  const bool is_oplock = !notification.previous.key;
+  std::string message =
+      is_oplock ? EncodeOplockBreak(notification, session->id, session->GetFileId(handle_id))
+                : EncodeLeaseBreak(notification);
+  SendResponses(message, is_oplock && session->requires_encryption ? session->id : 0);
 }
 
 void ClientConnection::UpdateFlowControl() {

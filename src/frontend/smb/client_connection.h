@@ -41,6 +41,22 @@ class ClientConnection final
     std::uint64_t message_id_;
   };
 
+  // While it exists, a break notification first calls `send_responses`, because a client cannot
+  // handle the break of a lease that it does not know.
+  class UnsentGrant : public boost::intrusive::list_base_hook<
+                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    UnsentGrant(ClientConnection& connection, Callback send_responses)
+        : send_responses_(std::move(send_responses)) {
+      connection.unsent_grants_.push_back(*this);
+    }
+
+   private:
+    friend class ClientConnection;
+
+    Callback send_responses_;
+  };
+
   ClientConnection(ServerContext& server, ConnectionId id, SocketFactory create_socket);
 
   ServerContext& GetServer() const { return server_; }
@@ -77,6 +93,8 @@ class ClientConnection final
   void HandleBufferChange() override { UpdateFlowControl(); }
   void HandleClosed(std::string_view protocol_error) override;
   void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+  void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
+                      const records::LeaseBreak& notification) override;
   void HandleDetached() override { Reset(); }
   void HandleEnded() override;
 
@@ -96,6 +114,7 @@ class ClientConnection final
   sessions::RequestWindow request_window_;
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
   boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.
+  boost::intrusive::list<UnsentGrant, boost::intrusive::constant_time_size<false>> unsent_grants_;
 };
 
 using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;

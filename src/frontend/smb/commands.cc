@@ -82,6 +82,11 @@ Task<Status> ExecuteRequest(Exchange& exchange) {
       return CallHandler(exchange, kTree, is_ipc ? ExecutePipeQueryInfo : ExecuteQueryInfo);
     case kSetInfo:
       return CallHandler(exchange, kTree, is_ipc ? ExecutePipeSetInfo : ExecuteSetInfo);
+    case kOplockBreak:
+      if (ReadStructure<Le16>(exchange.message, sizeof(Header)) == OplockBreak{}.structure_size) {
+        return CallHandler(exchange, kTree, ExecuteOplockAcknowledgement);
+      }
+      return CallHandler(exchange, kSession, ExecuteLeaseAcknowledgement);
     default:
       return ReturnStatus(Status::kInvalidParameter);
   }

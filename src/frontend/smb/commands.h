@@ -1,6 +1,7 @@
 #pragma once
 
 #include "frontend/smb/exchange.h"
+#include "frontend/smb/leases.h"
 
 namespace godwit::frontend::smb {
 
@@ -26,6 +27,8 @@ Task<Status> ExecuteQueryDirectory(Exchange& exchange, QueryDirectoryRequest req
 Task<Status> ExecuteChangeNotify(Exchange& exchange, ChangeNotifyRequest request);
 Task<Status> ExecuteQueryInfo(Exchange& exchange, QueryInfoRequest request);
 Task<Status> ExecuteSetInfo(Exchange& exchange, SetInfoRequest request);
+Task<Status> ExecuteOplockAcknowledgement(Exchange& exchange, OplockBreak request);
+Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgement request);
 
 // These replace the handlers above in IPC$.
 Task<Status> ExecutePipeCreate(Exchange& exchange, CreateRequest request);

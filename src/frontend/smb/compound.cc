@@ -61,7 +61,8 @@ bool IsAlwaysAdmitted(const RequestFrame& frame, const Request& request) {
   using enum Command;
   const Command command = request.header.GetCommand();
   return command == kClose || command == kTreeDisconnect || command == kLogoff ||
-         command == kEcho || ReadLockFlags(frame, request) == files::LockElement::kUnlock;
+         command == kEcho || command == kOplockBreak ||
+         ReadLockFlags(frame, request) == files::LockElement::kUnlock;
 }
 
 // See Exchange::is_attribute_query.
@@ -91,7 +92,7 @@ void RecordLatency(ServerContext& server, Command command, Time start_time) {
       "negotiate",     "session_setup", "logoff",   "tree_connect", "tree_disconnect",
       "create",        "close",         "flush",    "read",         "write",
       "lock",          "ioctl",         "cancel",   "echo",         "query_directory",
-      "change_notify", "query_info",    "set_info", "invalid"};
+      "change_notify", "query_info",    "set_info", "oplock_break", "invalid"};
   const auto index = std::min<std::size_t>(ToInteger(command), kNames.size() - 1);
   LatencyHistogram*& histogram = server.latency_histograms[index];
   if (histogram == nullptr) {
@@ -225,6 +226,9 @@ class Compound {
         writer_.FinishResponse(header, /*is_last=*/index_ + 1 == frame_.requests.size());
     if (exchange.preauth_hash != nullptr) exchange.preauth_hash->AddMessage(response);
     if (async_requests_[index_]) writer_.SendFinishedResponses();
+    if (exchange.has_granted_caching && index_ + 1 < frame_.requests.size() && !unsent_grant_) {
+      unsent_grant_.emplace(connection_, [this] { writer_.SendFinishedResponses(); });
+    }
   }
 
   void HandleSlow() {
@@ -260,6 +264,7 @@ class Compound {
   std::size_t index_ = 0;                                      // Of the request in progress.
   std::bitset<Transport::kMaxCompoundCharge> async_requests_;  // They had an interim response.
   Timer lock_timer_;
+  std::optional<ClientConnection::UnsentGrant> unsent_grant_;
 };
 
 }  // namespace

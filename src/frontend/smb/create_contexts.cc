@@ -1,5 +1,6 @@
 #include "frontend/smb/create_contexts.h"
 
+#include "frontend/smb/leases.h"
 #include "frontend/smb/messages.h"
 #include "frontend/smb/security_descriptor.h"
 #include "frontend/smb/status_codes.h"
@@ -15,8 +16,6 @@ struct ContextHeader {
 };
 
 struct MaximalAccessContext {
-  ContextHeader header;
-  std::array<char, 8> name = {'M', 'x', 'A', 'c'};
   Le32 status;
   Le32 access;
 };
@@ -25,6 +24,10 @@ Status AddContext(std::string_view name, std::string_view data, CreateContexts& 
   if (name == "ExtA") return kEasNotSupported;
   if (name == "TWrp" || name == "DHnC" || name == "DH2C") return Status::kObjectNameNotFound;
   if (name == "MxAc") contexts.queries_maximal_access = true;
+  if (name == "RqLs") {
+    if (!IsValidLeaseContext(data)) return Status::kInvalidParameter;
+    contexts.lease = data;
+  }
   if (name == "SecD") {
     contexts.descriptor = access::DecodeDescriptor(data);
     if (!contexts.descriptor) return Status::kInvalidParameter;
@@ -55,12 +58,21 @@ Status ParseCreateContexts(std::string_view bytes, CreateContexts& contexts) {
   return Status::kSuccess;
 }
 
-std::string EncodeMaximalAccessContext(access::AccessMask access) {
-  constexpr std::size_t kDataOffset = offsetof(MaximalAccessContext, status);
-  return std::string(GetBytes(MaximalAccessContext{
-      .header = {.name = {sizeof(ContextHeader), 4},
-                 .data = {kDataOffset, sizeof(MaximalAccessContext) - kDataOffset}},
-      .access = ToInteger(access)}));
+void CreateContextWriter::AppendContext(std::string_view name, std::string_view data) {
+  PadTo8(bytes_);
+  if (!bytes_.empty()) StoreStructure(bytes_, last_offset_, ToLe32(bytes_.size() - last_offset_));
+  last_offset_ = bytes_.size();
+  AppendStructure(bytes_,
+                  ContextHeader{.name = {sizeof(ContextHeader), ToLe16(name.size())},
+                                .data = {ToLe16(AlignTo8(sizeof(ContextHeader) + name.size())),
+                                         ToLe32(data.size())}});
+  bytes_.append(name);
+  PadTo8(bytes_);
+  bytes_.append(data);
+}
+
+void CreateContextWriter::AppendMaximalAccess(access::AccessMask access) {
+  AppendContext("MxAc", smb::GetBytes(MaximalAccessContext{.access = ToInteger(access)}));
 }
 
 }  // namespace godwit::frontend::smb

@@ -14,12 +14,24 @@ namespace godwit::frontend::smb {
 struct CreateContexts {
   std::optional<access::DescriptorUpdate> descriptor;  // For a file that the request creates.
   bool queries_maximal_access = false;
+  std::string_view lease;  // The data of RqLs.
 };
 
 // Refuses the unsupported contexts that would change the open's result. Omitting the response to
 // any other one declines its feature.
 Status ParseCreateContexts(std::string_view bytes, CreateContexts& contexts);
 
-std::string EncodeMaximalAccessContext(access::AccessMask access);
+// Builds the contexts of a response.
+class CreateContextWriter {
+ public:
+  // Requires: `name` has 4 characters.
+  void AppendContext(std::string_view name, std::string_view data);
+  void AppendMaximalAccess(access::AccessMask access);
+  const std::string& GetBytes() const { return bytes_; }
+
+ private:
+  std::string bytes_;
+  std::size_t last_offset_ = 0;
+};
 
 }  // namespace godwit::frontend::smb

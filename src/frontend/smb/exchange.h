@@ -78,6 +78,7 @@ struct Exchange {
   // For a CREATE: the rest of the frame is related queries of file information, and a related
   // CLOSE.
   bool is_attribute_query = false;
+  bool has_granted_caching = false;  // Set by the handler of a CREATE.
   // If the handler sets it, the response is added to it.
   PreauthHash* preauth_hash = nullptr;
 };

@@ -35,6 +35,7 @@ enum class Command : std::uint16_t {
   kChangeNotify,
   kQueryInfo,
   kSetInfo,
+  kOplockBreak,
 };
 
 enum class Dialect : std::uint16_t {

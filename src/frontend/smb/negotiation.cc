@@ -10,6 +10,7 @@
 namespace godwit::frontend::smb {
 namespace {
 
+constexpr std::uint32_t kLeasingCapability = 0x2;
 constexpr std::uint32_t kLargeMtuCapability = 0x4;
 constexpr std::uint32_t kEncryptionCapability = 0x40;  // Of SMB 3.0 and 3.0.2.
 constexpr std::uint16_t kSaltSize = 32;
@@ -90,7 +91,8 @@ void PreauthHash::AddMessage(std::string_view message) {
 }
 
 Negotiation::Negotiation(const Options& options)
-    : security_mode_(kSigningEnabled | (options.requires_signing ? kSigningRequired : 0)) {}
+    : security_mode_(kSigningEnabled | (options.requires_signing ? kSigningRequired : 0)),
+      has_leases_(options.has_leases) {}
 
 Result<std::string> Negotiation::AcceptMultiProtocolRequest(std::string_view message,
                                                             WallTime now) {
@@ -240,7 +242,7 @@ SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const std::
 
 std::uint32_t Negotiation::GetCapabilities() const {
   if (dialect_ == Dialect::kSmb202) return 0;
-  return kLargeMtuCapability |
+  return kLargeMtuCapability | (has_leases_ ? kLeasingCapability : 0) |
          (CanEncrypt() && dialect_ != Dialect::kSmb311 ? kEncryptionCapability : 0);
 }
 

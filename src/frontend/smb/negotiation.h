@@ -28,6 +28,7 @@ class Negotiation {
 
   bool IsComplete() const { return dialect_ != Dialect::kNone && dialect_ != Dialect::kWildcard; }
   Dialect GetDialect() const { return dialect_; }
+  Guid GetClientGuid() const { return request_ ? request_->client_guid : Guid{}; }
   bool CanEncrypt() const { return cipher_algorithm_ != CipherAlgorithm::kNone; }
   // Of a read, a write or a query. SMB 2.0.2 has one credit per request.
   std::uint32_t GetMaxPayloadSize() const {
@@ -56,6 +57,7 @@ class Negotiation {
   std::string EncodeResponse(const ContextList& contexts, WallTime now) const;
 
   std::uint16_t security_mode_;
+  bool has_leases_;
   Dialect dialect_ = Dialect::kNone;
   SigningAlgorithm signing_algorithm_ = SigningAlgorithm::kHmacSha256;
   CipherAlgorithm cipher_algorithm_ = CipherAlgorithm::kNone;

@@ -44,6 +44,25 @@ Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
   return options;
 }
 
+// Adds the request's lease, and lets a CANCEL end its wait for the break of another.
+Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const CreateRequest& request,
+                                              const CreateContexts& contexts, std::string_view path,
+                                              files::OpenOptions options) {
+  ClientConnection& connection = exchange.connection;
+  const Negotiation& negotiation = connection.GetNegotiation();
+  const std::optional<records::LeaseRequest> lease =
+      ParseLeaseRequest(OplockLevel{request.oplock_level}, contexts.lease, negotiation.GetDialect(),
+                        negotiation.GetClientGuid());
+  if (lease && connection.GetServer().options.has_leases) options.lease = &*lease;
+  sessions::Session& session = exchange.GetCoreSession();
+  std::optional<ClientConnection::CancelScope> cancel_scope;
+  records::BreakWait break_wait(session.GetId(), [&] {
+    cancel_scope.emplace(connection, exchange.header.message_id, [&] { break_wait.Cancel(); });
+  });
+  options.break_wait = &break_wait;
+  co_return co_await session.Open(exchange.chain.tree_id, path, options);
+}
+
 Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request,
                                             CreateContexts& contexts) {
   const auto encoded_path = request.path.ReadFrom(exchange.message);
@@ -74,7 +93,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     }
     if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
   }
-  co_return co_await session.Open(chain.tree_id, file_path, *options);
+  co_return co_await OpenHandle(exchange, request, contexts, file_path, *options);
 }
 
 }  // namespace
@@ -85,11 +104,17 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();
-  CreateResponse response{.action = ToInteger(opened->action),
+  exchange.has_granted_caching = opened->lease.has_value();
+  CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
+                          .action = ToInteger(opened->action),
                           .summary = SummarizeFile(opened->info),
                           .file_id = chain.session->GetFileId(opened->handle_id)};
-  const std::string encoded_contexts =
-      contexts.queries_maximal_access ? EncodeMaximalAccessContext(opened->maximal_access) : "";
+  CreateContextWriter writer;
+  if (contexts.queries_maximal_access) writer.AppendMaximalAccess(opened->maximal_access);
+  if (opened->lease && opened->lease->key) {
+    writer.AppendContext("RqLs", EncodeLeaseContext(*opened->lease, contexts.lease));
+  }
+  const std::string& encoded_contexts = writer.GetBytes();
   if (!encoded_contexts.empty())
     response.contexts = {kPayloadOffset<CreateResponse>, ToLe32(encoded_contexts.size())};
   AppendStructure(exchange.output, response);

@@ -19,6 +19,9 @@ struct Options {
   // kRequired also protects the data of clients that cannot encrypt, by refusing them. Select it
   // for an untrusted network without SMB 2 devices or guests. See journal/smb-front-end.md.
   EncryptionMode encryption_mode = EncryptionMode::kPreferred;
+  // Without leases and oplocks, clients see direct changes on the storage at once, and cache
+  // little.
+  bool has_leases = true;
 
   std::size_t max_connection_count = 12'000;  // Includes the native connections.
   std::size_t max_session_count = 256;        // Of one connection.

@@ -23,7 +23,7 @@ class BreakHistory {
     return entry != debt_ends_.end() && entry->second > now + kMaxDebt;
   }
 
-  // For a new file, which can have the inode number of a deleted one.
+  // For a deleted file, whose inode number a new one can get.
   void Forget(const RecordKey& key) { debt_ends_.erase(key); }
 
  private:

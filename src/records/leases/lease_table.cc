@@ -87,7 +87,7 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
   --file.request_count;
   const auto known = request.key ? leases_by_key_.find(*request.key) : leases_by_key_.end();
   LeaseEntry* entry = known == leases_by_key_.end() ? nullptr : known->second;
-  // A concurrent open has used the key for another file.
+  // The key belongs to a replaced file, or a concurrent open has used it for another.
   if (entry != nullptr && &entry->file != &file) {
     UpdateFile(file);
     return std::nullopt;
@@ -171,7 +171,11 @@ std::optional<LeaseState> LeaseTable::GetState(const HandleClaim& handle) {
 
 std::optional<RecordKey> LeaseTable::FindFileKey(const LeaseKey& key) const {
   const auto entry = leases_by_key_.find(key);
-  return entry == leases_by_key_.end() ? std::nullopt : std::optional(entry->second->file.key);
+  if (entry == leases_by_key_.end()) return std::nullopt;
+  const HandleClaim& handle = *entry->second->handles.front().claim;
+  const LinkClaim* link = handle.file->FindLink(handle.open.link);
+  if (link != nullptr && link->state.NeedsUnlink()) return std::nullopt;
+  return handle.file->key;
 }
 
 void LeaseTable::RemoveHandle(HandleClaim& handle) {

@@ -88,8 +88,8 @@ class LeaseTable {
   Result<Caching> Acknowledge(const LeaseKey& key, Caching retained);
   Result<Caching> Acknowledge(const HandleClaim& handle, Caching retained);
   static std::optional<LeaseState> GetState(const HandleClaim& handle);
+  // Ignores a deleted or replaced file, because a client derives its keys from paths.
   std::optional<RecordKey> FindFileKey(const LeaseKey& key) const;
-  void ForgetBreaks(const RecordKey& key) { history_.Forget(key); }
   std::size_t GetLeaseCount() const { return lease_count_; }
 
   // The methods for the LockService.
@@ -100,6 +100,7 @@ class LeaseTable {
   // Ends the handle's request or its share in a lease. Does nothing if it has neither.
   void RemoveHandle(HandleClaim& handle);
   void NoteLockRequest(const RecordKey& key);
+  void ForgetBreaks(const RecordKey& key) { history_.Forget(key); }
 
   // Returns true if `revocation` concerns a lease.
   bool HasConflict(const RecordKey& key, const Revocation& revocation) const;

@@ -51,7 +51,7 @@ enum class OpenIntent : std::uint8_t {
   kAttributes,   // It breaks nothing, and others can cache writes beside it.
   kPermissions,  // It also reads the security descriptor, which breaks only oplocks.
   kData,         // It breaks write caching, or handle caching if the share modes conflict.
-  kTruncation,   // As kData, but such a break leaves the holder nothing.
+  kTruncation,   // As kData, but a break of write caching leaves the holder nothing.
   kReplacement,  // The open of a rename's target. It breaks all handle caching.
 };
 

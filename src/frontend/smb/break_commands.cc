@@ -1,0 +1,31 @@
+// OPLOCK_BREAK, with which a client acknowledges the break of an oplock or a lease.
+
+#include "frontend/smb/commands.h"
+
+namespace godwit::frontend::smb {
+
+using records::Caching;
+
+Task<Status> ExecuteOplockAcknowledgement(Exchange& exchange, OplockBreak request) {
+  const std::optional<Caching> retained = ToCaching(request.level);
+  if (!retained || HasAny(*retained, Caching::kWrite)) co_return Status::kInvalidParameter;
+  const auto caching =
+      exchange.GetCoreSession().AcknowledgeBreak(*exchange.chain.handle_id, *retained);
+  if (!caching) co_return kInvalidOplockProtocol;
+  AppendStructure(exchange.output,
+                  OplockBreak{.level = ToOplockLevel(*caching), .file_id = request.file_id});
+  co_return Status::kSuccess;
+}
+
+Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgement request) {
+  if (request.state > ToInteger(Caching::kAll)) co_return Status::kRequestNotAccepted;
+  const auto caching = exchange.GetCoreSession().AcknowledgeBreak(
+      {exchange.connection.GetNegotiation().GetClientGuid(), request.key},
+      static_cast<Caching>(request.state.value()));
+  if (!caching) co_return caching.error();
+  AppendStructure(exchange.output,
+                  LeaseAcknowledgement{.key = request.key, .state = ToInteger(*caching)});
+  co_return Status::kSuccess;
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,89 @@
+// The methods of Session that open files and manage their leases.
+
+#include "files/handle.h"
+#include "files/open_rules.h"
+#include "records/leases/lease_table.h"
+#include "sessions/session.h"
+
+namespace godwit::sessions {
+
+Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
+                                       files::OpenOptions options) {
+  const auto tree = co_await FindTree(tree_id);
+  if (!tree) co_return Fail(tree.error());
+  if (handles_.size() >= context_.limits.max_handle_count ||
+      !charge_.CheckAvailable(Resource::kHandles, 1)) {
+    co_return Fail(Status::kInsufficientResources);
+  }
+  const OperationTracker::Scope change(path_changes_);
+  options.session = GetId();
+  records::BreakWait own_wait(GetId());
+  if (options.break_wait == nullptr) options.break_wait = &own_wait;
+  PendingOpen pending{{}, tree_id, options.break_wait};
+  pending_opens_.push_back(pending);
+  Result<files::OpenResult> opened = Fail(Status::kInvalidParameter);
+  if (!co_await WouldCreateFileForUsedKey(**tree, path, options)) {
+    opened = co_await context_.files.Open(**tree, path, options);
+  }
+  if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
+
+  const bool is_connected = trees_.contains(tree_id);
+  if (!opened) {
+    const bool is_interrupted = !is_connected && opened.error() == Status::kCancelled;
+    co_return Fail(is_interrupted ? Status::kNetworkNameDeleted : opened.error());
+  }
+  if (!is_connected) {
+    context_.environment.counters.Increment("sessions.opens_after_disconnect");
+    context_.files.AbandonHandle(*opened->handle);
+    std::ignore = co_await context_.files.Close(*opened->handle);
+    co_return Fail(Status::kNetworkNameDeleted);
+  }
+  OpenedFile file{AllocateHandleId(), opened->action, opened->version, opened->info,
+                  opened->maximal_access};
+  AddHandle(file.handle_id, *opened->handle, tree_id, path.size());
+  if (options.lease != nullptr) {
+    file.lease =
+        GetLeases().Grant({opened->handle->claim, ToInteger(file.handle_id)}, *options.lease);
+  }
+  co_return file;
+}
+
+// The record refuses a key that belongs to another file, but only once a new file exists.
+Task<bool> Session::WouldCreateFileForUsedKey(const files::Tree& tree, std::string_view path,
+                                              const files::OpenOptions& options) {
+  if (options.lease == nullptr || !options.lease->key || !files::CanCreate(options.disposition) ||
+      !GetLeases().FindFileKey(*options.lease->key)) {
+    co_return false;
+  }
+  const auto info = co_await context_.files.StatPath(tree, path);
+  co_return !info && info.error() == Status::kObjectNameNotFound;
+}
+
+void Session::CancelBreakWaits(TreeId tree_id) {
+  for (const PendingOpen& open : pending_opens_) {
+    if (open.tree_id == tree_id) open.break_wait->Cancel();
+  }
+}
+
+Result<records::Caching> Session::AcknowledgeBreak(const records::LeaseKey& key,
+                                                   records::Caching retained) {
+  return GetLeases().Acknowledge(key, retained);
+}
+
+Result<records::Caching> Session::AcknowledgeBreak(HandleId handle_id, records::Caching retained) {
+  const files::Handle* handle = FindHandle(handle_id);
+  if (handle == nullptr) return Fail(Status::kFileClosed);
+  return GetLeases().Acknowledge(*handle->claim, retained);
+}
+
+bool Session::SendLeaseBreak(HandleId handle_id, const records::LeaseBreak& notification) const {
+  if (attachment_.link == nullptr || !handles_.contains(handle_id)) return false;
+  attachment_.link->SendLeaseBreak(id_, handle_id, notification);
+  return true;
+}
+
+records::LeaseTable& Session::GetLeases() const {
+  return context_.files.GetLockService().GetLeases();
+}
+
+}  // namespace godwit::sessions

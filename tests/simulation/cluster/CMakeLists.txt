@@ -1,6 +1,9 @@
 godwit_add_library(cluster_simulation
   SOURCES
     address_backend.cc
+    cache_model.cc
+    cache_workload.cc
+    caching_client.cc
     client_connection.cc
     client_session.cc
     clients.cc

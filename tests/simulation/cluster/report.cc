@@ -8,6 +8,8 @@ namespace {
 constexpr std::string_view kRequiredCounters[] = {
     "addresses.release",
     "addresses.release_refused",
+    "client.cached_read",
+    "client.cached_write",
     "client.followed",
     "client.lost_during_move",
     "client.outlived_source",
@@ -34,6 +36,9 @@ constexpr std::string_view kRequiredCounters[] = {
     "host.dead_node_resumed",
     "host.fenced_call",
     "host.kill_timer_expiry",
+    "leases.break_requests",
+    "leases.break_timeouts",
+    "leases.waits",
     "membership.fence_agent_failure",
     "membership.fence_agent_success",
     "membership.kill_timer_postponement",

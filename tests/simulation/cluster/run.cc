@@ -26,8 +26,8 @@ class Run {
       return;
     }
     for (const auto create_workload :
-         {CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload, CreateNameWorkload,
-          CreateTransactionWorkload, CreateTreeWorkload, CreateWatchWorkload}) {
+         {CreateCacheWorkload, CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload,
+          CreateNameWorkload, CreateTransactionWorkload, CreateTreeWorkload, CreateWatchWorkload}) {
       if (random_.DrawBool(0.4)) workloads_.push_back(create_workload(cluster_));
     }
     if (workloads_.empty()) workloads_.push_back(CreateLockWorkload(cluster_));

@@ -46,6 +46,9 @@ std::unique_ptr<Workload> CreateTreeWorkload(Cluster& cluster);
 // Mirrors a directory tree through a watch. Every change of a name gets an event or an overflow.
 std::unique_ptr<Workload> CreateWatchWorkload(Cluster& cluster);
 
+// Clients cache reads and writes under leases, beside clients without. See CacheModel.
+std::unique_ptr<Workload> CreateCacheWorkload(Cluster& cluster);
+
 // A counter in two persistent keys. A commit is atomic, applied once, and visible on every node.
 std::unique_ptr<Workload> CreateTransactionWorkload(Cluster& cluster);
 

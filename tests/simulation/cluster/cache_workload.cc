@@ -1,0 +1,77 @@
+#include <absl/strings/ascii.h>
+
+#include "simulation/cluster/caching_client.h"
+#include "simulation/cluster/workload.h"
+
+namespace godwit::simulation {
+namespace {
+
+class CacheWorkload final : public Workload {
+ public:
+  explicit CacheWorkload(Cluster& cluster)
+      : cluster_(cluster), simulation_(cluster.GetSimulation()), random_(simulation_.GetRandom()) {
+    for (int index = random_.DrawOneOf({1, 3, 10}); index > 0; --index) {
+      const CacheModel& model = models_.emplace_back(cluster, fmt::format("cached-{}", index));
+      simulation_.GetVolume().WriteFile(GetStoragePath(model.GetPath()), "");
+    }
+  }
+
+  Task<> RunIteration(ClientSession& session) override {
+    CacheModel& model = random_.DrawElement(models_);
+    if (random_.DrawBool(0.02)) return ChangeCase(session, model);
+    if (random_.DrawBool(0.3)) return AccessWithoutLease(session, model);
+    return clients_.emplace_back(cluster_, session.GetScheduler(), model, clients_.size()).Run();
+  }
+
+  Task<> CheckFinalState(ClientSession& session) override {
+    std::vector<OpenArguments> files;
+    files.reserve(models_.size());
+    for (const CacheModel& model : models_) files.push_back({.path = model.GetPath()});
+    co_await CheckFilesAreUnused(cluster_, session, files);
+  }
+
+ private:
+  Task<> ChangeCase(ClientSession& session, const CacheModel& model) {
+    const std::string& path = model.GetPath();
+    std::ignore = co_await session.RenamePath(
+        path, random_.DrawBool(0.5) ? path : absl::AsciiStrToUpper(path), /*can_replace=*/false);
+  }
+
+  Task<> AccessWithoutLease(ClientSession& session, CacheModel& model) {
+    const Duration open_time = simulation_.GetTime();
+    auto handle = co_await session.Open({.path = model.GetPath()});
+    if (!handle) co_return;
+    handle->open->file_id = 0;  // The lock history lacks the caching clients' locks.
+    model.CheckOpen(nullptr, open_time);
+    while (random_.DrawBool(0.7)) {
+      const Duration start_time = simulation_.GetTime();
+      if (random_.DrawBool(0.5)) {
+        if (const auto data = co_await session.Read(*handle, 0, 8))
+          model.CheckRead(*data, start_time);
+      } else {
+        const std::size_t index = model.StartWrite(nullptr, /*is_cached=*/false);
+        if (co_await session.Write(*handle, 0, CacheModel::EncodeValue(index)) ==
+                Status::kSuccess &&
+            co_await session.Flush(*handle) == Status::kSuccess) {
+          model.CompleteWrite(index);
+        }
+      }
+      co_await session.SleepForThinkTime();
+    }
+    std::ignore = co_await session.Close(*handle);
+  }
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Random& random_;
+  std::deque<CacheModel> models_;
+  std::deque<CachingClient> clients_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> CreateCacheWorkload(Cluster& cluster) {
+  return std::make_unique<CacheWorkload>(cluster);
+}
+
+}  // namespace godwit::simulation

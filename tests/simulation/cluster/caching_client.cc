@@ -1,0 +1,237 @@
+#include "simulation/cluster/caching_client.h"
+
+namespace godwit::simulation {
+namespace {
+
+using files::FileService;
+using records::Caching;
+
+constexpr sessions::TreeId kTreeId{1};
+constexpr Duration kLossPollInterval = 100ms;
+constexpr std::size_t kValueSize = 8;
+
+}  // namespace
+
+CachingClient::CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel& model,
+                             std::size_t index)
+    : cluster_(cluster),
+      simulation_(cluster.GetSimulation()),
+      random_(simulation_.GetRandom()),
+      scheduler_(scheduler),
+      model_(model),
+      index_(index) {
+  request_.caching = random_.DrawOneOf({Caching::kAll, Caching::kAll, Caching::kAll,
+                                        Caching::kRead | Caching::kHandle, Caching::kRead});
+  if (random_.DrawBool(0.8)) fmt::format_to(request_.key.emplace().key.begin(), "{}", index);
+}
+
+Task<> CachingClient::Run() {
+  if (co_await Connect() == Status::kSuccess && co_await Open() == Status::kSuccess) {
+    while (IsConnected() && random_.DrawBool(0.9)) {
+      Timer timer(scheduler_);
+      timer.Start(random_.DrawDuration({}, random_.DrawOneOf<Duration>({1ms, 50ms, 1s})),
+                  [this] { change_.NotifyAll(); });
+      if (!unanswered_break_) co_await change_.Wait();
+      if (IsConnected()) co_await (unanswered_break_ ? AnswerBreak() : RunOperation());
+    }
+    if (random_.DrawBool(0.9)) {
+      co_await Flush();
+      StoreCaching(Caching::kNone);
+      std::ignore = co_await CallOnNode([this] { return session_->Close(handle_id_); });
+    }
+  }
+  co_await Disconnect();
+  DiscardCachedWrite();
+}
+
+void CachingClient::SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId /*handle_id*/,
+                                   const records::LeaseBreak& notification) {
+  cluster_.GetLogger().debug("caching client {}: break from {} to {}", index_,
+                             ToInteger(notification.previous.caching),
+                             ToInteger(notification.retained));
+  if (!notification.previous.is_breaking) return StoreCaching(notification.retained);
+  unanswered_break_ = notification.retained;
+  cache_.break_time = simulation_.GetTime();
+  change_.NotifyAll();
+}
+
+Task<Status> CachingClient::CallOnNode(Call call) {
+  if (!IsConnected()) co_return Status::kSessionLost;
+  Process& process = cache_.daemon->GetProcess();
+  const auto status = std::make_shared<std::optional<Status>>();
+  const auto run = [](Call body, auto result, WaitQueue& completion) -> Task<> {
+    *result = co_await body();
+    completion.NotifyAll();
+  };
+  process.GetEventLoop().Post([this, task = run(std::move(call), status, change_)]() mutable {
+    server_tasks_.Spawn(std::move(task));
+  });
+  while (!*status && process.IsRunning()) {
+    Timer timer(scheduler_);
+    timer.Start(kLossPollInterval, [this] { change_.NotifyAll(); });
+    co_await change_.Wait();
+  }
+  if (!process.IsRunning()) cache_.daemon = nullptr;
+  co_return status->value_or(Status::kSessionLost);
+}
+
+Task<Status> CachingClient::Connect() {
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  if (daemons.empty()) co_return Status::kRetry;
+  cache_.daemon = random_.DrawElement(daemons);
+  session_ = nullptr;
+  sessions::SessionManager& manager = cache_.daemon->GetNode().GetSessionManager();
+  co_return co_await CallOnNode([this, &manager]() -> Task<Status> {
+    const auto user = co_await manager.Authenticate({kUserName}, kPassword);
+    if (!user) co_return user.error();
+    const auto session = manager.CreateSession(*user, {.link = this, .is_transferable = false});
+    if (!session) co_return session.error();
+    session_ = *session;
+    co_return co_await session_->ConnectTree(kTreeId, kShareName);
+  });
+}
+
+Task<> CachingClient::Disconnect() {
+  std::ignore = co_await CallOnNode([this]() -> Task<Status> {
+    Daemon* const daemon = std::exchange(cache_.daemon, nullptr);
+    if (daemon != nullptr && session_)
+      daemon->GetNode().GetSessionManager().AbandonSession(*session_);
+    co_return Status::kSuccess;
+  });
+}
+
+Task<Status> CachingClient::Open() {
+  using enum files::AccessMask;
+  can_write_ = random_.DrawBool(0.6);
+  const bool is_truncating = can_write_ && random_.DrawBool(0.1);
+  const files::OpenOptions options{
+      .access = can_write_ ? kReadData | kWriteData : kReadData,
+      .share = random_.DrawBool(0.9) ? locking::Access::kAll : locking::Access::kNone,
+      .disposition = is_truncating ? files::Disposition::kOverwrite : files::Disposition::kOpen,
+      .is_write_through = true,
+      .lease = &request_};
+  return CallOnNode([=, this]() -> Task<Status> {
+    const std::size_t truncation = is_truncating ? model_.StartWrite(&cache_, false) : 0;
+    const auto opened = co_await session_->Open(kTreeId, model_.GetPath(), options);
+    if (!opened) co_return opened.error();
+    handle_id_ = opened->handle_id;
+    cache_.grant_time = simulation_.GetTime();
+    StoreCaching(opened->lease ? opened->lease->caching : Caching::kNone);
+    model_.CheckOpen(&cache_, simulation_.GetTime());
+    // Until it is synced, a crash can undo the truncation.
+    if (is_truncating &&
+        co_await session_->CallOnHandle(handle_id_, &FileService::Flush) == Status::kSuccess) {
+      model_.CompleteWrite(truncation);
+    }
+    co_return Status::kSuccess;
+  });
+}
+
+Task<> CachingClient::RunOperation() {
+  if (!can_write_ || random_.DrawBool(0.5)) return Read();
+  if (random_.DrawBool(0.8)) return Write();
+  return random_.DrawBool(0.5) ? Truncate() : WriteUnderLock();
+}
+
+Task<> CachingClient::Read() {
+  if (cache_.value) {
+    cluster_.RecordEvent("client.cached_read", cache_.daemon->GetId());
+    co_return model_.CheckCache(cache_);
+  }
+  std::ignore = co_await CallOnNode([this]() -> Task<Status> {
+    const Duration start_time = simulation_.GetTime();
+    std::string data(kValueSize, '\0');
+    const auto size =
+        co_await session_->CallOnHandle(handle_id_, &FileService::Read, 0, std::span(data));
+    if (!size) co_return size.error();
+    const std::optional<std::size_t> value = model_.CheckRead(data, start_time);
+    if (HasAny(cache_.caching, Caching::kRead)) cache_.value = value;
+    co_return Status::kSuccess;
+  });
+}
+
+Task<> CachingClient::Write() {
+  if (!HasAny(cache_.caching, Caching::kWrite)) {
+    std::ignore = co_await SendWrite(model_.StartWrite(&cache_, /*is_cached=*/false));
+    co_return;
+  }
+  cluster_.RecordEvent("client.cached_write", cache_.daemon->GetId());
+  DiscardCachedWrite();
+  cache_.value = cached_write_ = model_.StartWrite(&cache_, /*is_cached=*/true);
+}
+
+Task<> CachingClient::Truncate() {
+  co_await Flush();
+  cache_.value.reset();
+  std::ignore = co_await CallOnNode([this]() -> Task<Status> {
+    const std::size_t index = model_.StartWrite(&cache_, /*is_cached=*/false);
+    const Status status = co_await session_->CallOnHandle(handle_id_, &FileService::SetSize, 0);
+    if (status == Status::kSuccess) model_.CompleteWrite(index);
+    co_return status;
+  });
+}
+
+// The lock replaces the write's reservation.
+Task<> CachingClient::WriteUnderLock() {
+  using files::LockElement;
+  const auto change_lock = [this](std::uint32_t flags) {
+    return CallOnNode([this, flags]() -> Task<Status> {
+      const LockElement element{{0, kValueSize}, flags};
+      const auto version = co_await session_->ChangeLocks(handle_id_, {&element, 1});
+      co_return version ? Status::kSuccess : version.error();
+    });
+  };
+  co_await Flush();
+  if (co_await change_lock(LockElement::kExclusive | LockElement::kFailImmediately) !=
+      Status::kSuccess) {
+    co_return;
+  }
+  std::ignore = co_await SendWrite(model_.StartWrite(&cache_, /*is_cached=*/false));
+  std::ignore = co_await change_lock(LockElement::kUnlock);
+}
+
+Task<Status> CachingClient::SendWrite(std::size_t index) {
+  cache_.value.reset();
+  return CallOnNode([this, index]() -> Task<Status> {
+    const std::string data = CacheModel::EncodeValue(index);
+    const Status status = co_await session_->CallOnHandle(handle_id_, &FileService::Write, 0, data);
+    if (status == Status::kSuccess) model_.CompleteWrite(index);
+    co_return status;
+  });
+}
+
+Task<> CachingClient::Flush() {
+  if (cached_write_ && cache_.IsProtected(simulation_.GetTime())) {
+    std::ignore = co_await SendWrite(*cached_write_);
+  }
+  DiscardCachedWrite();
+}
+
+void CachingClient::DiscardCachedWrite() {
+  if (!cached_write_) return;
+  model_.DiscardWrite(*std::exchange(cached_write_, std::nullopt));
+  cache_.value.reset();
+}
+
+Task<> CachingClient::AnswerBreak() {
+  const Caching retained = *std::exchange(unanswered_break_, std::nullopt);
+  if (random_.DrawBool(0.003)) co_await SleepFor(scheduler_, 36s);
+  co_await Flush();
+  std::ignore = co_await CallOnNode([this, retained]() -> Task<Status> {
+    StoreCaching(retained);
+    cache_.break_time = kNever;
+    const auto caching = request_.key ? session_->AcknowledgeBreak(*request_.key, retained)
+                                      : session_->AcknowledgeBreak(handle_id_, retained);
+    if (!caching) StoreCaching(Caching::kNone);
+    co_return Status::kSuccess;
+  });
+}
+
+void CachingClient::StoreCaching(Caching caching) {
+  cluster_.GetLogger().debug("caching client {}: path={} caching={}", index_, model_.GetPath(),
+                             ToInteger(caching));
+  cache_.caching = caching;
+  if (!HasAny(caching, Caching::kRead)) cache_.value.reset();
+}
+
+}  // namespace godwit::simulation

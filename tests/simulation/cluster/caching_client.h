@@ -1,0 +1,58 @@
+#pragma once
+
+#include "sessions/session_manager.h"
+#include "simulation/cluster/cache_model.h"
+
+namespace godwit::simulation {
+
+// A client that opens one file with a lease or an oplock, and caches what that allows. It replaces
+// the SMB front end, so it has a session of its own.
+class CachingClient final : sessions::ClientLink {
+ public:
+  CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel& model, std::size_t index);
+
+  Task<> Run();
+
+ private:
+  using Call = Function<Task<Status>()>;
+
+  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+  void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
+                      const records::LeaseBreak& notification) override;
+  void HandleDetached() override { cache_.daemon = nullptr; }
+
+  bool IsConnected() const { return cache_.daemon != nullptr; }
+  // Runs `call` on the record loop. Fails with kSessionLost, and disconnects, if the node stops.
+  Task<Status> CallOnNode(Call call);
+  Task<Status> Connect();
+  Task<> Disconnect();
+  Task<Status> Open();
+  Task<> RunOperation();
+  Task<> Read();
+  Task<> Write();
+  Task<> Truncate();
+  Task<> WriteUnderLock();
+  Task<Status> SendWrite(std::size_t index);
+  Task<> Flush();
+  void DiscardCachedWrite();
+  Task<> AnswerBreak();
+  void StoreCaching(records::Caching caching);
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Random& random_;
+  Scheduler& scheduler_;
+  CacheModel& model_;
+  ClientCache& cache_ = model_.AddCache();
+  std::size_t index_;
+  records::LeaseRequest request_;
+  sessions::SessionPointer session_;
+  sessions::HandleId handle_id_{};
+  bool can_write_ = false;
+  std::optional<records::Caching> unanswered_break_;
+  std::optional<std::size_t> cached_write_;
+  WaitQueue change_{scheduler_};
+  TaskScope server_tasks_;
+};
+
+}  // namespace godwit::simulation

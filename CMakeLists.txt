@@ -41,6 +41,7 @@ set(GODWIT_MODULES
   node
   platform
   frontend
+  domain
   client
   apps)
 

@@ -21,6 +21,7 @@ class Config:
     server_name: str
     public_addresses: list[Address]
     node_addresses: dict[int, Address]
+    kerberos_host: str = ""  # Unless it is empty, a ticket replaces the user and password.
 
     def get_all_addresses(self) -> list[Address]:
         return list(dict.fromkeys([*self.public_addresses, *self.node_addresses.values()]))
@@ -42,9 +43,13 @@ def load_config(path: Path, overrides: dict[str, str]) -> Config:
 
 
 def _parse_config(table: dict[str, Any], directory: Path) -> Config:
+    kerberos_host = _take_value(table, "kerberos_host", str, "")
+    if kerberos_host and ("user" in table or "password" in table):
+        raise ValueError("expected either 'kerberos_host', or 'user' and 'password'")
     config = Config(
-        user=_take_value(table, "user", str),
-        password=_take_value(table, "password", str),
+        user="" if kerberos_host else _take_value(table, "user", str),
+        password="" if kerberos_host else _take_value(table, "password", str),
+        kerberos_host=kerberos_host,
         tls_context=_get_tls_context(directory / _take_value(table, "ca_file", str)),
         server_name=_take_value(table, "server_name", str, "godwit"),
         public_addresses=list(map(parse_address, _take_value(table, "public_addresses", list, []))),

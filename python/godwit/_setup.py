@@ -15,6 +15,7 @@ from godwit._connection import Connection
 from godwit._errors import (
     ConnectionFailed, Error, Retry, SessionLost, Status, UserRevoked, make_error
 )
+from godwit._kerberos import add_kerberos_token
 
 _ATTEMPT_TIMEOUT = 2.0
 _ATTEMPT_INTERVAL = 0.1
@@ -84,6 +85,8 @@ def _attach(
     config: Config, address: Address, request: messages.Request, timeout: float
 ) -> Attachment:
     """Sends the session_setup or session_resume `request` on a new connection."""
+    if config.kerberos_host and request.HasField("session_setup"):
+        request = add_kerberos_token(request, config.kerberos_host)
     with contextlib.ExitStack() as cleanup:
         connection = Connection(config, address, _ATTEMPT_TIMEOUT)
         cleanup.callback(connection.close)
@@ -93,6 +96,11 @@ def _attach(
         connection.send(negotiation.SerializeToString(), request.SerializeToString())
         for operation in ("negotiate", request.WhichOneof("body")):
             response = connection.wait_for_response(timeout)
+            if response.needs_kerberos_token:
+                connection.send(
+                    add_kerberos_token(request, config.kerberos_host).SerializeToString()
+                )
+                response = connection.wait_for_response(timeout)
             if response.HasField("session_moved"):
                 raise _Redirect(response.session_moved.address)
             if response.is_user_revoked:

@@ -36,17 +36,6 @@ struct AceHeader {
   Le32 access;
 };
 
-// Followed by the subauthorities.
-struct SidHeader {
-  std::uint8_t revision;
-  std::uint8_t subauthority_count;
-  boost::endian::big_uint48_t authority;
-};
-
-std::size_t GetEncodedSize(const Sid& sid) {
-  return sizeof(SidHeader) + sid.GetSubauthorities().size_bytes();
-}
-
 std::size_t GetEncodedSize(const Ace& ace) {
   return sizeof(AceHeader) + GetEncodedSize(ace.sid) + ace.condition.size();
 }
@@ -55,20 +44,6 @@ std::size_t GetEncodedSize(const Acl& acl) {
   std::size_t size = sizeof(AclHeader);
   for (const Ace& ace : acl) size += GetEncodedSize(ace);
   return size;
-}
-
-std::optional<Sid> DecodeSid(std::string_view bytes, std::size_t offset) {
-  const auto header = ReadStructure<SidHeader>(bytes, offset);
-  if (!header || header->revision != 1 || header->subauthority_count > Sid::kMaxSubauthorityCount) {
-    return std::nullopt;
-  }
-  std::array<std::uint32_t, Sid::kMaxSubauthorityCount> subauthorities{};
-  for (std::size_t index = 0; index < header->subauthority_count; ++index) {
-    const auto value = ReadStructure<Le32>(bytes, offset + sizeof(*header) + index * sizeof(Le32));
-    if (!value) return std::nullopt;
-    subauthorities[index] = *value;
-  }
-  return Sid(header->authority, std::span(subauthorities).first(header->subauthority_count));
 }
 
 // Returns the bytes of the ACL or entry at `offset`, whose Header has its size.
@@ -103,13 +78,6 @@ std::optional<Acl> DecodeAcl(std::string_view bytes) {
     offset += entry->size();
   }
   return acl;
-}
-
-void AppendSid(std::string& output, const Sid& sid) {
-  const auto subauthorities = sid.GetSubauthorities();
-  AppendStructure(
-      output, SidHeader{1, static_cast<std::uint8_t>(subauthorities.size()), sid.GetAuthority()});
-  for (const std::uint32_t value : subauthorities) AppendStructure(output, Le32(value));
 }
 
 void AppendAcl(std::string& output, const Acl& acl) {

@@ -33,6 +33,18 @@ class Sid {
     return std::span(subauthorities_).first(subauthority_count_);
   }
 
+  // Returns this SID without its last subauthority, which is the relative ID (RID).
+  constexpr Sid GetDomain() const {
+    return {authority_,
+            GetSubauthorities().first(std::max<std::size_t>(subauthority_count_, 1) - 1)};
+  }
+  // The inverse. Requires: fewer than kMaxSubauthorityCount subauthorities.
+  constexpr Sid GetMember(std::uint32_t relative_id) const {
+    Sid member = *this;
+    member.subauthorities_.at(member.subauthority_count_++) = relative_id;
+    return member;
+  }
+
   friend constexpr auto operator<=>(const Sid&, const Sid&) = default;
 
   // The SIDs of one domain differ only in the last subauthority, so the first ones are not hashed.
@@ -52,6 +64,11 @@ class Sid {
 // Parses a text such as "S-1-5-21-7-8-9-1000", which must have at least one subauthority.
 std::optional<Sid> ParseSid(std::string_view text);
 std::string FormatSid(const Sid& sid);
+
+// The binary form (MS-DTYP 2.4.2.2). Bytes can follow the SID.
+std::optional<Sid> DecodeSid(std::string_view bytes, std::size_t offset = 0);
+void AppendSid(std::string& output, const Sid& sid);
+std::size_t GetEncodedSize(const Sid& sid);
 
 inline constexpr Sid kEveryoneSid{1, {0}};
 inline constexpr Sid kCreatorOwnerSid{3, {0}};

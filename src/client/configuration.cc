@@ -35,8 +35,13 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   if (public_addresses.empty() && node_addresses.empty()) {
     root["public_addresses"].ReportError("at least one address, here or in a [[nodes]] table");
   }
-  const std::string user = root["user"].GetString();
-  const std::string password = root["password"].GetString();
+  const Setting host = root["kerberos_host"];
+  const std::string kerberos_host = host.IsPresent() ? host.GetString() : "";
+  if (host.IsPresent() && (root["user"].IsPresent() || root["password"].IsPresent())) {
+    host.ReportError("either this key, or user and password");
+  }
+  const std::string user = host.IsPresent() ? "" : root["user"].GetString();
+  const std::string password = host.IsPresent() ? "" : root["password"].GetString();
   const std::filesystem::path ca_file = root["ca_file"].GetPath();
   const Setting name = root["server_name"];
   const std::string server_name = name.IsPresent() ? name.GetString() : platform::kClusterDnsName;
@@ -44,7 +49,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
 
   const auto tls = platform::TlsContext::CreateForClient(ca_file, server_name);
   if (!tls) return Fail(tls.error());
-  return Configuration{user, password, *tls, public_addresses, node_addresses};
+  return Configuration{user, password, *tls, public_addresses, node_addresses, kerberos_host};
 }
 
 }  // namespace godwit::client

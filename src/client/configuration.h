@@ -20,6 +20,8 @@ struct Configuration {
   // Together they have at least one address.
   std::vector<platform::Endpoint> public_addresses;
   std::map<NodeId, platform::Endpoint> node_addresses;
+  // Unless it is empty, a Kerberos ticket for cifs/`kerberos_host` replaces the user and password.
+  std::string kerberos_host;
 };
 
 // Reads a client.toml and its CA certificate, and resolves its host names; see docs/protocol.md.

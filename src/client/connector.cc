@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "platform/kerberos/gssapi.h"
 #include "platform/tls/random.h"
 
 namespace godwit::client {
@@ -131,7 +132,30 @@ void Connector::AttemptSequence::SendSessionRequest() {
     request.mutable_session_resume()->set_resume_token(options.resume_token);
     request.set_acknowledged_sequence_number(options.acknowledged_sequence_number);
   }
+  if (!connector_.configuration_.kerberos_host.empty() &&
+      (request.has_session_setup() || connector_.has_ticket_expired_) &&
+      !CreateKerberosToken(request.has_session_setup()
+                               ? *request.mutable_session_setup()->mutable_kerberos_token()
+                               : *request.mutable_session_resume()->mutable_kerberos_token())) {
+    return;
+  }
   channel_->SendRequest(request);
+}
+
+bool Connector::AttemptSequence::CreateKerberosToken(std::string& token) {
+  const std::string& host = connector_.configuration_.kerberos_host;
+  auto created = platform::CreateNativeLogonToken(host);
+  if (created) {
+    token = *std::move(created);
+    return true;
+  }
+  // The handler destroys the connector, whose constructor can be the caller.
+  delay_timer_.Start(
+      0s, [this, message = fmt::format("cannot get a Kerberos ticket for cifs/{}: {}", host,
+                                       created.error())] {
+        connector_.handler_.HandleConnectFailure({Status::kLogonFailure, message});
+      });
+  return false;
 }
 
 void Connector::AttemptSequence::FailAttempt(std::string_view cause) {
@@ -161,6 +185,9 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     // Asking again on the same connection saves the surviving nodes a TLS handshake.
     delay_timer_.Start(kRetryDelay * (attempt_timeout_ / kAttemptTimeout),
                        [this] { SendSessionRequest(); });
+  } else if (response.needs_kerberos_token()) {
+    connector_.has_ticket_expired_ = true;
+    SendSessionRequest();
   } else if (status == Status::kSessionLost && !connector_.options_.resume_token.empty()) {
     connector_.SwitchToNewSession(*this, response.error_message());
   } else {

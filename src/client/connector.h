@@ -56,6 +56,8 @@ class Connector {
     void StartAttempt();
     void HandleTimeout();
     void SendSessionRequest();
+    // Returns false, and soon fails the connector, if the user has no ticket.
+    bool CreateKerberosToken(std::string& token);
     void FailAttempt(std::string_view cause);
     void HandleResponse(proto::Response& response) override;
     void HandleClosed(const platform::CloseReason& reason) override;
@@ -85,6 +87,7 @@ class Connector {
   std::size_t skipped_address_count_ = 0;  // Of nodes that were joining.
   std::size_t protocol_error_count_ = 0;
   bool is_redirected_ = false;
+  bool has_ticket_expired_ = false;  // Of the session to resume.
   std::string last_failure_ = "no answer";
   Timer timeout_timer_;
   AttemptSequence preferred_attempts_;

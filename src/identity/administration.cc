@@ -1,5 +1,6 @@
 #include "identity/administration.h"
 
+#include "identity/domain_membership.h"
 #include "identity/groups.h"
 #include "identity/id_map.h"
 #include "identity/import.h"
@@ -95,6 +96,9 @@ Task<AdminResult> ExecuteReseal(Registry& registry, const proto::ResealRequest& 
       return user.ByteSizeLong();
     };
     if (!ScanPage(records, kUsers, request.start_after(), reseal_hash)) page.clear_last_user();
+    if (request.start_after().empty()) {
+      page.set_has_unreadable_keytab(!ResealDomainKeys(records, cryptography));
+    }
     return RequestResult<>();
   });
   co_return committed.map([&] { return std::move(response); });
@@ -177,7 +181,7 @@ Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& 
 
 bool IsIdentityRequest(const AdminRequest& request) {
   return request.body_case() >= AdminRequest::kUserSet &&
-         request.body_case() <= AdminRequest::kReseal;
+         request.body_case() <= AdminRequest::kDomainStatus;
 }
 
 Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const AdminRequest& request) {

@@ -27,6 +27,10 @@ class Cryptography {
   virtual std::string SealNtHash(std::string_view nt_hash) = 0;
   // Returns nullopt unless `sealed` was produced with one of the secrets.
   virtual std::optional<std::string> UnsealNtHash(std::string_view sealed) = 0;
+
+  // The same for any other secret, which is not empty.
+  virtual std::string SealSecret(std::string_view secret) = 0;
+  virtual std::optional<std::string> UnsealSecret(std::string_view sealed) = 0;
 };
 
 }  // namespace godwit::identity

@@ -43,20 +43,21 @@ RequestResult<> AddGroup(Records& records, const proto::GroupEntry& request) {
   if (!account) return Fail(account.error());
   const auto gid = request.has_gid() ? std::optional(request.gid()) : std::nullopt;
   const auto mapping = AllocateMapping(records, account->sid, access::UnixIdType::kGroup, gid);
-  if (!mapping) return Fail(mapping.error());
+  return mapping.map([&](const proto::IdMapEntry& /*entry*/) { PutNewGroup(records, *account); });
+}
 
+void PutNewGroup(Records& records, const Account& account) {
   proto::IdentitySettings settings = records.FindRecord(kSettings, "").value();
   settings.set_last_group_id(settings.last_group_id() + 1);
   records.PutRecord(kSettings, "", settings);
   proto::GroupRecord group;
-  group.set_name(account->name);
-  group.set_sid(account->sid);
+  group.set_name(account.name);
+  group.set_sid(account.sid);
   group.set_id(settings.last_group_id());
   records.PutRecord(kGroups, group.name(), group);
   records.PutRecord(kGroupsById, std::to_string(group.id()), group);
   // After a restore, a new group can get the ID of one that a cached token has.
   records.InvalidateTokens();
-  return {};
 }
 
 RequestResult<> RemoveGroup(Records& records, std::string_view name) {
@@ -75,6 +76,10 @@ RequestResult<> SetMembers(Records& records, const proto::GroupMemberRequest& re
   }
   const auto group = GetGroup(records, request.group());
   if (!group) return Fail(group.error());
+  if (IsDomainAccountName(group->name())) {
+    return FailRequest(Status::kInvalidParameter, "group={:?} gets its members from its domain",
+                       group->name());
+  }
   for (const std::string& name : request.users()) {
     auto changed = GetUser(records, name).and_then([&](proto::UserRecord user) {
       return SetMembership(records, std::move(user), group->id(), request.is_member());

@@ -6,11 +6,13 @@
 #include <string_view>
 #include <vector>
 
-#include "identity/records.h"
+#include "identity/accounts.h"
 
 namespace godwit::identity {
 
 RequestResult<> AddGroup(Records& records, const proto::GroupEntry& request);
+// Requires: the account is registered, and has a GID.
+void PutNewGroup(Records& records, const Account& account);
 RequestResult<> RemoveGroup(Records& records, std::string_view name);
 RequestResult<> SetMembers(Records& records, const proto::GroupMemberRequest& request);
 

@@ -15,6 +15,9 @@ using access::UnixIdType;
 // Windows reserves lower ones for well-known accounts.
 constexpr std::uint32_t kFirstRelativeId = 1000;
 constexpr std::size_t kMaxIdRangeCount = 256;
+// Together they take at most half of the IDs that follow the highest start.
+constexpr std::uint32_t kBlockSize = 65'536;
+constexpr int kMaxBlockCount = 128;
 
 std::string_view GetTypeName(UnixIdType type) { return type == UnixIdType::kUser ? "uid" : "gid"; }
 
@@ -52,6 +55,33 @@ RequestResult<std::uint32_t> AllocateId(Records& records, UnixIdType type) {
   }
   allocator.set_next_unix_id(id + 1);
   records.PutRecord(kAllocator, "", allocator);
+  return id;
+}
+
+// Returns nullopt if the ID is taken, or no block is left.
+std::optional<std::uint32_t> AllocateIdInBlock(Records& records, const access::Sid& sid,
+                                               UnixIdType type) {
+  const std::uint32_t offset = sid.GetSubauthorities().back() % kBlockSize;
+  const std::string first_sid =
+      FormatSid(sid.GetDomain().GetMember(sid.GetSubauthorities().back() - offset));
+  proto::IdAllocator allocator = ReadAllocator(records);
+  auto block = std::ranges::find(allocator.blocks(), first_sid, &proto::IdBlock::first_sid);
+  if (block == allocator.blocks().end()) {
+    if (allocator.blocks_size() == kMaxBlockCount ||
+        allocator.next_unix_id() + kBlockSize > kLastAllocatedId) {
+      return std::nullopt;
+    }
+    proto::IdBlock& added = *allocator.add_blocks();
+    added.set_first_sid(first_sid);
+    added.set_first_id(allocator.next_unix_id());
+    allocator.set_next_unix_id(allocator.next_unix_id() + kBlockSize);
+    records.PutRecord(kAllocator, "", allocator);
+    block = std::prev(allocator.blocks().end());
+  }
+  const std::uint32_t id = block->first_id() + offset;
+  if (records.FindEncodedRecord(GetMappingTable(type), std::to_string(id)) != nullptr) {
+    return std::nullopt;
+  }
   return id;
 }
 
@@ -96,6 +126,10 @@ proto::IdAllocator CreateAllocator(const std::string& domain_sid) {
   return allocator;
 }
 
+std::string GetLocalDomainSid(const Records& records) {
+  return ReadAllocator(records).domain_sid();
+}
+
 std::string GenerateSid(Records& records) {
   proto::IdAllocator allocator = ReadAllocator(records);
   std::string sid;
@@ -122,6 +156,15 @@ RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::st
   const auto id = requested_id ? *requested_id : AllocateId(records, type);
   return id.and_then(
       [&](std::uint32_t value) { return StoreMapping(records, sid, {type, value}); });
+}
+
+RequestResult<proto::IdMapEntry> AllocateDomainMapping(Records& records, const access::Sid& sid,
+                                                       UnixIdType type) {
+  const std::string text = FormatSid(sid);
+  const bool has_id =
+      records.FindEncodedRecord(kMappingsBySid, text) != nullptr || FindIdInRanges(records, text);
+  return AllocateMapping(records, text, type,
+                         has_id ? std::nullopt : AllocateIdInBlock(records, sid, type));
 }
 
 RequestResult<> SetMapping(Records& records, const proto::IdMapEntry& entry) {

@@ -35,6 +35,9 @@ constexpr Table<proto::IdMapEntry> GetMappingTable(access::UnixIdType type) {
 // `domain_sid` is random, and selects the first Unix ID.
 proto::IdAllocator CreateAllocator(const std::string& domain_sid);
 
+// The prefix of the SIDs that GenerateSid returns.
+std::string GetLocalDomainSid(const Records& records);
+
 // Returns a SID that this cluster has never used.
 std::string GenerateSid(Records& records);
 
@@ -43,6 +46,11 @@ std::string GenerateSid(Records& records);
 RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::string& sid,
                                                  access::UnixIdType type,
                                                  std::optional<std::uint32_t> requested_id = {});
+
+// The same for a domain's account, but outside a range its ID follows from its RID and from a block
+// of IDs that no restore releases. So it has that ID again after a restore has removed its mapping.
+RequestResult<proto::IdMapEntry> AllocateDomainMapping(Records& records, const access::Sid& sid,
+                                                       access::UnixIdType type);
 
 // Replaces the ID of the entry's SID, which need not be normalized. Fails with kObjectNameCollision
 // if another SID has that ID.

@@ -1,38 +1,24 @@
 #include "identity/identity_service.h"
 
-#include "identity/accounts.h"
-
 namespace godwit::identity {
 namespace {
 
 constexpr Duration kBootstrapRetryInterval = 1s;
-// Hides whether the user exists.
-constexpr Duration kLogonFailureDelay = 250ms;
-
-// Every spelling of a name gives the same result.
-std::string GetThrottleSource(const LogonAttempt& attempt) {
-  const std::string& address = attempt.client_address;
-  return fmt::format("{} {}", address.substr(0, address.rfind(':')),
-                     FoldName(RemoveLocalDomain(attempt.name).value_or(attempt.name)));
-}
 
 }  // namespace
 
 IdentityService::IdentityService(const Dependencies& dependencies)
-    : dependencies_(dependencies),
-      registry_(dependencies),
-      bootstrap_completion_(dependencies.environment.scheduler) {}
+    : dependencies_(dependencies), registry_(dependencies) {}
 
 Task<RequestResult<>> IdentityService::ApplyBootstrap(Bootstrap bootstrap) {
-  is_bootstrapping_ = true;
+  authenticator_.SetBootstrapping(true);
   RequestResult<> result = co_await BootstrapCluster(dependencies_, registry_, bootstrap);
   while (!result && (result.error().status == Status::kDiskFull ||
                      result.error().status == Status::kUnexpectedIoError)) {
     co_await SleepFor(dependencies_.environment.scheduler, kBootstrapRetryInterval);
     result = co_await BootstrapCluster(dependencies_, registry_, bootstrap);
   }
-  is_bootstrapping_ = false;
-  bootstrap_completion_.NotifyAll();
+  authenticator_.SetBootstrapping(false);
   co_return result;
 }
 
@@ -56,47 +42,14 @@ Task<> IdentityService::IdentifyShares() {
   }
 }
 
-Task<Result<User>> IdentityService::Authenticate(LogonAttempt attempt, std::string password) {
-  co_return co_await RunLogon(
-      attempt, [&](const proto::PasswordVerifier& verifier) -> Task<Status> {
-        if (password.size() > kMaxPasswordSize) co_return Status::kLogonFailure;
-        co_return co_await registry_.GetPasswordChecker().CheckPassword(verifier, password);
-      });
-}
-
-Task<Result<User>> IdentityService::AuthenticateWithNtlm(LogonAttempt attempt,
-                                                         NtHashVerifier verify) {
-  co_return co_await RunLogon(
-      attempt, [&](const proto::PasswordVerifier& verifier) -> Task<Status> {
-        const auto nt_hash = dependencies_.cryptography.UnsealNtHash(verifier.sealed_nt_hash());
-        co_return nt_hash&& verify(*nt_hash) ? Status::kSuccess : Status::kLogonFailure;
-      });
-}
-
-Task<Result<User>> IdentityService::RunLogon(const LogonAttempt& attempt,
-                                             PasswordCheck check_password) {
-  Scheduler& scheduler = dependencies_.environment.scheduler;
-  while (is_bootstrapping_) co_await bootstrap_completion_.Wait();
-  // Otherwise right passwords that wait here together, as when a node starts, would fill the
-  // bucket.
-  co_await registry_.ReadRecords();
-  const std::string source = GetThrottleSource(attempt);
-  const LogonThrottle::Admission admission = throttle_.AdmitAttempt(source, scheduler.GetTime());
-  if (admission.test_delay > Duration{}) {
-    dependencies_.environment.counters.Increment("identity.logon_throttled");
-    co_await SleepFor(scheduler, admission.test_delay);
+Task<AdminResult> IdentityService::ExecuteRequest(proto::AdminRequest request) {
+  if (request.has_domain_join()) co_return co_await membership_.JoinDomain(request.domain_join());
+  if (request.has_domain_leave()) co_return co_await membership_.LeaveDomain();
+  if (request.has_domain_status()) co_return co_await membership_.GetStatus();
+  if (auto imported = co_await principals_.ImportAccounts(request); !imported) {
+    co_return Fail(imported.error());
   }
-  const auto user = FindByName(Records(dependencies_.databases.GetStore()), kUsers, attempt.name);
-  if (admission.is_tested && user && user->has_password() && !user->is_disabled()) {
-    const Status status = co_await check_password(user->password());
-    if (status == Status::kSuccess) {
-      throttle_.RecordSuccess(source, scheduler.GetTime());
-      co_return User{user->name(), user->sid()};
-    }
-    if (status != Status::kLogonFailure) co_return Fail(status);
-  }
-  co_await SleepFor(scheduler, admission.failure_delay + kLogonFailureDelay);
-  co_return Fail(Status::kLogonFailure);
+  co_return co_await ExecuteIdentityRequest(registry_, request);
 }
 
 bool IdentityService::IsActive(const User& user) const {

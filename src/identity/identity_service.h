@@ -7,10 +7,10 @@
 #include "identity/account_map.h"
 #include "identity/administration.h"
 #include "identity/bootstrap.h"
-#include "identity/logon_throttle.h"
+#include "identity/principal_resolver.h"
 #include "identity/registry.h"
 #include "identity/share_authorizer.h"
-#include "identity/user.h"
+#include "identity/user_authenticator.h"
 
 namespace godwit::identity {
 
@@ -28,10 +28,12 @@ class IdentityService {
   // node certainly has its volume mounted. A failure leaves the share as it is.
   Task<> IdentifyShares();
 
-  // These fail with kLogonFailure, after a delay. The first also fails with kRetry under overload,
-  // and the second for a password that was set under an unknown cluster secret.
-  Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password);
-  Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtHashVerifier verify);
+  // Fails with kLogonFailure, after a delay, or with kRetry under overload.
+  Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password) {
+    return authenticator_.AuthenticateWithPassword(std::move(attempt), std::move(password));
+  }
+  LogonService& GetLogonService() { return authenticator_; }
+  PrincipalLookup& GetPrincipalLookup() { return principals_; }
 
   // Returns false if this node has applied the user's removal or disabling.
   bool IsActive(const User& user) const;
@@ -47,9 +49,7 @@ class IdentityService {
   Task<bool> IsAdministrator(const User& user);
 
   // Requires: IsIdentityRequest(request), and the caller has authorized the user.
-  Task<AdminResult> ExecuteRequest(const proto::AdminRequest& request) {
-    return ExecuteIdentityRequest(registry_, request);
-  }
+  Task<AdminResult> ExecuteRequest(proto::AdminRequest request);
 
   const access::IdentityMap& GetIdentityMap() const { return accounts_; }
 
@@ -57,19 +57,16 @@ class IdentityService {
   std::uint64_t GetVersion() const { return dependencies_.databases.GetReservedVersion(); }
 
  private:
-  using PasswordCheck = absl::FunctionRef<Task<Status>(const proto::PasswordVerifier&)>;
-
-  Task<Result<User>> RunLogon(const LogonAttempt& attempt, PasswordCheck check_password);
   // Adopts a volume that has been mounted on the share's directory. Returns true if it did.
   Task<bool> AdoptNewMount(const proto::ShareEntry& share);
 
   Dependencies dependencies_;
   Registry registry_;
   ShareAuthorizer authorizer_;
-  LogonThrottle throttle_;
   AccountMap accounts_{dependencies_.databases};
-  bool is_bootstrapping_ = false;
-  WaitQueue bootstrap_completion_;
+  DomainMembership membership_{registry_, dependencies_.domain_backend};
+  PrincipalResolver principals_{dependencies_, registry_, membership_};
+  UserAuthenticator authenticator_{dependencies_, registry_, membership_};
 };
 
 }  // namespace godwit::identity

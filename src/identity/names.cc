@@ -5,6 +5,7 @@
 #include <limits>
 #include <optional>
 
+#include <absl/strings/ascii.h>
 #include <utf8proc.h>
 
 #include "access/sid.h"
@@ -45,6 +46,9 @@ bool IsUtf8(std::string_view text) { return MapText(text, UTF8PROC_STABLE).has_v
 std::string FoldName(std::string_view name) {
   // No valid name is equivalent to the empty one.
   if (name.size() > kMaxNameSize) return "";
+  // A logon looks up the SID of each of its groups.
+  if (std::ranges::all_of(name, absl::ascii_isascii))
+    return absl::AsciiStrToLower(std::string(name));
   return MapText(name, UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_CASEFOLD).value_or("");
 }
 
@@ -64,6 +68,14 @@ RequestResult<> ValidateName(std::string_view parameter, std::string_view name) 
                      "{}={:?} is invalid; expected 1 to {} bytes of UTF-8, without surrounding "
                      "spaces, control characters or any of {}",
                      parameter, name.substr(0, kMaxNameSize), kMaxNameSize, kForbiddenCharacters);
+}
+
+// A domain has its own rules, so this requires only what a record's key needs.
+RequestResult<> ValidateDomainAccountName(std::string_view name) {
+  if (IsDomainAccountName(name) && !FoldName(name).empty()) return {};
+  return FailRequest(Status::kInvalidParameter,
+                     "name={:?} is invalid; expected DOMAIN\\NAME in at most {} bytes of UTF-8",
+                     name.substr(0, kMaxNameSize), kMaxNameSize);
 }
 
 bool IsLocalDomain(std::string_view domain) {

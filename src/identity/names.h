@@ -40,6 +40,12 @@ bool IsLocalDomain(std::string_view domain);
 // Returns NAME for DOMAIN\NAME or NAME@DOMAIN, if IsLocalDomain(DOMAIN).
 std::optional<std::string_view> RemoveLocalDomain(std::string_view name);
 
+// Returns true for the form DOMAIN\NAME, which no local account's name has.
+inline bool IsDomainAccountName(std::string_view name) {
+  return name.find('\\') != std::string_view::npos;
+}
+
+RequestResult<> ValidateDomainAccountName(std::string_view name);
 // `parameter` names the value in the error.
 RequestResult<> ValidateName(std::string_view parameter, std::string_view name);
 RequestResult<> ValidateUnixId(std::string_view parameter, std::uint32_t id);

@@ -6,14 +6,16 @@ proto::DatabaseCommitRequest Records::BuildCommit(const std::string& transaction
   proto::DatabaseCommitRequest commit;
   commit.set_transaction_id(transaction_id);
   commit.set_database(std::string(persistent::kReservedDatabase));
-  proto::DatabaseCommitRequest::Comparison& comparison = *commit.add_comparisons();
-  comparison.set_key(kSettings.BuildKey(""));
-  if (const std::string* value = FindStoredValue(comparison.key())) comparison.set_value(*value);
-
-  proto::IdentitySettings settings = FindRecord(kSettings, "").value();
+  for (const Table<proto::IdentitySettings> table : {kSettings, kAdditions}) {
+    proto::DatabaseCommitRequest::Comparison& comparison = *commit.add_comparisons();
+    comparison.set_key(table.BuildKey(""));
+    if (const std::string* value = FindStoredValue(comparison.key())) comparison.set_value(*value);
+  }
+  const auto table = is_additive_ && !invalidates_tokens_ ? kAdditions : kSettings;
+  proto::IdentitySettings settings = FindRecord(table, "").value_or(proto::IdentitySettings());
   settings.set_revision(transaction_id);
   if (invalidates_tokens_) settings.set_token_revision(transaction_id);
-  PutRecord(kSettings, "", settings);
+  PutRecord(table, "", settings);
   for (auto& [key, value] : changes_) {
     if (value) {
       proto::DatabaseEntry& put = *commit.add_puts();

@@ -23,8 +23,11 @@ struct Table {
   std::string_view prefix;
 };
 
-inline constexpr Table<proto::IdentitySettings> kSettings{"settings"};  // One record, named "".
-inline constexpr Table<proto::IdAllocator> kAllocator{persistent::kRetainedKey};  // Likewise.
+inline constexpr Table<proto::IdentitySettings> kSettings{persistent::kRevisionKey};  // Named "".
+inline constexpr Table<proto::IdAllocator> kAllocator{persistent::kRetainedKey};      // Likewise.
+inline constexpr Table<proto::DomainRecord> kDomain{"domain"};                        // Likewise.
+// Likewise. Only `revision` is set, to that of the last additive change.
+inline constexpr Table<proto::IdentitySettings> kAdditions{"additions"};
 inline constexpr Table<proto::UserRecord> kUsers{"user/"};
 inline constexpr Table<proto::GroupRecord> kGroups{"group/"};
 inline constexpr Table<proto::GroupRecord> kGroupsById{"group-id/"};
@@ -77,7 +80,12 @@ class Records {
   // For a change that can alter a token without altering its user's record.
   void InvalidateTokens() { invalidates_tokens_ = true; }
 
+  // For a change that only adds users and mappings, and so alters no session's access. Unless it
+  // invalidates tokens, no node checks its sessions or authorizes their trees again.
+  void MarkAdditive() { is_additive_ = true; }
+
   bool HasChanges() const { return !changes_.empty(); }
+  std::size_t GetChangeCount() const { return changes_.size(); }
 
   // The transaction succeeds only if no other has changed the reserved database since it was read.
   // Every invariant that spans records, such as "one administrator remains", relies on this.
@@ -97,6 +105,7 @@ class Records {
   const persistent::Store& store_;
   std::map<std::string, std::optional<std::string>> changes_;  // nullopt deletes the key.
   bool invalidates_tokens_ = false;
+  bool is_additive_ = false;
 };
 
 }  // namespace godwit::identity

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "identity/domain_backend.h"
 #include "identity/password_checker.h"
 #include "identity/records.h"
 #include "identity/shares.h"
@@ -16,8 +17,9 @@ struct Dependencies {
   Storage& storage;
   persistent::DatabaseService& databases;
   Cryptography& cryptography;
-  std::string cluster_directory;  // Without symbolic links. No share may overlap it.
-  bool is_only_node = false;      // No other node is configured.
+  std::string cluster_directory;            // Without symbolic links. No share may overlap it.
+  bool is_only_node = false;                // No other node is configured.
+  DomainBackend* domain_backend = nullptr;  // Without one, the node cannot join a domain.
 };
 
 // The asynchronous steps around a change of Records: reading, slow preparation, and the commit.

@@ -15,6 +15,21 @@ using proto::ShareAccessRequest;
 
 constexpr access::Sid kAnonymousSid{5, {7}};
 
+// A domain can rename a user during its session. Returns "" if the user has no record.
+std::string GetRecordName(const Records& records, const User& user) {
+  if (!user.domain_groups) return user.name;
+  if (records.FindEncodedRecord(kDomain, "") == nullptr) return "";
+  return records.FindRecord(kNamesBySid, user.sid).value_or(proto::UserRecord()).name();
+}
+
+void AddDomainGroups(const Records& records, const DomainGroups& groups, TokenOptions& options) {
+  for (const access::Sid& sid : groups.sids) {
+    options.group_sids.push_back(sid);
+    const auto mapping = records.FindRecord(kMappingsBySid, FormatSid(sid));
+    if (mapping && mapping->has_gid()) options.supplementary_gids.push_back(mapping->gid());
+  }
+}
+
 TokenOptions BuildTokenOptions(const Records& records, const proto::UserRecord& user,
                                std::uint32_t gid) {
   const std::uint32_t uid = records.FindRecord(kMappingsBySid, user.sid()).value().uid();
@@ -37,7 +52,7 @@ TokenOptions BuildTokenOptions(const Records& records, const proto::UserRecord& 
 }  // namespace
 
 std::optional<proto::UserRecord> FindActiveUser(const Records& records, const User& user) {
-  auto record = records.FindRecord(kUsers, user.name);
+  auto record = records.FindRecord(kUsers, GetRecordName(records, user));
   if (!record || record->sid() != user.sid || record->is_disabled()) return std::nullopt;
   return record;
 }
@@ -71,7 +86,8 @@ Result<ShareGrant> ShareAuthorizer::AuthorizeUser(const Records& records, const 
             .user_sid = kAnonymousSid, .uid = kAnonymousId, .gid = gid, .is_guest = true})};
   }
   access::TokenPointer token = FindToken(records, user, gid, token_revision);
-  const Access access = token ? cached->GetAccess(user.name, *token) : ShareAccessRequest::NONE;
+  const Access access =
+      token ? cached->GetAccess(GetRecordName(records, user), *token) : ShareAccessRequest::NONE;
   if (access == ShareAccessRequest::NONE) return Fail(Status::kAccessDenied);
   return ShareGrant{cached->share, access == ShareAccessRequest::READ, std::move(token)};
 }
@@ -108,16 +124,19 @@ const ShareAuthorizer::CachedShare* ShareAuthorizer::FindShare(const Records& re
 access::TokenPointer ShareAuthorizer::FindToken(const Records& records, const User& user,
                                                 std::uint32_t gid,
                                                 const std::string& token_revision) {
-  const std::string* encoded_user = records.FindEncodedRecord(kUsers, user.name);
+  const std::string* encoded_user = records.FindEncodedRecord(kUsers, GetRecordName(records, user));
   if (encoded_user == nullptr) return nullptr;
-  CachedToken& cached = tokens_[{user.sid, gid}];
+  CachedToken& cached = tokens_[{
+      user.sid, user.domain_groups ? user.domain_groups->digest : DomainGroups::Digest(), gid}];
   if (access::TokenPointer token = cached.token.lock();
       token && cached.encoded_user == *encoded_user && cached.token_revision == token_revision) {
     return token;
   }
   const auto record = FindActiveUser(records, user);
   if (!record) return nullptr;
-  auto token = std::make_shared<const access::Token>(BuildTokenOptions(records, *record, gid));
+  TokenOptions options = BuildTokenOptions(records, *record, gid);
+  if (user.domain_groups) AddDomainGroups(records, *user.domain_groups, options);
+  auto token = std::make_shared<const access::Token>(std::move(options));
   cached = {*encoded_user, token_revision, token};
   return token;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -56,11 +57,14 @@ class ShareAuthorizer {
                                  const std::string& token_revision);
 
   boost::unordered_flat_map<std::string, CachedShare> shares_;  // By folded name.
-  // By the user's SID and the share's GID.
-  boost::unordered_flat_map<std::pair<std::string, std::uint32_t>, CachedToken> tokens_;
+  // By the user's SID and domain groups, and the share's GID.
+  boost::unordered_flat_map<std::tuple<std::string, DomainGroups::Digest, std::uint32_t>,
+                            CachedToken>
+      tokens_;
 };
 
-// Returns nullopt if `user` was removed or disabled, or is a guest.
+// Returns nullopt if `user` was removed or disabled, or is a guest, or the cluster has left the
+// domain that authenticated it.
 std::optional<proto::UserRecord> FindActiveUser(const Records& records, const User& user);
 
 }  // namespace godwit::identity

@@ -273,4 +273,19 @@ void RevokeAllShareAccess(Records& records, const std::string& name) {
   });
 }
 
+void RenameInShareLists(Records& records, const std::string& old_name,
+                        const std::string& new_name) {
+  records.ScanRecords(kShares, "", [&](const proto::ShareEntry& stored) {
+    // Unlike the scan, this sees an earlier rename of the same transaction.
+    proto::ShareEntry share = records.FindRecord(kShares, stored.name()).value();
+    for (NameList* list : {share.mutable_read_list(), share.mutable_write_list()}) {
+      const auto entry = std::find(list->begin(), list->end(), old_name);
+      if (entry == list->end()) continue;
+      *entry = new_name;
+      records.PutRecord(kShares, share.name(), share);
+    }
+    return true;
+  });
+}
+
 }  // namespace godwit::identity

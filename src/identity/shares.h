@@ -63,5 +63,6 @@ RequestResult<> RemoveShare(Records& records, std::string_view name);
 
 RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request);
 void RevokeAllShareAccess(Records& records, const std::string& name);
+void RenameInShareLists(Records& records, const std::string& old_name, const std::string& new_name);
 
 }  // namespace godwit::identity

@@ -17,8 +17,10 @@ RequestResult<proto::UserRecord> CreateUser(Records& records,
       });
 }
 
+// A domain's user does not count, because it cannot log on to repair the domain's keys.
 int CountAsAdministrator(const proto::UserRecord& user) {
-  return user.is_administrator() && !user.is_disabled() ? 1 : 0;
+  return user.is_administrator() && !user.is_disabled() && !IsDomainAccountName(user.name()) ? 1
+                                                                                             : 0;
 }
 
 RequestResult<> AdjustAdministratorCount(Records& records, const std::string& name, int change) {
@@ -47,6 +49,10 @@ RequestResult<> SetUser(Records& records, const proto::UserSetRequest& request,
   if (!request.sid().empty() && NormalizeSid(request.sid()).value_or("") != user->sid()) {
     return FailRequest(Status::kInvalidParameter, "user={:?} has sid={}, which cannot change",
                        user->name(), user->sid());
+  }
+  if (verifier && IsDomainAccountName(user->name())) {
+    return FailRequest(Status::kInvalidParameter, "user={:?} has its password in its domain",
+                       user->name());
   }
   const auto uid = request.has_uid() ? std::optional(request.uid()) : std::nullopt;
   const auto mapping = AllocateMapping(records, user->sid(), access::UnixIdType::kUser, uid);

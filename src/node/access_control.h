@@ -34,6 +34,10 @@ class AccessControl final : public sessions::AccessPolicy {
   const access::IdentityMap& GetIdentityMap() const override {
     return identities_.GetIdentityMap();
   }
+  identity::LogonService& GetLogonService() override { return identities_.GetLogonService(); }
+  identity::PrincipalLookup& GetPrincipalLookup() override {
+    return identities_.GetPrincipalLookup();
+  }
   std::uint64_t GetVersion() const override { return identities_.GetVersion(); }
 
  private:

@@ -50,6 +50,7 @@ struct RecordLoop {
   persistent::Replica& replica;
   identity::Cryptography& cryptography;
   addresses::Backend* address_backend = nullptr;  // Required if there are public addresses.
+  identity::DomainBackend* domain_backend = nullptr;
   // Both can be null.
   inspection::HostDiagnoser diagnose_host;
   std::function<void()> handle_recovery;

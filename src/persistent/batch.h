@@ -30,6 +30,8 @@ inline constexpr std::string_view kFirstOrdinaryKey = "\x01";
 
 // A key of the reserved database that keeps its value through a restore.
 inline constexpr std::string_view kRetainedKey = "retained";
+// The key of the reserved database that a transaction writes to have its change announced.
+inline constexpr std::string_view kRevisionKey = "settings";
 
 // All databases share one ordered space of stored keys.
 inline std::string BuildStoredKey(std::string_view database, std::string_view key) {

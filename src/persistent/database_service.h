@@ -42,10 +42,9 @@ class DatabaseService {
   // Changes by whole batches, and only while the calling task is suspended.
   const Store& GetStore() const { return participant_.GetStore(); }
 
-  // Changes before a change of the reserved database can be visible on any node.
+  // Changes before a change of kRevisionKey can be visible on any node.
   std::uint64_t GetReservedVersion() const { return participant_.GetReservedVersion(); }
-  // `handler` runs when GetStore() has a change of the reserved database, before it is
-  // acknowledged.
+  // `handler` runs when GetStore() has such a change, before it is acknowledged.
   void SetReservedChangeHandler(Callback handler) {
     participant_.SetReservedChangeHandler(std::move(handler));
   }

@@ -11,10 +11,16 @@ namespace {
 
 using cluster_log::LogIndex;
 
-// Reserved keys sort first.
-bool ChangesReservedKey(const Batch& batch) {
+bool ChangesRevision(const Batch& batch) {
   if (batch.has_erase_from()) return IsReservedKey(batch.erase_from());
-  return !batch.mutations().empty() && IsReservedKey(batch.mutations(0).key());
+  const std::string revision_key = BuildStoredKey(kReservedDatabase, kRevisionKey);
+  for (const Batch::Mutation& mutation : batch.mutations()) {
+    // Reserved keys sort first.
+    if (mutation.key() == revision_key || !IsReservedKey(mutation.key())) {
+      return mutation.key() == revision_key;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -143,7 +149,7 @@ Task<> Participant::PrepareBatch(Generation generation, Message::Prepare& prepar
   co_await ApplyLogThrough(prepare.index() - 1);
   if (applied_index_ >= prepare.index()) co_return;  // Another entry has the index.
   prepared_ = {generation, prepare.index(), BatchPointer(prepare.release_batch())};
-  if (ChangesReservedKey(*prepared_->batch)) ++reserved_version_;
+  if (ChangesRevision(*prepared_->batch)) ++reserved_version_;
   context_.environment.counters.Increment("persistent.batch_prepared");
 }
 
@@ -175,7 +181,7 @@ Task<> Participant::ApplyBatch(BatchPointer batch) {
   } else {
     while (serialization_count_ > 0) co_await work_.Wait();
     store_.ApplyBatch(*batch);
-    if (ChangesReservedKey(*batch)) AnnounceReservedChange();
+    if (ChangesRevision(*batch)) AnnounceReservedChange();
   }
   SetAppliedIndex(batch->position().index());
   replica_.AddBatch(std::move(batch), store_.GetChecksum());

@@ -1,6 +1,7 @@
 # What a client needs as well.
 godwit_add_library(network
   SOURCES
+    kerberos/gssapi.cc
     network/connection.cc
     network/endpoint.cc
     network/listener.cc
@@ -15,7 +16,7 @@ godwit_add_library(network
     tls/tls_record_layer.cc
     tls/tls_session.cc
     tls/vectorized_aead.cc
-  DEPENDS godwit::effects absl::btree OpenSSL::SSL Threads::Threads)
+  DEPENDS godwit::effects absl::btree OpenSSL::SSL PkgConfig::gssapi Threads::Threads)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   target_link_libraries(godwit_network PRIVATE IPSec_MB)
 endif()

@@ -8,7 +8,8 @@
 #include "base/task.h"
 #include "files/tree.h"
 #include "godwit/proto/admin.pb.h"
-#include "identity/user.h"
+#include "identity/logon_service.h"
+#include "identity/principal_lookup.h"
 #include "persistent/error.h"
 
 namespace godwit::sessions {
@@ -39,6 +40,8 @@ class AccessPolicy {
   virtual Task<AdminResult> Administer(const User& user, const proto::AdminRequest& request) = 0;
 
   virtual const access::IdentityMap& GetIdentityMap() const = 0;
+  virtual identity::LogonService& GetLogonService() = 0;
+  virtual identity::PrincipalLookup& GetPrincipalLookup() = 0;
 
   // Returns a number that changes whenever a result of AuthorizeShare may have changed.
   virtual std::uint64_t GetVersion() const = 0;

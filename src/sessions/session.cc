@@ -18,6 +18,12 @@ constexpr std::ptrdiff_t kTreeBytes = 512;
 constexpr std::size_t kHandleBytes = 768;
 constexpr std::size_t kPathCopyCount = 2;
 
+// Each group has two SIDs in a token's hash table, and one in two lists.
+std::ptrdiff_t EstimateGroupBytes(const User& user) {
+  constexpr std::ptrdiff_t kGroupBytes = 6 * sizeof(access::Sid);
+  return user.domain_groups ? kGroupBytes * std::ssize(user.domain_groups->sids) : 0;
+}
+
 // Returns the first error.
 Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles) {
   Status first_error = Status::kSuccess;
@@ -61,7 +67,15 @@ Session::Session(Context& context, SessionId id, User user, std::string resume_t
       handle_changes_(context.environment.scheduler) {
   request_window_.SetUser(context.budget, user_);
   charge_.Adjust(Resource::kSessions, 1);
-  charge_.Adjust(Resource::kMemoryBytes, kSessionBytes);
+  charge_.Adjust(Resource::kMemoryBytes, kSessionBytes + EstimateGroupBytes(user_));
+}
+
+bool Session::Reauthenticate(User user) {
+  if (user.sid != user_.sid) return false;
+  charge_.Adjust(Resource::kMemoryBytes, EstimateGroupBytes(user) - EstimateGroupBytes(user_));
+  user_ = std::move(user);
+  ++logon_count_;
+  return true;
 }
 
 std::string Session::DescribeLimits() const {
@@ -112,7 +126,7 @@ bool Session::IsTreeWritable(TreeId tree_id) const {
 }
 
 Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
-  entry.policy_version = context_.policy.GetVersion();
+  entry.policy_version = GetPolicyVersion();
   const auto options = co_await context_.policy.AuthorizeShare(user_, entry.share);
   Result<files::TreePointer> tree = options.map([&](const auto&) { return entry.tree; });
   if (options && (!entry.tree || entry.tree->options != *options)) {
@@ -128,7 +142,7 @@ Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
   if (!connecting_tree_ids_.empty()) co_await WaitForTreeConnect(tree_id);
   auto entry = trees_.find(tree_id);
   if (entry == trees_.end()) co_return Fail(Status::kNetworkNameDeleted);
-  if (entry->second.policy_version == context_.policy.GetVersion()) co_return entry->second.tree;
+  if (entry->second.policy_version == GetPolicyVersion()) co_return entry->second.tree;
 
   const auto authorized = co_await AuthorizeTree(entry->second);
   if (!authorized) {

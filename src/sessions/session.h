@@ -96,6 +96,13 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
 
   SessionId GetId() const { return id_; }
   const User& GetUser() const { return user_; }
+  // For a new logon of the same user, whose groups apply to the next use of each tree. Returns
+  // false if it is another user.
+  bool Reauthenticate(User user);
+  // Returns true once the user's ticket has expired. The front end then asks for another.
+  bool HasExpired() const {
+    return user_.expiry_time && context_.environment.scheduler.GetWallTime() >= *user_.expiry_time;
+  }
   Time GetStartTime() const { return start_time_; }  // On this node.
   const std::string& GetResumeToken() const { return resume_token_; }
   const Attachment& GetAttachment() const { return attachment_; }
@@ -171,7 +178,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     co_return result;
   }
 
-  const access::IdentityMap& GetIdentityMap() const { return context_.policy.GetIdentityMap(); }
+  identity::PrincipalLookup& GetPrincipalLookup() const {
+    return context_.policy.GetPrincipalLookup();
+  }
   Result<files::HandleInfo> GetHandleInfo(HandleId handle_id) const;
   std::vector<HandleId> ListHandleIds() const;  // In any order.
   const files::Handle* FindHandle(HandleId handle_id) const;
@@ -248,6 +257,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     }
   }
 
+  // Changes whenever a result of AuthorizeTree may have changed.
+  std::uint64_t GetPolicyVersion() const { return context_.policy.GetVersion() + logon_count_; }
   // Reuses `entry.tree` if the user's access has not changed.
   Task<Result<TreeEntry>> AuthorizeTree(TreeEntry entry);
   Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
@@ -279,6 +290,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Context& context_;
   SessionId id_;
   User user_;
+  std::uint64_t logon_count_ = 0;  // After the first.
   Time start_time_ = context_.environment.scheduler.GetTime();
   std::string resume_token_;
   std::vector<std::string> previous_resume_tokens_;  // Of other nodes, and still valid.

@@ -55,11 +55,29 @@ Task<> SessionManager::RevokeSession(SessionPointer session) {
 
 Task<Result<User>> SessionManager::Authenticate(LogonAttempt attempt, std::string password) {
   if (!IsServing()) co_return Fail(Status::kRetry);
-  auto user = co_await context_.policy.Authenticate(std::move(attempt), std::move(password));
-  if (!user && user.error() == Status::kLogonFailure) {
-    context_.environment.counters.Increment("sessions.logon_failures");
-  }
-  co_return user;
+  co_return co_await context_.policy.Authenticate(std::move(attempt), std::move(password));
+}
+
+Task<Result<User, AdminError>> SessionManager::AuthenticateWithTicket(std::string token) {
+  if (!IsServing()) co_return Fail(AdminError{Status::kRetry});
+  auto logon = co_await context_.policy.GetLogonService().AuthenticateWithTicket(
+      std::move(token), identity::LogonProtocol::kNative);
+  if (logon) co_return std::move(logon->user);
+  co_return Fail(AdminError{Status::kLogonFailure, std::move(logon.error())});
+}
+
+void SessionManager::ReportLogonFailure(std::string_view protocol, const LogonAttempt& attempt,
+                                        std::string_view cause) {
+  constexpr std::size_t kMaxLoggedNameSize = 64;
+  context_.environment.counters.Increment("sessions.logon_failures");
+  context_.environment.logger.info("{} logon failed: user={:?} client={}{}", protocol,
+                                   attempt.name.substr(0, kMaxLoggedNameSize),
+                                   attempt.client_address,
+                                   cause.empty() ? "" : fmt::format(" cause={:?}", cause));
+}
+
+std::size_t SessionManager::GetMaxTicketSize() const {
+  return context_.policy.GetLogonService().MayAcceptTickets() ? std::size_t{64} << 10 : 0;
 }
 
 Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment,

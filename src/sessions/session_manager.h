@@ -39,6 +39,7 @@ class SessionManager {
   void SetClientProbe(ClientProbe probe) { client_probe_ = std::move(probe); }
 
   const Environment& GetEnvironment() const { return context_.environment; }
+  AccessPolicy& GetPolicy() const { return context_.policy; }
   const Limits& GetLimits() const { return context_.limits; }
   const std::shared_ptr<NodeBudget>& GetBudget() const { return context_.budget; }
   SlowRequestMonitor& GetSlowRequestMonitor() const { return *context_.slow_request_monitor; }
@@ -56,6 +57,13 @@ class SessionManager {
 
   // Checks a password. Fails with kLogonFailure, or with kRetry while the node is not serving.
   Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password);
+  // The same for the native protocol's Kerberos token. The error names the cause.
+  Task<Result<User, AdminError>> AuthenticateWithTicket(std::string token);
+  // For a front end's kLogonFailure. `cause` can be empty.
+  void ReportLogonFailure(std::string_view protocol, const LogonAttempt& attempt,
+                          std::string_view cause);
+  // What a frame before the logon may have in addition. Zero outside a domain.
+  std::size_t GetMaxTicketSize() const;
 
   // Starts a session for a user whom Authenticate or the front end has authenticated. Fails with
   // kRetry while the node is not serving, or while it or the attachment's address is drained, and

@@ -51,6 +51,26 @@ Result<Version> DecodeOutcome(const wire::LockOutcome& message) {
   return records::Decode(message.version());
 }
 
+void EncodeUser(const User& user, wire::Session& state) {
+  state.set_user_name(user.name);
+  state.set_user_sid(user.sid);
+  if (!user.domain_groups) return;
+  wire::Session::DomainLogon& logon = *state.mutable_domain_logon();
+  for (const access::Sid& sid : user.domain_groups->sids) logon.add_group_sids(FormatSid(sid));
+  if (user.expiry_time) logon.set_expiry_time(user.expiry_time->time_since_epoch().count());
+}
+
+User DecodeUser(const wire::Session& state) {
+  User user{state.user_name(), state.user_sid()};
+  if (!state.has_domain_logon()) return user;
+  const wire::Session::DomainLogon& logon = state.domain_logon();
+  std::vector<access::Sid> sids;
+  for (const std::string& sid : logon.group_sids()) sids.push_back(access::ParseSid(sid).value());
+  user.domain_groups = std::make_shared<const identity::DomainGroups>(std::move(sids));
+  if (logon.has_expiry_time()) user.expiry_time = WallTime(Duration(logon.expiry_time()));
+  return user;
+}
+
 }  // namespace
 
 void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
@@ -112,8 +132,7 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   }
   for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
   state.add_resume_tokens(session.resume_token_);
-  state.set_user_name(session.user_.name);
-  state.set_user_sid(session.user_.sid);
+  EncodeUser(session.user_, state);
   state.set_client_address(session.attachment_.client_address);
   state.set_probe_port(session.attachment_.probe_port);
   state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
@@ -187,8 +206,7 @@ bool SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& 
 SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
                                               const wire::SessionUpdate& update) {
   const wire::Session& state = copy.state;
-  SessionPointer session =
-      manager_.AddSession(SessionId{state.id()}, {state.user_name(), state.user_sid()});
+  SessionPointer session = manager_.AddSession(SessionId{state.id()}, DecodeUser(state));
   session->is_quiesced_ = true;
   session->remaining_timeout_ = Duration(state.resume_timeout());
   session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};

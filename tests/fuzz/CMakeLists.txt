@@ -1,6 +1,7 @@
 # scripts/sanitize builds and runs every fuzzer that is listed here.
 godwit_add_fuzzer(frame SOURCES frame_fuzzer.cc DEPENDS godwit::network)
 godwit_add_fuzzer(log SOURCES log_fuzzer.cc DEPENDS godwit::persistent)
+godwit_add_fuzzer(pac SOURCES pac_fuzzer.cc DEPENDS godwit::domain)
 godwit_add_fuzzer(path SOURCES path_fuzzer.cc DEPENDS godwit::files)
 godwit_add_fuzzer(permissions SOURCES permissions_fuzzer.cc DEPENDS godwit::access)
 godwit_add_fuzzer(request

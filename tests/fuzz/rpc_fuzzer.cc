@@ -1,11 +1,13 @@
-// Writes to and reads from the named pipe srvsvc. The input selects whether a valid bind precedes
+// Writes to and reads from a named pipe. The input selects which, whether a valid bind precedes
 // it, and whether a write is raw or the arguments of a valid request PDU.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
 #include "base/wire_structure.h"
+#include "frontend/rpc/lsarpc.h"
 #include "frontend/rpc/pipe.h"
+#include "frontend/rpc/srvsvc.h"
 
 namespace godwit::frontend::rpc {
 namespace {
@@ -17,16 +19,44 @@ std::string MakePdu(char type, std::uint8_t flags, const std::string& body) {
   return pdu.append(GetBytes(ToLe16(16 + body.size()))).append(6, '\0').append(body);
 }
 
-std::string MakeBind() {
+std::string MakeBind(Service service) {
+  const std::string interface =
+      service == Service::kSrvsvc
+          ? "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"s
+          : "\x78\x57\x34\x12\x34\x12\xCD\xAB\xEF\x00\x01\x23\x45\x67\x89\xAB\0\0\0\0"s;
   return MakePdu(11, 3,
-                 "\0\0\0\0\0\0\0\0\1\0\0\0\0\0\1\0"
-                 "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"
-                 "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"s);
+                 "\0\0\0\0\0\0\0\0\1\0\0\0\0\0\1\0"s + interface +
+                     "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"s);
+}
+
+// Knows every text of an even size.
+class FakeLookup final : public identity::PrincipalLookup {
+ public:
+  Task<identity::PrincipalList> FindPrincipals(std::vector<std::string> texts) override {
+    identity::PrincipalList principals(texts.size());
+    for (std::size_t index = 0; index < texts.size(); ++index) {
+      if (texts[index].size() % 2 != 0) continue;
+      principals[index] = {access::ParseSid(texts[index]).value_or(access::kUsersSid),
+                           texts[index].size() % 4 == 0 ? "CORP\\alice" : "bob"};
+    }
+    co_return principals;
+  }
+  std::vector<identity::Principal> ListDomains() const override { return {{{5, {21}}, "LOCAL"}}; }
+};
+
+Task<> ExecuteCall(Pipe& pipe, std::span<const std::string> share_names) {
+  const auto call = pipe.TakeCall();
+  if (!call) co_return;
+  FakeLookup lookup;
+  pipe.CompleteCall(pipe.GetService() == Service::kSrvsvc
+                        ? CallServerService(call->operation, call->arguments, share_names)
+                        : co_await CallLocalSecurityAuthority(call->operation, call->arguments,
+                                                              {"alice", "S-1-5-21-1"}, lookup));
 }
 
 std::string GenerateWrite(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return input.ConsumeRandomLengthString();
-  const char operation = input.PickValueInArray<char>({15, 16, 21, 0});
+  const char operation = input.PickValueInArray<char>({15, 16, 21, 0, 7, 14, 45, 57, 58, 68});
   const auto flags = static_cast<std::uint8_t>(3 ^ input.ConsumeIntegral<std::uint8_t>());
   return MakePdu(0, flags,
                  std::string(6, '\0') + operation + '\0' + input.ConsumeRandomLengthString());
@@ -34,17 +64,18 @@ std::string GenerateWrite(FuzzedDataProvider& input) {
 
 void RunPipe(FuzzedDataProvider& input) {
   const std::vector<std::string> share_names(input.PickValueInArray({1, 0, 100}), "data");
-  Pipe pipe;
+  Pipe pipe(input.ConsumeBool() ? Service::kLsarpc : Service::kSrvsvc);
   if (!input.ConsumeBool()) {
-    GODWIT_CHECK(pipe.WriteBytes(MakeBind(), share_names) && pipe.ReadMessage(4096),
+    GODWIT_CHECK(pipe.WriteBytes(MakeBind(pipe.GetService())) && pipe.ReadMessage(4096),
                  "a valid bind has no response");
   }
-  while (input.remaining_bytes() > 0 && pipe.WriteBytes(GenerateWrite(input), share_names)) {
+  while (input.remaining_bytes() > 0 && pipe.WriteBytes(GenerateWrite(input))) {
+    TaskScope().Spawn(ExecuteCall(pipe, share_names));
     const auto max_size = input.PickValueInArray<std::size_t>({4280, 7});
     for (auto message = pipe.ReadMessage(max_size); message; message = pipe.ReadMessage(max_size)) {
       GODWIT_CHECK(message->bytes.size() <= max_size, "a read exceeds max_size={}", max_size);
     }
-    GODWIT_CHECK(pipe.GetBufferedByteCount() < 1 << 17, "the pipe's memory is not bounded");
+    GODWIT_CHECK(pipe.GetBufferedByteCount() < 1 << 19, "the pipe's memory is not bounded");
   }
 }
 

@@ -198,12 +198,6 @@ class Harness final : public sessions::SessionFixture {
 
   void SendFrame(std::string_view frame) { handler_->HandleFrame(frame); }
 
-  static Task<Result<identity::User>> LogOnUser(identity::LogonAttempt attempt,
-                                                identity::NtHashVerifier verify) {
-    if (!verify(std::string(16, 'h'))) co_return Fail(Status::kLogonFailure);
-    co_return identity::User{std::move(attempt.name), "S-1-5-21-1"};
-  }
-
   FuzzedDataProvider& input_;
   std::string response_;
   std::uint64_t message_id_ = 0;
@@ -211,7 +205,7 @@ class Harness final : public sessions::SessionFixture {
   std::uint32_t tree_id_ = 0;
   std::uint64_t last_handle_id_ = 0;  // Of the initial handles.
   platform::Connection::Handler* handler_ = nullptr;
-  ServerContext server_{manager, LogOnUser};
+  ServerContext server_{manager};
   ClientConnectionPointer connection_{
       new ClientConnection(server_, ConnectionId{}, [this](auto& handler) {
         handler_ = &handler;

@@ -39,7 +39,7 @@ void FuzzNegotiateContexts(std::string_view input) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   namespace smb = godwit::frontend::smb;
   const std::string_view input(reinterpret_cast<const char*>(data), size);
-  smb::DecodeSpnegoRequest(input);
+  smb::DecodeSpnegoRequest(input, /*accepts_kerberos=*/true);
   smb::FuzzNtlm(input);
   smb::FuzzNegotiateContexts(input);
   smb::Negotiation({}).ValidateRequest(input);

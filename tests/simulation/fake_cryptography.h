@@ -35,6 +35,11 @@ class FakeCryptography final : public identity::Cryptography {
     return std::string(sealed.substr(prefix_.size()));
   }
 
+  std::string SealSecret(std::string_view secret) override { return SealNtHash(secret); }
+  std::optional<std::string> UnsealSecret(std::string_view sealed) override {
+    return UnsealNtHash(sealed);
+  }
+
  private:
   Random& random_;
   const std::string prefix_;

@@ -16,6 +16,7 @@ godwit_add_executable(godwit
     database_commands.cc
     diagnostic_commands.cc
     doctor_commands.cc
+    domain_commands.cc
     errors.cc
     file_commands.cc
     group_commands.cc
@@ -43,6 +44,6 @@ godwit_add_executable(godwit
     text_input.cc
     transfer_commands.cc
     user_commands.cc
-  DEPENDS godwit::allocator godwit::client godwit::files godwit::identity godwit::platform
+  DEPENDS godwit::allocator godwit::client godwit::domain godwit::files godwit::identity godwit::platform
           Boost::json CLI11::CLI11 csv)
 target_compile_definitions(godwit PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

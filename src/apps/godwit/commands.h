@@ -16,6 +16,7 @@ void AddClusterCommands(Command root);
 void AddUserCommands(Command root);
 void AddUserImportCommand(Command user);
 void AddGroupCommands(Command root);
+void AddDomainCommands(Command root);
 void AddIdMapCommands(Command root);
 void AddIdMapImportCommand(Command id_map);
 void AddShareCommands(Command root);

@@ -16,6 +16,7 @@ void AddCommands(Command root) {
   AddClusterCommands(root);
   AddUserCommands(root);
   AddGroupCommands(root);
+  AddDomainCommands(root);
   AddIdMapCommands(root);
   AddShareCommands(root);
   AddMigrationCommands(root);

@@ -102,6 +102,10 @@ CommandTask ResealPasswords(Context& context) {
                user);
     context.exit_code = kIncompleteExitCode;
   }
+  if (result->reseal().has_unreadable_keytab()) {
+    fmt::print(stderr, "No secret of this node decrypts the domain's keys; join it again.\n");
+    context.exit_code = kIncompleteExitCode;
+  }
   co_return {};
 }
 

@@ -10,7 +10,7 @@ target_compile_definitions(godwit_daemon_monitoring PRIVATE GODWIT_VERSION="${PR
 
 godwit_add_executable(godwitd
   SOURCES daemon.cc main.cc
-  DEPENDS godwit::daemon_monitoring
+  DEPENDS godwit::daemon_monitoring godwit::domain
           godwit::native_frontend godwit::openssl_cryptography godwit::public_addresses
           godwit::smb_frontend godwit::sqlite_replica CLI11::CLI11)
 target_compile_definitions(godwitd PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

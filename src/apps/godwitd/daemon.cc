@@ -6,6 +6,7 @@
 #include "apps/godwitd/instrumentation.h"
 #include "apps/godwitd/monitoring.h"
 #include "apps/godwitd/process_setup.h"
+#include "domain/active_directory.h"
 #include "frontend/native/server.h"
 #include "frontend/smb/server.h"
 #include "node/node.h"
@@ -94,6 +95,7 @@ class Daemon {
                 call_limiter_.get()),
         host_(configuration.host, control_.events,
               {record_.events, lease_guard_, record_.storage.GetLoopThreadId()}, log_),
+        active_directory_(record_.events, record_.environment),
         datagram_transport_(
             control_.environment, control_.events,
             {configuration.cluster_name, credentials.control_tls, configuration.control_endpoints},
@@ -116,6 +118,7 @@ class Daemon {
                .replica = replica_,
                .cryptography = cryptography_,
                .address_backend = address_backend_.get(),
+               .domain_backend = &active_directory_,
                .diagnose_host = [this] { return monitoring_.DiagnoseHost(); },
                .handle_recovery = [this] { HandleRecovery(); }},
               GetNodeOptions(configuration, credentials, budget)),
@@ -124,8 +127,6 @@ class Daemon {
         native_server_(record_.events, credentials.server_tls, node_.GetSessionManager(),
                        connection_registry_, {.max_connection_count = budget.connection_count}),
         smb_server_(record_.events, node_.GetSessionManager(), connection_registry_,
-                    std::bind_front(&identity::IdentityService::AuthenticateWithNtlm,
-                                    &node_.GetIdentityService()),
                     GetSmbOptions(configuration, budget)),
         smb_port_(configuration.node.smb.port),
         client_endpoint_(configuration.client_endpoints.at(self_.id)),
@@ -258,6 +259,7 @@ class Daemon {
   Loop<platform::ThreadPoolStorage> control_;
   Loop<platform::InlineStorage> record_;
   platform::LinuxHost host_;
+  domain::ActiveDirectory active_directory_;
   platform::TcpDatagramTransport datagram_transport_;
   platform::TcpReliableTransport reliable_transport_;
   platform::ConnectionRegistry connection_registry_;

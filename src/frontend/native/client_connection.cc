@@ -14,8 +14,6 @@
 namespace godwit::frontend::native {
 namespace {
 
-constexpr std::size_t kMaxLoggedNameSize = 64;
-
 // After a failure the request has no body, but still has its ID if that preceded the error. This
 // way a path that is not UTF-8 gets an answer.
 Status DecodeRequest(std::string_view payload, Exchange& exchange) {
@@ -137,6 +135,9 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   Status status = DecodeRequest(payload, exchange);
   if (request.id() == 0) co_return ResetAfterProtocolError("a frame has no request ID");
 
+  // The client resumes, is asked for a new ticket, and then repeats the request.
+  if (session->HasExpired() && NeedsValidTicket(request)) co_return Reset();
+
   sessions::ReplayLog& replay_log = session->GetReplayLog();
   replay_log.AcknowledgeResponses(request.acknowledged_sequence_number());
   const bool is_retained = !IsIdempotent(request);
@@ -228,20 +229,51 @@ Status ClientConnection::NegotiateVersion(Exchange& exchange) {
   return Status::kSuccess;
 }
 
-Task<Status> ClientConnection::StartSession(Exchange& exchange) {
+Task<Result<sessions::User>> ClientConnection::Authenticate(Exchange& exchange,
+                                                            std::string client_address) {
   const proto::SessionSetupRequest& request = exchange.GetRequest().session_setup();
+  auto user = co_await (
+      request.kerberos_token().empty()
+          ? server_.sessions.Authenticate({request.user(), client_address}, request.password())
+          : AuthenticateWithTicket(exchange, request.kerberos_token()));
+  if (!user && user.error() == Status::kLogonFailure) {
+    server_.sessions.ReportLogonFailure("native", {request.user(), client_address},
+                                        exchange.GetResponse().error_message());
+  }
+  co_return user;
+}
+
+Task<Result<sessions::User>> ClientConnection::AuthenticateWithTicket(Exchange& exchange,
+                                                                      std::string token) {
+  auto user = co_await server_.sessions.AuthenticateWithTicket(std::move(token));
+  if (user) co_return *std::move(user);
+  exchange.GetResponse().set_error_message(user.error().message);
+  co_return Fail(user.error().status);
+}
+
+Task<Status> ClientConnection::RenewTicket(Exchange& exchange, sessions::SessionPointer session) {
+  const std::string& token = exchange.GetRequest().session_resume().kerberos_token();
+  if (token.empty()) {
+    exchange.GetResponse().set_needs_kerberos_token(session->HasExpired());
+    co_return exchange.GetResponse().needs_kerberos_token() ? Status::kLogonFailure
+                                                            : Status::kSuccess;
+  }
+  auto user = co_await AuthenticateWithTicket(exchange, token);
+  if (!user) co_return user.error();
+  // A handover has begun meanwhile, or has taken the session.
+  if (session->IsQuiesced() || session->HasEnded()) co_return Status::kRetry;
+  if (session->Reauthenticate(*std::move(user))) co_return Status::kSuccess;
+  exchange.GetResponse().set_error_message("the ticket is not that of the session's user");
+  co_return Status::kLogonFailure;
+}
+
+Task<Status> ClientConnection::StartSession(Exchange& exchange) {
   sessions::Attachment attachment = MakeAttachment();
   exchange.GetResponse().set_is_node_joining(!server_.sessions.IsMember());
   SetRedirect(server_.sessions.GetRedirectForSetup(attachment.server_address),
               exchange.GetResponse());
   if (exchange.GetResponse().has_session_moved()) co_return Status::kRetry;
-  auto user = co_await server_.sessions.Authenticate({request.user(), attachment.client_address},
-                                                     request.password());
-  if (!user && user.error() == Status::kLogonFailure) {
-    server_.sessions.GetEnvironment().logger.info("logon failed: user={:?} client={}",
-                                                  request.user().substr(0, kMaxLoggedNameSize),
-                                                  attachment.client_address);
-  }
+  auto user = co_await Authenticate(exchange, attachment.client_address);
   if (!user) co_return user.error();
   if (!transport_) co_return Status::kSessionLost;
   auto session = server_.sessions.CreateSession(std::move(*user), std::move(attachment));
@@ -266,6 +298,8 @@ Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
     exchange.GetResponse().set_error_message("the session's user was removed or disabled");
   }
   if (!session) co_return session.error();
+  const Status status = co_await RenewTicket(exchange, *session);
+  if (status != Status::kSuccess) co_return status;
   if (!transport_) co_return Status::kSessionLost;
   server_.sessions.AttachSession(**session, MakeAttachment());
   BindSession(std::move(*session), exchange);
@@ -320,7 +354,8 @@ void ClientConnection::BindSession(sessions::SessionPointer session, Exchange& e
 void ClientConnection::AwaitAuthentication() {
   session_ = nullptr;
   server_.unauthenticated_ids.insert(id_);
-  transport_->SetMaxFrameSize(server_.limits.max_unauthenticated_frame_size);
+  transport_->SetMaxFrameSize(server_.limits.max_unauthenticated_frame_size +
+                              server_.sessions.GetMaxTicketSize());
   close_timer_.Start(server_.limits.authentication_timeout, [this] {
     server_.sessions.GetEnvironment().counters.Increment("native.authentication_timeouts");
     Reset();

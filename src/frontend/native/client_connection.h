@@ -62,6 +62,10 @@ class ClientConnection final
                            std::size_t payload_size);
   Task<Status> ExecuteSetupRequest(Exchange& exchange);
   Status NegotiateVersion(Exchange& exchange);
+  Task<Result<sessions::User>> Authenticate(Exchange& exchange, std::string client_address);
+  Task<Result<sessions::User>> AuthenticateWithTicket(Exchange& exchange, std::string token);
+  // Applies the request's Kerberos token, which a session with an expired ticket requires.
+  Task<Status> RenewTicket(Exchange& exchange, sessions::SessionPointer session);
   Task<Status> StartSession(Exchange& exchange);
   Task<Status> ResumeSession(Exchange& exchange);
   Task<> LogOff(Exchange& exchange);

@@ -42,6 +42,10 @@ bool IsAlwaysAdmitted(const proto::Request& request) {
          request.has_tree_disconnect() || request.has_echo() || request.has_admin();
 }
 
+bool NeedsValidTicket(const proto::Request& request) {
+  return request.has_admin() || !(IsAlwaysAdmitted(request) || request.has_logoff());
+}
+
 sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t request_size) {
   if (request.has_read()) {
     return {request_size + std::min<std::size_t>(request.read().length(), kMaxIoSize),

@@ -19,6 +19,9 @@ bool CanWaitForLock(const proto::Request& request);
 // connection alive, or lets an administrator find and close the sessions that fill the node.
 bool IsAlwaysAdmitted(const proto::Request& request);
 
+// Returns false for a request that only releases something or keeps the connection alive.
+bool NeedsValidTicket(const proto::Request& request);
+
 // `request_size` is the memory of `request` itself.
 sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t request_size);
 

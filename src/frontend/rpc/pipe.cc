@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 #include "base/wire_structure.h"
-#include "frontend/rpc/srvsvc.h"
+#include "files/names.h"
 
 namespace godwit::frontend::rpc {
 namespace {
@@ -14,12 +14,21 @@ using std::string_view_literals::operator""sv;
 
 constexpr std::uint16_t kMinFragmentSize = 1432;  // Every peer must accept it.
 constexpr std::uint16_t kMaxFragmentSize = 4280;
-constexpr std::size_t kMaxInputSize = std::size_t{16} << 10;
+constexpr std::size_t kMaxInputSize = std::size_t{64} << 10;  // A lookup of 1,000 SIDs has 36 KB.
 
 // A UUID and a version.
 using Syntax = std::array<char, 20>;
-constexpr std::string_view kServerServiceSyntax =
-    "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"sv;
+
+struct Interface {
+  std::string_view pipe_name;
+  std::string_view syntax;
+};
+
+// By Service.
+constexpr std::array<Interface, 2> kInterfaces = {{
+    {"srvsvc", "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"sv},
+    {"lsarpc", "\x78\x57\x34\x12\x34\x12\xCD\xAB\xEF\x00\x01\x23\x45\x67\x89\xAB\0\0\0\0"sv},
+}};
 constexpr std::string_view kNdrSyntax =
     "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"sv;
 
@@ -75,8 +84,9 @@ struct CallHeader {
   Le16 operation;  // Zero except in a request.
 };
 
-ContextResult SelectSyntax(const ContextOffer& offer, std::string_view transfer_syntaxes) {
-  if (GetBytes(offer.interface) != kServerServiceSyntax) {
+ContextResult SelectSyntax(const Interface& interface, const ContextOffer& offer,
+                           std::string_view transfer_syntaxes) {
+  if (GetBytes(offer.interface) != interface.syntax) {
     return {ContextResult::kRejected, ContextResult::kUnknownInterface};
   }
   for (std::size_t offset = 0; offset < transfer_syntaxes.size(); offset += sizeof(Syntax)) {
@@ -89,6 +99,16 @@ ContextResult SelectSyntax(const ContextOffer& offer, std::string_view transfer_
 
 }  // namespace
 
+std::optional<Service> FindService(std::string_view name) {
+  if (name.starts_with('\\')) name.remove_prefix(1);
+  for (const Service service : {Service::kSrvsvc, Service::kLsarpc}) {
+    if (files::FoldName(name) == files::FoldName(kInterfaces[ToInteger(service)].pipe_name)) {
+      return service;
+    }
+  }
+  return std::nullopt;
+}
+
 struct Pipe::PduHeader {
   std::uint8_t major_version = 5;
   std::uint8_t minor_version = 0;
@@ -100,17 +120,16 @@ struct Pipe::PduHeader {
   Le32 call_id;
 };
 
-bool Pipe::WriteBytes(std::string_view bytes, std::span<const std::string> share_names) {
+bool Pipe::WriteBytes(std::string_view bytes) {
   is_broken_ |= input_.size() + arguments_.size() + bytes.size() > kMaxInputSize;
   if (!is_broken_) input_ += bytes;
   while (!is_broken_) {
     const auto header = ReadStructure<PduHeader>(input_);
     if (!header || header->size > input_.size()) break;
     is_broken_ =
-        header->size < sizeof(PduHeader) || !output_.empty() ||
+        header->size < sizeof(PduHeader) || !output_.empty() || unanswered_call_ ||
         !HandlePdu(*header,
-                   std::string_view(input_).substr(0, header->size).substr(sizeof(PduHeader)),
-                   share_names);
+                   std::string_view(input_).substr(0, header->size).substr(sizeof(PduHeader)));
     input_.erase(0, header->size);
   }
   return !is_broken_;
@@ -128,8 +147,7 @@ std::size_t Pipe::GetBufferedByteCount() const {
   return input_.capacity() + arguments_.capacity() + output_.size() * max_fragment_size_;
 }
 
-bool Pipe::HandlePdu(const PduHeader& header, std::string_view body,
-                     std::span<const std::string> share_names) {
+bool Pipe::HandlePdu(const PduHeader& header, std::string_view body) {
   if (header.major_version != PduHeader().major_version ||
       header.data_representation != kLittleEndianRepresentation) {
     return false;
@@ -140,7 +158,7 @@ bool Pipe::HandlePdu(const PduHeader& header, std::string_view body,
     QueuePdu({.type = PduType::kBindNak, .call_id = header.call_id}, "\x08\0\x01\x05\0\0\0\0"sv);
     return true;
   }
-  if (header.type == PduType::kRequest) return HandleRequest(header, body, share_names);
+  if (header.type == PduType::kRequest) return HandleRequest(header, body);
   return (header.type == PduType::kBind || header.type == PduType::kAlterContext) &&
          HandleBind(header, body);
 }
@@ -155,7 +173,9 @@ bool Pipe::HandleBind(const PduHeader& header, std::string_view body) {
   max_fragment_size_ = fragment_size;
   std::string response(GetBytes(BindParameters{fragment_size, fragment_size, 1}));
   // The endpoint's size and name, padded to a multiple of 4.
-  response += is_bind ? "\x0D\0\\PIPE\\srvsvc\0\0"sv : "\0\0\0\0"sv;
+  const Interface& interface = kInterfaces[ToInteger(service_)];
+  if (is_bind) response.append("\x0D\0\\PIPE\\"sv).append(interface.pipe_name);
+  response.append(is_bind ? 2 : 4, '\0');
   AppendStructure(response, ContextCount{contexts->count});
 
   std::size_t offset = sizeof(BindParameters) + sizeof(ContextCount);
@@ -166,7 +186,7 @@ bool Pipe::HandleBind(const PduHeader& header, std::string_view body) {
     const auto syntaxes = ReadBytes(body, offset, offer->transfer_syntax_count * sizeof(Syntax));
     if (!syntaxes) return false;
     offset += syntaxes->size();
-    const ContextResult result = SelectSyntax(*offer, *syntaxes);
+    const ContextResult result = SelectSyntax(interface, *offer, *syntaxes);
     if (result.result == 0) context_id_ = offer->id;
     AppendStructure(response, result);
   }
@@ -176,8 +196,7 @@ bool Pipe::HandleBind(const PduHeader& header, std::string_view body) {
   return true;
 }
 
-bool Pipe::HandleRequest(const PduHeader& header, std::string_view body,
-                         std::span<const std::string> share_names) {
+bool Pipe::HandleRequest(const PduHeader& header, std::string_view body) {
   constexpr std::size_t kUuidSize = 16;
   const std::size_t offset =
       sizeof(CallHeader) + ((header.flags & kHasObjectUuid) != 0 ? kUuidSize : 0);
@@ -187,16 +206,22 @@ bool Pipe::HandleRequest(const PduHeader& header, std::string_view body,
   arguments_ += body.substr(offset);
   if ((header.flags & kLastFragment) == 0) return true;
 
-  Result<std::string, Fault> result = Fail(Fault::kUnknownInterface);
+  Call complete_call{call.operation, std::exchange(arguments_, {})};
+  unanswered_call_ = {header.call_id, call.context_id};
   if (context_id_ == call.context_id.value()) {
-    result = CallServerService(call.operation, arguments_, share_names);
+    call_ = std::move(complete_call);
+  } else {
+    CompleteCall(Fail(Fault::kUnknownInterface));
   }
-  arguments_.clear();
+  return true;
+}
+
+void Pipe::CompleteCall(const CallResult& result) {
+  const CallId call = std::exchange(unanswered_call_, std::nullopt).value();
   if (!result) {
-    QueuePdu({.type = PduType::kFault, .call_id = header.call_id},
-             std::string(GetBytes(CallHeader{.context_id = call.context_id}))
-                 .append(GetBytes(Le64(ToInteger(result.error())))));
-    return true;
+    return QueuePdu({.type = PduType::kFault, .call_id = call.id},
+                    std::string(GetBytes(CallHeader{.context_id = call.context_id}))
+                        .append(GetBytes(Le64(ToInteger(result.error())))));
   }
   const std::size_t part_size =
       (max_fragment_size_ - sizeof(PduHeader) - sizeof(CallHeader)) / 8 * 8;
@@ -204,11 +229,10 @@ bool Pipe::HandleRequest(const PduHeader& header, std::string_view body,
     const std::size_t remaining_size = result->size() - start;
     const auto flags = static_cast<std::uint8_t>((start == 0 ? kFirstFragment : 0) |
                                                  (remaining_size <= part_size ? kLastFragment : 0));
-    QueuePdu({.type = PduType::kResponse, .flags = flags, .call_id = header.call_id},
+    QueuePdu({.type = PduType::kResponse, .flags = flags, .call_id = call.id},
              std::string(GetBytes(CallHeader{ToLe32(remaining_size), call.context_id}))
                  .append(*result, start, part_size));
   }
-  return true;
 }
 
 void Pipe::QueuePdu(PduHeader header, std::string_view body) {

@@ -4,13 +4,20 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
+#include <utility>
+
+#include "frontend/rpc/fault.h"
 
 namespace godwit::frontend::rpc {
 
-// The server's end of the named pipe srvsvc: connection-oriented DCE/RPC (C706, chapter 12) in
+enum class Service : std::uint8_t { kSrvsvc, kLsarpc };
+
+// `name` is that of a pipe, in any letter case.
+std::optional<Service> FindService(std::string_view name);
+
+// The server's end of a named pipe: connection-oriented DCE/RPC (C706, chapter 12) in
 // message mode. The SMB session authenticates and protects it. It does no I/O.
 class Pipe {
  public:
@@ -19,9 +26,21 @@ class Pipe {
     bool is_complete = true;  // Otherwise the next read continues it.
   };
 
-  // Returns false if the input is invalid or over a limit, or if an earlier response is unread.
-  // Every later write then fails too.
-  [[nodiscard]] bool WriteBytes(std::string_view bytes, std::span<const std::string> share_names);
+  struct Call {
+    std::uint16_t operation = 0;
+    std::string arguments;
+  };
+
+  explicit Pipe(Service service) : service_(service) {}
+
+  Service GetService() const { return service_; }
+
+  // Returns false if the input is invalid or over a limit, or if an earlier call is in progress or
+  // its response is unread. Every later write then fails too.
+  [[nodiscard]] bool WriteBytes(std::string_view bytes);
+  // Returns the call whose last fragment was just written, if any. CompleteCall must follow.
+  std::optional<Call> TakeCall() { return std::exchange(call_, std::nullopt); }
+  void CompleteCall(const CallResult& result);
   // Returns nullopt if there is no output.
   std::optional<Message> ReadMessage(std::size_t max_size);
 
@@ -29,18 +48,23 @@ class Pipe {
 
  private:
   struct PduHeader;
+  struct CallId {
+    std::uint32_t id = 0;
+    std::uint16_t context_id = 0;
+  };
 
-  bool HandlePdu(const PduHeader& header, std::string_view body,
-                 std::span<const std::string> share_names);
+  bool HandlePdu(const PduHeader& header, std::string_view body);
   bool HandleBind(const PduHeader& header, std::string_view body);
-  bool HandleRequest(const PduHeader& header, std::string_view body,
-                     std::span<const std::string> share_names);
+  bool HandleRequest(const PduHeader& header, std::string_view body);
   void QueuePdu(PduHeader header, std::string_view body);
 
+  Service service_;
   std::string input_;      // An incomplete PDU.
   std::string arguments_;  // Of the request whose fragments are arriving.
+  std::optional<Call> call_;
+  std::optional<CallId> unanswered_call_;
   std::deque<std::string> output_;
-  std::optional<std::uint16_t> context_id_;  // Of the latest binding to srvsvc.
+  std::optional<std::uint16_t> context_id_;  // Of the latest binding to `service_`.
   std::size_t max_fragment_size_ = 0;        // Of a response.
   bool is_broken_ = false;
 };

@@ -121,8 +121,8 @@ void DescribeServer(NdrReader& reader, NdrWriter& writer, std::string_view serve
 
 }  // namespace
 
-Result<std::string, Fault> CallServerService(std::uint16_t operation, std::string_view arguments,
-                                             std::span<const std::string> share_names) {
+CallResult CallServerService(std::uint16_t operation, std::string_view arguments,
+                             std::span<const std::string> share_names) {
   NdrReader reader(arguments);
   NdrWriter writer;
   const std::string server_name = reader.ReadPointer() ? reader.ReadString() : "";

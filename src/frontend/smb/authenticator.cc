@@ -20,43 +20,64 @@ std::string GetAccountName(const NtlmResponse& response) {
 }  // namespace
 
 Task<Result<AuthenticationStep>> Authenticator::AcceptToken(std::string_view token, WallTime now) {
-  const auto request = IsNtlmMessage(token) ? SpnegoRequest{.ntlm_token = std::string(token)}
-                                            : DecodeSpnegoRequest(token);
+  using enum SpnegoResponse::State;
+  auto request = IsNtlmMessage(token) ? SpnegoRequest{.token = std::string(token)}
+                                      : DecodeSpnegoRequest(token, logons_.MayAcceptTickets());
   if (!request) co_return Fail(Status::kInvalidParameter);
-  if (!challenge_) co_return CreateChallenge(*request, now);
+  if (!has_responded_) {
+    mechanism_list_ = request->mechanism_list;
+    mechanism_ = request->mechanism;
+    if (!mechanism_list_.empty() && request->token.empty()) {
+      co_return AuthenticationStep{
+          .token = EncodeToken({mechanism_ == Mechanism::kNtlm ? kRequestMic : kIncomplete})};
+    }
+  }
+  if (mechanism_ != Mechanism::kNtlm) co_return co_await VerifyTicket(std::move(request->token));
+  if (!challenge_) co_return CreateChallenge(request->token, now);
   co_return co_await VerifyResponse(*request);
 }
 
-Result<AuthenticationStep> Authenticator::CreateChallenge(const SpnegoRequest& request,
-                                                          WallTime now) {
-  using enum SpnegoResponse::State;
-  const bool is_first = mechanism_list_.empty();
-  if (is_first) mechanism_list_ = request.mechanism_list;
-  if (is_first && !mechanism_list_.empty() && request.ntlm_token.empty()) {
-    return AuthenticationStep{.token = EncodeToken({kRequestMic, is_first})};
+Task<Result<AuthenticationStep>> Authenticator::VerifyTicket(std::string token) {
+  auto logon =
+      co_await logons_.AuthenticateWithTicket(std::move(token), identity::LogonProtocol::kSmb);
+  if (!logon) {
+    failure_cause_ = logon.error();
+    co_return Fail(Status::kLogonFailure);
   }
-  challenge_ = CreateNtlmChallenge(request.ntlm_token, platform::GenerateRandomInteger(), now);
+  co_return AuthenticationStep{EncodeToken({.token = logon->response_token}),
+                               std::move(logon->user), std::move(logon->session_key)};
+}
+
+Result<AuthenticationStep> Authenticator::CreateChallenge(std::string_view token, WallTime now) {
+  challenge_ = CreateNtlmChallenge(token, platform::GenerateRandomInteger(), now,
+                                   logons_.FindComputerAccount());
   if (!challenge_) return Fail(Status::kInvalidParameter);
-  return AuthenticationStep{
-      .token = EncodeToken({kIncomplete, is_first, challenge_->challenge_message})};
+  return AuthenticationStep{.token = EncodeToken({.state = SpnegoResponse::State::kIncomplete,
+                                                  .token = challenge_->challenge_message})};
 }
 
 Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoRequest& request) {
-  const auto response = DecodeNtlmResponse(request.ntlm_token);
+  const auto response = DecodeNtlmResponse(request.token);
   if (!response) co_return Fail(Status::kInvalidParameter);
   if (response->IsAnonymous()) co_return AuthenticationStep{EncodeToken({}), identity::User{}};
 
-  constexpr std::size_t kMaxLoggedNameSize = 64;
-  const std::string name = GetAccountName(*response);
-  claimed_name_ = name.substr(0, kMaxLoggedNameSize);
+  claimed_name_ = GetAccountName(*response);
   std::optional<std::string> session_key;
-  const auto user = co_await log_on_({name, client_address_}, [&](std::string_view nt_hash) {
-    session_key = VerifyNtlmResponse(*challenge_, *response, nt_hash);
-    return session_key.has_value();
-  });
+  const auto verify_nt_hash = [&](std::string_view nt_hash) {
+    return (session_key = VerifyNtlmResponse(*challenge_, *response, nt_hash)).has_value();
+  };
+  const auto verify_base_key = [&](std::string_view base_key) {
+    return (session_key = DeriveNtlmSessionKey(*challenge_, *response, base_key)).has_value();
+  };
+  identity::NtlmExchange exchange{DecodeUtf16(response->domain_name).value_or("?"),
+                                  response->user_name, challenge_->GetNonce(),
+                                  std::string(response->nt_response)};
+  const auto user = co_await logons_.AuthenticateWithNtlm(
+      {claimed_name_, client_address_}, {std::move(exchange), verify_nt_hash, verify_base_key});
   if (!user) co_return Fail(user.error());
 
-  // With one mechanism there is no downgrade to detect, so the MICs are the client's choice.
+  // Whoever could remove a MIC could also keep the client from getting a ticket, so the MICs are
+  // the client's choice.
   std::string mic;
   if (!request.mic.empty()) {
     const auto compute_mic = [&](NtlmSender sender) {
@@ -70,9 +91,9 @@ Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoReque
   co_return AuthenticationStep{EncodeToken({.mic = mic}), *user, *session_key};
 }
 
-std::string Authenticator::EncodeToken(const SpnegoResponse& response) const {
-  return mechanism_list_.empty() ? std::string(response.ntlm_token)
-                                 : EncodeSpnegoResponse(response);
+std::string Authenticator::EncodeToken(SpnegoResponse response) {
+  if (!std::exchange(has_responded_, true)) response.mechanism = mechanism_;
+  return mechanism_list_.empty() ? std::string(response.token) : EncodeSpnegoResponse(response);
 }
 
 }  // namespace godwit::frontend::smb

@@ -25,10 +25,11 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                   .server_address = transport_->GetSocket().GetLocalEndpoint().ToString(),
                   .is_transferable = false},
       reset_timer_(server.environment.scheduler),
-      negotiation_(server.options),
+      negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0),
       request_window_(server.sessions.GetSlowRequestMonitor(),
                       server.sessions.GetLimits().max_request_count, kMaxRequestBytes) {
-  transport_->GetSocket().SetMaxFrameSize(server_.options.max_unauthenticated_frame_size);
+  transport_->GetSocket().SetMaxFrameSize(server_.options.max_unauthenticated_frame_size +
+                                          server_.sessions.GetMaxTicketSize());
   AwaitAuthentication();
 }
 

@@ -122,7 +122,6 @@ using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;
 // What the connections of one server share.
 struct ServerContext {
   sessions::SessionManager& sessions;
-  LogonFunction log_on;
   Options options;
   Environment environment = sessions.GetEnvironment();
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;

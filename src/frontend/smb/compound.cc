@@ -132,8 +132,10 @@ class Compound {
     for (; index_ < frame_.requests.size() && connection_.IsOpen(); ++index_) {
       const Request& request = frame_.requests[index_];
       Status status = AuthorizeRequest(request);
-      if (status == Status::kSuccess && !is_admitted && !IsAlwaysAdmitted(frame_, request)) {
-        status = Status::kInsufficientResources;
+      const bool has_expired = HasSessionExpired(request);
+      if (status == Status::kSuccess && (has_expired || !is_admitted) &&
+          !IsAlwaysAdmitted(frame_, request)) {
+        status = has_expired ? kSessionExpired : Status::kInsufficientResources;
         // A related CLOSE must not close the handle of an earlier request instead.
         if (request.header.GetCommand() == Command::kCreate) chain_.handle_id = Fail(status);
       }
@@ -161,6 +163,13 @@ class Compound {
   }
 
  private:
+  // The client then authenticates again, and keeps its handles (MS-SMB2 3.3.5.2.9).
+  bool HasSessionExpired(const Request& request) const {
+    return chain_.session && chain_.session->IsEstablished() &&
+           chain_.session->core->HasExpired() &&
+           request.header.GetCommand() != Command::kSessionSetup;
+  }
+
   // Selects the request's session and tree, and checks that it has the protection that they need.
   Status AuthorizeRequest(const Request& request) {
     const Header& header = request.header;

@@ -90,8 +90,9 @@ void PreauthHash::AddMessage(std::string_view message) {
   value_ = ComputeSha512(value_.append(message));
 }
 
-Negotiation::Negotiation(const Options& options)
-    : security_mode_(kSigningEnabled | (options.requires_signing ? kSigningRequired : 0)),
+Negotiation::Negotiation(const Options& options, bool offers_kerberos)
+    : offers_kerberos_(offers_kerberos),
+      security_mode_(kSigningEnabled | (options.requires_signing ? kSigningRequired : 0)),
       has_leases_(options.has_leases) {}
 
 Result<std::string> Negotiation::AcceptMultiProtocolRequest(std::string_view message,
@@ -184,7 +185,7 @@ Result<Negotiation::ContextList> Negotiation::AcceptContexts(const NegotiateRequ
 }
 
 std::string Negotiation::EncodeResponse(const ContextList& contexts, WallTime now) const {
-  const std::string token = EncodeSpnegoOffer();
+  const std::string token = EncodeSpnegoOffer(offers_kerberos_);
   constexpr std::uint16_t kTokenOffset = kPayloadOffset<NegotiateResponse>;
   const NegotiateResponse response{
       .security_mode = security_mode_,
@@ -221,13 +222,16 @@ std::optional<std::string> Negotiation::ValidateRequest(std::string_view input) 
 SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const std::string& session_key,
                                            const PreauthHash& preauth_hash) const {
   constexpr std::size_t kShortKeySize = 16;
-  if (dialect_ < Dialect::kSmb300) return {MessageSigner(signing_algorithm_, session_key)};
+  // Kerberos can give a longer key, all of which only a cipher of 256 bits uses.
+  const std::string short_key = session_key.substr(0, kShortKeySize);
+  if (dialect_ < Dialect::kSmb300) return {MessageSigner(signing_algorithm_, short_key)};
   // SMB 3.1.1 has its own labels, and the hash as the context.
   const auto derive_key = [&](std::string_view label_311, std::string_view label_300,
                               std::string_view context_300, std::size_t size) {
+    const std::string& key = size > kShortKeySize ? session_key : short_key;
     return dialect_ == Dialect::kSmb311
-               ? DeriveKey(session_key, AddTerminator(label_311), preauth_hash.GetValue(), size)
-               : DeriveKey(session_key, AddTerminator(label_300), AddTerminator(context_300), size);
+               ? DeriveKey(key, AddTerminator(label_311), preauth_hash.GetValue(), size)
+               : DeriveKey(key, AddTerminator(label_300), AddTerminator(context_300), size);
   };
   SessionKeys keys{MessageSigner(
       signing_algorithm_, derive_key("SMBSigningKey", "SMB2AESCMAC", "SmbSign", kShortKeySize))};

@@ -24,7 +24,7 @@ class PreauthHash {
 // The dialect and algorithms of one connection (MS-SMB2 3.3.5.3 and 3.3.5.4).
 class Negotiation {
  public:
-  explicit Negotiation(const Options& options);
+  explicit Negotiation(const Options& options, bool offers_kerberos = false);
 
   bool IsComplete() const { return dialect_ != Dialect::kNone && dialect_ != Dialect::kWildcard; }
   Dialect GetDialect() const { return dialect_; }
@@ -56,6 +56,7 @@ class Negotiation {
   Result<ContextList> AcceptContexts(const NegotiateRequest& request, std::string_view message);
   std::string EncodeResponse(const ContextList& contexts, WallTime now) const;
 
+  bool offers_kerberos_;
   std::uint16_t security_mode_;
   bool has_leases_;
   Dialect dialect_ = Dialect::kNone;

@@ -110,7 +110,7 @@ Field AppendField(std::string& message, std::string_view value) {
   return field;
 }
 
-std::string EncodeTargetInfo(std::string_view name, WallTime now) {
+std::string EncodeTargetInfo(const identity::ComputerAccount& account, WallTime now) {
   using enum AttributeId;
   std::string attributes;
   const auto append_attribute = [&](AttributeId id, std::string_view value) {
@@ -118,12 +118,18 @@ std::string EncodeTargetInfo(std::string_view name, WallTime now) {
     attributes.append(value);
   };
   for (const AttributeId id : {kDomainName, kComputerName, kDnsDomainName, kDnsComputerName}) {
-    append_attribute(id, name);
+    const bool is_domain = id == kDomainName || id == kDnsDomainName;
+    append_attribute(id, EncodeUtf16(is_domain ? account.domain_name : account.name));
   }
   // A timestamp makes the client protect all three messages with a MIC.
   append_attribute(kTimestamp, GetBytes(Le64(ToWindowsTime(now))));
   append_attribute(kEnd, "");
   return attributes;
+}
+
+// That of NTLMv1 has 24 bytes.
+bool IsNtlmV2Response(const NtlmResponse& response) {
+  return response.nt_response.size() >= kDigestSize + kClientChallengeHeaderSize;
 }
 
 bool HasMic(std::string_view client_challenge) {
@@ -187,18 +193,25 @@ std::vector<std::string> ListUpperCaseSpellings(const std::string& name) {
 
 }  // namespace
 
+std::string NtlmChallenge::GetNonce() const {
+  return challenge_message.substr(offsetof(ChallengeMessage, nonce), sizeof(Le64));
+}
+
 bool IsNtlmMessage(std::string_view token) { return token.starts_with(GetBytes(kMessagePrefix)); }
 
-std::optional<NtlmChallenge> CreateNtlmChallenge(std::string_view negotiate_message,
-                                                 std::uint64_t nonce, WallTime now) {
+std::optional<NtlmChallenge> CreateNtlmChallenge(
+    std::string_view negotiate_message, std::uint64_t nonce, WallTime now,
+    const std::optional<identity::ComputerAccount>& account) {
   const auto request = ReadMessage<NegotiateMessage>(negotiate_message);
   if (!request) return std::nullopt;
-  const std::string name = EncodeUtf16(identity::kLocalDomain);
+  const std::string name(identity::kLocalDomain);
+  const std::string target_info =
+      EncodeTargetInfo(account.value_or(identity::ComputerAccount{name, name}), now);
   std::string message(sizeof(ChallengeMessage), '\0');
-  const ChallengeMessage fields{.target_name = AppendField(message, name),
+  const ChallengeMessage fields{.target_name = AppendField(message, EncodeUtf16(name)),
                                 .flags = kServerFlags | (request->flags & kOptionalFlags),
                                 .nonce = nonce,
-                                .target_info = AppendField(message, EncodeTargetInfo(name, now))};
+                                .target_info = AppendField(message, target_info)};
   StoreStructure(message, 0, fields);
   return NtlmChallenge{std::string(negotiate_message), std::move(message)};
 }
@@ -224,13 +237,10 @@ std::optional<NtlmResponse> DecodeNtlmResponse(std::string_view message) {
 std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,
                                               const NtlmResponse& response,
                                               std::string_view nt_hash) {
-  // This also rejects NTLMv1, whose response has 24 bytes.
-  if (response.nt_response.size() < kDigestSize + kClientChallengeHeaderSize) return std::nullopt;
+  if (!IsNtlmV2Response(response)) return std::nullopt;
   const std::string_view proof = response.nt_response.substr(0, kDigestSize);
-  const std::string_view client_challenge = response.nt_response.substr(kDigestSize);
   const std::string challenges =
-      challenge.challenge_message.substr(offsetof(ChallengeMessage, nonce), sizeof(Le64))
-          .append(client_challenge);
+      challenge.GetNonce().append(response.nt_response.substr(kDigestSize));
   std::string response_key;
   const auto is_proven = [&](const std::string& user_name) {
     response_key = ComputeHmacMd5(nt_hash, EncodeUtf16(user_name).append(response.domain_name));
@@ -238,12 +248,19 @@ std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,
   };
   if (std::ranges::none_of(ListUpperCaseSpellings(response.user_name), is_proven))
     return std::nullopt;
+  return DeriveNtlmSessionKey(challenge, response, ComputeHmacMd5(response_key, proof));
+}
 
-  std::string session_key = ComputeHmacMd5(response_key, proof);
+std::optional<std::string> DeriveNtlmSessionKey(const NtlmChallenge& challenge,
+                                                const NtlmResponse& response,
+                                                std::string_view base_key) {
+  if (!IsNtlmV2Response(response)) return std::nullopt;
+  std::string session_key(base_key);
   if (!response.encrypted_session_key.empty()) {
     session_key = ApplyRc4(session_key, response.encrypted_session_key);
   }
-  if (HasMic(client_challenge) && !VerifyMic(challenge, response.message, session_key)) {
+  if (HasMic(response.nt_response.substr(kDigestSize)) &&
+      !VerifyMic(challenge, response.message, session_key)) {
     return std::nullopt;
   }
   return session_key;

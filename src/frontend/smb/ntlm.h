@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "identity/logon_service.h"
 
 namespace godwit::frontend::smb {
 
@@ -15,13 +16,17 @@ bool IsNtlmMessage(std::string_view token);
 
 // The first two messages of a logon.
 struct NtlmChallenge {
+  std::string GetNonce() const;
+
   std::string negotiate_message;
   std::string challenge_message;
 };
 
-// Returns nullopt if `negotiate_message` is malformed. `nonce` must be unpredictable.
-std::optional<NtlmChallenge> CreateNtlmChallenge(std::string_view negotiate_message,
-                                                 std::uint64_t nonce, WallTime now);
+// Returns nullopt if `negotiate_message` is malformed. `nonce` must be unpredictable. A domain
+// controller accepts a response only if its challenge named the `account` that passes it on.
+std::optional<NtlmChallenge> CreateNtlmChallenge(
+    std::string_view negotiate_message, std::uint64_t nonce, WallTime now,
+    const std::optional<identity::ComputerAccount>& account = std::nullopt);
 
 // An AUTHENTICATE message, to which the views refer.
 struct NtlmResponse {
@@ -41,6 +46,11 @@ std::optional<NtlmResponse> DecodeNtlmResponse(std::string_view message);
 std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,
                                               const NtlmResponse& response,
                                               std::string_view nt_hash);
+
+// Returns the session key if the messages are intact under `base_key`.
+std::optional<std::string> DeriveNtlmSessionKey(const NtlmChallenge& challenge,
+                                                const NtlmResponse& response,
+                                                std::string_view base_key);
 
 enum class NtlmSender : std::uint8_t { kClient, kServer };
 

@@ -1,6 +1,7 @@
-// The commands in IPC$, whose only named pipe is srvsvc.
+// The commands in IPC$, whose named pipes are those of rpc::Service.
 
-#include "files/names.h"
+#include "frontend/rpc/lsarpc.h"
+#include "frontend/rpc/srvsvc.h"
 #include "frontend/smb/commands.h"
 #include "frontend/smb/information_classes.h"
 
@@ -23,15 +24,31 @@ void UpdateCharge(OpenPipe& open) {
                      static_cast<std::ptrdiff_t>(open.pipe.GetBufferedByteCount() - charged_bytes));
 }
 
+Task<rpc::CallResult> ExecuteCall(Exchange& exchange, rpc::Service service,
+                                  const rpc::Pipe::Call& call) {
+  sessions::Session& session = exchange.GetCoreSession();
+  if (service == rpc::Service::kSrvsvc) {
+    co_return rpc::CallServerService(call.operation, call.arguments, co_await session.ListShares());
+  }
+  co_return co_await rpc::CallLocalSecurityAuthority(
+      call.operation, call.arguments, session.GetUser(),
+      exchange.connection.GetServer().sessions.GetPolicy().GetPrincipalLookup());
+}
+
 Task<Status> WritePipe(Exchange& exchange, std::optional<std::string_view> bytes) {
   if (!bytes) co_return Status::kInvalidParameter;
-  const auto share_names = co_await exchange.GetCoreSession().ListShares();
-  OpenPipe* const open = FindPipe(exchange);
+  OpenPipe* open = FindPipe(exchange);
   if (open == nullptr) co_return Status::kFileClosed;
   if (!open->charge.CheckAvailable(sessions::Resource::kMemoryBytes, 0)) {
     co_return Status::kInsufficientResources;
   }
-  const bool is_accepted = open->pipe.WriteBytes(*bytes, share_names);
+  const bool is_accepted = open->pipe.WriteBytes(*bytes);
+  if (const auto call = open->pipe.TakeCall()) {
+    const rpc::CallResult result = co_await ExecuteCall(exchange, open->pipe.GetService(), *call);
+    open = FindPipe(exchange);
+    if (open == nullptr) co_return Status::kFileClosed;
+    open->pipe.CompleteCall(result);
+  }
   UpdateCharge(*open);
   co_return is_accepted ? Status::kSuccess : kPipeDisconnected;
 }
@@ -52,8 +69,8 @@ Status ReadPipe(Exchange& exchange, std::size_t max_size, const auto& make_body)
 Task<Status> ExecutePipeCreate(Exchange& exchange, CreateRequest request) {
   ChainState& chain = exchange.chain;
   const auto name = DecodeUtf16(request.path.ReadFrom(exchange.message).value_or(""));
-  const std::string folded_name = files::FoldName(name.value_or(""));
-  if (folded_name != "SRVSVC" && folded_name != R"(\SRVSVC)") {
+  const auto service = rpc::FindService(name.value_or(""));
+  if (!service) {
     chain.handle_id = Fail(Status::kObjectNameNotFound);
   } else if (chain.session->pipes.size() >= kMaxPipeCount) {
     chain.handle_id = Fail(Status::kInsufficientResources);
@@ -61,7 +78,7 @@ Task<Status> ExecutePipeCreate(Exchange& exchange, CreateRequest request) {
     chain.handle_id = exchange.GetCoreSession().AllocateHandleId();
   }
   if (!chain.handle_id) co_return chain.handle_id.error();
-  chain.session->pipes.try_emplace(*chain.handle_id, chain.tree_id,
+  chain.session->pipes.try_emplace(*chain.handle_id, chain.tree_id, *service,
                                    exchange.connection.GetServer().sessions.GetBudget(),
                                    exchange.GetCoreSession().GetUser());
   AppendStructure(exchange.output,

@@ -8,8 +8,8 @@ constexpr std::uint32_t kNetBiosKeepalive = 0x85000000;  // RFC 1002, section 4.
 }  // namespace
 
 Server::Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
-               platform::ConnectionRegistry& registry, LogonFunction log_on, const Options& options)
-    : loop_(loop), registry_(registry), context_{sessions, std::move(log_on), options} {}
+               platform::ConnectionRegistry& registry, const Options& options)
+    : loop_(loop), registry_(registry), context_{sessions, options} {}
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
   return platform::Listener::Listen(loop_, endpoint,

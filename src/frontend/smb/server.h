@@ -15,7 +15,7 @@ namespace godwit::frontend::smb {
 class Server {
  public:
   Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
-         platform::ConnectionRegistry& registry, LogonFunction log_on, const Options& options);
+         platform::ConnectionRegistry& registry, const Options& options);
 
   // The error names the endpoint and the cause.
   Result<void, std::string> Listen(const platform::Endpoint& endpoint);

@@ -32,8 +32,7 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   SmbSession& session = *exchange.chain.session;
   // A reauthentication keeps the keys, and cannot change the user.
   if (session.core) {
-    co_return session.core->GetUser().sid == step.user->sid ? Status::kSuccess
-                                                            : Status::kAccessDenied;
+    co_return session.core->Reauthenticate(*step.user) ? Status::kSuccess : Status::kAccessDenied;
   }
   const bool is_guest = step.session_key.empty();
   const Negotiation& negotiation = connection.GetNegotiation();
@@ -53,8 +52,10 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
         session, negotiation.DeriveSessionKeys(session.id, step.session_key, session.preauth_hash));
     session.requires_encryption =
         can_encrypt && server.options.encryption_mode != EncryptionMode::kOptional;
-    session.requires_signing =
-        server.options.requires_signing || (request.security_mode & kSigningRequired) != 0;
+    // Whoever has seen a Kerberos token can repeat it at another node, but cannot sign.
+    session.requires_signing = step.user->expiry_time.has_value() ||
+                               server.options.requires_signing ||
+                               (request.security_mode & kSigningRequired) != 0;
     connection.MarkAuthenticated(session.core->GetUser());
   }
   co_return Status::kSuccess;
@@ -69,10 +70,10 @@ Task<Status> ContinueLogon(Exchange& exchange, const SessionSetupRequest& reques
   const auto step =
       co_await authenticator->AcceptToken(token, server.environment.scheduler.GetWallTime());
   if (!step && step.error() == Status::kLogonFailure) {
-    server.environment.counters.Increment("sessions.logon_failures");
-    server.environment.logger.info("SMB logon failed: user={:?} client={}",
-                                   authenticator->GetClaimedName(),
-                                   exchange.connection.GetAttachment().client_address);
+    server.sessions.ReportLogonFailure(
+        "SMB",
+        {authenticator->GetClaimedName(), exchange.connection.GetAttachment().client_address},
+        authenticator->GetFailureCause());
   }
   if (!step) co_return step.error();
 
@@ -109,8 +110,9 @@ Task<Status> ExecuteSessionSetup(Exchange& exchange, SessionSetupRequest request
   if (!authenticator) {
     if (!is_new && !session->core)
       co_return Status::kRequestNotAccepted;  // Another step is in progress.
-    authenticator = std::make_unique<Authenticator>(connection.GetServer().log_on,
-                                                    connection.GetAttachment().client_address);
+    authenticator = std::make_unique<Authenticator>(
+        connection.GetServer().sessions.GetPolicy().GetLogonService(),
+        connection.GetAttachment().client_address);
   }
   const Status status = co_await ContinueLogon(exchange, request, *token, std::move(authenticator));
   if (status != Status::kSuccess && status != kMoreProcessingRequired) {

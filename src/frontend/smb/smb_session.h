@@ -39,9 +39,9 @@ struct OpenState final : sessions::HandleExtension {
 
 // A handle in IPC$.
 struct OpenPipe {
-  OpenPipe(sessions::TreeId tree, std::shared_ptr<sessions::NodeBudget> budget,
-           const sessions::User& user)
-      : tree_id(tree), charge(std::move(budget), user) {}
+  OpenPipe(sessions::TreeId tree, rpc::Service service,
+           std::shared_ptr<sessions::NodeBudget> budget, const sessions::User& user)
+      : tree_id(tree), pipe(service), charge(std::move(budget), user) {}
 
   sessions::TreeId tree_id;
   rpc::Pipe pipe;

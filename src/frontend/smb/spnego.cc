@@ -1,5 +1,7 @@
 #include "frontend/smb/spnego.h"
 
+#include <array>
+
 #include <openssl/asn1t.h>
 #include <openssl/objects.h>
 
@@ -10,7 +12,9 @@ namespace godwit::frontend::smb {
 namespace {
 
 constexpr char kSpnegoOid[] = "1.3.6.1.5.5.2";
-constexpr char kNtlmOid[] = "1.3.6.1.4.1.311.2.2.10";
+// By Mechanism.
+constexpr std::array kMechanismOids = {"1.2.840.48018.1.2.2", "1.2.840.113554.1.2.2",
+                                       "1.3.6.1.4.1.311.2.2.10"};
 
 using MechanismList = STACK_OF(ASN1_OBJECT);
 
@@ -108,20 +112,33 @@ ASN1_OCTET_STRING* CreateOptionalOctets(std::string_view bytes) {
 
 ASN1_OBJECT* CreateOid(const char* text) { return OBJ_txt2obj(text, /*no_name=*/1); }
 
+ASN1_OBJECT* CreateOid(Mechanism mechanism) {
+  return CreateOid(kMechanismOids[ToInteger(mechanism)]);
+}
+
+std::vector<Mechanism> ListMechanisms(bool accepts_kerberos) {
+  using enum Mechanism;
+  return accepts_kerberos ? std::vector{kLegacyKerberos, kKerberos, kNtlm} : std::vector{kNtlm};
+}
+
 }  // namespace
 
-std::optional<SpnegoRequest> DecodeSpnegoRequest(std::string_view token) {
+std::optional<SpnegoRequest> DecodeSpnegoRequest(std::string_view token, bool accepts_kerberos) {
   if (const auto body = DecodeValue<NegTokenResp>(SubsequentToken_it(), token)) {
-    return SpnegoRequest{.ntlm_token = ToString(body->token), .mic = ToString(body->mic)};
+    return SpnegoRequest{.token = ToString(body->token), .mic = ToString(body->mic)};
   }
   const auto fields = DecodeValue<InitialTokenFields>(InitialToken_it(), token);
   if (!fields) return std::nullopt;
   const NegTokenInit& body = *fields->body;
-  const platform::OpenSslPointer<ASN1_OBJECT, ASN1_OBJECT_free> ntlm_oid(CreateOid(kNtlmOid));
-  for (int index = 0; index < sk_ASN1_OBJECT_num(body.mechanisms); ++index) {
-    if (OBJ_cmp(sk_ASN1_OBJECT_value(body.mechanisms, index), ntlm_oid.get()) == 0) {
-      return SpnegoRequest{.mechanism_list = EncodeValue(MechanismList_it(), body.mechanisms),
-                           .ntlm_token = ToString(index == 0 ? body.token : nullptr)};
+  for (const Mechanism mechanism : ListMechanisms(accepts_kerberos)) {
+    const platform::OpenSslPointer<ASN1_OBJECT, ASN1_OBJECT_free> oid(CreateOid(mechanism));
+    for (int index = 0; index < sk_ASN1_OBJECT_num(body.mechanisms); ++index) {
+      if (OBJ_cmp(sk_ASN1_OBJECT_value(body.mechanisms, index), oid.get()) == 0) {
+        return SpnegoRequest{.mechanism_list = EncodeValue(MechanismList_it(), body.mechanisms),
+                             .mechanism = mechanism,
+                             .token = ToString(index == 0 ? body.token : nullptr)};
+      }
+      if (mechanism != Mechanism::kNtlm) break;
     }
   }
   return std::nullopt;
@@ -131,16 +148,18 @@ std::string EncodeSpnegoResponse(const SpnegoResponse& response) {
   const auto body = CreateValue<NegTokenResp>(SubsequentToken_it());
   body->state = ASN1_ENUMERATED_new();
   ASN1_ENUMERATED_set(body->state, ToInteger(response.state));
-  if (response.is_first) body->mechanism = CreateOid(kNtlmOid);
-  body->token = CreateOptionalOctets(response.ntlm_token);
+  if (response.mechanism) body->mechanism = CreateOid(*response.mechanism);
+  body->token = CreateOptionalOctets(response.token);
   body->mic = CreateOptionalOctets(response.mic);
   return EncodeValue(SubsequentToken_it(), body.get());
 }
 
-std::string EncodeSpnegoOffer() {
+std::string EncodeSpnegoOffer(bool accepts_kerberos) {
   const auto fields = CreateValue<InitialTokenFields>(InitialToken_it());
   fields->mechanism = CreateOid(kSpnegoOid);
-  sk_ASN1_OBJECT_push(fields->body->mechanisms, CreateOid(kNtlmOid));
+  for (const Mechanism mechanism : ListMechanisms(accepts_kerberos)) {
+    sk_ASN1_OBJECT_push(fields->body->mechanisms, CreateOid(mechanism));
+  }
   return EncodeValue(InitialToken_it(), fields.get());
 }
 

@@ -22,6 +22,7 @@ inline constexpr Status kPipeEmpty{0xC00000D9};
 inline constexpr Status kInternalError{0xC00000E5};
 inline constexpr Status kInvalidOplockProtocol{0xC00000E3};
 inline constexpr Status kFsDriverRequired{0xC000019C};
+inline constexpr Status kSessionExpired{0xC000035C};
 inline constexpr Status kNoPreauthHashOverlap{0xC05D0000};
 
 }  // namespace godwit::frontend::smb

@@ -25,8 +25,8 @@ constexpr std::uint64_t kScryptCost = 1 << 15;
 constexpr std::uint64_t kScryptBlockSize = 8;
 constexpr std::uint64_t kScryptMemoryLimit = 64 << 20;  // It uses 32 MiB.
 constexpr int kHashThreadNiceValue = 10;
-constexpr std::size_t kNonceSize = 16;  // Key wrap by itself is deterministic.
-constexpr std::size_t kKeyWrapOverhead = 8;
+constexpr std::size_t kNonceSize = 16;        // Key wrap by itself is deterministic.
+constexpr std::size_t kKeyWrapOverhead = 16;  // With padding.
 
 std::string ComputeHmac(std::string_view key, std::string_view data) {
   std::string hash(kKeySize, '\0');
@@ -36,13 +36,12 @@ std::string ComputeHmac(std::string_view key, std::string_view data) {
   return hash;
 }
 
-std::optional<std::string> RunKeyWrap(std::string_view key, std::string_view input,
-                                      bool is_encryption) {
+std::optional<std::string> RunKeyWrap(const EVP_CIPHER* cipher, std::string_view key,
+                                      std::string_view input, bool is_encryption) {
   const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
   std::string output(input.size() + kKeyWrapOverhead, '\0');
   int size = 0;
-  if (EVP_CipherInit(context.get(), EVP_aes_256_wrap(), ToUnsigned(key), nullptr, is_encryption) !=
-          1 ||
+  if (EVP_CipherInit(context.get(), cipher, ToUnsigned(key), nullptr, is_encryption) != 1 ||
       EVP_CipherUpdate(context.get(), ToUnsigned(output.data()), &size, ToUnsigned(input),
                        static_cast<int>(input.size())) != 1) {
     ERR_clear_error();
@@ -67,6 +66,7 @@ OpenSslCryptography::OpenSslCryptography(const std::vector<std::string>& cluster
     : hash_key_(ComputeHmac(cluster_secrets.at(0), "keyed_hash")) {
   for (const std::string& secret : cluster_secrets) {
     wrap_keys_.push_back(ComputeHmac(secret, "sealed_nt_hash"));
+    secret_wrap_keys_.push_back(ComputeHmac(secret, "sealed_secret"));
   }
 }
 
@@ -93,14 +93,30 @@ std::string OpenSslCryptography::ComputeKeyedHash(std::string_view data) {
 
 std::string OpenSslCryptography::SealNtHash(std::string_view nt_hash) {
   const std::string plaintext = std::string(nt_hash) + GenerateRandomBytes(kNonceSize);
-  return RunKeyWrap(wrap_keys_.front(), plaintext, /*is_encryption=*/true).value();
+  return RunKeyWrap(EVP_aes_256_wrap(), wrap_keys_.front(), plaintext, /*is_encryption=*/true)
+      .value();
 }
 
 std::optional<std::string> OpenSslCryptography::UnsealNtHash(std::string_view sealed) {
   for (const std::string& key : wrap_keys_) {
-    const auto plaintext = RunKeyWrap(key, sealed, /*is_encryption=*/false);
+    const auto plaintext = RunKeyWrap(EVP_aes_256_wrap(), key, sealed, /*is_encryption=*/false);
     if (plaintext && plaintext->size() == MD4_DIGEST_LENGTH + kNonceSize) {
       return plaintext->substr(0, MD4_DIGEST_LENGTH);
+    }
+  }
+  return std::nullopt;
+}
+
+std::string OpenSslCryptography::SealSecret(std::string_view secret) {
+  return RunKeyWrap(EVP_aes_256_wrap_pad(), secret_wrap_keys_.front(), secret,
+                    /*is_encryption=*/true)
+      .value();
+}
+
+std::optional<std::string> OpenSslCryptography::UnsealSecret(std::string_view sealed) {
+  for (const std::string& key : secret_wrap_keys_) {
+    if (auto secret = RunKeyWrap(EVP_aes_256_wrap_pad(), key, sealed, /*is_encryption=*/false)) {
+      return secret;
     }
   }
   return std::nullopt;

@@ -24,10 +24,13 @@ class OpenSslCryptography final : public identity::Cryptography {
   }
   std::string SealNtHash(std::string_view nt_hash) override;
   std::optional<std::string> UnsealNtHash(std::string_view sealed) override;
+  std::string SealSecret(std::string_view secret) override;
+  std::optional<std::string> UnsealSecret(std::string_view sealed) override;
 
  private:
   const std::string hash_key_;
-  std::vector<std::string> wrap_keys_;
+  std::vector<std::string> wrap_keys_;  // For NT hashes.
+  std::vector<std::string> secret_wrap_keys_;
 };
 
 }  // namespace godwit::platform

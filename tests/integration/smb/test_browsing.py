@@ -49,7 +49,9 @@ def test_lists_only_the_shares_that_the_user_may_use(start_cluster, tmp_path):
     ("netshareenumall 2", "WERR_ACCESS_DENIED"),
     ("srvinfo", "Godwit"),
     ("netremotetod", "0x0000002e"),  # The low bits of RPC_NT_PROCNUM_OUT_OF_RANGE.
-    ("lsaquery", "OBJECT_NAME_NOT_FOUND"),
+    ("enumdomains", "OBJECT_NAME_NOT_FOUND"),
+    ("lsaquery", "Domain Name: WORKGROUP"),
+    ("lookupnames admin", "(User: 1)"),
 ])
 def test_answers_calls(cluster, command, expected):
     assert expected in run_on_server("rpcclient", cluster, "-c", command)

@@ -8,11 +8,17 @@
 
 #include "identity/identity_service.h"
 #include "simulation/fake_cryptography.h"
+#include "unit/identity/fake_domain.h"
 #include "unit/persistent/database_cluster.h"
 
 namespace godwit::identity {
 
 inline const Bootstrap kBootstrap = {"Admin", "password", {{"data", "/storage/data"}}};
+
+inline Task<Result<User>> StartNtlmLogon(IdentityService& service, LogonAttempt attempt,
+                                         NtlmProof::Verifier verify) {
+  return service.GetLogonService().AuthenticateWithNtlm(std::move(attempt), {{}, verify, verify});
+}
 
 class IdentityTest : public persistent::DatabaseCluster {
  protected:
@@ -28,9 +34,9 @@ class IdentityTest : public persistent::DatabaseCluster {
 
   IdentityService& AddService(int id, Cryptography& node_cryptography) {
     persistent::DatabaseNode& node = GetNode(id);
-    return services.emplace_back(Dependencies{node.process.GetEnvironment(),
-                                              node.process.GetStorage(), node.service,
-                                              node_cryptography, persistent::kClusterDirectory});
+    return services.emplace_back(Dependencies{
+        node.process.GetEnvironment(), node.process.GetStorage(), node.service, node_cryptography,
+        persistent::kClusterDirectory, /*is_only_node=*/false, &domain});
   }
 
   Task<AdminResult> SendRequest(int id, std::string text) {
@@ -68,6 +74,7 @@ class IdentityTest : public persistent::DatabaseCluster {
 
   simulation::FakeCryptography cryptography{simulation.GetRandom()};
   simulation::FakeCryptography other_cryptography{simulation.GetRandom(), "other"};
+  FakeDomain domain;
   std::deque<IdentityService> services;
 };
 

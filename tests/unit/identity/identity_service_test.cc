@@ -207,7 +207,7 @@ TEST_F(IdentityTest, GuessesFromOneHostAreTestedAtTheThrottledRateInAnySpelling)
   for (int index = 0; index < 6000; ++index) {
     const LogonAttempt attempt{index % 2 == 0 ? "ADMIN" : "admin@godwit",
                                fmt::format("other:{}", index)};
-    attempts.emplace_back(services[2].AuthenticateWithNtlm(attempt, count_test));
+    attempts.emplace_back(StartNtlmLogon(services[2], attempt, count_test));
     simulation.RunFor(10ms);
   }
   EXPECT_NEAR(test_count, LogonThrottle::kBurstCount + 60s / LogonThrottle::kInterval, 1);
@@ -274,8 +274,8 @@ TEST_F(IdentityTest, WrongPasswordsDelayNoCorrectLogonAndCostNoSlowHash) {
 TEST_F(IdentityTest, AnotherSecretFallsBackToABoundedNumberOfSlowHashes) {
   IdentityService& service = AddService(2, other_cryptography);
   const auto accept_hash = [](std::string_view /*nt_hash*/) { return true; };
-  EXPECT_TRUE(simulation.RunTask(services[2].AuthenticateWithNtlm({"admin"}, accept_hash)));
-  EXPECT_FALSE(simulation.RunTask(service.AuthenticateWithNtlm({"admin"}, accept_hash)));
+  EXPECT_TRUE(simulation.RunTask(StartNtlmLogon(services[2], {"admin"}, accept_hash)));
+  EXPECT_FALSE(simulation.RunTask(StartNtlmLogon(service, {"admin"}, accept_hash)));
   EXPECT_EQ(simulation.RunTask(service.Authenticate({"admin"}, "wrong")), Fail(kLogonFailure));
 
   const std::uint64_t hash_count = GetNode(2).GetCount("identity.key_derived");

@@ -21,6 +21,26 @@ struct EmptyIdentityMap : access::IdentityMap {
   std::optional<access::Sid> FindSidByName(std::string_view) const override { return {}; }
 };
 
+// Accepts NTLM for any name whose hash is 16 times 'h', and no ticket. Knows no principal.
+class FakeDirectory final : public identity::LogonService, public identity::PrincipalLookup {
+ public:
+  bool MayAcceptTickets() const override { return false; }
+  std::optional<identity::ComputerAccount> FindComputerAccount() const override { return {}; }
+  Task<Result<identity::TicketLogon, std::string>> AuthenticateWithTicket(
+      std::string /*token*/, identity::LogonProtocol /*protocol*/) override {
+    co_return Fail(std::string("no domain"));
+  }
+  Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt,
+                                          identity::NtlmProof proof) override {
+    if (!proof.verify_nt_hash(std::string(16, 'h'))) co_return Fail(Status::kLogonFailure);
+    co_return User{std::move(attempt.name), "S-1-5-21-1"};
+  }
+  Task<identity::PrincipalList> FindPrincipals(std::vector<std::string> texts) override {
+    co_return identity::PrincipalList(texts.size());
+  }
+  std::vector<identity::Principal> ListDomains() const override { return {{{5, {21}}, "LOCAL"}}; }
+};
+
 // Gives every user the same access to every share.
 class FakePolicy : public AccessPolicy {
  public:
@@ -46,6 +66,8 @@ class FakePolicy : public AccessPolicy {
     co_return proto::AdminResponse();
   }
   const access::IdentityMap& GetIdentityMap() const override { return identities_; }
+  identity::LogonService& GetLogonService() override { return directory_; }
+  identity::PrincipalLookup& GetPrincipalLookup() override { return directory_; }
   std::uint64_t GetVersion() const override { return version_; }
 
   int authorization_count = 0;
@@ -53,6 +75,7 @@ class FakePolicy : public AccessPolicy {
  private:
   Result<files::TreeOptions> access_ = files::TreeOptions{.root_path = "/share"};
   EmptyIdentityMap identities_;
+  FakeDirectory directory_;
   std::uint64_t version_ = 0;
 };
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "identity/user.h"
+
+namespace godwit::identity {
+
+// The NetBIOS names of the cluster's computer account and its domain.
+struct ComputerAccount {
+  std::string name;
+  std::string domain_name;
+};
+
+struct TicketLogon {
+  User user;
+  std::string session_key;
+  std::string response_token;
+};
+
+// The logons in which a client sends no password. Each fails with kLogonFailure.
+class LogonService {
+ public:
+  virtual ~LogonService() = default;
+
+  // Also true until this node knows whether the cluster has joined a domain.
+  virtual bool MayAcceptTickets() const = 0;
+  virtual std::optional<ComputerAccount> FindComputerAccount() const = 0;
+
+  // `token` is that of the GSSAPI's Kerberos mechanism. The error names the cause.
+  virtual Task<Result<TicketLogon, std::string>> AuthenticateWithTicket(std::string token,
+                                                                        LogonProtocol protocol) = 0;
+
+  // A failure is delayed. A local user's password must have been set under a known cluster secret.
+  virtual Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtlmProof proof) = 0;
+};
+
+}  // namespace godwit::identity

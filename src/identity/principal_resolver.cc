@@ -1,0 +1,159 @@
+#include "identity/principal_resolver.h"
+
+#include "access/principal_names.h"
+#include "identity/accounts.h"
+#include "identity/domain_accounts.h"
+#include "identity/id_map.h"
+
+namespace godwit::identity {
+namespace {
+
+constexpr Duration kCacheLifetime = 60s;
+constexpr std::size_t kMaxCachedCount = 16'384;
+
+// The questions to a controller about some elements of a list.
+struct QueryList {
+  void AddQuery(std::size_t index, std::string query) {
+    indexes.push_back(index);
+    queries.push_back(std::move(query));
+  }
+
+  std::vector<std::size_t> indexes;
+  std::vector<std::string> queries;
+};
+
+Principal ToPrincipal(const DomainAccount& account) {
+  return {account.sid, account.name,
+          account.is_group ? PrincipalType::kGroup : PrincipalType::kUser};
+}
+
+std::vector<std::string*> ListAccountNames(proto::AdminRequest& request) {
+  std::vector<std::string*> names;
+  const auto add_names = [&](auto& list) {
+    for (std::string& name : list) names.push_back(&name);
+  };
+  if (request.has_share_access()) {
+    names.push_back(request.mutable_share_access()->mutable_user());
+  } else if (request.has_share_set()) {
+    add_names(*request.mutable_share_set()->mutable_read_list());
+    add_names(*request.mutable_share_set()->mutable_write_list());
+  } else if (request.has_group_member()) {
+    add_names(*request.mutable_group_member()->mutable_users());
+  } else if (request.has_user_set() && !request.user_set().create()) {
+    names.push_back(request.mutable_user_set()->mutable_name());
+  }
+  return names;
+}
+
+}  // namespace
+
+// A name's record can be outdated, so a controller's answer comes first. That of a SID is not
+// harmful if it is, and saves the question.
+Task<PrincipalList> PrincipalResolver::FindPrincipals(std::vector<std::string> texts) {
+  const Records records = co_await registry_.ReadRecords();
+  const auto credentials = membership_.GetCredentials(records);
+  PrincipalList principals;
+  QueryList list;
+  for (const std::string& text : texts) {
+    auto& principal = principals.emplace_back(FindStoredPrincipal(records, text));
+    if (!credentials || (principal && access::ParseSid(text))) continue;
+    auto query = GetDomainQuery((*credentials)->domain, text);
+    // People omit the domain in a dialog.
+    if (!query && !principal && ValidateName("name", text) && !access::ParseSid(text)) query = text;
+    if (!query) continue;
+    if (const CachedAccount* cached = FindCachedAccount(*query)) {
+      if (cached->account) principal = ToPrincipal(*cached->account);
+    } else {
+      list.AddQuery(principals.size() - 1, *std::move(query));
+    }
+  }
+  if (list.queries.empty()) co_return principals;
+
+  const auto accounts = co_await membership_.GetBackend().FindAccounts(*credentials, list.queries);
+  if (!accounts) {
+    dependencies_.environment.counters.Increment("identity.lookup_failures");
+    co_return principals;
+  }
+  for (std::size_t index = 0; index < accounts->size(); ++index) {
+    const std::optional<DomainAccount>& account = (*accounts)[index];
+    CacheAccount(list.queries[index], account);
+    if (account) principals[list.indexes[index]] = ToPrincipal(*account);
+  }
+  co_return principals;
+}
+
+std::vector<Principal> PrincipalResolver::ListDomains() const {
+  const Records records(dependencies_.databases.GetStore());
+  std::vector<Principal> domains{
+      {access::ParseSid(GetLocalDomainSid(records)).value(), std::string(kLocalDomain)}};
+  if (const auto domain = records.FindRecord(kDomain, "")) {
+    domains.push_back({access::ParseSid(domain->sid()).value(), domain->name()});
+  }
+  return domains;
+}
+
+Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& request) {
+  const std::vector<std::string*> names = ListAccountNames(request);
+  if (names.empty()) co_return {};
+  const Records records = co_await registry_.ReadRecords();
+  const auto credentials = membership_.GetCredentials(records);
+  QueryList list;
+  for (std::size_t index = 0; credentials && index < names.size(); ++index) {
+    const bool is_local =
+        !IsDomainAccountName(*names[index]) && FindAccount(records, *names[index]);
+    auto query = GetDomainQuery((*credentials)->domain, *names[index]);
+    if (query && !is_local) list.AddQuery(index, *std::move(query));
+  }
+  if (list.queries.empty()) co_return {};
+  if (std::ssize(list.queries) > kMaxChangeCount) {
+    co_return FailRequest(Status::kInvalidParameter,
+                          "domain_account_count={} is invalid; expected at most {} in one request",
+                          list.queries.size(), kMaxChangeCount);
+  }
+
+  const auto accounts = co_await membership_.GetBackend().FindAccounts(*credentials, list.queries);
+  co_return co_await registry_.CommitChange([&](Records& current) -> RequestResult<> {
+    for (std::size_t index = 0; index < list.indexes.size(); ++index) {
+      std::string& name = *names[list.indexes[index]];
+      if (accounts && (*accounts)[index]) {
+        auto stored_name = RegisterDomainAccount(current, *(*accounts)[index]);
+        if (!stored_name) return Fail(stored_name.error());
+        name = *std::move(stored_name);
+      } else if (!accounts && !current.FindRecord(kUsers, name) &&
+                 !current.FindRecord(kGroups, name)) {
+        return FailRequest(Status::kUnexpectedIoError, "cannot look up name={:?}: {}", name,
+                           accounts.error());
+      }
+    }
+    return {};
+  });
+}
+
+std::optional<Principal> PrincipalResolver::FindStoredPrincipal(const Records& records,
+                                                                std::string_view text) const {
+  const auto sid = access::ResolvePrincipal(accounts_, text);
+  auto name = sid ? access::FindPrincipalName(accounts_, *sid) : std::nullopt;
+  if (!name) return std::nullopt;
+  PrincipalType type = PrincipalType::kWellKnown;
+  if (access::GetUnixId(*sid) || accounts_.FindName(*sid)) {
+    type = records.FindEncodedRecord(kUsers, *name) != nullptr ? PrincipalType::kUser
+                                                               : PrincipalType::kGroup;
+  }
+  return Principal{*sid, *std::move(name), type};
+}
+
+const PrincipalResolver::CachedAccount* PrincipalResolver::FindCachedAccount(
+    const std::string& query) const {
+  const auto entry = cache_.find(FoldName(query));
+  const Time now = dependencies_.environment.scheduler.GetTime();
+  return entry != cache_.end() && now < entry->second.expiry_time ? &entry->second : nullptr;
+}
+
+void PrincipalResolver::CacheAccount(const std::string& query,
+                                     const std::optional<DomainAccount>& account) {
+  if (cache_.size() >= kMaxCachedCount) cache_.clear();
+  cache_[FoldName(query)] = {account,
+                             dependencies_.environment.scheduler.GetTime() + kCacheLifetime};
+}
+
+}  // namespace godwit::identity

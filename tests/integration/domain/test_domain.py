@@ -1,0 +1,293 @@
+"""Active Directory, with a real controller."""
+
+import json
+import subprocess
+
+import gssapi
+import pytest
+
+import godwit
+from domain.controller import ACCOUNT, CLOCK_SKEW, DOMAIN_SID, PASSWORD, REALM, SERVER
+from godwit import AclEntry, Rights
+from local_cluster import get_program_path, wait_until
+from smb.raw_client import Command, RawClient, Status, encode_close, encode_create
+from smb.samba_programs import get_smb_address
+
+SPNEGO = gssapi.OID.from_int_seq("1.3.6.1.5.5.2")
+SESSION_KEY = gssapi.OID.from_int_seq("1.2.840.113554.1.2.2.5.5")
+SOURCE = "/etc/passwd"  # Any regular file, for smbclient's put.
+
+
+def create_context(cache, mechanism=SPNEGO):
+    return gssapi.SecurityContext(
+        name=gssapi.Name(f"cifs@{SERVER}", gssapi.NameType.hostbased_service), mech=mechanism,
+        creds=gssapi.Credentials(usage="initiate", store={"ccache": cache}))
+
+
+def send_ticket(client, cache):
+    """Logs a RawClient on, or on again. Returns the status."""
+    context = create_context(cache)
+    response = client.send_token(context.step())
+    if response.status == Status.SUCCESS and not client.session_key:
+        context.step(response.body[8:])
+        client.session_id = response.session_id
+        client.session_key = gssapi.raw.inquire_sec_context_by_oid(context, SESSION_KEY)[0][:16]
+    return response.status
+
+
+@pytest.fixture
+def connect_raw(member, exit_stack):
+    def connect(node_id=0):
+        client = RawClient(get_smb_address(member, node_id))
+        exit_stack.callback(client.close)
+        client.negotiate_dialect()
+        return client
+
+    return connect
+
+
+def get_user(member, name):
+    users = json.loads(member.run_cli("user", "list", "--json").stdout)
+    return next(user for user in users if user["name"] == name)
+
+
+def test_status_shows_the_domain_and_no_file_has_its_keys(member, controller, tmp_path):
+    status = json.loads(member.run_cli("domain", "status", "--json").stdout)
+    assert (status["realm"], status["name"], status["sid"]) == (REALM, "CORP", DOMAIN_SID)
+    assert (status["account"], status["controller"]) == (f"{ACCOUNT}@{REALM}", "dc.corp.test")
+
+    member.run_cli("db", "backup", tmp_path / "backup")
+    listing = subprocess.check_output(["klist", "-kK", controller.keytab_path], text=True)
+    keys = [bytes.fromhex(line.split("(0x")[1].rstrip(")")) for line in listing.splitlines()[3:]]
+    paths = [tmp_path / "backup", *filter(lambda path: path.is_file(), member.directory.rglob("*"))]
+    assert keys and not [path for path in paths for key in keys if key in path.read_bytes()]
+
+
+def test_join_names_what_is_wrong_and_keeps_the_keys(member, controller, tmp_path):
+    def get_error(*arguments, **options):
+        result = member.join_domain(*arguments, check=False, **options)
+        assert result.returncode != 0
+        return result.stderr
+
+    corrupt_path = tmp_path / "corrupt.keytab"
+    subprocess.run(["ktutil"], text=True, capture_output=True, input=(
+        f"addent -password -p {ACCOUNT}@{REALM} -k 9 -e aes256-cts\nwrong\nwkt {corrupt_path}\n"))
+    assert "Preauthentication failed" in get_error(keytab_path=corrupt_path)
+    assert "cannot read --keytab" in get_error(keytab_path=SOURCE)
+    assert 'controller="absent.corp.test"' in get_error("--controller", "absent.corp.test")
+    result = member.run_cli("domain", "join", "--keytab", controller.keytab_path,
+                            "--realm", "other.test", check=False)
+    assert "no key of realm=OTHER.TEST" in result.stderr
+    member.run_cli("domain", "status")
+
+
+def test_share_lists_take_users_and_nested_groups(member, controller, make_name):
+    alice, bob, carol, team, staff = map(make_name, ["alice", "bob", "carol", "team", "staff"])
+    controller.add_user(alice, [team])
+    controller.add_member(staff, team)
+    controller.add_user(bob)
+    controller.add_user(carol)
+    share, directory = member.add_share("--write", f"corp\\{staff.upper()}")
+    member.run_cli("share", "access", share, f"{bob}@corp.test", "read")
+
+    def put_file(user):
+        return member.run_smbclient(controller.log_on(user), share, f"put {SOURCE} file", node_id=1)
+
+    assert "NT_STATUS" not in put_file(alice)
+    assert (directory / "file").stat().st_uid == get_user(member, f"CORP\\{alice}")["uid"]
+    assert "NT_STATUS_ACCESS_DENIED opening remote file" in put_file(bob)
+    assert "tree connect failed: NT_STATUS_ACCESS_DENIED" in put_file(carol)
+    result = member.run_cli("share", "access", share, "CORP\\absent", "read", check=False)
+    assert result.returncode == 3 and "does not exist" in result.stderr
+
+
+def test_user_in_1000_groups_logs_on_with_every_dialect_and_cipher(member, controller, make_name):
+    user = make_name("large")
+    groups = [make_name(f"g{index}") for index in range(1000)]
+    controller.add_user(user, groups)
+    share, _ = member.add_share("--write", f"CORP\\{groups[-1]}")
+    cache = controller.log_on(user)
+    for option in ["client max protocol=SMB2_10", "client max protocol=SMB3_02",
+                   "client smb3 encryption algorithms=AES-128-GCM",
+                   "client smb3 encryption algorithms=AES-256-GCM"]:
+        assert "blocks available" in member.run_smbclient(cache, share, "ls", "--option", option)
+    member.run_cli_with_ticket(cache, "ls", share)
+
+
+def test_token_of_64_kib_is_read(connect_raw):
+    assert connect_raw().send_token(bytes(65535)).status == Status.INVALID_PARAMETER
+
+
+def test_acls_name_domain_accounts_in_all_clients(member, controller, make_name, monkeypatch):
+    alice, bob, team = map(make_name, ["alice", "bob", "team"])
+    alice_sid, bob_sid = controller.add_user(alice), controller.add_user(bob, [team])
+    team_sid = controller.get_sid(team)
+    share, _ = member.add_share("--write", "*")
+    cache = controller.log_on(alice)
+    monkeypatch.setenv("KRB5CCNAME", cache)
+    with member.connect_with_ticket() as session:
+        session.open(share, "plan", "w", disposition="create").close()
+        session.set_acl(share, "plan", [AclEntry(f"CORP\\{team}", Rights.READ)])
+        acl = session.get_acl(share, "plan")
+        assert (acl.owner, acl.entries[0].principal) == (f"CORP\\{alice}", f"CORP\\{team}")
+        with pytest.raises(godwit.AccessDenied):
+            session.open(share, "plan")
+    uid = get_user(member, f"CORP\\{alice}")["uid"]
+
+    sids = [alice_sid, bob_sid, team_sid, f"S-1-22-1-{uid}", "S-1-1-0", "S-1-5-32-544"]
+    names = [f"CORP\\{alice} (1)", f"CORP\\{bob} (1)", f"CORP\\{team} (2)", f"CORP\\{alice} (1)",
+             "\\Everyone (5)", "BUILTIN\\Administrators (4)"]
+    output = member.run_rpcclient(cache, f"lookupsids {' '.join(sids)} {DOMAIN_SID}-99999")
+    assert output.splitlines()[:-1] == [f"{sid} {name}" for sid, name in zip(sids, names)]
+    assert output.splitlines()[-1].endswith("(8)")
+    output = member.run_rpcclient(cache, f"lookupnames {bob} CORP\\\\{team}; lsaquery; getusername")
+    assert f"{bob_sid} (User: 1)" in output and f"{team_sid} (Domain Group: 2)" in output
+    assert f"Domain Sid: {DOMAIN_SID}" in output and f"Account Name: {alice}" in output
+    assert "NT_STATUS" not in member.run_smbclient(controller.log_on(bob), share, "get plan -")
+
+
+def test_local_user_of_the_same_name_is_another_user(member, controller, make_name):
+    name = make_name("alice")
+    controller.add_user(name)
+    member.run_cli("user", "add", name, input=PASSWORD)
+    share, _ = member.add_share("--write", name)
+    assert "NT_STATUS_ACCESS_DENIED" in member.run_smbclient(controller.log_on(name), share, "ls")
+    output = member.run_samba_client("smbclient", f"//{SERVER}/{share}", "ls", "-W", "GODWIT",
+                                     f"-U{name}%{PASSWORD}")
+    assert "blocks available" in output
+
+
+def test_seen_token_opens_no_session(member, controller, make_name, connect_raw, monkeypatch):
+    user = make_name("alice")
+    controller.add_user(user)
+    cache = controller.log_on(user)
+    token = create_context(cache).step()
+    assert connect_raw(0).send_token(token).status == Status.SUCCESS
+    assert connect_raw(0).send_token(token).status == Status.LOGON_FAILURE
+    client = connect_raw(1)
+    client.session_id = client.send_token(token).session_id
+    assert client.connect_tree("IPC$") == Status.ACCESS_DENIED
+
+    monkeypatch.setenv("KRB5CCNAME", cache)
+    monkeypatch.setattr(gssapi.raw, "ChannelBindings", lambda **_: None)
+    with pytest.raises(godwit.AccessDenied, match="lacks the channel bindings"):
+        member.connect_with_ticket()
+
+
+def test_expired_sessions_keep_their_handles_and_get_new_groups(
+        member, controller, make_name, connect_raw, monkeypatch, exit_stack):
+    alice, bob, team = map(make_name, ["alice", "bob", "team"])
+    controller.add_user(alice)
+    controller.add_user(bob, [team])
+    share, _ = member.add_share("--write", "*")
+    team_share, _ = member.add_share("--write", f"CORP\\{team}")
+    cache = controller.log_on(alice, lifetime=2 * CLOCK_SKEW)
+    monkeypatch.setenv("KRB5CCNAME", cache)
+    session = exit_stack.enter_context(member.connect_with_ticket())
+    handle = session.open(share, "native", "w", disposition="create")
+    holder = exit_stack.enter_context(subprocess.Popen(
+        [get_program_path("godwit"), "--config", member.get_kerberos_config_path(), "put", "-",
+         f"{share}/command"], stdin=subprocess.PIPE))
+    client = connect_raw()
+    assert send_ticket(client, cache) == Status.SUCCESS
+    assert client.connect_tree(team_share) == Status.ACCESS_DENIED
+    assert client.connect_tree(share) == Status.SUCCESS
+    file_ids = [client.execute_request(Command.CREATE, encode_create(name)).body[64:80]
+                for name in ("first", "second")]
+
+    controller.add_member(team, alice)
+    wait_until(lambda: client.try_open("first") == Status.NETWORK_SESSION_EXPIRED)
+    assert client.execute_request(Command.CLOSE, encode_close(file_ids[0])).status == Status.SUCCESS
+    controller.log_on(alice, cache=cache)
+    assert send_ticket(client, cache) == Status.SUCCESS
+    assert client.execute_request(Command.CLOSE, encode_close(file_ids[1])).status == Status.SUCCESS
+    assert client.connect_tree(team_share) == Status.SUCCESS
+    assert session.listdir(team_share, "") == []
+    handle.write(0, b"after the expiry")
+    holder.communicate(b"after the expiry")
+    assert holder.returncode == 0
+    assert send_ticket(client, controller.log_on(bob)) == Status.ACCESS_DENIED
+
+
+def test_native_session_keeps_its_groups_on_another_node(
+        member, controller, make_name, monkeypatch, exit_stack):
+    user, team = map(make_name, ["alice", "team"])
+    controller.add_user(user, [team])
+    share, _ = member.add_share("--write", f"CORP\\{team}")
+    monkeypatch.setenv("KRB5CCNAME", controller.log_on(user))
+    with member.connect_with_ticket(node=1) as session:
+        handle = session.open(share, "file", "w", disposition="create")
+        monkeypatch.setenv("KRB5CCNAME", "FILE:/nonexistent")
+        exit_stack.callback(member.start_node, 1)
+        member.terminate_node(1)
+        handle.write(0, b"moved")
+        session.mkdir(share, "directory")
+
+
+def test_disabling_a_domain_user_ends_its_sessions(member, controller, make_name, monkeypatch):
+    user = make_name("alice")
+    controller.add_user(user)
+    share, _ = member.add_share("--write", "*")
+    cache = controller.log_on(user)
+    monkeypatch.setenv("KRB5CCNAME", cache)
+    with member.connect_with_ticket() as session:
+        handle = session.open(share, "file", "w", disposition="create")
+        member.run_cli("user", "disable", f"CORP\\{user}")
+        with pytest.raises(godwit.UserRevoked):
+            handle.write(0, b"late")
+    assert "NT_STATUS_LOGON_FAILURE" in member.run_smbclient(cache, share, "ls")
+
+
+def test_silent_controller_delays_no_first_logon(member, controller, make_name):
+    user, team = map(make_name, ["alice", "team"])
+    controller.add_user(user, [team])
+    share, _ = member.add_share("--write", f"CORP\\{team}")
+    cache = controller.log_on(user)
+    command = [get_program_path("godwit"), "--config", member.config_path, "--node", "0",
+               "share", "access", share, "CORP\\Guest", "read"]
+    with controller.pause():
+        lookups = [subprocess.Popen(command, stderr=subprocess.PIPE, text=True) for _ in range(12)]
+        assert "NT_STATUS" not in member.run_smbclient(cache, share, f"put {SOURCE} file")
+        member.run_cli_with_ticket(cache, "--node", 0, "get", f"{share}/file", "-")
+        assert [lookup.poll() for lookup in lookups] == [None] * len(lookups)
+        assert all("no controller" in lookup.communicate()[1] for lookup in lookups)
+        member.run_cli("--node", 0, "share", "access", share, f"CORP\\{team}", "none")
+    assert "NT_STATUS_ACCESS_DENIED" in member.run_smbclient(cache, share, "ls")
+    member.run_cli("--node", 0, "domain", "status")
+
+
+def test_new_keys_keep_tickets_for_the_previous_ones(member, controller, make_name):
+    user = make_name("alice")
+    controller.add_user(user)
+    share, _ = member.add_share("--write", "*")
+
+    def can_log_on(cache):
+        return "blocks available" in member.run_smbclient(cache, share, "ls", node_id=1)
+
+    caches = [controller.log_on(user)]
+    for _ in range(2):
+        controller.change_computer_password()
+        caches.append(controller.log_on(user))
+        member.join_domain()
+    member.join_domain()
+    member.run_cli("user", "reseal")
+    assert list(map(can_log_on, caches)) == [False, True, True]
+    member.join_domain("--discard-old-keys")
+    assert list(map(can_log_on, caches)) == [False, False, True]
+
+
+def test_ntlm_goes_through_winbind(member, controller, make_name):
+    user, team = map(make_name, ["alice", "team"])
+    controller.add_user(user, [team])
+    share, directory = member.add_share("--write", f"CORP\\{team}")
+
+    def put_file(password):
+        return member.run_samba_client("smbclient", f"//{SERVER}/{share}", f"put {SOURCE} file",
+                                       f"-UCORP\\{user}%{password}")
+
+    assert "NT_STATUS_LOGON_FAILURE" in put_file(PASSWORD)
+    controller.start_winbind("member")
+    member.join_domain()
+    assert "NT_STATUS_LOGON_FAILURE" in put_file("wrong")
+    assert "NT_STATUS" not in put_file(PASSWORD)
+    assert (directory / "file").stat().st_uid == get_user(member, f"CORP\\{user}")["uid"]

@@ -24,13 +24,13 @@ that makes K of N members late would cause K times N probes per interval.
 - **Silence counts from the first unanswered probe**, on the clock that stops while the observer does not run. A voter
   that resumes and finds three queued accusations has thus waited for no time at all. In 50 simulated pauses of the
   whole host, of 0.1 to 1 s and with nodes resuming up to 100 ms apart, nobody is suspected.
-- **A flapping node stays suspected; its timeout does not grow.** A longer timeout would give up the 0.5 s bound for
-  exactly the node that fails most. Twenty pauses of one node, 4.2 s apart, cause three suspicions.
-- **Short stalls of many nodes lengthen the timeout.** Holding one suspect does not help there, because the next one
-  replaces it. Fifty stalls of 0.5 s, one per second over seven nodes, cause four suspicions. Only silences under 1 s
+- **A suspicion ends with the first echo.** The first version held it for 1 to 16 s, so that a flapping node would not
+  get its buckets back. But a returned node takes them back by itself, to serve its clients, and a second silence
+  during the hold then started no takeover.
+- **Short stalls of many nodes lengthen the timeout.** Fifty stalls of 0.5 s, one per second over seven nodes, cause four suspicions. Only silences under 1 s
   count, so that real failures do not slow the detection of the next one.
-- **The latest verdict wins.** The first version took the union of both probers' suspects. When the master went silent
-  while it still held a returned node, members saw two suspects, and no takeover can omit two nodes.
+- **Suspects accumulate.** A takeover can follow another, so a node that goes silent after another is suspected too.
+  The two probers are therefore the first two members that are not suspected.
 
 A stuck record loop stops the echoes only after 2 s, as it does the heartbeats. Long work stalls a healthy loop for
 over 400 ms, and moving its buckets each time would add load.

@@ -32,7 +32,6 @@ class FailureDetector {
 
   const std::map<Member, Peer>& GetPeers() const { return peers_; }
   Duration GetSilence(const Peer& peer) const;
-  bool IsHeartbeatOverdue(const Peer& peer) const;
   bool HasMajorityHeartbeats() const;
   bool IsAnyPeerOverloaded() const;
   bool IsAnyPeerRunningAgent(NodeId target) const;
@@ -50,6 +49,7 @@ class FailureDetector {
 
  private:
   bool HasLostStorage(const Peer& peer) const;
+  bool IsHeartbeatOverdue(const Peer& peer) const;
   std::vector<NodeId> FilterReport(const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
                                    Generation report_generation) const;
 

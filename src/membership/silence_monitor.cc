@@ -15,21 +15,12 @@ constexpr Duration kSuspicionDelay = 5 * kProbeInterval / 2;
 // After this pause in probing, a missing echo says nothing about the present.
 constexpr Duration kProbeSeriesTimeout = 4 * kProbeInterval;
 
-// Both backoffs count the events within this time.
-constexpr Duration kBackoffWindow = 60s;
 // A suspect that answers after a shorter silence was slow, and moving its buckets only added load.
-// From the third such suspicion on, each doubles the delay.
+// From the third such suspicion within the window on, each doubles the delay.
+constexpr Duration kBackoffWindow = 60s;
 constexpr Duration kMinUsefulSilence = 1s;
 constexpr std::ptrdiff_t kFreeFalseSuspicionCount = 2;
 constexpr std::ptrdiff_t kMaxDelayDoublingCount = 3;
-// Each earlier suspicion of the same node doubles the hold time.
-constexpr Duration kMinHoldTime = 1s;
-constexpr std::size_t kMaxHoldDoublingCount = 4;
-
-void RecordEvent(std::deque<Duration>& times, Duration now) {
-  times.push_back(now);
-  while (times.front() < now - kBackoffWindow) times.pop_front();
-}
 
 }  // namespace
 
@@ -47,7 +38,7 @@ void SilenceMonitor::HandleView() {
     if (member != context_.self) peers_.try_emplace(member);
   }
   accused_.reset();
-  if (suspicion_ && !IsResponsibleFor(suspicion_->suspect)) suspicion_.reset();
+  std::erase_if(own_suspects_, [&](Member member) { return !view.HasMember(member); });
   UpdateSuspects();
 }
 
@@ -67,23 +58,23 @@ void SilenceMonitor::HandleProbe(Member sender, const proto::Probe& probe) {
   context_.transport.Send(sender.id, context_.EncodeMessage(std::move(answer)));
 
   const auto entry = peers_.find(sender);
-  if (entry == peers_.end() || !probe.has_suspect_incarnation()) return;
-  Verdict& verdict = entry->second.verdict;
-  const Incarnation suspect{probe.suspect_incarnation()};
-  verdict.last_time = GetTime();
-  if (std::exchange(verdict.suspect, suspect) == suspect) return;
-  verdict.first_time = GetTime();
+  if (entry == peers_.end() || !probe.has_verdict()) return;
+  Peer& peer = entry->second;
+  peer.verdict_time = GetTime();
+  if (std::ranges::equal(peer.verdict, probe.suspect_incarnations())) return;
+  peer.verdict.assign(probe.suspect_incarnations().begin(), probe.suspect_incarnations().end());
   UpdateSuspects();
 }
 
 void SilenceMonitor::HandleEcho(Member sender, const proto::Echo& echo) {
   const auto entry = peers_.find(sender);
   if (entry == peers_.end()) return;
-  if (suspicion_ && suspicion_->suspect == sender) RecordReturn(GetSilence(entry->second));
+  const bool was_suspected = own_suspects_.contains(sender);
+  if (was_suspected) WithdrawSuspicion(sender, GetSilence(entry->second));
   entry->second.first_unanswered_time.reset();
   entry->second.vote = Incarnation{echo.silent_incarnation()};
-  if (entry->second.vote != Incarnation{} && RaiseSuspicionIfDue()) {
-    SendProbes(/*has_new_verdict=*/true);
+  if (was_suspected || (entry->second.vote != Incarnation{} && RaiseSuspicionIfDue())) {
+    SendProbes();
     UpdateSuspects();
   }
 }
@@ -92,9 +83,10 @@ void SilenceMonitor::HandleTick() {
   if (context_.is_stopped) return;
   tick_timer_.Start(kProbeInterval, [this] { HandleTick(); });
   if (context_.is_record_loop_stuck || !context_.IsMember()) return;
+  SelectProbers();
   SelectAccused();
-  const bool has_new_verdict = RaiseSuspicionIfDue() || WithdrawSuspicionIfDue();
-  SendProbes(has_new_verdict);
+  RaiseSuspicionIfDue();
+  SendProbes();
   UpdateSuspects();
 }
 
@@ -119,13 +111,19 @@ Duration SilenceMonitor::GetSuspicionDelay(Member accused) const {
   return kSuspicionDelay * std::max(factor, is_overloaded ? kOverloadTimeoutFactor : 1);
 }
 
-// Two members have no majority against one of them.
-bool SilenceMonitor::IsResponsibleFor(Member member) const {
+void SilenceMonitor::SelectProbers() {
   const cluster_log::View& view = context_.GetView();
-  if (view.members.size() < 3 || !peers_.contains(member)) return false;
-  if (view.recovery_master == context_.self.id) return true;
-  const Member deputy = view.members[view.members[0].id == view.recovery_master ? 1 : 0];
-  return deputy == context_.self && member.id == view.recovery_master;
+  probers_.clear();
+  if (view.members.size() < 3) return;  // Two members have no majority against one of them.
+  for (const Member member : view.members) {
+    if (IsSuspected(member)) continue;
+    probers_.insert(member.id == view.recovery_master ? probers_.begin() : probers_.end(), member);
+  }
+}
+
+bool SilenceMonitor::IsResponsibleFor(Member member) const {
+  return probers_.size() >= 2 &&
+         (probers_[0] == context_.self || (probers_[1] == context_.self && probers_[0] == member));
 }
 
 std::optional<Member> SilenceMonitor::FindMember(Incarnation incarnation) const {
@@ -143,19 +141,19 @@ void SilenceMonitor::SelectAccused() {
   Duration longest_silence = kAccusationDelay;
   for (const auto& [member, peer] : peers_) {
     const Duration silence = GetSilence(peer);
-    if (silence <= longest_silence || !IsResponsibleFor(member)) continue;
+    if (silence <= longest_silence || own_suspects_.contains(member) || !IsResponsibleFor(member))
+      continue;
     longest_silence = silence;
     accused_ = member;
   }
-  if (suspicion_ && suspicion_->suspect == accused_) accused_.reset();
 }
 
 bool SilenceMonitor::ShouldSuspectAccused() const {
   if (!accused_ || GetSilence(peers_.at(*accused_)) < GetSuspicionDelay(*accused_)) return false;
   std::size_t vote_count = 1;
   for (const auto& [member, peer] : peers_) {
-    if (member == *accused_) continue;
-    // A bucket's new master needs the markers of all members but one.
+    if (member == *accused_ || IsSuspected(member)) continue;
+    // One takeover can omit only one further member's marker.
     if (GetSilence(peer) >= kVoteDelay) return false;
     if (peer.vote == accused_->incarnation) ++vote_count;
   }
@@ -165,66 +163,51 @@ bool SilenceMonitor::ShouldSuspectAccused() const {
 bool SilenceMonitor::RaiseSuspicionIfDue() {
   if (!ShouldSuspectAccused()) return false;
   const Member suspect = *std::exchange(accused_, std::nullopt);
-  std::deque<Duration>& times = suspicion_times_[suspect.id];
-  RecordEvent(times, GetTime());
-  suspicion_ = {
-      .suspect = suspect,
-      .start_time = GetTime(),
-      .hold_time = kMinHoldTime * (1 << std::min(times.size() - 1, kMaxHoldDoublingCount))};
+  own_suspects_.insert(suspect);
   context_.counters.Increment("membership.suspicion");
   context_.logger.warn("suspecting node {}: a majority gets no echo from it; silence_ms={:.0f}",
                        suspect.id, ToMilliseconds(GetSilence(peers_.at(suspect))));
   return true;
 }
 
-bool SilenceMonitor::WithdrawSuspicionIfDue() {
-  if (!suspicion_) return false;
-  if (GetSilence(peers_.at(suspicion_->suspect)) >= kVoteDelay) suspicion_->return_time.reset();
-  if (!suspicion_->return_time) return false;
-  const bool is_superseded = FindLatestSuspect() != suspicion_->suspect.incarnation;
-  if (!is_superseded && GetTime() - *suspicion_->return_time < suspicion_->hold_time) return false;
-  context_.logger.info("node {} answers again", suspicion_->suspect.id);
-  suspicion_.reset();
-  return true;
-}
-
-void SilenceMonitor::RecordReturn(Duration silence) {
-  if (!suspicion_->return_time) suspicion_->return_time = GetTime();
-  if (std::exchange(suspicion_->has_returned, true) || silence >= kMinUsefulSilence) return;
-  RecordEvent(false_suspicion_times_, GetTime());
+void SilenceMonitor::WithdrawSuspicion(Member suspect, Duration silence) {
+  own_suspects_.erase(suspect);
+  broadcast_end_time_ = GetTime() + kProbeSeriesTimeout;
+  context_.logger.info("node {} answers again", suspect.id);
+  if (silence >= kMinUsefulSilence) return;
   context_.counters.Increment("membership.false_suspicion");
+  false_suspicion_times_.push_back(GetTime());
+  while (false_suspicion_times_.front() < GetTime() - kBackoffWindow)
+    false_suspicion_times_.pop_front();
 }
 
-// A prober raises a suspicion only when all other members answer it, so the latest one supersedes
-// the other prober's.
-Incarnation SilenceMonitor::FindLatestSuspect() const {
-  std::pair<Duration, Incarnation> latest;
-  if (suspicion_) latest = {suspicion_->start_time, suspicion_->suspect.incarnation};
-  for (const auto& [prober, peer] : peers_) {
-    // A verdict expires if its prober has failed, has lost its role, or its withdrawal was lost.
-    const Verdict& verdict = peer.verdict;
-    if (verdict.suspect != Incarnation{} && GetTime() - verdict.last_time < kSilenceTimeout) {
-      latest = std::max(latest, {verdict.first_time, verdict.suspect});
-    }
-  }
-  return latest.second;
+bool SilenceMonitor::IsSuspected(Member member) const {
+  return std::ranges::binary_search(suspects_, member);
 }
 
 void SilenceMonitor::UpdateSuspects() {
-  std::vector<Member> suspects;
-  if (const auto suspect = FindMember(FindLatestSuspect())) suspects.push_back(*suspect);
-  if (suspects == suspects_) return;
-  suspects_ = std::move(suspects);
+  std::set<Member> suspects = own_suspects_;
+  for (const auto& [prober, peer] : peers_) {
+    // A verdict expires if its prober has failed, or its withdrawal was lost.
+    if (GetTime() - peer.verdict_time >= kSilenceTimeout) continue;
+    for (const std::uint64_t incarnation : peer.verdict) {
+      if (const auto suspect = FindMember(Incarnation{incarnation})) suspects.insert(*suspect);
+    }
+  }
+  if (std::ranges::equal(suspects, suspects_)) return;
+  suspects_.assign(suspects.begin(), suspects.end());
   handle_suspicion_(suspects_);
 }
 
-void SilenceMonitor::SendProbes(bool has_new_verdict) {
+void SilenceMonitor::SendProbes() {
   proto::MembershipMessage message;
   proto::Probe& probe = *message.mutable_probe();
   if (accused_) probe.set_accused_incarnation(ToInteger(accused_->incarnation));
-  probe.set_suspect_incarnation(suspicion_ ? ToInteger(suspicion_->suspect.incarnation) : 0);
+  probe.set_has_verdict(true);
+  for (const Member suspect : own_suspects_)
+    probe.add_suspect_incarnations(ToInteger(suspect.incarnation));
   const std::string payload = context_.EncodeMessage(std::move(message));
-  const bool is_broadcast = has_new_verdict || accused_ || suspicion_;
+  const bool is_broadcast = accused_ || !own_suspects_.empty() || GetTime() < broadcast_end_time_;
   for (const auto& [member, peer] : peers_) {
     if (is_broadcast || IsResponsibleFor(member)) SendProbe(member, payload);
   }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/function.h"
@@ -14,15 +15,15 @@ namespace godwit::membership {
 // Finds a silent member within about 300 ms, so that its buckets can move long before its eviction.
 // A suspicion evicts nobody, and no grant depends on its being right.
 //
-// A *prober* makes the decision, so the cost is linear in the number of members. The master probes
-// every member. Its *deputy*, the other member with the lowest ID, probes the master, and all
-// members while the master is late or suspected.
+// A *prober* makes the decision, so the cost is linear in the number of members. Of the members
+// that are not suspected, the master comes first, and the others follow by ID. The first, the
+// *leader*, probes every member. The second, its *deputy*, probes the leader, and all members while
+// the leader is late.
 //
 //   1. A member misses an echo. The prober's next probes name it as accused.
 //   2. Each recipient probes the accused itself, and its echoes vote once that has failed.
-//   3. With a majority of votes, and echoes from all other members, the prober suspects the
-//   accused.
-//      Its probes name the suspect until it withdraws the suspicion.
+//   3. With a majority of votes, and echoes from all other members that are not yet suspected, the
+//   prober suspects the accused. Its probes name the suspect until that answers.
 //
 // All times are on the running clock. See journal/fast-suspicion.md.
 class SilenceMonitor {
@@ -37,31 +38,17 @@ class SilenceMonitor {
   void HandleProbe(Member sender, const proto::Probe& probe);
   void HandleEcho(Member sender, const proto::Echo& echo);
 
-  // Has at most one element, because a bucket move can omit only one member, and never this node.
+  // Returns the other members that a prober suspects, sorted.
   const std::vector<Member>& GetSuspects() const { return suspects_; }
 
  private:
-  // What a peer's probes state, and when they first and last did.
-  struct Verdict {
-    Incarnation suspect{};  // Zero if none.
-    Duration first_time{};
-    Duration last_time{};
-  };
-
   struct Peer {
     Duration last_probe_time{};
     std::optional<Duration> first_unanswered_time;  // Of this node's probes.
     Incarnation vote{};                             // In its latest echo.
-    Verdict verdict;
-  };
-
-  // This node's own verdict, as a prober.
-  struct Suspicion {
-    Member suspect;
-    Duration start_time;
-    Duration hold_time;                   // For which it must answer before this is withdrawn.
-    std::optional<Duration> return_time;  // Since when it has answered every probe.
-    bool has_returned = false;
+    // From its latest probe that had one.
+    std::vector<std::uint64_t> verdict;
+    Duration verdict_time{};
   };
 
   void HandleTick();
@@ -72,17 +59,15 @@ class SilenceMonitor {
   bool IsResponsibleFor(Member member) const;
   std::optional<Member> FindMember(Incarnation incarnation) const;
 
+  void SelectProbers();
   void SelectAccused();
   bool ShouldSuspectAccused() const;
-  // Return whether `suspicion_` has changed.
   bool RaiseSuspicionIfDue();
-  bool WithdrawSuspicionIfDue();
-  void RecordReturn(Duration silence);
-  // Returns zero if no verdict names one.
-  Incarnation FindLatestSuspect() const;
+  void WithdrawSuspicion(Member suspect, Duration silence);
+  bool IsSuspected(Member member) const;
   void UpdateSuspects();
 
-  void SendProbes(bool has_new_verdict);
+  void SendProbes();
   void SendProbe(Member recipient, const std::string& payload);
 
   const Context& context_;
@@ -90,10 +75,11 @@ class SilenceMonitor {
   SuspicionHandler handle_suspicion_;
   Timer tick_timer_;
   std::map<Member, Peer> peers_;
+  std::vector<Member> probers_;    // The leader, the deputy, and their successors.
+  Duration broadcast_end_time_{};  // Until then a withdrawal is repeated, in case it is lost.
   std::optional<Member> accused_;
-  std::optional<Suspicion> suspicion_;
+  std::set<Member> own_suspects_;  // This node's verdict, as a prober.
   std::vector<Member> suspects_;
-  std::map<NodeId, std::deque<Duration>> suspicion_times_;
   std::deque<Duration> false_suspicion_times_;
 };
 

@@ -13,10 +13,7 @@ NodeState GetMemberState(const proto::Heartbeat& heartbeat) {
 
 NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::Peer& peer,
                        bool is_suspected) {
-  // A suspicion outlasts the silence by its hold time.
-  if (detector.GetSilence(peer) >= kSilenceTimeout ||
-      (is_suspected && detector.IsHeartbeatOverdue(peer)))
-    return NodeState::kUnreachable;
+  if (is_suspected || detector.GetSilence(peer) >= kSilenceTimeout) return NodeState::kUnreachable;
   return peer.was_heard ? GetMemberState(peer.message.heartbeat()) : NodeState::kJoining;
 }
 

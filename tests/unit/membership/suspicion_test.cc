@@ -55,7 +55,7 @@ TEST(SuspicionTest, EveryMemberSuspectsASilentOneWithin300Milliseconds) {
     EXPECT_TRUE(cluster.GetDaemon(index).suspects.empty());
 
     cluster.RestoreLinks();
-    EXPECT_TRUE(cluster.RunUntil([&] { return HasNoSuspect(cluster); }, 1200ms));
+    EXPECT_TRUE(cluster.RunUntil([&] { return HasNoSuspect(cluster); }, 2 * kProbeInterval));
     EXPECT_EQ(cluster.GetCount("membership.suspicion"), 1);
     EXPECT_EQ(cluster.latest_view.generation, generation);
   }
@@ -106,28 +106,29 @@ TEST(SuspicionTest, OfTwoSilentMembersOneIsSuspectedOnceTheOtherReturns) {
       cluster.RunUntil([&] { return IsOnlySuspect(cluster, indexes[1]); }, kMaxSuspicionDelay));
 }
 
-TEST(SuspicionTest, SilentMemberReplacesASuspectThatHasReturned) {
-  for (const bool is_master_first : {false, true}) {
-    TestCluster cluster(5);
-    cluster.StartAllNodes();
-    const NodeIndexes indexes = ListOtherNodes(cluster, GetMasterIndex(cluster));
-    PauseNode(cluster, is_master_first ? GetMasterIndex(cluster) : indexes[1], 1s);
-    cluster.RunFor(200ms);
-    cluster.GetDaemon(indexes[2]).process.Pause();
-    cluster.RunFor(kMaxSuspicionDelay);
-    EXPECT_TRUE(IsOnlySuspect(cluster, indexes[2])) << "is_master_first=" << is_master_first;
+TEST(SuspicionTest, MembersThatGoSilentInTurnAreAllSuspected) {
+  for (const int first_index : MakeRange(0, 5)) {
+    for (const int second_index : MakeRange(0, 5)) {
+      if (first_index == second_index) continue;
+      SCOPED_TRACE(fmt::format("{} then {}", first_index, second_index));
+      TestCluster cluster(5);
+      cluster.StartAllNodes();
+      std::vector<Member> expected;
+      NodeIndexes observers = MakeRange(0, 5);
+      for (const int index : {first_index, second_index}) {
+        cluster.GetDaemon(index).process.Pause();
+        expected.push_back(cluster.GetDaemon(index).process.GetMember());
+        std::erase(observers, index);
+        cluster.RunFor(kMaxSuspicionDelay);
+      }
+      std::ranges::sort(expected);
+      const auto is_unexpected = [&](int index) {
+        return cluster.GetDaemon(index).suspects != expected;
+      };
+      EXPECT_FALSE(
+          cluster.RunUntil([&] { return std::ranges::any_of(observers, is_unexpected); }, 1800ms));
+    }
   }
-}
-
-TEST(SuspicionTest, SilentMasterReplacesASuspectThatHasReturned) {
-  TestCluster cluster(5);
-  cluster.StartAllNodes();
-  const int master_index = GetMasterIndex(cluster);
-  PauseNode(cluster, ListOtherNodes(cluster, master_index).back(), 1s);
-  cluster.RunFor(200ms);
-  cluster.GetDaemon(master_index).process.Pause();
-  cluster.RunFor(kMaxSuspicionDelay);
-  EXPECT_TRUE(IsOnlySuspect(cluster, master_index));
 }
 
 TEST(SuspicionTest, TwoMembersNeverSuspectEachOther) {
@@ -154,16 +155,19 @@ TEST(SuspicionTest, PauseOfTheWholeHostRaisesNoSuspicion) {
   EXPECT_EQ(cluster.GetCount("membership.suspicion"), 0);
 }
 
-TEST(SuspicionTest, FlappingMemberStaysSuspected) {
+TEST(SuspicionTest, EachLongSilenceOfAMemberIsSuspectedAsFastAsTheFirst) {
   TestCluster cluster(5);
   cluster.StartAllNodes();
-  for (int round = 0; round < 20; ++round) {
-    PauseNode(cluster, 3, 1200ms);
-    cluster.RunFor(3s);
+  for (int round = 0; round < 10; ++round) {
+    cluster.GetDaemon(3).process.Pause();
+    cluster.RunFor(kMaxSuspicionDelay);
+    EXPECT_TRUE(IsOnlySuspect(cluster, 3));
+    cluster.RunFor(1s);
+    cluster.GetDaemon(3).process.Resume();
+    cluster.RunFor(10ms);
+    EXPECT_TRUE(HasNoSuspect(cluster));
+    cluster.RunFor(1s);
   }
-  // The hold times are 1, 2 and 4 s, and the last one never elapses.
-  EXPECT_EQ(cluster.GetCount("membership.suspicion"), 3);
-  EXPECT_TRUE(cluster.RunUntil([&] { return HasNoSuspect(cluster); }, 2s));
 }
 
 TEST(SuspicionTest, ShortStallsOfManyMembersRaiseTheDelayUntilTheyStop) {

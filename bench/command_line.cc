@@ -210,6 +210,9 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   app.add_option("--users", result.user_count, "Ordinary users as which the SMB clients log on")
       ->check(CLI::Range(1, 1000).description(""))
       ->capture_default_str();
+  app.add_option("--leases", result.requests_leases,
+                 "Whether SMB clients ask for leases: yes or no")
+      ->default_str("yes");
   app.add_option("--timeline-ms", result.timeline_period_ms,
                  "Also report the latency in each period of this length");
   app.add_option("--history", result.history_path,

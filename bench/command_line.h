@@ -47,6 +47,7 @@ struct CommandLine {
   std::optional<std::string> share_directory;
   std::uint32_t worker_count = 0;  // Zero selects it from the core count.
   std::uint32_t timeline_period_ms = 0;
+  bool requests_leases = true;
   bool has_json_output = false;
 };
 

@@ -82,6 +82,7 @@ Target PrepareTarget(const CommandLine& command_line,
         std::clamp(workload.GetClientCount(), 1U, command_line.user_count);
     target.smb = PrepareSmbAccess(*configuration, user_count);
   }
+  if (target.smb) target.smb->requests_leases = command_line.requests_leases;
   return target;
 }
 

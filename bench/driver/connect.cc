@@ -31,7 +31,7 @@ Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
     co_return MakeNativeSession(
         co_await ConnectSession(loop, target.configuration.value(), client_id));
   }
-  const auto& [servers, users, password] = *target.smb;
+  const auto& [servers, users, password, requests_leases] = *target.smb;
   // The sum spreads each user's clients over the servers even if the counts have a common factor.
   const std::string& user = users[(client_id + client_id / users.size()) % users.size()];
   auto connector =
@@ -41,7 +41,7 @@ Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
                               servers[client_id % servers.size()].ToString(),
                               GetStatusName(status)));
   }
-  co_return MakeSmbSession(loop, std::move(connector));
+  co_return MakeSmbSession(loop, std::move(connector), requests_leases);
 }
 
 }  // namespace godwit::bench

@@ -16,6 +16,7 @@ struct SmbAccess {
   std::vector<platform::Endpoint> servers;  // In the order of the configuration's nodes.
   std::vector<std::string> users;
   std::string password;  // Of every user.
+  bool requests_leases = false;
 };
 
 // The cluster under load.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+
+#include <absl/strings/ascii.h>
 
 #include "access/access_mask.h"
 #include "files/types.h"
@@ -49,6 +52,25 @@ struct CreateContexts {
   CreateContext file_id{.padded_name = {"QFid"}};
 };
 
+// It precedes CreateContexts.
+struct LeaseRequest {
+  static constexpr std::uint32_t kReadWriteHandleCaching = 7;
+
+  CreateContext context{.next_offset = sizeof(LeaseRequest),
+                        .data_offset = sizeof(CreateContext),
+                        .data_size = sizeof(smb::LeaseContext),
+                        .padded_name = {"RqLs"}};
+  smb::LeaseContext lease{.state = kReadWriteHandleCaching};
+  Le32 padding;
+};
+
+// Windows uses one key for all of a client's opens of a file. `salt` selects another one.
+smb::Guid MakeLeaseKey(const std::string& path, std::uint64_t salt) {
+  const std::array<std::uint64_t, 2> words = {std::hash<std::string>()(absl::AsciiStrToUpper(path)),
+                                              salt};
+  return std::bit_cast<smb::Guid>(words);
+}
+
 smb::FileId ConvertHandle(RemoteHandle handle) { return {handle.persistent_id, handle.id}; }
 
 std::string EncodePath(std::string path) {
@@ -64,22 +86,30 @@ Rights ConvertAccess(AccessMask access) {
   return rights;
 }
 
-SmbCompound MakeCreate(std::string path, OpenMode mode, std::uint32_t options = 0) {
+SmbCompound MakeCreate(std::string path, OpenMode mode, std::uint32_t options = 0,
+                       std::optional<smb::Guid> lease_key = std::nullopt) {
   static constexpr std::array kDispositions = {
       files::Disposition::kOpen, files::Disposition::kCreate, files::Disposition::kOpenIf,
       files::Disposition::kOverwriteIf};
   constexpr std::uint32_t kImpersonation = 2;
   constexpr std::uint16_t kPathOffset = kPayloadOffset<smb::CreateRequest>;
   std::string payload = EncodePath(std::move(path));
+  const std::size_t contexts_size = sizeof(CreateContexts) + (lease_key ? sizeof(LeaseRequest) : 0);
   const smb::CreateRequest request{
+      .oplock_level = ToInteger(lease_key ? smb::OplockLevel::kLease : smb::OplockLevel::kNone),
       .impersonation_level = kImpersonation,
       .access = ToInteger(ConvertAccess(mode.access)),
       .share_access = mode.share,
       .disposition = ToInteger(kDispositions[ToInteger(mode.disposition)]),
       .options = options,
       .path = {kPathOffset, ToLe16(payload.size())},
-      .contexts = {ToLe32(kPathOffset + smb::AlignTo8(payload.size())), sizeof(CreateContexts)}};
+      .contexts = {ToLe32(kPathOffset + smb::AlignTo8(payload.size())), ToLe32(contexts_size)}};
   smb::PadTo8(payload);
+  if (lease_key) {
+    LeaseRequest lease_request;
+    lease_request.lease.key = *lease_key;
+    smb::AppendStructure(payload, lease_request);
+  }
   smb::AppendStructure(payload, CreateContexts{});
   return {Command::kCreate, request, payload};
 }
@@ -121,8 +151,9 @@ Status FindFirstFailure(const SmbResponses& responses) {
 
 class SmbSession final : public ProtocolSession {
  public:
-  SmbSession(platform::EventLoop& loop, std::unique_ptr<SmbConnector> connector)
-      : loop_(loop), connector_(std::move(connector)) {}
+  SmbSession(platform::EventLoop& loop, std::unique_ptr<SmbConnector> connector,
+             bool requests_leases)
+      : loop_(loop), connector_(std::move(connector)), requests_leases_(requests_leases) {}
 
   std::uint32_t GetEpoch() const override { return GetLossCount(); }
   std::uint32_t GetLossCount() const override { return connector_->GetLossCount(); }
@@ -130,8 +161,15 @@ class SmbSession final : public ProtocolSession {
   Task<OpenAnswer> Open(std::string path, OpenMode mode) override {
     // The connection can be lost between the response and the continuation of this task.
     const std::uint32_t epoch = GetEpoch();
-    const SmbResponses responses =
-        co_await connector_->ExecuteCompound(MakeCreate(std::move(path), mode));
+    const auto send_create = [&](std::uint64_t key_salt) {
+      const bool has_lease = requests_leases_ && (mode.access & kReadWriteAccess) != 0;
+      return connector_->ExecuteCompound(MakeCreate(
+          path, mode, 0, has_lease ? std::optional(MakeLeaseKey(path, key_salt)) : std::nullopt));
+    };
+    SmbResponses responses = co_await send_create(0);
+    // The key is in use for a file that this client has open, and that was renamed or replaced.
+    if (responses[0].status == Status::kInvalidParameter)
+      responses = co_await send_create(++last_key_salt_);
     if (responses[0].status != Status::kSuccess) co_return OpenAnswer{responses[0].status};
     const auto body = responses[0].GetBody<smb::CreateResponse>();
     co_return OpenAnswer{Status::kSuccess,
@@ -282,13 +320,16 @@ class SmbSession final : public ProtocolSession {
 
   platform::EventLoop& loop_;
   std::unique_ptr<SmbConnector> connector_;
+  const bool requests_leases_;
+  std::uint64_t last_key_salt_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<ProtocolSession> MakeSmbSession(platform::EventLoop& loop,
-                                                std::unique_ptr<SmbConnector> connector) {
-  return std::make_unique<SmbSession>(loop, std::move(connector));
+                                                std::unique_ptr<SmbConnector> connector,
+                                                bool requests_leases) {
+  return std::make_unique<SmbSession>(loop, std::move(connector), requests_leases);
 }
 
 }  // namespace godwit::bench

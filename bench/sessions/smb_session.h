@@ -10,6 +10,7 @@ namespace godwit::bench {
 // Sends each operation as a Windows client does, but asks for no lease; see docs/benchmarks.md.
 // Requires: `connector` is connected.
 std::unique_ptr<ProtocolSession> MakeSmbSession(platform::EventLoop& loop,
-                                                std::unique_ptr<SmbConnector> connector);
+                                                std::unique_ptr<SmbConnector> connector,
+                                                bool requests_leases);
 
 }  // namespace godwit::bench

@@ -18,7 +18,9 @@ using smb::ToLe16;
 
 // Enough for 64 transfers of 1 MiB.
 constexpr std::uint16_t kCreditCount = 1024;
+constexpr std::uint64_t kNotificationId = UINT64_MAX;
 constexpr std::size_t kKeySize = 16;
+constexpr std::uint32_t kLeasingCapability = 0x2;
 constexpr std::uint32_t kEncryptionCapability = 0x40;
 
 // What follows a NegotiateRequest for SMB 3.1.1 (MS-SMB2 2.2.3.1).
@@ -118,8 +120,9 @@ void SmbChannel::HandleFrame(std::string_view payload) {
     const auto header = smb::ReadStructure<smb::Header>(payload);
     GODWIT_CHECK(header && header->next_command <= payload.size(),
                  "a frame of session_id={} has a truncated response", session_id_.value());
-    // A server has no key for a session that it has ended.
-    GODWIT_CHECK(is_encrypted || !cipher_ || header->status == ToInteger(Status::kSessionLost),
+    // A server has no key for a session that it has ended, and a lease break belongs to no session.
+    GODWIT_CHECK(is_encrypted || !cipher_ || header->message_id == kNotificationId ||
+                     header->status == ToInteger(Status::kSessionLost),
                  "the response with message_id={} is not encrypted", header->message_id.value());
     const std::size_t size = header->next_command == 0 ? payload.size() : +header->next_command;
     HandleResponse(*header, payload.substr(0, size));
@@ -134,6 +137,7 @@ void SmbChannel::HandleClosed(const platform::CloseReason& /*reason*/) {
 }
 
 void SmbChannel::HandleResponse(const smb::Header& header, std::string_view message) {
+  if (header.message_id == kNotificationId) return HandleLeaseBreak(message);
   latest_header_ = header;
   credit_count_ += header.credit_count;
   credit_arrival_.NotifyAll();
@@ -155,6 +159,21 @@ void SmbChannel::HandleResponse(const smb::Header& header, std::string_view mess
   GODWIT_CHECK(is_closed_, "message_id={} belongs to no request", header.message_id.value());
 }
 
+// This client caches nothing, so it has nothing to write or close first.
+void SmbChannel::HandleLeaseBreak(std::string_view message) {
+  const auto notification =
+      smb::ReadStructure<smb::LeaseBreakNotification>(message, sizeof(smb::Header)).value();
+  if ((notification.flags & smb::LeaseBreakNotification::kNeedsAcknowledgement) == 0) return;
+  acknowledgements_.Spawn(AcknowledgeBreak(notification));
+}
+
+// The request fails if the lease's last handle has been closed meanwhile.
+Task<> SmbChannel::AcknowledgeBreak(smb::LeaseBreakNotification notification) {
+  std::ignore = co_await ExecuteCompound(
+      {Command::kOplockBreak,
+       smb::LeaseAcknowledgement{.key = notification.key, .state = notification.state}});
+}
+
 Task<Status> SmbChannel::ExecuteAndStore(SmbCompound compound, Callback interim_handler) {
   SmbResponses responses = co_await ExecuteCompound(std::move(compound), [&](const smb::Header&) {
     if (interim_handler) interim_handler();
@@ -174,7 +193,8 @@ Task<Status> SmbChannel::Negotiate(bool is_guest) {
   request.context_offset =
       kPayloadOffset<smb::NegotiateRequest> + offsetof(NegotiatePayload, preauth_header);
   request.context_count = 2;
-  request.capabilities = kEncryptionCapability;  // Without it, Samba ignores the ciphers.
+  // Without the second, Samba ignores the ciphers.
+  request.capabilities = kLeasingCapability | kEncryptionCapability;
   preauth_hash_.emplace();
   const NegotiatePayload payload{.salt = GenerateRandomArray<sizeof(NegotiatePayload::salt)>()};
   const Status status = co_await ExecuteRequest(Command::kNegotiate, request, GetBytes(payload));

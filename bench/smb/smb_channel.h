@@ -10,6 +10,7 @@
 #include "bench/smb/ntlm_client.h"
 #include "bench/smb/smb_compound.h"
 #include "effects/wait_queue.h"
+#include "frontend/smb/leases.h"
 #include "frontend/smb/message_protection.h"
 #include "frontend/smb/negotiation.h"
 #include "platform/network/connection.h"
@@ -19,7 +20,7 @@ namespace godwit::bench {
 // An SMB connection with one session and one tree. A user's session is SMB 3.1.1 with AES-128-GCM.
 // A guest has no key, and uses SMB 2.1. Any number of tasks can have requests in progress; the
 // channel must outlive them. Once the connection is closed, every request gets kSessionLost. A
-// malformed response, or one that is not authentic, aborts.
+// malformed response, or one that is not authentic, aborts. It acknowledges lease breaks at once.
 class SmbChannel final : private platform::Connection::Handler {
  public:
   // Receives the header of each response with kPending.
@@ -70,6 +71,8 @@ class SmbChannel final : private platform::Connection::Handler {
   void HandleFrame(std::string_view payload) override;
   void HandleClosed(const platform::CloseReason& reason) override;
   void HandleResponse(const smb::Header& header, std::string_view message);
+  void HandleLeaseBreak(std::string_view message);
+  Task<> AcknowledgeBreak(smb::LeaseBreakNotification notification);
 
   Task<Status> ExecuteAndStore(SmbCompound compound, Callback interim_handler);
   Task<Status> Negotiate(bool is_guest);
@@ -90,6 +93,7 @@ class SmbChannel final : private platform::Connection::Handler {
   boost::intrusive::list<PendingCompound, boost::intrusive::constant_time_size<false>> pending_;
   smb::Header latest_header_{};
   SmbResponse response_;
+  TaskScope acknowledgements_;
 };
 
 }  // namespace godwit::bench

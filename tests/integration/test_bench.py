@@ -7,11 +7,13 @@ import random
 import subprocess
 import sys
 import time
+import urllib.request
 
 import pytest
 
 import godwit
 from local_cluster import REPOSITORY_DIRECTORY, get_program_path, run_program, wait_until
+from mounted_cluster import select_loopback_subnet
 
 OFFICE_SIZES = "--clients 30 --handles 120 --hot-clients 9 --files 1010 --rate 1000"
 SMALL_OFFICE = f"office-peak {OFFICE_SIZES}"
@@ -125,6 +127,18 @@ def test_office_peak_follows_its_mix_and_reuses_its_data_set(cluster, protocol):
     assert report["open_not_found_percent"] == pytest.approx(25, abs=2)
     assert report["handle_count"]["end"] == pytest.approx(120, abs=20)
     assert set(report["open_latency_ms"]) == {"absent", "created", "first", "repeated"}
+
+
+@pytest.mark.parametrize("leases", ["yes", "no"])
+def test_smb_clients_ask_for_leases_and_acknowledge_breaks(start_cluster, leases):
+    address = f"{select_loopback_subnet()}.1:9100"
+    cluster = start_cluster(1, arguments=["--set", f"monitoring.address={address}"])
+    get_report(cluster, "run", *SMALL_OFFICE.split(), "--duration", 1, "--protocol", "smb",
+               "--users", 3, "--leases", leases)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    metrics = opener.open(f"http://{address}/metrics").read().decode()
+    assert ("leases_breaks_total" in metrics) == (leases == "yes")
+    assert "leases_break_timeouts_total" not in metrics
 
 
 def test_smb_clients_are_ordinary_users_in_a_deep_tree(cluster):

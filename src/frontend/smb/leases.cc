@@ -16,18 +16,6 @@ constexpr std::array<std::pair<OplockLevel, Caching>, 4> kOplockLevels = {{
     {OplockLevel::kNone, Caching::kNone},
 }};
 
-struct LeaseBreakNotification {
-  static constexpr std::uint32_t kNeedsAcknowledgement = 0x1;
-
-  Le16 structure_size = 44;
-  Le16 epoch;
-  Le32 flags;
-  Guid key;
-  Le32 previous_state;
-  Le32 state;
-  std::array<char, 12> reserved;
-};
-
 LeaseContext ReadLeaseContext(std::string_view data) {
   LeaseContext context{};
   data.copy(reinterpret_cast<char*>(&context), sizeof(context));

@@ -41,6 +41,18 @@ struct OplockBreak {
   FileId file_id;
 };
 
+struct LeaseBreakNotification {
+  static constexpr std::uint32_t kNeedsAcknowledgement = 0x1;
+
+  Le16 structure_size = 44;
+  Le16 epoch;
+  Le32 flags;
+  Guid key;
+  Le32 previous_state;
+  Le32 state;
+  std::array<char, 12> reserved;
+};
+
 // The acknowledgement and the response to it.
 struct LeaseAcknowledgement {
   Le16 structure_size = 36;

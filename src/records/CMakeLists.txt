@@ -5,7 +5,9 @@ godwit_add_library(records
     lease_conflicts.cc
     leases/caching_claim.cc
     leases/file_lease.cc
+    leases/lease_adopter.cc
     leases/lease_breaker.cc
+    leases/lease_durability.cc
     leases/lease_table.cc
     link_updates.cc
     lock_service.cc

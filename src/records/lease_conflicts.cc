@@ -106,7 +106,7 @@ Task<Result<Version>> LockService::Lock(HandleClaim& handle,
   leases_.NoteLockRequest(key);
   const auto grant = co_await ranges_.Acquire(handle, locks, wait);
   if (!grant) co_return Fail(grant.error());
-  leases_.Revoke(key, revocation, /*is_remote=*/false);
+  if (leases_.HasConflict(key, revocation)) breaker_.StartBreak(key, revocation, {}, nullptr);
   co_return grant->version;
 }
 
@@ -121,7 +121,9 @@ Task<ScopedLock> LockService::BeginChange(HandleClaim& handle, ScopedLock reserv
   FileClaims& file = *handle.file;
   ++file.change_count;
   ScopedLock change([&file, reservation = std::move(reservation)] { --file.change_count; });
-  leases_.Revoke(file.key, MakeRevocation(handle, kAll, kRead), /*is_remote=*/false);
+  const Revocation revocation = MakeRevocation(handle, kAll, kRead);
+  if (leases_.HasConflict(file.key, revocation))
+    co_await leases_.Revoke(file.key, revocation, /*is_remote=*/false);
   while (breaker_.HasReadBreak(file.key)) co_await breaker_.WaitForReadBreakEnd();
   co_return change;
 }

@@ -32,6 +32,7 @@ struct HandleClaim;
 class ClaimTable;
 class Delegate;
 class DeletionBackups;
+class LeaseAdopter;
 class LeaseBreaker;
 class LeaseTable;
 class LinkPropagator;
@@ -87,7 +88,7 @@ class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
               LinkPropagator& links, DeletionBackups& backups, RefusalVerifier& verifier,
-              LeaseTable& leases, LeaseBreaker& breaker)
+              LeaseTable& leases, LeaseBreaker& breaker, LeaseAdopter& adopter)
       : router_(router),
         delegate_(delegate),
         claims_(claims),
@@ -96,7 +97,8 @@ class LockService {
         backups_(backups),
         verifier_(verifier),
         leases_(leases),
-        breaker_(breaker) {}
+        breaker_(breaker),
+        adopter_(adopter) {}
 
   // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing and LeaseOptions
   // describe. A lease key that belongs to another file gives kInvalidParameter.
@@ -146,6 +148,7 @@ class LockService {
   Task<Status> BreakHandleLeases(HandleClaim& handle, bool is_closing = false);
   static SessionId GetSession(const HandleClaim& handle);
   LeaseTable& GetLeases() { return leases_; }
+  LeaseAdopter& GetLeaseAdopter() { return adopter_; }
   LeaseBreaker& GetLeaseBreaker() { return breaker_; }
 
   // Waits for the name lock `key`, from MakeNameKey.
@@ -232,6 +235,7 @@ class LockService {
   RefusalVerifier& verifier_;
   LeaseTable& leases_;
   LeaseBreaker& breaker_;
+  LeaseAdopter& adopter_;
   OrphanRemover remove_orphan_;
   TaskScope* orphan_tasks_ = nullptr;
 };

@@ -14,7 +14,8 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       claims_(environment.self.id),
       data_master_(environment, options, claims_, buckets_, outbox_,
                    {std::bind_front(&RangeRequests::HandleResolution, &ranges_),
-                    std::bind_front(&LocationMaster::ResumeWork, &location_master_)}),
+                    std::bind_front(&LocationMaster::ResumeWork, &location_master_),
+                    std::bind_front(&LeaseAdopter::ObserveRecord, &adopter_)}),
       registrations_(environment, options.registration_idle_time, claims_, buckets_, outbox_),
       location_master_(environment, options, buckets_, clock_, outbox_, data_master_,
                        registrations_),
@@ -23,12 +24,13 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       verifier_(environment, claims_, buckets_, outbox_),
       leases_(environment, options, claims_, router_),
       breaker_(environment, leases_, router_, outbox_, buckets_),
+      adopter_(environment.self.id, leases_, buckets_),
       ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, breaker_, buckets_),
       backups_(environment, claims_, buckets_, outbox_),
       copies_(environment.self.id, buckets_, outbox_),
       links_(environment, claims_, backups_, copies_, buckets_, outbox_),
       lock_service_(router_, delegate_, claims_, ranges_, links_, backups_, verifier_, leases_,
-                    breaker_) {}
+                    breaker_, adopter_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   const Generation generation{message.generation()};
@@ -76,6 +78,7 @@ bool RecordManager::HandleView(const cluster_log::View& view) {
   ranges_.HandleView();
   links_.HandleView();
   breaker_.HandleDeadNodes(dead_nodes);
+  adopter_.HandleDeadNodes(dead_nodes);  // Before any operation that the deaths release.
   return true;
 }
 

@@ -4,6 +4,7 @@
 
 #include "effects/environment.h"
 #include "effects/transport.h"
+#include "records/leases/lease_adopter.h"
 #include "records/leases/lease_breaker.h"
 #include "records/lock_service.h"
 #include "records/master/location_master.h"
@@ -65,6 +66,7 @@ class RecordManager {
   RefusalVerifier verifier_;
   LeaseTable leases_;
   LeaseBreaker breaker_;
+  LeaseAdopter adopter_;
   RangeRequests ranges_;
   DeletionBackups backups_;
   DeletionCopies copies_;

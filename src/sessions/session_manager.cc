@@ -18,8 +18,8 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
     : context_(context),
       dependencies_(std::move(dependencies)),
       serving_clock_timer_(context.environment.scheduler) {
-  context_.files.GetLockService().GetLeases().SetNotifier(
-      std::bind_front(&SessionManager::SendLeaseBreak, this));
+  context_.files.GetLockService().GetLeases().SetHandlers(
+      {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this)});
 }
 
 void SessionManager::HandleView(const cluster_log::View& view) {

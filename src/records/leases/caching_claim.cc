@@ -5,15 +5,24 @@
 namespace godwit::records {
 
 void CachingClaim::Request(Caching caching, ResultHandler handler) {
+  SubmitRequest(caching, /*is_adoption=*/false, std::move(handler));
+}
+
+void CachingClaim::RequestAdoption(Caching caching, ResultHandler handler) {
+  SubmitRequest(caching, /*is_adoption=*/true, std::move(handler));
+}
+
+void CachingClaim::SubmitRequest(Caching caching, bool is_adoption, ResultHandler handler) {
   if (claim_ == nullptr) {
     claim_ = &claims_.AddHandle(key_);
     claim_->open.link = locking::kCachingLink;
   }
   is_request_pending_ = true;
-  acceptable_ = caching;
+  acceptable_ = is_adoption ? Caching::kNone : caching;
   wire::Operation operation;
   operation.mutable_acquire_caching()->set_id(ToInteger(claim_->open.id));
   operation.mutable_acquire_caching()->set_caching(ToInteger(caching));
+  operation.mutable_acquire_caching()->set_is_adoption(is_adoption);
   router_.Submit(key_, std::move(operation),
                  [this, handler = std::move(handler)](const wire::OperationResult& result) mutable {
                    const auto granted = static_cast<Caching>(result.caching());

@@ -101,14 +101,15 @@ std::shared_ptr<BreakRound> LeaseBreaker::SendRequests(std::uint64_t round_id, c
 }
 
 Task<> LeaseBreaker::BreakOwnLeases(std::uint64_t round_id, RecordKey key, Revocation revocation) {
-  table_.Revoke(key, revocation, /*is_remote=*/false);
+  if (table_.HasConflict(key, revocation))
+    co_await table_.Revoke(key, revocation, /*is_remote=*/false);
   if (table_.HasConflict(key, revocation)) co_await table_.WaitForAcknowledgements(key, revocation);
   CompleteNode(round_id, environment_.self.id);
 }
 
 Task<> LeaseBreaker::ServeRequest(NodeId sender, std::uint64_t round_id, RecordKey key,
                                   Revocation revocation) {
-  table_.Revoke(key, revocation, /*is_remote=*/true);
+  co_await table_.Revoke(key, revocation, /*is_remote=*/true);
   if (revocation.cause != Caching::kRead) {
     if (table_.HasConflict(key, revocation)) {
       co_await table_.WaitForAcknowledgements(key, revocation);

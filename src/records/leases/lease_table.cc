@@ -24,13 +24,12 @@ bool IsAffected(const LeaseEntry& entry, const Revocation& revocation) {
   return !revocation.mode || std::ranges::any_of(entry.handles, conflicts);
 }
 
-bool HasLocks(const FileClaims& claims) {
-  return std::ranges::any_of(claims.handles, [](const HandleClaim& handle) {
-    return handle.pending_request_count > 0 || (handle.ranges && handle.ranges->HasLocks());
-  });
-}
-
 }  // namespace
+
+bool MustRevoke(const LeaseEntry& entry, const Revocation& revocation) {
+  return HasAny(entry.lease.GetEnforcedCaching(), revocation.cause) &&
+         IsAffected(entry, revocation);
+}
 
 Caching LeasedFile::GetEnforcedCaching() const {
   Caching caching = kNone;
@@ -49,11 +48,7 @@ void LeasedFile::CountLease(const FileLease& lease, int amount) {
 
 void LeaseTable::PrepareGrant(HandleClaim& handle, const LeaseRequest& request, bool is_delegated) {
   const RecordKey key = handle.file->key;
-  std::unique_ptr<LeasedFile>& owner = files_[key];
-  if (!owner) {
-    owner.reset(new LeasedFile{key, {claims_, router_, key}, WaitQueue(environment_.scheduler)});
-  }
-  LeasedFile& file = *owner;
+  LeasedFile& file = FindOrCreateFile(key);
   handle.awaits_lease = true;
   ++file.request_count;
   const Time now = environment_.scheduler.GetTime();
@@ -87,8 +82,8 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
   --file.request_count;
   const auto known = request.key ? leases_by_key_.find(*request.key) : leases_by_key_.end();
   LeaseEntry* entry = known == leases_by_key_.end() ? nullptr : known->second;
-  // The key belongs to a replaced file, or a concurrent open has used it for another.
-  if (entry != nullptr && &entry->file != &file) {
+  // The key can belong to a replaced file, or a concurrent open can have used it for another.
+  if (entry != nullptr && (&entry->file != &file || entry->is_provisional)) {
     UpdateFile(file);
     return std::nullopt;
   }
@@ -99,11 +94,7 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
       return std::nullopt;
     });
   } else {
-    entry = &file.leases.emplace_back(file, FileLease(request, allowed));
-    entry->position = std::prev(file.leases.end());
-    file.CountLease(entry->lease, 1);
-    if (request.key) leases_by_key_.emplace(*request.key, entry);
-    ++lease_count_;
+    entry = &AddLease(file, FileLease(request, allowed));
   }
   entry->handles.push_back(handle);
   claim.lease = entry;
@@ -116,7 +107,8 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
                                       const LeaseRequest& request, const LeaseEntry* own_entry) {
   FileClaims& claims = *handle.file;
   const Caching own_caching = own_entry != nullptr ? own_entry->lease.GetEnforcedCaching() : kNone;
-  if (file.may_have_locks) file.may_have_locks = HasLocks(claims);
+  if (file.may_have_locks)
+    file.may_have_locks = std::ranges::any_of(claims.handles, &HandleClaim::HasLocks);
   if (file.may_have_locks || claims.change_count > 0 ||
       HasAny(file.GetEnforcedCaching() - own_caching, kWrite) ||
       history_.IsContended(file.key, environment_.scheduler.GetTime())) {
@@ -129,6 +121,10 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
            (other.lease != nullptr && other.lease->lease.GetState().caching != kNone);
   };
   if (HasAny(allowed, kWrite) && std::ranges::any_of(claims.handles, excludes_write_caching)) {
+    allowed = allowed - kWrite;
+  }
+  // A backup would restore the lease without protecting its cached writes.
+  if (own_entry != nullptr && std::ranges::any_of(own_entry->handles, &LeaseHandle::is_backed_up)) {
     allowed = allowed - kWrite;
   }
   // As in Windows, an oplock and a handle lease exclude each other.
@@ -170,12 +166,11 @@ std::optional<LeaseState> LeaseTable::GetState(const HandleClaim& handle) {
 }
 
 std::optional<RecordKey> LeaseTable::FindFileKey(const LeaseKey& key) const {
-  const auto entry = leases_by_key_.find(key);
-  if (entry == leases_by_key_.end()) return std::nullopt;
-  const HandleClaim& handle = *entry->second->handles.front().claim;
-  const LinkClaim* link = handle.file->FindLink(handle.open.link);
+  const HandleClaim* handle = FindHandle(key);
+  if (handle == nullptr) return std::nullopt;
+  const LinkClaim* link = handle->file->FindLink(handle->open.link);
   if (link != nullptr && link->state.NeedsUnlink()) return std::nullopt;
-  return handle.file->key;
+  return handle->file->key;
 }
 
 void LeaseTable::RemoveHandle(HandleClaim& handle) {
@@ -183,12 +178,13 @@ void LeaseTable::RemoveHandle(HandleClaim& handle) {
   LeasedFile& file = *FindFile(handle.file->key);
   if (std::exchange(handle.awaits_lease, false)) --file.request_count;
   if (LeaseEntry* entry = std::exchange(handle.lease, nullptr)) {
-    entry->handles.erase(std::ranges::find(entry->handles, &handle, &LeaseHandle::claim));
+    const auto member = std::ranges::find(entry->handles, &handle, &LeaseHandle::claim);
+    file.backup_count -= int{member->is_backed_up};
+    entry->handles.erase(member);
     if (entry->handles.empty()) {
       file.CountLease(entry->lease, -1);
       if (const auto& key = entry->lease.GetState().key) leases_by_key_.erase(*key);
       file.leases.erase(entry->position);
-      --lease_count_;
     }
   }
   UpdateFile(file);
@@ -201,31 +197,28 @@ void LeaseTable::NoteLockRequest(const RecordKey& key) {
 bool LeaseTable::HasConflict(const RecordKey& key, const Revocation& revocation) const {
   const LeasedFile* file = FindFile(key);
   if (file == nullptr || !HasAny(file->GetEnforcedCaching(), revocation.cause)) return false;
-  return std::ranges::any_of(file->leases, [&](const LeaseEntry& entry) {
-    return HasAny(entry.lease.GetEnforcedCaching(), revocation.cause) &&
-           IsAffected(entry, revocation);
-  });
+  return std::ranges::any_of(
+      file->leases, [&](const LeaseEntry& entry) { return MustRevoke(entry, revocation); });
 }
 
-void LeaseTable::Revoke(const RecordKey& key, const Revocation& revocation, bool is_remote) {
+Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) {
+  // If this node died after a conflicting operation, and before its client is notified, a backup
+  // would restore the lease.
   LeasedFile* file = FindFile(key);
-  if (file == nullptr) return;
-  if (is_remote) file->claim.Withhold(revocation.revoked);
-  bool has_changed = false;
+  for (; file != nullptr; file = FindFile(key)) {
+    if (is_remote) file->claim.Withhold(revocation.revoked);
+    if (!WithdrawBackups(key, revocation)) break;
+    co_await file->change.Wait();
+  }
+  if (file == nullptr) co_return;
   bool has_notified = false;
-  if (HasAny(file->GetEnforcedCaching(), revocation.cause)) {
-    for (LeaseEntry& entry : file->leases) {
-      if (!HasAny(entry.lease.GetEnforcedCaching(), revocation.cause) ||
-          !IsAffected(entry, revocation)) {
-        continue;
-      }
-      has_changed = true;
-      has_notified |= !entry.lease.GetState().is_breaking;
-      ChangeLease(entry, [&](FileLease& lease) { return lease.Revoke(revocation.revoked); });
-    }
+  for (LeaseEntry& entry : file->leases) {
+    if (!MustRevoke(entry, revocation)) continue;
+    has_notified |= !entry.lease.GetState().is_breaking;
+    ChangeLease(entry, [&](FileLease& lease) { return lease.Revoke(revocation.revoked); });
   }
   if (has_notified) history_.CountBreak(key, environment_.scheduler.GetTime());
-  if (has_changed || is_remote) UpdateFile(*file);
+  UpdateFile(*file);
 }
 
 Task<> LeaseTable::WaitForAcknowledgements(RecordKey key, Revocation revocation) {
@@ -243,6 +236,22 @@ LeasedFile* LeaseTable::FindFile(const RecordKey& key) const {
   return entry == files_.end() ? nullptr : entry->second.get();
 }
 
+LeasedFile& LeaseTable::FindOrCreateFile(const RecordKey& key) {
+  std::unique_ptr<LeasedFile>& file = files_[key];
+  if (!file) {
+    file.reset(new LeasedFile{key, {claims_, router_, key}, WaitQueue(environment_.scheduler)});
+  }
+  return *file;
+}
+
+LeaseEntry& LeaseTable::AddLease(LeasedFile& file, const FileLease& lease) {
+  LeaseEntry& entry = file.leases.emplace_back(file, lease);
+  entry.position = std::prev(file.leases.end());
+  file.CountLease(lease, 1);
+  if (const auto& key = lease.GetState().key) leases_by_key_.emplace(*key, &entry);
+  return entry;
+}
+
 void LeaseTable::ChangeLease(LeaseEntry& entry,
                              absl::FunctionRef<std::optional<LeaseBreak>(FileLease&)> change) {
   entry.file.CountLease(entry.lease, -1);
@@ -256,7 +265,7 @@ void LeaseTable::ChangeLease(LeaseEntry& entry,
   }
   if (!notification) return;
   environment_.counters.Increment("leases.breaks");
-  notify_({entry.handles.data(), entry.handles.size()}, *notification);
+  handlers_.send_break({entry.handles.data(), entry.handles.size()}, *notification);
 }
 
 void LeaseTable::ExpireLease(LeaseEntry& entry) {

@@ -21,7 +21,8 @@ namespace godwit::records {
 // One handle of a lease.
 struct LeaseHandle {
   HandleClaim* claim = nullptr;
-  std::uint64_t id = 0;  // Opaque here.
+  std::uint64_t id = 0;       // Opaque here.
+  bool is_backed_up = false;  // Another node may have a copy from which it restores the lease.
 };
 
 struct LeasedFile;
@@ -33,6 +34,7 @@ struct LeaseEntry {
   boost::container::small_vector<LeaseHandle, 1> handles;
   std::unique_ptr<Timer> timeout;  // Exists during a break.
   std::list<LeaseEntry>::iterator position;
+  bool is_provisional = false;  // Its adoption can still fail, so no open may share it.
 };
 
 // This node's leases of one file.
@@ -47,6 +49,7 @@ struct LeasedFile {
   std::list<LeaseEntry> leases;
   std::array<int, 3> counts{};  // Of the leases that enforce each kind of caching.
   int oplock_count = 0;         // Of those with any caching.
+  int backup_count = 0;         // Of the handles that are backed up.
   int request_count = 0;        // The opens in progress that will ask for a lease.
   bool may_have_locks = true;   // False only if no handle of this node has or awaits a lock.
   // An open under a delegation takes no message, so the claim is kept for the next one until then.
@@ -66,17 +69,25 @@ struct Revocation {
   bool is_for_oplocks = false;
 };
 
+// Returns true if `revocation` takes something from the lease.
+bool MustRevoke(const LeaseEntry& entry, const Revocation& revocation);
+
 // The leases of this node's clients. Each file's are covered by one CachingClaim, so the record
 // arbitrates between nodes, and this table among the handles of this node.
 class LeaseTable {
  public:
-  // Sends a notification through one of `handles`. It must not call the LockService.
-  using Notifier = Function<void(std::span<const LeaseHandle> handles, const LeaseBreak&)>;
+  // Neither may call the LockService or change this table.
+  struct Handlers {
+    // Sends a notification through one of `handles`.
+    Function<void(std::span<const LeaseHandle> handles, const LeaseBreak&)> send_break;
+    // Starts what ends with SetBackedUp. It can be repeated meanwhile.
+    Function<void(const LeaseHandle&)> withdraw_backup;
+  };
 
   LeaseTable(Environment environment, const Options& options, ClaimTable& claims, Router& router)
       : environment_(environment), options_(options), claims_(claims), router_(router) {}
 
-  void SetNotifier(Notifier notifier) { notify_ = std::move(notifier); }
+  void SetHandlers(Handlers handlers) { handlers_ = std::move(handlers); }
 
   // The methods for sessions.
 
@@ -90,7 +101,28 @@ class LeaseTable {
   static std::optional<LeaseState> GetState(const HandleClaim& handle);
   // Ignores a deleted or replaced file, because a client derives its keys from paths.
   std::optional<RecordKey> FindFileKey(const LeaseKey& key) const;
-  std::size_t GetLeaseCount() const { return lease_count_; }
+
+  // The methods for durable handles, in lease_durability.cc. A *placeholder* keeps a lease while
+  // its handle is not open on this node. It is a claim that no record has.
+
+  static std::span<const LeaseHandle> GetHandles(const HandleClaim& handle);
+  // Returns any handle of the lease, or null.
+  const HandleClaim* FindHandle(const LeaseKey& key) const;
+  HandleClaim& AddPlaceholder(const HandleClaim& sibling, std::uint64_t id);
+  // For a lease of another node, which is provisional until ConfirmAdoption. Returns null if it
+  // conflicts with a handle of this node.
+  HandleClaim* CreatePlaceholder(const RecordKey& key, const LeaseState& state, std::uint64_t id);
+  // See LeaseAdopter.
+  Task<bool> AdoptCaching(HandleClaim& placeholder);
+  static void ConfirmAdoption(HandleClaim& placeholder) {
+    placeholder.lease->is_provisional = false;
+  }
+  // Requires: `handle` has no lease.
+  void ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handle);
+  void RemovePlaceholder(HandleClaim& placeholder);
+  static void SetBackedUp(const HandleClaim& handle, bool is_backed_up);
+  // Returns true if Grant could add write caching to an existing lease, once it has no backup.
+  bool MayGainWriteCaching(const HandleClaim& handle, const LeaseRequest& request) const;
 
   // The methods for the LockService.
 
@@ -104,13 +136,19 @@ class LeaseTable {
 
   // Returns true if `revocation` concerns a lease.
   bool HasConflict(const RecordKey& key, const Revocation& revocation) const;
-  // Notifies the clients. `is_remote` also keeps the claim from covering new leases.
-  void Revoke(const RecordKey& key, const Revocation& revocation, bool is_remote);
+  // Completes when the clients are notified. `is_remote` also keeps the claim from covering new
+  // leases. It waits only for the withdrawal of backups.
+  Task<> Revoke(RecordKey key, Revocation revocation, bool is_remote);
   // Completes when the leases that Revoke has notified are acknowledged, closed or timed out.
   Task<> WaitForAcknowledgements(RecordKey key, Revocation revocation);
 
  private:
   LeasedFile* FindFile(const RecordKey& key) const;
+  LeasedFile& FindOrCreateFile(const RecordKey& key);
+  LeaseEntry& AddLease(LeasedFile& file, const FileLease& lease);
+  HandleClaim& AddPlaceholder(LeaseEntry& entry, std::uint64_t id);
+  // Returns false if no lease that `revocation` concerns has a backup.
+  bool WithdrawBackups(const RecordKey& key, const Revocation& revocation);
   Caching GetAllowedCaching(LeasedFile& file, const HandleClaim& handle,
                             const LeaseRequest& request, const LeaseEntry* own_entry);
   // Applies `change` to the lease, and sends the notification that it returns.
@@ -127,11 +165,10 @@ class LeaseTable {
   Options options_;
   ClaimTable& claims_;
   Router& router_;
-  Notifier notify_;
+  Handlers handlers_;
   BreakHistory history_;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<LeasedFile>> files_;
   absl::btree_map<LeaseKey, LeaseEntry*> leases_by_key_;
-  std::size_t lease_count_ = 0;
   std::deque<std::pair<Time, RecordKey>> retentions_;  // In time order.
   Timer retention_timer_{environment_.scheduler};
 };

@@ -21,19 +21,23 @@ bool HasOtherCaching(const Record& record, NodeId node, Caching caching) {
   });
 }
 
-// Returns true if the file's data can change without a further operation on the record.
-bool MayChangeUnnoticed(Record& record, NodeId node) {
-  if (HasOtherCaching(record, node, Caching::kWrite | Caching::kResize)) return true;
-  // A handle that shares nothing writes without a reservation.
-  const locking::OpenTable& opens = record.table.GetOpens();
-  if (opens.HasShareConflict({Access::kRead, Access::kAll}) && HasOtherOpener(record, node)) {
-    return true;
-  }
+// A handle that shares nothing writes without a reservation.
+bool MayHaveSoleWriter(const Record& record) {
+  return record.table.GetOpens().HasShareConflict({Access::kRead, Access::kAll});
+}
+
+// Returns true if a range or a delegation lets the file's data change without a further operation.
+bool HasWritableRange(Record& record) {
   std::vector<locking::EntryId> delegations;
   if (record.delegations) record.delegations->scopes.AppendConflicts({&kWholeFile, 1}, delegations);
   if (!delegations.empty()) return true;
-  const bool has_ranges = record.table.GetSize() > opens.GetSize();
+  const bool has_ranges = record.table.GetSize() > record.table.GetOpens().GetSize();
   return has_ranges && !record.table.GetRanges().IsUncontended(kWholeFile);
+}
+
+bool ConflictsWithReadCaching(Record& record, NodeId node) {
+  return HasOtherCaching(record, node, Caching::kResize) ||
+         (MayHaveSoleWriter(record) && HasOtherOpener(record, node)) || HasWritableRange(record);
 }
 
 bool MayHaveOtherOpener(const Record& record, NodeId node) {
@@ -76,14 +80,29 @@ void DescribeCachedBlockers(const Record& record, locking::EntryId blocker,
 Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) {
   const locking::EntryId id{request.id()};
   auto granted = static_cast<Caching>(request.caching());
-  if (granted != Caching::kResize && MayChangeUnnoticed(record, GetOrigin(id))) {
-    return Caching::kNone;
-  }
-  if (HasAny(granted, Caching::kWrite) && MayHaveOtherOpener(record, GetOrigin(id))) {
-    granted = granted - Caching::kWrite;
+  const NodeId node = GetOrigin(id);
+  if (granted != Caching::kResize && ConflictsWithReadCaching(record, node)) return Caching::kNone;
+  if (granted != Caching::kResize && !request.is_adoption()) {
+    if (HasOtherCaching(record, node, Caching::kWrite)) return Caching::kNone;
+    if (MayHaveOtherOpener(record, node)) granted = granted - Caching::kWrite;
   }
   record.table.GetOpens().AddCaching(id, granted);
   return granted;
+}
+
+bool ConflictsWithOrphanedLease(Record& record, Caching caching) {
+  const locking::OpenTable& opens = record.table.GetOpens();
+  const auto is_changing = [](const locking::CachingEntry& entry) {
+    return HasAny(entry.caching, Caching::kResize);
+  };
+  if (MayHaveSoleWriter(record) || HasWritableRange(record) ||
+      std::ranges::any_of(opens.GetCachingEntries(), is_changing) ||
+      std::ranges::any_of(opens.GetLinkStates(), &locking::LinkState::NeedsUnlink)) {
+    return true;
+  }
+  // An open that shares nothing conflicts with every open that has any access.
+  return HasAny(caching, Caching::kWrite) &&
+         (record.delegations || opens.HasShareConflict({Access::kRead, Access::kNone}));
 }
 
 bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open) {

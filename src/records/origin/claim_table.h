@@ -29,6 +29,8 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   bool is_open_granted = false;  // False for a pending open and for a name lock.
   bool needs_versions = false;   // See OpenRequest.
 
+  // Also true while a request is pending, even if that is for a reservation.
+  bool HasLocks() const { return pending_request_count > 0 || (ranges && ranges->HasLocks()); }
   void AddRange(const locking::RangeEntry& entry);
   void RemoveRange(const locking::RangeEntry& entry);
 };

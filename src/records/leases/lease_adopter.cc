@@ -1,0 +1,43 @@
+#include "records/leases/lease_adopter.h"
+
+#include "records/master/caching_rules.h"
+
+namespace godwit::records {
+
+std::optional<NodeId> LeaseAdopter::FindBackupNode(const RecordKey& key) const {
+  if (const NodeId master = buckets_.GetMaster(key); master != self_) return master;
+  const std::vector<NodeId> successors = buckets_.ListSuccessors(key, self_, 1);
+  return successors.empty() ? std::nullopt : std::optional(successors.front());
+}
+
+Task<bool> LeaseAdopter::AdoptFromLiveNode(HandleClaim& placeholder) {
+  return table_.AdoptCaching(placeholder);
+}
+
+Task<bool> LeaseAdopter::AdoptFromDeadNode(HandleClaim& placeholder) {
+  const RecordKey key = placeholder.file->key;
+  if (buckets_.GetMaster(key) != self_) co_return false;
+  const auto move_generation = buckets_.GetMoveGeneration(key);
+  const auto watch = watches_.emplace(key, Watch{LeaseTable::GetState(placeholder)->caching});
+  const bool is_granted = co_await table_.AdoptCaching(placeholder);
+  const bool has_conflict = watches_.extract(watch).mapped().has_conflict;
+  co_return is_granted && !has_conflict && buckets_.GetMoveGeneration(key) == move_generation;
+}
+
+void LeaseAdopter::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
+  if (dead_nodes.empty()) return;
+  // Their entries are erased without an operation, so ObserveRecord could miss them.
+  for (auto& [key, watch] : watches_) watch.has_conflict = true;
+  if (handle_deaths_) handle_deaths_(dead_nodes);
+}
+
+// A conflicting entry is in the record before the operation that removes it, or before the
+// adoption's own.
+void LeaseAdopter::UpdateWatches(const RecordKey& key, Record* record) {
+  for (auto [entry, end] = watches_.equal_range(key); entry != end; ++entry) {
+    Watch& watch = entry->second;
+    watch.has_conflict |= record == nullptr || ConflictsWithOrphanedLease(*record, watch.caching);
+  }
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "records/leases/lease_table.h"
+#include "records/master/record.h"
+#include "records/protocol/bucket_map.h"
+
+namespace godwit::records {
+
+// Moves the lease of a disconnected client to this node. tests/model/adoption.pml has the rules.
+//
+// The new node adds the lease to its own caching entry, beside that of the previous holder. That
+// alone proves nothing. It is valid if the lease was never broken up to a moment at which both
+// entries existed, because every later conflict finds the new one.
+class LeaseAdopter {
+ public:
+  using DeathHandler = Function<void(std::span<const NodeId> dead_nodes)>;
+
+  LeaseAdopter(NodeId self, LeaseTable& table, const BucketMap& buckets)
+      : self_(self), table_(table), buckets_(buckets) {}
+
+  // Returns the node that will be the key's location master if this node dies.
+  std::optional<NodeId> FindBackupNode(const RecordKey& key) const;
+
+  // `handler` runs before any operation that the deaths have released.
+  void SetDeathHandler(DeathHandler handler) { handle_deaths_ = std::move(handler); }
+
+  // Both take a placeholder from LeaseTable::CreatePlaceholder, and return false if the record
+  // conflicts with its lease. After this one, the caller asks the previous holder for the proof.
+  Task<bool> AdoptFromLiveNode(HandleClaim& placeholder);
+  // Only a location master can give that proof for a dead holder: it has seen every operation since
+  // the entry was erased. Must start inside the DeathHandler.
+  Task<bool> AdoptFromDeadNode(HandleClaim& placeholder);
+
+  void HandleDeadNodes(std::span<const NodeId> dead_nodes);
+  // Precedes each operation on a record of this node. `record` is null if it leaves instead.
+  void ObserveRecord(const RecordKey& key, Record* record) {
+    if (!watches_.empty()) UpdateWatches(key, record);
+  }
+
+ private:
+  struct Watch {
+    Caching caching = Caching::kNone;
+    bool has_conflict = false;
+  };
+
+  void UpdateWatches(const RecordKey& key, Record* record);
+
+  NodeId self_;
+  LeaseTable& table_;
+  const BucketMap& buckets_;
+  DeathHandler handle_deaths_;
+  std::multimap<RecordKey, Watch> watches_;
+};
+
+}  // namespace godwit::records

@@ -1,0 +1,109 @@
+// The methods of LeaseTable for durable handles.
+
+#include <algorithm>
+
+#include "records/leases/lease_table.h"
+
+namespace godwit::records {
+
+using enum Caching;
+
+std::span<const LeaseHandle> LeaseTable::GetHandles(const HandleClaim& handle) {
+  if (handle.lease == nullptr) return {};
+  return {handle.lease->handles.data(), handle.lease->handles.size()};
+}
+
+const HandleClaim* LeaseTable::FindHandle(const LeaseKey& key) const {
+  const auto entry = leases_by_key_.find(key);
+  return entry == leases_by_key_.end() ? nullptr : entry->second->handles.front().claim;
+}
+
+HandleClaim& LeaseTable::AddPlaceholder(const HandleClaim& sibling, std::uint64_t id) {
+  return AddPlaceholder(*sibling.lease, id);
+}
+
+HandleClaim* LeaseTable::CreatePlaceholder(const RecordKey& key, const LeaseState& state,
+                                           std::uint64_t id) {
+  if (const HandleClaim* sibling = state.key ? FindHandle(*state.key) : nullptr) {
+    const LeaseState current = *GetState(*sibling);
+    const bool is_covered = sibling->file->key == key && !sibling->lease->is_provisional &&
+                            !current.is_breaking && HasAll(current.caching, state.caching);
+    return is_covered ? &AddPlaceholder(*sibling, id) : nullptr;
+  }
+  // The record names no conflict with this node's own handles.
+  if (const FileClaims* claims = claims_.Find(key)) {
+    const auto conflicts = [&](const HandleClaim& other) {
+      const Caching other_caching = other.lease != nullptr ? GetState(other)->caching : kNone;
+      return other.HasLocks() || HasAny(other_caching, kWrite) ||
+             (HasAny(state.caching, kWrite) &&
+              (other.intent != OpenIntent::kAttributes || other_caching != kNone));
+    };
+    if (claims->change_count > 0 || std::ranges::any_of(claims->handles, conflicts)) return nullptr;
+  }
+  LeaseEntry& entry = AddLease(FindOrCreateFile(key), FileLease(state));
+  entry.is_provisional = true;
+  return &AddPlaceholder(entry, id);
+}
+
+Task<bool> LeaseTable::AdoptCaching(HandleClaim& placeholder) {
+  LeasedFile& file = placeholder.lease->file;
+  while (file.claim.IsRequestPending()) co_await file.change.Wait();
+  const Caching caching = GetState(placeholder)->caching;
+  std::optional<bool> is_granted;
+  file.claim.RequestAdoption(caching, [&](const wire::OperationResult& result) {
+    is_granted = result.caching() == ToInteger(caching);
+    UpdateFile(file);
+  });
+  while (!is_granted.has_value()) co_await file.change.Wait();
+  co_return *is_granted;
+}
+
+void LeaseTable::ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handle) {
+  handle.lease = std::exchange(placeholder.lease, nullptr);
+  handle.intent = OpenIntent::kData;
+  std::ranges::find(handle.lease->handles, &placeholder, &LeaseHandle::claim)->claim = &handle;
+  claims_.RemoveHandle(placeholder);
+}
+
+void LeaseTable::RemovePlaceholder(HandleClaim& placeholder) {
+  RemoveHandle(placeholder);
+  claims_.RemoveHandle(placeholder);
+}
+
+void LeaseTable::SetBackedUp(const HandleClaim& handle, bool is_backed_up) {
+  LeaseEntry& entry = *handle.lease;
+  bool& flag = std::ranges::find(entry.handles, &handle, &LeaseHandle::claim)->is_backed_up;
+  entry.file.backup_count += int{is_backed_up} - int{std::exchange(flag, is_backed_up)};
+  if (!is_backed_up) entry.file.change.NotifyAll();
+}
+
+bool LeaseTable::WithdrawBackups(const RecordKey& key, const Revocation& revocation) {
+  const LeasedFile* file = FindFile(key);
+  if (file == nullptr || file->backup_count == 0) return false;
+  bool has_backup = false;
+  for (const LeaseEntry& entry : file->leases) {
+    if (!MustRevoke(entry, revocation)) continue;
+    for (const LeaseHandle& handle : entry.handles) {
+      if (!handle.is_backed_up) continue;
+      has_backup = true;
+      handlers_.withdraw_backup(handle);
+    }
+  }
+  return has_backup;
+}
+
+bool LeaseTable::MayGainWriteCaching(const HandleClaim& handle, const LeaseRequest& request) const {
+  const HandleClaim* sibling = request.key ? FindHandle(*request.key) : nullptr;
+  return sibling != nullptr && sibling->file == handle.file && HasAny(request.caching, kWrite) &&
+         HasAny(sibling->lease->file.claim.GetAvailable() - GetState(*sibling)->caching, kWrite);
+}
+
+HandleClaim& LeaseTable::AddPlaceholder(LeaseEntry& entry, std::uint64_t id) {
+  HandleClaim& placeholder = claims_.AddHandle(entry.file.key);
+  placeholder.open.link = locking::kCachingLink;
+  placeholder.lease = &entry;
+  entry.handles.push_back({&placeholder, id});
+  return placeholder;
+}
+
+}  // namespace godwit::records

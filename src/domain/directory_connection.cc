@@ -57,7 +57,7 @@ int AnswerPrompts(LDAP* /*connection*/, unsigned /*flags*/, void* /*defaults*/, 
 
 std::string DescribeError(LDAP* connection, int code) {
   char* detail = nullptr;
-  ldap_get_option(connection, LDAP_OPT_DIAGNOSTIC_MESSAGE, &detail);
+  ldap_get_option(connection, LDAP_OPT_DIAGNOSTIC_MESSAGE, static_cast<void*>(&detail));
   std::string text = ldap_err2string(code);
   if (detail != nullptr) text += fmt::format(" {:?}", std::string_view(detail));
   ldap_memfree(detail);

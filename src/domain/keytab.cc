@@ -116,7 +116,7 @@ Result<std::shared_ptr<void>, std::string> LogOnWithKeytab(const std::string& pr
   krb5_ccache handle = nullptr;
   krb5_error_code code = krb5_cc_resolve(**context, cache_name.c_str(), &handle);
   if (code != 0) return fail_logon(code);
-  const auto cache = OwnHandle(*context, handle, krb5_cc_destroy);
+  std::shared_ptr<void> cache = OwnHandle(*context, handle, krb5_cc_destroy);
 
   krb5_creds ticket{};
   code = krb5_get_init_creds_keytab(**context, &ticket, client->get(), **keys, 0, nullptr, nullptr);

@@ -1,6 +1,7 @@
 #include "frontend/smb/spnego.h"
 
 #include <array>
+#include <vector>
 
 #include <openssl/asn1t.h>
 #include <openssl/objects.h>

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "files/names.h"
+#include "files/stream_format.h"
 
 namespace godwit::files {
 namespace {
@@ -20,7 +21,17 @@ void CheckName(std::string_view name, std::string_view pattern) {
                "name={:?} is matched wrongly; pattern={:?}", name, pattern);
 }
 
+void CheckStreamPath(std::string_view path) {
+  const auto parts = ParseStreamPath(path);
+  if (!parts) return;
+  GODWIT_CHECK(
+      path.starts_with(parts->file) && parts->file.find(':') == std::string_view::npos &&
+          parts->stream.find_first_of(std::string_view("/:\\\0", 4)) == std::string_view::npos,
+      "path={:?} has file={:?} and stream={:?}", path, parts->file, parts->stream);
+}
+
 void CheckPath(std::string_view path, std::string_view pattern) {
+  CheckStreamPath(path);
   // Any bytes can be a stored name.
   if (!path.empty() && path.size() <= kMaxNameSize && path.find('/') == std::string_view::npos) {
     const std::string escaped = EscapeName(path);

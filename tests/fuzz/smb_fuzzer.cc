@@ -11,6 +11,10 @@ namespace {
 
 using std::string_literals::operator""s;
 
+// Of pipes, sparse files, object IDs, server-side copy and snapshots.
+constexpr std::uint32_t kControlCodes[] = {0x11C017, 0x900C4,  0x940CF,  0x980C8,
+                                           0x900C0,  0x140078, 0x1480F2, 0x144064};
+
 // Keeps the last frame.
 class FakeSocket final : public platform::Connection {
  public:
@@ -137,7 +141,10 @@ class Harness final : public sessions::SessionFixture {
   }
 
   std::string GenerateBody(Command command) {
-    const std::string payload = input_.ConsumeRandomLengthString();
+    std::string payload = input_.ConsumeRandomLengthString();
+    if (command == Command::kIoctl && input_.ConsumeBool()) {  // The resume key of a handle.
+      payload.insert(0, GetBytes(FileId{last_handle_id_ - 1, (last_handle_id_ - 1) ^ session_id_}));
+    }
     return GenerateFixedPart(command, static_cast<std::uint16_t>(payload.size())) + payload;
   }
 
@@ -172,9 +179,10 @@ class Harness final : public sessions::SessionFixture {
                MutateRequest(LockRequestElement{0, 1, files::LockElement::kExclusive});
       case kIoctl:
         return MutateRequest(
-            IoctlRequest{.control_code = 0x0011C017,
+            IoctlRequest{.control_code = input_.PickValueInArray(kControlCodes),
                          .target = {last_handle_id_, last_handle_id_ ^ session_id_},
                          .input = {kPayloadOffset<IoctlRequest>, size},
+                         .max_output_size = 512,
                          .flags = 1});
       case kQueryDirectory:
         return MutateRequest(
@@ -182,7 +190,7 @@ class Harness final : public sessions::SessionFixture {
                                   .pattern = {kPayloadOffset<QueryDirectoryRequest>, size},
                                   .max_output_size = 512});
       case kChangeNotify:
-        return MutateRequest(ChangeNotifyRequest{});
+        return MutateRequest(ChangeNotifyRequest{.max_output_size = 512, .filter = 0xFFF});
       case kQueryInfo:
         return MutateRequest(
             QueryInfoRequest{.info_type = InfoType::kFile, .max_output_size = 512});

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "frontend/smb/commands.h"
+#include "frontend/smb/information_classes.h"
 #include "frontend/smb/response_writer.h"
 
 namespace godwit::frontend::smb {
@@ -77,7 +78,8 @@ bool IsAttributeQuery(const RequestFrame& frame, std::size_t index) {
         const Command command = request.header.GetCommand();
         if (&request == &frame.requests.back()) return command == Command::kClose;
         const auto query = ReadBody<QueryInfoRequest>(frame, request);
-        return command == Command::kQueryInfo && query && query->info_type == InfoType::kFile;
+        return command == Command::kQueryInfo && query && query->info_type == InfoType::kFile &&
+               IsInSnapshot(FileClass{query->info_class});
       });
 }
 

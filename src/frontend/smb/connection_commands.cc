@@ -1,6 +1,7 @@
 // NEGOTIATE, ECHO and IOCTL.
 
 #include "frontend/smb/commands.h"
+#include "frontend/smb/file_controls.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -14,6 +15,27 @@ enum class ControlCode : std::uint32_t {
   kValidateNegotiateInfo = 0x00140204,
 };
 
+void AppendResponse(Exchange& exchange, const IoctlRequest& request, std::string_view output) {
+  constexpr std::uint32_t kOffset = kPayloadOffset<IoctlResponse>;
+  AppendStructure(exchange.output, IoctlResponse{.control_code = request.control_code,
+                                                 .target = request.target,
+                                                 .input = {kOffset, 0},
+                                                 .output = {kOffset, ToLe32(output.size())}});
+  exchange.output.append(output);
+}
+
+Task<Status> ControlFile(Exchange& exchange, const IoctlRequest& request, std::string_view input) {
+  if (!exchange.IsPayloadSizeValid(std::max<std::size_t>(input.size(), request.max_output_size))) {
+    co_return Status::kInvalidParameter;
+  }
+  FileControl control{exchange, input, request.max_output_size};
+  const Status status = co_await ExecuteFileControl(request.control_code, control);
+  if (status == Status::kSuccess || !control.output.empty()) {
+    AppendResponse(exchange, request, control.output);
+  }
+  co_return status;
+}
+
 Status ValidateNegotiation(Exchange& exchange, const IoctlRequest& request,
                            std::string_view input) {
   const auto output = exchange.connection.GetNegotiation().ValidateRequest(input);
@@ -21,12 +43,7 @@ Status ValidateNegotiation(Exchange& exchange, const IoctlRequest& request,
     exchange.connection.ResetAfterProtocolError("FSCTL_VALIDATE_NEGOTIATE_INFO does not match");
     return Status::kAccessDenied;
   }
-  constexpr std::uint32_t kOffset = kPayloadOffset<IoctlResponse>;
-  AppendStructure(exchange.output, IoctlResponse{.control_code = request.control_code,
-                                                 .target = request.target,
-                                                 .input = {kOffset, 0},
-                                                 .output = {kOffset, ToLe32(output->size())}});
-  exchange.output.append(*output);
+  AppendResponse(exchange, request, *output);
   return Status::kSuccess;
 }
 
@@ -67,8 +84,10 @@ Task<Status> ExecuteIoctl(Exchange& exchange, IoctlRequest request) {
   }
   const Status status = exchange.SelectHandle(request.target);
   if (status != Status::kSuccess) co_return status;
-  if (ControlCode{request.control_code.value()} != ControlCode::kTransceivePipe ||
-      !exchange.chain.session->pipes.contains(*exchange.chain.handle_id)) {
+  if (!exchange.chain.session->pipes.contains(*exchange.chain.handle_id)) {
+    co_return co_await ControlFile(exchange, request, *input);
+  }
+  if (ControlCode{request.control_code.value()} != ControlCode::kTransceivePipe) {
     co_return Status::kInvalidDeviceRequest;
   }
   co_return co_await ExecutePipeTransceive(exchange, request);

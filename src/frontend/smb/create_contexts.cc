@@ -1,5 +1,6 @@
 #include "frontend/smb/create_contexts.h"
 
+#include "frontend/smb/extended_attribute_list.h"
 #include "frontend/smb/leases.h"
 #include "frontend/smb/messages.h"
 #include "frontend/smb/security_descriptor.h"
@@ -21,7 +22,12 @@ struct MaximalAccessContext {
 };
 
 Status AddContext(std::string_view name, std::string_view data, CreateContexts& contexts) {
-  if (name == "ExtA") return kEasNotSupported;
+  if (name == "ExtA") {
+    auto attributes = ParseAttributeList(data);
+    if (!attributes) return attributes.error();
+    contexts.attributes = *std::move(attributes);
+  }
+  if (name == "QFid") contexts.queries_file_id = true;
   if (name == "TWrp" || name == "DHnC" || name == "DH2C") return Status::kObjectNameNotFound;
   if (name == "MxAc") contexts.queries_maximal_access = true;
   if (name == "RqLs") {
@@ -47,8 +53,11 @@ Status ParseCreateContexts(std::string_view bytes, CreateContexts& contexts) {
         header->next_offset > bytes.size()) {
       return Status::kInvalidParameter;
     }
-    // Contexts can overlap, so decoding every descriptor would take quadratic time.
-    if (name == "SecD" && contexts.descriptor) return Status::kInvalidParameter;
+    // Contexts can overlap, so decoding every descriptor or list would take quadratic time.
+    if ((name == "SecD" && contexts.descriptor) ||
+        (name == "ExtA" && !contexts.attributes.empty())) {
+      return Status::kInvalidParameter;
+    }
     if (const Status status = AddContext(*name, *data, contexts); status != Status::kSuccess) {
       return status;
     }

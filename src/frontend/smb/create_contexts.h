@@ -5,16 +5,20 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "access/security_descriptor.h"
 #include "base/status.h"
+#include "files/types.h"
 
 namespace godwit::frontend::smb {
 
 struct CreateContexts {
   std::optional<access::DescriptorUpdate> descriptor;  // For a file that the request creates.
   bool queries_maximal_access = false;
-  std::string_view lease;  // The data of RqLs.
+  bool queries_file_id = false;
+  std::vector<files::ClientAttribute> attributes;  // For a file that it creates or truncates.
+  std::string_view lease;                          // The data of RqLs.
 };
 
 // Refuses the unsupported contexts that would change the open's result. Omitting the response to

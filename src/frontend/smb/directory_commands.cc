@@ -178,6 +178,8 @@ Task<Status> ContinueEnumeration(Exchange& exchange, const QueryDirectoryRequest
 }  // namespace
 
 Task<Status> ExecuteQueryDirectory(Exchange& exchange, QueryDirectoryRequest request) {
+  // A listing can always be shorter than its buffer, so one above the negotiated size is accepted.
+  request.max_output_size = std::min(request.max_output_size.value(), kMaxPayloadSize);
   if (!exchange.IsPayloadSizeValid(request.max_output_size)) co_return Status::kInvalidParameter;
   const auto* const layout =
       std::ranges::find(kEntryLayouts, request.info_class, &EntryLayout::info_class);

@@ -12,7 +12,12 @@ inline constexpr std::uint32_t kReadOnlyAttribute = 0x1;
 inline constexpr std::uint32_t kDirectoryAttribute = 0x10;
 inline constexpr std::uint32_t kNormalAttribute = 0x80;  // Means that no other is set.
 
-inline constexpr std::string_view kDefaultStreamName = "::$DATA";
+using ObjectId = std::array<Le64, 2>;
+
+// Its low half is the volume's serial number.
+inline ObjectId GetVolumeObjectId(const files::HandleInfo& handle) {
+  return {handle.key.file_system_id, 0};
+}
 
 inline FileSummary SummarizeFile(const files::FileInfo& info) {
   const std::uint32_t attributes = ToInteger(info.dos_attributes) |

@@ -30,7 +30,14 @@ enum class FileClass : std::uint8_t {
   kValidDataLength = 39,
   kShortName = 40,
   kNormalizedName = 48,
+  kId = 59,
 };
+
+// Returns false if a files::PathSnapshot cannot answer a query of `info_class`.
+constexpr bool IsInSnapshot(FileClass info_class) {
+  return info_class != FileClass::kEa && info_class != FileClass::kFullEa &&
+         info_class != FileClass::kStream;
+}
 
 enum class FileSystemClass : std::uint8_t {
   kVolume = 1,
@@ -85,6 +92,11 @@ struct CompressionInformation {
   std::array<char, 8> no_compression;
 };
 
+struct IdInformation {
+  Le64 volume_serial_number;
+  std::array<Le64, 2> file_id;
+};
+
 struct StreamInformation {
   Le32 next_offset;
   Le32 name_size;
@@ -134,9 +146,20 @@ struct DeviceInformation {
 };
 
 struct FileSystemAttributeInformation {
-  Le32 attributes = 0x400006;  // Hard links, and Unicode names that keep their case.
+  // As NTFS reports them: Unicode names that keep their case, object IDs and hard links.
+  static constexpr std::uint32_t kBasicFeatures = 0x00410007;
+  // These need extended attributes on the storage: ACLs, the sparse attribute, named streams, and
+  // the clients' extended attributes.
+  static constexpr std::uint32_t kStoredFeatures = 0x00840048;
+
+  Le32 attributes;
   Le32 max_name_length;
   Le32 name_size;
+};
+
+struct VolumeObjectIdInformation {
+  std::array<Le64, 2> object_id;
+  std::array<char, 48> no_extended_information;
 };
 
 struct SectorSizeInformation {

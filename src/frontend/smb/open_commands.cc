@@ -1,7 +1,9 @@
 // CREATE and CLOSE.
 
+#include "files/stream_format.h"
 #include "frontend/smb/commands.h"
 #include "frontend/smb/create_contexts.h"
+#include "frontend/smb/extended_attribute_list.h"
 #include "frontend/smb/file_summary.h"
 
 namespace godwit::frontend::smb {
@@ -11,6 +13,12 @@ constexpr std::uint32_t kMaxImpersonationLevel = 3;
 constexpr std::uint32_t kSystemSecurityAccess = 0x01000000;
 constexpr std::uint32_t kReservedAccess = 0x0CE0FE00;
 constexpr std::uint32_t kReservedOptions = 0xFF000000;
+
+struct DiskIdContext {
+  Le64 file_id;
+  Le64 volume_id;
+  std::array<char, 16> reserved;
+};
 
 Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
   const auto has_option = [&](std::uint32_t option) { return (request.options & option) != 0; };
@@ -77,8 +85,14 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   const auto path = DecodeUtf16(*encoded_path);
   if (!path) co_return Fail(Status::kObjectNameInvalid);
 
-  std::string_view file_path = *path;
-  if (file_path.ends_with(kDefaultStreamName)) file_path.remove_suffix(kDefaultStreamName.size());
+  const auto parts = files::ParseStreamPath(*path);
+  if (!parts) co_return Fail(Status::kObjectNameInvalid);
+  const std::string_view file_path = parts->file;
+  options->stream_name = parts->stream;
+  if (parts->has_data_type) {
+    if (options->kind == files::FileKind::kDirectory) co_return Fail(Status::kNotADirectory);
+    options->kind = files::FileKind::kRegular;
+  }
   sessions::Session& session = exchange.GetCoreSession();
   ChainState& chain = exchange.chain;
   if (exchange.is_attribute_query) {
@@ -96,6 +110,24 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   co_return co_await OpenHandle(exchange, request, contexts, file_path, *options);
 }
 
+void AppendDiskId(const Exchange& exchange, CreateContextWriter& writer) {
+  const auto handle = exchange.GetHandleInfo();
+  if (!handle) return;
+  const records::RecordKey key = handle->key;
+  writer.AppendContext("QFid", GetBytes(DiskIdContext{key.inode, key.file_system_id}));
+}
+
+// Closes the chain's handle if that fails.
+Task<Status> SetInitialAttributes(Exchange& exchange, const CreateContexts& contexts) {
+  const sessions::HandleId handle_id = *exchange.chain.handle_id;
+  const Status status =
+      co_await SetAttributeList(exchange, contexts.attributes, /*is_part_of_open=*/true);
+  if (status == Status::kSuccess) co_return status;
+  exchange.chain.handle_id = Fail(status);
+  std::ignore = co_await exchange.GetCoreSession().Close(handle_id);
+  co_return status;
+}
+
 }  // namespace
 
 Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
@@ -104,6 +136,10 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();
+  if (!contexts.attributes.empty() && opened->action != files::CreateAction::kOpened) {
+    const Status status = co_await SetInitialAttributes(exchange, contexts);
+    if (status != Status::kSuccess) co_return status;
+  }
   exchange.has_granted_caching = opened->lease.has_value();
   CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
                           .action = ToInteger(opened->action),
@@ -111,6 +147,7 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
                           .file_id = chain.session->GetFileId(opened->handle_id)};
   CreateContextWriter writer;
   if (contexts.queries_maximal_access) writer.AppendMaximalAccess(opened->maximal_access);
+  if (contexts.queries_file_id) AppendDiskId(exchange, writer);
   if (opened->lease && opened->lease->key) {
     writer.AppendContext("RqLs", EncodeLeaseContext(*opened->lease, contexts.lease));
   }

@@ -2,6 +2,7 @@
 
 #include "files/names.h"
 #include "frontend/smb/commands.h"
+#include "frontend/smb/extended_attribute_list.h"
 #include "frontend/smb/file_summary.h"
 #include "frontend/smb/information_classes.h"
 #include "frontend/smb/security_descriptor.h"
@@ -24,7 +25,8 @@ Information EncodeInformation(const WireStructure auto& fixed_part) {
 Information EncodeInformation(WireStructure auto fixed_part, std::string_view name) {
   const std::string encoded_name = EncodeUtf16(name);
   fixed_part.name_size = ToLe32(encoded_name.size());
-  return {std::string(GetBytes(fixed_part)) + encoded_name, sizeof(fixed_part)};
+  // Windows requires space for the first character, and for the padding that follows it.
+  return {std::string(GetBytes(fixed_part)) + encoded_name, AlignTo8(sizeof(fixed_part) + 2)};
 }
 
 struct NameInformation {
@@ -34,6 +36,28 @@ struct NameInformation {
 std::string ToWindowsPath(std::string path) {
   std::ranges::replace(path, '/', '\\');
   return path;
+}
+
+// MS-SMB2 3.3.5.20.1
+bool HasNormalizedNames(Dialect dialect) {
+  return dialect == Dialect::kSmb300 || dialect >= Dialect::kSmb311;
+}
+
+// A name in the 8.3 form is its own short name. No other has one.
+Result<Information> EncodeShortName(std::string_view name) {
+  const auto is_valid_part = [](std::string_view part, std::size_t max_size) {
+    return !part.empty() && part.size() <= max_size &&
+           std::ranges::all_of(part, [](char character) {
+             return character > ' ' &&
+                    std::string_view("+,.:;=[]").find(character) == std::string_view::npos;
+           });
+  };
+  const std::size_t period = name.find('.');
+  if (!is_valid_part(name.substr(0, period), 8) ||
+      (period != std::string_view::npos && !is_valid_part(name.substr(period + 1), 3))) {
+    return Fail(Status::kNotSupported);
+  }
+  return EncodeInformation(NameInformation{}, name);
 }
 
 AllInformation DescribeFile(const files::FileInfo& file, const files::HandleInfo& handle,
@@ -53,7 +77,30 @@ AllInformation DescribeFile(const files::FileInfo& file, const files::HandleInfo
                   (handle.is_delete_on_close ? CreateRequest::kDeleteOnClose : 0)};
 }
 
+Information EncodeStreams(const std::vector<files::StreamInfo>& streams) {
+  Information list;
+  std::size_t last_offset = 0;
+  for (const files::StreamInfo& stream : streams) {
+    PadTo8(list.bytes);
+    if (!list.bytes.empty())
+      StoreStructure(list.bytes, last_offset, ToLe32(list.bytes.size() - last_offset));
+    last_offset = list.bytes.size();
+    const StreamInformation entry{.size = stream.size, .allocated_size = stream.allocated_size};
+    const Information encoded = EncodeInformation(entry, ":" + stream.name + ":$DATA");
+    list.bytes += encoded.bytes;
+    list.fixed_size = encoded.fixed_size;
+  }
+  return list;
+}
+
 Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
+  if (info_class == FileClass::kStream) {
+    co_return (co_await exchange.CallOnHandle(&FileService::ListStreams)).map(EncodeStreams);
+  }
+  if (info_class == FileClass::kEa) {
+    const auto size = co_await QueryAttributeListSize(exchange);
+    co_return size.map([](Le32 value) { return EncodeInformation(value); });
+  }
   const auto file = co_await exchange.QueryInfo();
   if (!file) co_return Fail(file.error());
   const auto handle = exchange.GetHandleInfo();
@@ -69,8 +116,8 @@ Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
       co_return EncodeInformation(all.standard);
     case kInternal:
       co_return EncodeInformation(all.inode);
-    case kEa:
-      co_return EncodeInformation(all.ea_size);
+    case kId:
+      co_return EncodeInformation(IdInformation{handle->key.file_system_id, {file->inode, 0}});
     case kAccess:
       co_return EncodeInformation(all.access);
     case kPosition:
@@ -82,6 +129,8 @@ Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
     case kAll:
       co_return EncodeInformation(all, ToWindowsPath("/" + handle->path));
     case kNormalizedName:
+      if (!HasNormalizedNames(exchange.connection.GetNegotiation().GetDialect()))
+        co_return Fail(Status::kNotSupported);
       co_return EncodeInformation(NameInformation{}, ToWindowsPath(handle->path));
     case kNetworkOpen:
       co_return EncodeInformation(NetworkOpenInformation{SummarizeFile(*file)});
@@ -89,15 +138,8 @@ Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
       co_return EncodeInformation(AttributeTagInformation{all.basic.attributes});
     case kCompression:
       co_return EncodeInformation(CompressionInformation{file->size});
-    case kStream:
-      if (file->is_directory) co_return Information();
-      co_return EncodeInformation(
-          StreamInformation{.size = file->size, .allocated_size = file->allocated_size},
-          kDefaultStreamName);
-    case kFullEa:
-      co_return Fail(kEasNotSupported);
     case kAlternateName:
-      co_return Fail(Status::kNotSupported);
+      co_return EncodeShortName(files::GetLastName(handle->path));
     default:
       co_return Fail(kInvalidInfoClass);
   }
@@ -114,28 +156,38 @@ Task<Result<Information>> QuerySpaceUsage(Exchange& exchange, FileSystemClass in
       : EncodeInformation(FullSizeInformation{total_count, available_count, available_count});
 }
 
+Task<Result<Information>> QueryFeatures(Exchange& exchange) {
+  using Features = FileSystemAttributeInformation;
+  const auto has_attributes = co_await exchange.GetCoreSession().CallOnTree(
+      exchange.chain.tree_id, &FileService::HasExtendedAttributes);
+  if (!has_attributes) co_return Fail(has_attributes.error());
+  const Features features{
+      .attributes = Features::kBasicFeatures | (*has_attributes ? Features::kStoredFeatures : 0),
+      .max_name_length = files::kMaxNameSize};
+  // Applications assume FAT's limits for a file system with any other name.
+  co_return EncodeInformation(features, "NTFS");
+}
+
 Task<Result<Information>> QueryFileSystem(Exchange& exchange, FileSystemClass info_class) {
+  const auto handle = exchange.GetHandleInfo();
+  if (!handle) co_return Fail(handle.error());
   switch (info_class) {
     case FileSystemClass::kVolume:
-      co_return exchange.GetCoreSession()
-          .GetHandleInfo(*exchange.chain.handle_id)
-          .map([](const files::HandleInfo& handle) {
-            return EncodeInformation(VolumeInformation{.serial_number = handle.key.file_system_id},
-                                     "Godwit");
-          });
+      co_return EncodeInformation(
+          VolumeInformation{.serial_number = handle->key.file_system_id},
+          exchange.GetCoreSession().GetShareName(*exchange.chain.handle_id));
+    case FileSystemClass::kObjectId:
+      co_return EncodeInformation(VolumeObjectIdInformation{GetVolumeObjectId(*handle)});
     case FileSystemClass::kSize:
     case FileSystemClass::kFullSize:
       co_return co_await QuerySpaceUsage(exchange, info_class);
     case FileSystemClass::kDevice:
       co_return EncodeInformation(DeviceInformation{});
     case FileSystemClass::kAttribute:
-      // Applications assume FAT's limits for a file system with any other name.
-      co_return EncodeInformation(
-          FileSystemAttributeInformation{.max_name_length = files::kMaxNameSize}, "NTFS");
+      co_return co_await QueryFeatures(exchange);
     case FileSystemClass::kSectorSize:
       co_return EncodeInformation(SectorSizeInformation{});
     case FileSystemClass::kControl:
-    case FileSystemClass::kObjectId:
       co_return Fail(Status::kInvalidParameter);
   }
   co_return Fail(kInvalidInfoClass);
@@ -160,6 +212,13 @@ Task<Status> QuerySecurity(Exchange& exchange, const QueryInfoRequest& request) 
   co_return Status::kSuccess;
 }
 
+Task<Status> QueryAttributes(Exchange& exchange, const QueryInfoRequest& request) {
+  std::string list;
+  const Status status = co_await QueryAttributeList(exchange, request, list);
+  if (!list.empty()) AppendResponse(exchange.output, list);
+  co_return status;
+}
+
 }  // namespace
 
 Task<Status> ExecuteQueryInfo(Exchange& exchange, QueryInfoRequest request) {
@@ -167,6 +226,8 @@ Task<Status> ExecuteQueryInfo(Exchange& exchange, QueryInfoRequest request) {
   Result<Information> information = Fail(Status::kInvalidParameter);
   switch (request.info_type) {
     case InfoType::kFile:
+      if (FileClass{request.info_class} == FileClass::kFullEa)
+        co_return co_await QueryAttributes(exchange, request);
       information = co_await QueryFile(exchange, FileClass{request.info_class});
       break;
     case InfoType::kFileSystem:

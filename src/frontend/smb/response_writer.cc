@@ -19,7 +19,10 @@ Buffer& ResponseWriter::StartResponse() {
 }
 
 std::string_view ResponseWriter::FinishResponse(Header header, bool is_last) {
-  if (!HasResponseBody(Status{header.status.value()})) {
+  // A failed server-side copy reports its progress or the limits.
+  const bool keeps_body =
+      header.GetCommand() == Command::kIoctl || HasResponseBody(Status{header.status.value()});
+  if (!keeps_body || output_.size() == finished_size_ + sizeof(Header)) {
     AppendStructure(StartResponse(), ErrorResponse{});
   }
   if (is_compound_) PadTo8(output_);

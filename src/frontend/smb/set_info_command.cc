@@ -1,6 +1,7 @@
 // SET_INFO.
 
 #include "frontend/smb/commands.h"
+#include "frontend/smb/extended_attribute_list.h"
 #include "frontend/smb/file_summary.h"
 #include "frontend/smb/information_classes.h"
 #include "frontend/smb/security_descriptor.h"
@@ -56,6 +57,12 @@ Task<Status> SetName(Exchange& exchange, FileClass info_class, std::string_view 
       information->can_replace != 0);
 }
 
+Task<Status> SetAttributes(Exchange& exchange, std::string_view input) {
+  const auto attributes = ParseAttributeList(input);
+  if (!attributes) co_return attributes.error();
+  co_return co_await SetAttributeList(exchange, *attributes, /*is_part_of_open=*/false);
+}
+
 Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::string_view input) {
   const auto number = ReadStructure<Le64>(input);
   switch (info_class) {
@@ -79,7 +86,7 @@ Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::s
       exchange.FindOpen()->position = *number;
       co_return Status::kSuccess;
     case kFullEa:
-      co_return kEasNotSupported;
+      co_return co_await SetAttributes(exchange, input);
     case kMode:
     case kShortName:
     case kValidDataLength:

@@ -31,6 +31,7 @@ struct WatchState;
 // What the protocol adds to a handle.
 struct OpenState final : sessions::HandleExtension {
   std::uint64_t position = 0;  // FilePositionInformation; no read or write depends on it.
+  std::uint32_t next_attribute_index = 0;  // Of a scan of the extended attributes.
   std::unique_ptr<Enumeration> enumeration;
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;

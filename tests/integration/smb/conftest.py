@@ -1,4 +1,5 @@
 import contextlib
+import os
 
 import pytest
 
@@ -31,3 +32,11 @@ def connect_smb(connect_socket):
 def path(test_directory):
     """The path of a file that does not exist yet in the shared cluster."""
     return f"{test_directory}/file"
+
+
+@pytest.fixture
+def extended_attributes(cluster, test_directory):
+    try:
+        os.setxattr(cluster.share_directory / test_directory, "user.test", b"")
+    except OSError as error:
+        pytest.skip(f"the temporary directory has no extended attributes: {error}")

@@ -23,6 +23,18 @@ Command = enum.IntEnum(
     "LOCK IOCTL CANCEL ECHO QUERY_DIRECTORY CHANGE_NOTIFY QUERY_INFO SET_INFO",
     start=0,
 )
+
+
+class Control(enum.IntEnum):
+    CREATE_OR_GET_OBJECT_ID = 0x900C0
+    SET_SPARSE = 0x900C4
+    QUERY_ALLOCATED_RANGES = 0x940CF
+    SET_ZERO_DATA = 0x980C8
+    REQUEST_RESUME_KEY = 0x140078
+    ENUMERATE_SNAPSHOTS = 0x144064
+    COPY_CHUNKS_WRITE = 0x1480F2
+
+
 Response = namedtuple(
     "Response", "status flags message_id tree_id session_id body async_id credit_count"
 )
@@ -38,6 +50,7 @@ class Status(enum.IntEnum):
     MORE_PROCESSING_REQUIRED = 0xC0000016
     ACCESS_DENIED = 0xC0000022
     OBJECT_NAME_INVALID = 0xC0000033
+    OBJECT_NAME_NOT_FOUND = 0xC0000034
     OBJECT_PATH_SYNTAX_BAD = 0xC000003B
     SHARING_VIOLATION = 0xC0000043
     FILE_LOCK_CONFLICT = 0xC0000054
@@ -63,6 +76,25 @@ def encode_create(path, access="rw", share="rwd", disposition=3, attributes=0):
     name = encode_text(path.replace("/", "\\"))
     masks = sum(map(ACCESS_BITS.get, access)), attributes, sum(map(SHARE_BITS.get, share))
     return struct.pack("<H22xIIII4xHH8x", 57, *masks, disposition, 120, len(name)) + name
+
+
+def encode_contexts(contexts):
+    encoded = b""
+    for index, (name, data) in enumerate(contexts.items()):
+        padded = data + bytes(-len(data) % 8)
+        next_offset = 24 + len(padded) if index < len(contexts) - 1 else 0
+        encoded += struct.pack("<IHH2xHI8s", next_offset, 16, 4, 24, len(data), name.encode())
+        encoded += padded
+    return encoded
+
+
+def decode_contexts(entry):
+    contexts = {}
+    while entry:
+        next_offset, name_offset, data_offset, size = struct.unpack_from("<IH4xHI", entry)
+        contexts[entry[name_offset:name_offset + 4].decode()] = entry[data_offset:][:size]
+        entry = entry[next_offset:] if next_offset else b""
+    return contexts
 
 
 def encode_lock(file_id, offset, length, flags):
@@ -213,6 +245,22 @@ class RawClient:
     def set_info(self, file_id, info_class, value, info_type=1, parts=0):
         body = struct.pack("<HBBIH2xI", 33, info_type, info_class, len(value), 96, parts)
         return self.execute_request(Command.SET_INFO, body + file_id + value).status
+
+    def control_file(self, file_id, control_code, data=b""):
+        """Returns the status and the output."""
+        body = struct.pack("<H2xI16sII12xII4x", 57, control_code, file_id, 120, len(data), 4096, 1)
+        response = self.execute_request(Command.IOCTL, body + data)
+        return response.status, response.body[48:]
+
+    def create_file(self, path, access, share, disposition=1, **contexts):
+        """Takes the masks as numbers. Returns the status, the file ID and the returned contexts."""
+        name = encode_text(path.replace("/", "\\"))
+        padded_name = name + bytes(-len(name) % 8)
+        encoded = encode_contexts(contexts)
+        body = struct.pack("<H22xI4xII4xHHII", 57, access, share, disposition, 120, len(name),
+                           120 + len(padded_name), len(encoded))
+        response = self.execute_request(Command.CREATE, body + padded_name + encoded)
+        return response.status, response.body[64:80], decode_contexts(response.body[88:])
 
     def cancel_request(self, async_id):
         header = HEADER.pack(b"\xfeSMB", 64, 0, 0, Command.CANCEL, 0, ASYNC, 0, 0,

@@ -9,8 +9,8 @@ from smb.raw_client import HEADER, Command, Status, encode_create
 RELATED_FILE_ID = b"\xff" * 16
 OPEN = 1
 QUERY_ATTRIBUTES = 1
-# Basic, standard, access, all, stream, network open, normalized name, and an invalid one.
-INFO_CLASSES = (4, 5, 8, 18, 22, 34, 48, 99)
+# Basic, standard, access, all, network open, normalized name, ID, and an invalid one.
+INFO_CLASSES = (4, 5, 8, 18, 34, 48, 59, 99)
 
 
 def encode_requests(path, access):
@@ -41,7 +41,7 @@ def execute_compound(client, requests):
 @pytest.mark.parametrize("name, expected", [
     ("FILE", Status.SUCCESS), ("", Status.SUCCESS), ("link", Status.SUCCESS),
     ("locked", Status.SUCCESS), ("deleted", Status.DELETE_PENDING),
-    ("absent", 0xC0000034), ("absent/file", 0xC000003A), ("a:b", Status.OBJECT_NAME_INVALID),
+    ("absent", 0xC0000034), ("absent/file", 0xC000003A), ("a|b", Status.OBJECT_NAME_INVALID),
 ])
 def test_answers_equal_those_of_a_handle(cluster, connect_smb, test_directory, name, expected):
     directory = cluster.share_directory / test_directory

@@ -67,7 +67,7 @@ def test_invalid_body_fails_only_its_request(client, path, case):
 
 def test_invalid_names_are_refused(client):
     assert client.try_open("../cluster") == Status.OBJECT_PATH_SYNTAX_BAD
-    for name in ("a\0b", "a\ud800", "a:stream", "a" * 256):
+    for name in ("a\0b", "a\ud800", "a:stream:$OTHER", "a" * 256):
         assert client.try_open(name) == Status.OBJECT_NAME_INVALID
 
 

@@ -3,8 +3,6 @@
 import os
 import struct
 
-import pytest
-
 from smb.raw_client import Command, Status
 
 BASIC_CLASS, NAMES_CLASS = 4, 12
@@ -13,14 +11,6 @@ BASIC_INFORMATION = struct.Struct("<Q24xI4x")  # The creation time and the attri
 DACL = {"info_class": 0, "info_type": 3, "parts": 4}
 EVERYONE_SID = bytes.fromhex("010100000000000100000000")
 SYSTEM_SID = bytes.fromhex("010100000000000512000000")
-
-
-@pytest.fixture
-def extended_attributes(cluster, test_directory):
-    try:
-        os.setxattr(cluster.share_directory / test_directory, "user.test", b"")
-    except OSError as error:
-        pytest.skip(f"the temporary directory has no extended attributes: {error}")
 
 
 def get_attributes(client, file_id):

@@ -1,0 +1,27 @@
+#pragma once
+
+// The control codes for files and directories (MS-FSCC 2.3).
+
+#include <string>
+#include <string_view>
+
+#include "frontend/smb/exchange.h"
+
+namespace godwit::frontend::smb {
+
+// One IOCTL on the chain's handle.
+struct FileControl {
+  Exchange& exchange;
+  std::string_view input;
+  std::size_t max_output_size = 0;
+  std::string output;  // If it is not empty, the response has it whatever the status is.
+};
+
+// Requires: the chain's handle is open, and is no pipe.
+Task<Status> ExecuteFileControl(std::uint32_t control_code, FileControl& control);
+
+// Server-side copy (MS-SMB2 3.3.5.15.5 and 3.3.5.15.6).
+Status RequestResumeKey(FileControl& control);
+Task<Status> CopyChunks(FileControl& control, bool needs_readable_target);
+
+}  // namespace godwit::frontend::smb

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+# A mutation's name can be followed by the definitions that it needs.
 MUTATIONS = {
     "records": [
         "NO_GENERATION_CHECK", "EVICTED_NODE_NOT_AWAITED", "RELEASE_AT_EVICTION",
@@ -17,6 +18,12 @@ MUTATIONS = {
     "hand_off": [
         "CANCELLED_SUCCESSOR_ACCEPTS", "NO_REPORT", "PENDING_REQUEST_IGNORED",
         "UNANSWERED_RELEASE_IGNORED", "SUCCESSORS_SURVIVE_FREEZE"],
+    "directory": [
+        "VALUE_SERVED_DURING_CLAIM", "READ_STORED_DURING_CLAIM", "READ_STORED_ACROSS_CLAIM",
+        "OVERLAPPED_OUTCOME_STORED CHANGE_COUNT=2 MOVES=0", "CLAIM_NOT_RESTORED",
+        "PROVISIONAL_RECORD_CACHES", "CLAIM_BEFORE_MARKERS NODE_COUNT=4", "NO_CONFIRMATION",
+        "OLD_ANSWER_ACCEPTED", "NO_RECALL HOLDS=1", "RECALL_IGNORES_LOAD HOLDS=1",
+        "HOLD_SURVIVES_MOVE HOLDS=1", "RECALLING_CLAIM_OMITS_ONE_MARKER HOLDS=1"],
     "fencing": [
         "NO_LEASE_WAIT", "NO_FENCE", "NO_REVOCATION", "CACHED_REVOCATION", "CACHED_COUNTER",
         "TIME_NOTED_AFTER_WRITE", "REVOCATION_READ_BEFORE_WRITE", "COUNTER_READ_BEFORE_REVOCATION",
@@ -43,6 +50,9 @@ def run_verifier(directory, model, definitions):
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),
+    ("directory", []),
+    ("directory", ["HOLDS=1"]),
+    ("directory", ["MOVES=0", "CHANGE_COUNT=2", "READ_COUNT=2", "IS_CACHED=0"]),
     ("fencing", []),
 ])
 def test_model_has_no_violation(tmp_path, model, definitions):
@@ -54,4 +64,4 @@ def test_model_has_no_violation(tmp_path, model, definitions):
 @pytest.mark.parametrize(
     "model, mutation", [(model, name) for model, names in MUTATIONS.items() for name in names])
 def test_mutation_violates_an_assertion(tmp_path, model, mutation):
-    assert "assertion violated" in run_verifier(tmp_path, model, [f"MUTATION={mutation}"])
+    assert "assertion violated" in run_verifier(tmp_path, model, f"MUTATION={mutation}".split())

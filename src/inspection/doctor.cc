@@ -140,6 +140,7 @@ Task<> Doctor::CheckDiagnoses() {
   const Poll::Responses responses = co_await AskMembers(std::move(request));
   for (const auto& [node, response] : responses) {
     examination_->report.mutable_problems()->MergeFrom(response.diagnosis().problems());
+    examination_->report.mutable_warnings()->MergeFrom(response.diagnosis().warnings());
   }
   for (const Mismatch& mismatch : FindMismatches(responses, &proto::NodeDiagnosis::settings)) {
     AddProblem(Problem::CONFIGURATION, mismatch.node, mismatch.name + " " + mismatch.comparison,

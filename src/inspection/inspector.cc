@@ -61,6 +61,12 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
     *response.mutable_diagnosis() = co_await doctor_.DiagnoseNode();
   } else if (message.has_probe_volumes()) {
     *response.mutable_diagnosis() = co_await doctor_.ProbeVolumes();
+  } else if (message.has_node_action()) {
+    const proto::NodeActionRequest& request = message.node_action();
+    if (run_action_ && (!request.has_node_id() || request.node_id() == context_.GetNodeId())) {
+      *response.mutable_outcome() = co_await run_action_(request.action());
+      response.mutable_outcome()->set_node_id(context_.GetNodeId());
+    }
   } else if (message.has_read_clock()) {
     response.set_wall_time(context_.environment.scheduler.GetWallTime().time_since_epoch().count());
   } else if (message.has_write_challenge()) {
@@ -158,6 +164,31 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   }
   for (const Member member : outcome.silent_members) {
     result.mutable_force_close()->add_silent_node_ids(ToInteger(member.id));
+  }
+  co_return result;
+}
+
+Task<sessions::AdminResult> Inspector::RunNodeAction(const proto::NodeActionRequest& request) {
+  if (request.action() != proto::NodeActionRequest::RELOAD &&
+      (request.action() != proto::NodeActionRequest::RESTART || !request.has_node_id())) {
+    co_return FailRequest(Status::kInvalidParameter,
+                          "action={} is invalid; expected RELOAD, or RESTART with a node_id",
+                          ToInteger(request.action()));
+  }
+  Message message;
+  *message.mutable_node_action() = request;
+  const Poll::Outcome outcome = co_await context_.AskMembers(std::move(message));
+  proto::AdminResponse result;
+  proto::NodeActionResponse& body = *result.mutable_node_action();
+  for (const auto& [node, response] : outcome.responses) {
+    if (response.has_outcome()) *body.add_outcomes() = response.outcome();
+  }
+  for (const Member member : outcome.silent_members) {
+    if (!request.has_node_id() || request.node_id() == ToInteger(member.id))
+      body.add_silent_node_ids(ToInteger(member.id));
+  }
+  if (body.outcomes().empty() && body.silent_node_ids().empty()) {
+    co_return FailRequest(Status::kInvalidParameter, "node {} is no member", request.node_id());
   }
   co_return result;
 }

@@ -5,23 +5,29 @@
 
 namespace godwit::inspection {
 
+using NodeActionRunner =
+    std::function<Task<proto::NodeActionResponse::Outcome>(proto::NodeActionRequest::Action)>;
+
 // Serves an administrator's queries and forced closes for the whole cluster: asks every member,
 // answers as a member, and merges the answers.
 class Inspector {
  public:
+  // Both functions can be null.
   Inspector(const Modules& modules, PeerSender<Message> send, std::string cluster_directory,
-            HostDiagnoser diagnose_host)
+            HostDiagnoser diagnose_host, NodeActionRunner run_action)
       : context_(modules, std::move(send)),
-        doctor_(context_, std::move(cluster_directory), std::move(diagnose_host)) {}
+        doctor_(context_, std::move(cluster_directory), std::move(diagnose_host)),
+        run_action_(std::move(run_action)) {}
 
   const cluster_log::View& GetView() const { return context_.poll.GetView(); }
   void HandleView(const cluster_log::View& view) { context_.poll.HandleView(view); }
   void HandleMessage(NodeId sender, const Message& message);
 
-  // Both require that the caller has authorized the user.
+  // These require that the caller has authorized the user.
   Task<sessions::AdminResult> InspectCluster(const proto::InspectRequest& request);
   Task<sessions::AdminResult> ForceClose(const sessions::User& administrator,
                                          const proto::ForceCloseRequest& request);
+  Task<sessions::AdminResult> RunNodeAction(const proto::NodeActionRequest& request);
 
  private:
   Task<persistent::RequestResult<Message::Query>> PrepareQuery(proto::InspectRequest request);
@@ -31,6 +37,7 @@ class Inspector {
 
   Context context_;
   Doctor doctor_;
+  NodeActionRunner run_action_;
   TaskScope tasks_;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "effects/wait_queue.h"
+#include "membership/lease_file.h"
 #include "membership/timing.h"
 
 namespace godwit::membership {
@@ -18,6 +20,8 @@ constexpr Duration kNonMemberTurnInterval = 6s;
 // host whose next incarnation has joined meanwhile.
 constexpr Duration kMaxNonMemberViewAge = 2s;
 constexpr Duration kWarningInterval = 10s;
+// A node that can still write renews its lease several times in this time.
+constexpr Duration kTestDuration = 1500ms;
 
 }  // namespace
 
@@ -105,6 +109,64 @@ Task<Result<void, std::string>> Fencer::ConfirmDeath(NodeId id) {
   if (!published) co_return Fail(published.error().message);
   deaths_.ExpectDeath(id);
   co_return {};
+}
+
+// The result is not recorded as a fence. The eviction that followed would stop the node even if the
+// agent did nothing, and the test would pass.
+Task<Result<void, std::string>> Fencer::TestAgent(NodeId id) {
+  const cluster_log::View& view = context_.GetView();
+  const auto entry = std::ranges::find(view.members, id, &Member::id);
+  if (context_.options.fencing_method == FencingMethod::kProcess) {
+    co_return Fail(R"(cluster.fencing="process" has no agent)");
+  }
+  if (entry == view.members.end()) co_return Fail(fmt::format("node {} is no member", id));
+  const cluster_log::NodeMode mode = view.GetMode(id);
+  if (id == context_.self.id || view.GetServingNodes().contains(id) ||
+      (mode != cluster_log::NodeMode::kDrained && mode != cluster_log::NodeMode::kDrainedByForce) ||
+      !detector_.GetPeers().at(*entry).message.heartbeat().is_vacant()) {
+    co_return Fail(fmt::format(
+        "the test would end node {0}'s sessions; first run `godwit node drain {0}`", id));
+  }
+  const Member member = *entry;
+  // A node that has stopped by itself would pass with any agent.
+  if (detector_.MayHaveFailed(member))
+    co_return Fail(fmt::format("node {} is not renewing its lease", id));
+
+  context_.logger.warn("running the fence agent for node {}, as an administrator's test", id);
+  const auto target = agent_target_ids_.insert(id);
+  Result<void, std::string> result;
+  WaitQueue completion(context_.scheduler);
+  context_.host.RunFenceAgent(member, view.GetMounts(member), [&](auto agent_result) {
+    result = std::move(agent_result);
+    completion.NotifyAll();
+  });
+  co_await completion.Wait();
+  agent_target_ids_.erase(target);
+  if (!result) co_return Fail("the agent failed: " + result.error());
+
+  const auto first_counter = co_await ReadCounter(member);
+  co_await SleepFor(context_.scheduler, kTestDuration);
+  const auto second_counter = co_await ReadCounter(member);
+  // Its successor deletes the file, but only after the proof of its death.
+  if (!second_counter && second_counter.error().code == cluster_log::LogErrorCode::kMissing)
+    co_return {};
+  if (!first_counter || !second_counter)
+    co_return Fail((first_counter ? second_counter : first_counter).error().message);
+  if (*first_counter == *second_counter) co_return {};
+  co_return Fail(
+      fmt::format("the agent reported success, but node {} still writes to the storage", id));
+}
+
+Task<cluster_log::LogResult<std::uint64_t>> Fencer::ReadCounter(Member member) const {
+  return context_.RunIncarnationJob([member](const Directory& directory) {
+    FileSystem& file_system = directory.GetFileSystem();
+    const std::string name = GetIncarnationFileName(member);
+    const auto counter =
+        OpenLeaseFile(file_system, directory.GetDescriptor(), name).and_then([&](Descriptor file) {
+          return ReadLeaseCounter(file_system, *ScopedDescriptor(file_system, file));
+        });
+    return directory.AddContext(counter, "read", name);
+  });
 }
 
 // After the death of all members, a node can join once its own predecessor is dead. If the agent

@@ -16,9 +16,10 @@ namespace godwit::membership {
 class Fencer {
  public:
   // `handle_fence` runs whenever an agent has succeeded.
-  Fencer(const Context& context, DeathMonitor& deaths, LeaseMonitor& leases,
-         const LogFollower& log_follower, Callback handle_fence)
+  Fencer(const Context& context, const FailureDetector& detector, DeathMonitor& deaths,
+         LeaseMonitor& leases, const LogFollower& log_follower, Callback handle_fence)
       : context_(context),
+        detector_(detector),
         deaths_(deaths),
         leases_(leases),
         log_follower_(log_follower),
@@ -44,7 +45,8 @@ class Fencer {
   // Adds the fenced incarnations, and the latest failure of each agent that this node runs.
   void ReportResults(proto::Heartbeat& heartbeat) const;
 
-  // See Membership::ConfirmDeath.
+  // See Membership.
+  Task<Result<void, std::string>> TestAgent(NodeId id);
   Task<Result<void, std::string>> ConfirmDeath(NodeId id);
 
  private:
@@ -56,12 +58,14 @@ class Fencer {
     std::string error;
   };
 
+  Task<cluster_log::LogResult<std::uint64_t>> ReadCounter(Member member) const;
   bool IsResponsibleFor(Member member) const;
   void StartAgentIfDue(Member member, Target& target);
   void HandleAgentResult(Member member, Result<void, std::string> result);
   void RecordFence(Member member);
 
   const Context& context_;
+  const FailureDetector& detector_;
   DeathMonitor& deaths_;
   LeaseMonitor& leases_;
   const LogFollower& log_follower_;

@@ -45,7 +45,8 @@ Membership::Membership(Environment environment, Options options, Storage& storag
       log_follower_(
           context_, [this](ClusterState state) { HandleState(std::move(state)); },
           [this](std::string_view reason) { RestartProcess(reason); }),
-      fencer_(context_, deaths_, leases_, log_follower_, [this] { election_.ProposeIfDue(); }),
+      fencer_(context_, detector_, deaths_, leases_, log_follower_,
+              [this] { election_.ProposeIfDue(); }),
       admission_(context_),
       joiner_(context_, detector_, [this](const std::string& reason) { RefuseToServe(reason); }),
       mounts_(context_),
@@ -110,6 +111,10 @@ void Membership::RequestNewView(Generation generation, std::optional<ModeChange>
 
 void Membership::ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion) {
   tasks_.Spawn(CompleteWith(fencer_.ConfirmDeath(id), std::move(completion)));
+}
+
+void Membership::TestFenceAgent(NodeId id, Function<void(Result<void, std::string>)> completion) {
+  tasks_.Spawn(CompleteWith(fencer_.TestAgent(id), std::move(completion)));
 }
 
 void Membership::PublishOwnDeath(Callback completion) {

@@ -79,6 +79,9 @@ class Membership {
   // that node's lease has ended and the statement is stored. Fails if the node is not evicted.
   void ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion);
 
+  // Runs the agent for the drained member `id`, and succeeds if that stops its lease renewals.
+  void TestFenceAgent(NodeId id, Function<void(Result<void, std::string>)> completion);
+
   // Stops, and stores proof of this incarnation's death. `completion` must exit the process.
   // Requires: what Host::StopServing achieves.
   void PublishOwnDeath(Callback completion);

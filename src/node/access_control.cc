@@ -33,7 +33,17 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
     co_return co_await cluster_.ConfirmDeath(request.confirm_dead().node_id());
   if (request.has_node_mode()) co_return co_await cluster_.SetNodeMode(request.node_mode());
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
-  if (request.has_inspect()) co_return co_await inspector_->InspectCluster(request.inspect());
+  if (request.has_node_action())
+    co_return co_await inspector_->RunNodeAction(request.node_action());
+  if (request.has_fence_test())
+    co_return co_await settings_.TestFencing(request.fence_test().node_id());
+  if (request.has_setting_list()) co_return co_await settings_.ListSettings();
+  if (request.has_setting_set()) co_return co_await settings_.SetSetting(request.setting_set());
+  if (request.has_inspect()) {
+    auto response = co_await inspector_->InspectCluster(request.inspect());
+    if (response) settings_.AddFencingWarning(*response->mutable_inspect());
+    co_return response;
+  }
   if (request.has_force_close()) {
     co_return co_await inspector_->ForceClose(user, request.force_close());
   }

@@ -5,6 +5,7 @@
 #include "identity/identity_service.h"
 #include "inspection/inspector.h"
 #include "node/cluster_administration.h"
+#include "node/cluster_settings.h"
 #include "persistent/administration.h"
 #include "sessions/access_policy.h"
 
@@ -16,8 +17,13 @@ class AccessControl final : public sessions::AccessPolicy {
  public:
   // `inspector` may still be under construction.
   AccessControl(identity::IdentityService& identities, persistent::Administration& databases,
-                ClusterAdministration& cluster, inspection::Inspector* inspector)
-      : identities_(identities), databases_(databases), cluster_(cluster), inspector_(inspector) {}
+                ClusterAdministration& cluster, ClusterSettings& settings,
+                inspection::Inspector* inspector)
+      : identities_(identities),
+        databases_(databases),
+        cluster_(cluster),
+        settings_(settings),
+        inspector_(inspector) {}
 
   Task<Result<sessions::User>> Authenticate(sessions::LogonAttempt attempt,
                                             std::string password) override;
@@ -44,6 +50,7 @@ class AccessControl final : public sessions::AccessPolicy {
   identity::IdentityService& identities_;
   persistent::Administration& databases_;
   ClusterAdministration& cluster_;
+  ClusterSettings& settings_;
   inspection::Inspector* inspector_;
 };
 

@@ -84,6 +84,14 @@ Task<Result<void, std::string>> ClusterAdministration::AdmitMount(std::uint64_t 
       });
 }
 
+Task<persistent::RequestResult<>> ClusterAdministration::TestFenceAgent(NodeId id) {
+  const auto result = co_await CallControlLoop<Result<void, std::string>>(
+      [this, id](auto return_value) { membership_.TestFenceAgent(id, std::move(return_value)); });
+  if (result) co_return {};
+  co_return persistent::FailRequest(Status::kUnexpectedIoError, "the fence test failed: {}",
+                                    result.error());
+}
+
 Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
   const membership::ClusterStatus status = co_await GetMembershipStatus();
   proto::AdminResponse response;
@@ -94,6 +102,8 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     proto::ClusterStatusResponse::Node& entry = *body.add_nodes();
     entry.set_id(ToInteger(node.id));
     entry.set_pid(node.process_id);
+    const auto member = std::ranges::find(status.view.members, node.id, &Member::id);
+    if (member != status.view.members.end()) entry.set_incarnation(ToInteger(member->incarnation));
     entry.set_state(std::string(GetNodeStateName(node.state)));
     entry.set_fencing_error(node.fencing_error);
     entry.set_storage_error(files_.GetStorageError(node.id));

@@ -35,7 +35,8 @@ class ClusterAdministration {
   // Completes when a view has the mode; the moves follow.
   Task<sessions::AdminResult> SetNodeMode(const proto::NodeModeRequest& request);
 
-  // Calls Membership::AdmitMount from the record loop.
+  // These call Membership from the record loop.
+  Task<persistent::RequestResult<>> TestFenceAgent(NodeId id);
   Task<Result<void, std::string>> AdmitMount(std::uint64_t device, MountInfo mount);
 
  private:

@@ -22,6 +22,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     : control_loop_(std::move(control_loop)),
       environment_(record_loop.environment),
       handle_recovery_(record_loop.handle_recovery),
+      daemon_(record_loop.daemon),
       membership_(control_loop_.environment, options.membership, control_loop_.storage,
                   control_loop_.transport, control_loop_.host, environment_.scheduler,
                   CreateMembershipListener(record_loop.transport)),
@@ -61,7 +62,9 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              AddMountGuard(options.files, administration_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, files_, options.smb),
-      access_control_(identities_, database_administration_, administration_, &inspector_),
+      settings_(databases_, record_loop.cryptography, administration_, daemon_),
+      access_control_(identities_, database_administration_, administration_, settings_,
+                      &inspector_),
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = std::bind_front(
                      &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
@@ -73,9 +76,14 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
           {environment_, record_loop.storage, records_, recovery_, addresses_, identities_, files_,
            sessions_},
           dispatcher_.ConnectModule<inspection::Message>(PeerEnvelope::INSPECTION, &inspector_),
-          options.membership.cluster_directory, record_loop.diagnose_host),
+          options.membership.cluster_directory, record_loop.diagnose_host,
+          daemon_ != nullptr ? std::bind_front(&DaemonControl::RunAction, daemon_)
+                             : inspection::NodeActionRunner()),
       handover_(CreateHandoverDependencies(), options.client_addresses) {
-  databases_.SetReservedChangeHandler([this] { sessions_.HandleIdentityChange(); });
+  databases_.SetReservedChangeHandler([this] {
+    settings_.HandleReservedChange();
+    sessions_.HandleIdentityChange();
+  });
   tasks_.Spawn(JoinCluster());
   tasks_.Spawn(identities_.IdentifyShares());
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
@@ -107,6 +115,7 @@ void Node::HandleView(const cluster_log::View& view) {
   inspector_.HandleView(view);
   sessions_.HandleView(view);
   handover_.HandleView(view);
+  if (daemon_ != nullptr) daemon_->HandleView(view);
   dispatcher_.DeliverHeldMessages();
 }
 

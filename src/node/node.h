@@ -51,9 +51,10 @@ struct RecordLoop {
   identity::Cryptography& cryptography;
   addresses::Backend* address_backend = nullptr;  // Required if there are public addresses.
   identity::DomainBackend* domain_backend = nullptr;
-  // Both can be null.
+  // These can be null.
   inspection::HostDiagnoser diagnose_host;
   std::function<void()> handle_recovery;
+  DaemonControl* daemon = nullptr;  // May still be under construction.
 };
 
 struct Statistics {
@@ -108,6 +109,7 @@ class Node {
   ControlLoop control_loop_;
   Environment environment_;
   std::function<void()> handle_recovery_;
+  DaemonControl* daemon_;
   Generation thawed_generation_{};
   membership::Membership membership_;
   membership::NodeLease lease_;
@@ -121,6 +123,7 @@ class Node {
   names::NameService names_;
   files::FileService files_;
   ClusterAdministration administration_;
+  ClusterSettings settings_;
   AccessControl access_control_;
   sessions::SessionManager sessions_;
   inspection::Inspector inspector_;

@@ -4,6 +4,8 @@ godwit_add_executable(godwit
     acl_commands.cc
     acl_text.cc
     backup_commands.cc
+    certificate_commands.cc
+    cluster/certificate_store.cc
     cluster/generator.cc
     cluster/local_cluster.cc
     cluster/node_processes.cc
@@ -12,6 +14,7 @@ godwit_add_executable(godwit
     cluster_commands.cc
     cluster_status.cc
     command.cc
+    configuration_commands.cc
     csv_table.cc
     database_commands.cc
     diagnostic_commands.cc
@@ -33,6 +36,7 @@ godwit_add_executable(godwit
     migration/share_access.cc
     migration/smb_conf.cc
     migration_commands.cc
+    node_actions.cc
     node_commands.cc
     output.cc
     process.cc

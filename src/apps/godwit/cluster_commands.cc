@@ -97,7 +97,7 @@ CommandResult ExtendCluster(const Arguments& arguments) {
             "  godwit cluster start-node {1} --dir {0}\n"
             "For a cluster on several hosts:\n"
             "1. Copy the files of {0}/nodes/ID to /etc/godwit on each host.\n"
-            "2. Send SIGHUP to each running godwitd.\n"
+            "2. Run: godwit node reload\n"
             "3. Start godwitd on the new host.\n",
             EscapeText(arguments.directory), id);
       });

@@ -5,6 +5,7 @@
 
 #include "apps/godwit/commands.h"
 #include "apps/godwit/inspection.h"
+#include "apps/godwit/node_actions.h"
 #include "inspection/report.h"
 
 namespace godwit::cli {
@@ -25,7 +26,7 @@ void CheckNodes(const proto::ClusterStatusResponse& status, Report& report) {
           fmt::format("it keeps its locks, because fencing fails: {}", node.fencing_error()),
           fmt::format("power it off, then run `godwit node confirm-dead {}`", node.id()));
     } else if (node.state() == "banned") {
-      add_problem("it is banned", "run `godwit node unban`, or `godwit node remove`");
+      add_problem("it is banned", "run `godwit node enable`, or `godwit node remove`");
     } else if (node.state() == "unreachable") {
       add_problem("its heartbeats are missing", "check its host and its control_address");
     } else if (std::ranges::count(report.silent_node_ids(), node.id()) > 0) {
@@ -39,25 +40,36 @@ void CheckNodes(const proto::ClusterStatusResponse& status, Report& report) {
 
 std::string GetCheckName(int check) { return boost::to_lower_copy(Problem::Check_Name(check)); }
 
-void PrintProblemJson(const Report& report) {
-  boost::json::array problems;
-  for (const Problem& problem : report.problems()) {
-    problems.push_back({{"check", GetCheckName(problem.check())},
-                        {"node", problem.node_id()},
-                        {"description", problem.description()},
-                        {"remedy", problem.remedy()}});
+using Problems = google::protobuf::RepeatedPtrField<Problem>;
+
+boost::json::array BuildJsonProblems(const Problems& problems) {
+  boost::json::array entries;
+  for (const Problem& problem : problems) {
+    entries.push_back({{"check", GetCheckName(problem.check())},
+                       {"node", problem.node_id()},
+                       {"description", problem.description()},
+                       {"remedy", problem.remedy()}});
   }
-  PrintReportJson(report, {{"problems", std::move(problems)}});
+  return entries;
+}
+
+void PrintProblemJson(const Report& report) {
+  PrintReportJson(report, {{"problems", BuildJsonProblems(report.problems())},
+                           {"warnings", BuildJsonProblems(report.warnings())}});
 }
 
 void PrintChecks(const Report& report) {
   for (int check = Problem::Check_MIN; check <= Problem::Check_MAX; ++check) {
-    const bool has_failed = std::ranges::count(report.problems(), check, &Problem::check) > 0;
-    fmt::print("{:6}{}\n", has_failed ? "FAIL" : "ok", GetCheckName(check));
-    for (const Problem& problem : report.problems()) {
-      if (problem.check() != check) continue;
-      fmt::print("        node {}: {}\n        fix: {}\n", problem.node_id(), problem.description(),
-                 problem.remedy());
+    const char* verdict = "ok";
+    if (std::ranges::count(report.warnings(), check, &Problem::check) > 0) verdict = "warn";
+    if (std::ranges::count(report.problems(), check, &Problem::check) > 0) verdict = "FAIL";
+    fmt::print("{:6}{}\n", verdict, GetCheckName(check));
+    for (const Problems* problems : {&report.problems(), &report.warnings()}) {
+      for (const Problem& problem : *problems) {
+        if (problem.check() != check) continue;
+        fmt::print("        node {}: {}\n        fix: {}\n", problem.node_id(),
+                   problem.description(), problem.remedy());
+      }
     }
   }
 }
@@ -65,11 +77,9 @@ void PrintChecks(const Report& report) {
 CommandTask RunDoctor(Context& context) {
   auto report = co_await FetchReport(context, MakeInspectRequest(proto::InspectRequest::PROBLEMS));
   if (!report) co_return Fail(report.error());
-  proto::AdminRequest request;
-  request.mutable_cluster_status();
-  const auto status = co_await context.session.SendAdminRequest(std::move(request));
+  const auto status = co_await FetchClusterStatus(context);
   if (!status) co_return Fail(status.error());
-  CheckNodes(status->cluster_status(), *report);
+  CheckNodes(*status, *report);
 
   (context.is_json ? PrintProblemJson : PrintChecks)(*report);
   if (!report->problems().empty()) context.exit_code = kProblemExitCode;

@@ -13,6 +13,8 @@ void AddCommands(Command root) {
   AddSessionCommands(root);
   AddDiagnosticCommands(root);
   AddDoctorCommands(root);
+  AddConfigurationCommands(root);
+  AddCertificateCommands(root);
   AddClusterCommands(root);
   AddUserCommands(root);
   AddGroupCommands(root);

@@ -67,6 +67,7 @@ void AddNodeCommands(Command root) {
 
   Command node = root.AddCommand("node", "Administer a node");
   AddMaintenanceCommands(node);
+  AddReloadCommands(node);
   Command confirm = node.AddCommand("confirm-dead",
                                     "Release the locks of a node that could not be fenced; it must "
                                     "be off or cut off from storage",

@@ -1,10 +1,10 @@
 godwit_add_library(daemon_configuration
   SOURCES configuration.cc instrumentation.cc memory_budget.cc
-          node_credentials.cc process_setup.cc
+          node_credentials.cc process_setup.cc reconfigurator.cc tunables.cc
   DEPENDS godwit::allocator godwit::node godwit::platform godwit::settings)
 
 godwit_add_library(daemon_monitoring
-  SOURCES hooks.cc host_checks.cc http_server.cc metric_set.cc monitoring.cc
+  SOURCES health_checks.cc hooks.cc host_checks.cc http_server.cc metric_set.cc monitoring.cc
   DEPENDS godwit::daemon_configuration civetweb::civetweb PkgConfig::prometheus)
 target_compile_definitions(godwit_daemon_monitoring PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "apps/godwitd/memory_budget.h"
+#include "apps/godwitd/tunables.h"
 #include "base/parse_integer.h"
 #include "platform/host/setting.h"
 
@@ -15,12 +16,6 @@ using platform::Setting;
 using platform::SettingsFile;
 
 constexpr char kCephFsAgentName[] = "godwit-cephfs-agent";
-
-spdlog::level::level_enum ReadLogLevel(const Setting& setting) {
-  constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::debug, spdlog::level::info,
-                                                   spdlog::level::warn, spdlog::level::err};
-  return kLevels[setting.GetEnumerator<std::size_t>({"debug", "info", "warning", "error"})];
-}
 
 NodeId ReadNodeId(const Setting& setting) {
   return static_cast<NodeId>(setting.GetInteger(0, kMaxNodeCount - 1));
@@ -63,9 +58,6 @@ void ReadFencing(const Setting& cluster, Configuration& configuration) {
     }
   } else if (!mount_paths.empty()) {
     cluster["fencing"].ReportError(R"("cephfs", because cluster.cephfs_mounts is set)");
-  }
-  if (const Setting timeout = cluster["fence_agent_timeout_ms"]; timeout.IsPresent()) {
-    configuration.host.fence_agent_timeout = timeout.GetMilliseconds();
   }
 }
 
@@ -175,13 +167,6 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
     configuration.node.smb.fixed_addresses[id] = endpoint.GetAddress();
     if (endpoint.GetPort() == port) table["port"].ReportError("a port that no client_address has");
   }
-  if (const Setting signing = table["signing"]; signing.IsPresent()) {
-    configuration.smb.requires_signing = signing.GetEnumerator<bool>({"optional", "required"});
-  }
-  if (const Setting encryption = table["encryption"]; encryption.IsPresent()) {
-    configuration.smb.encryption_mode =
-        encryption.GetEnumerator<frontend::smb::EncryptionMode>(kEncryptionModeNames);
-  }
   if (const Setting leases = table["leases"]; leases.IsPresent()) {
     configuration.smb.has_leases = leases.GetBoolean();
   }
@@ -190,12 +175,6 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
 void ReadHooks(const Setting& table, HookSettings& hooks) {
   hooks.monitor_command = ReadCommand(table["monitor"]);
   hooks.event_command = ReadCommand(table["event"]);
-  if (const Setting interval = table["monitor_interval_ms"]; interval.IsPresent()) {
-    hooks.monitor_interval = interval.GetMilliseconds();
-  }
-  if (const Setting timeout = table["timeout_ms"]; timeout.IsPresent()) {
-    hooks.timeout = timeout.GetMilliseconds();
-  }
 }
 
 void ReadMonitoring(const Setting& root, Configuration& configuration) {
@@ -224,11 +203,9 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
 
   Configuration configuration;
   configuration.path = absolute(path);
+  configuration.file_values = file->ListValues();
   configuration.node_id = ReadNodeId(root["node_id"]);
   configuration.state_directory = root["state_directory"].GetPath();
-  if (const Setting level = root["log_level"]; level.IsPresent()) {
-    configuration.log_level = ReadLogLevel(level);
-  }
   if (const Setting count = root["send_thread_count"]; count.IsPresent()) {
     configuration.send_thread_count = count.GetInteger(0, 7);
   }
@@ -253,6 +230,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   ReadRecords(root["records"], configuration.node.records);
   ReadSmb(root["smb"], configuration);
   ReadMonitoring(root, configuration);
+  ReadTunables(root, configuration);
   ReadTesting(root["testing"], configuration.host);
   if (const auto checked = file->CheckSettings(); !checked) return Fail(checked.error());
   return configuration;

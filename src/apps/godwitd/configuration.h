@@ -25,26 +25,32 @@ struct BootstrapSettings {
 
 // Each command is a program's path and its arguments, or empty.
 struct HookSettings {
+  friend bool operator==(const HookSettings&, const HookSettings&) = default;
+
   std::vector<std::string> monitor_command;
   std::vector<std::string> event_command;
   Duration monitor_interval = 15s;
   Duration timeout = 30s;
 };
 
-// The values of smb.encryption, by enumerator.
-inline constexpr std::initializer_list<std::string_view> kEncryptionModeNames = {
-    "optional", "preferred", "required"};
+struct HealthLimits {
+  std::int64_t min_free_space_percent = 5;
+  Duration slow_storage_time = 500ms;
+};
 
 // One node's configuration file; see docs/configuration.md. Paths are absolute.
 struct Configuration {
   std::filesystem::path path;
+  std::map<std::string, std::string> file_values;  // See SettingsFile::ListValues.
   NodeId node_id{};
   std::filesystem::path state_directory;
   spdlog::level::level_enum log_level = spdlog::level::info;
   platform::LogFormat log_format = platform::LogFormat::kText;
   std::size_t send_thread_count = platform::ChooseSendThreadCount(/*node_count=*/1);
   std::optional<platform::Endpoint> monitoring_endpoint;
+  HealthLimits health;
   HookSettings hooks;
+  std::string help_desk_group;  // Empty if there is none.
   std::string cluster_name = "godwit";
   std::filesystem::path secret_file;
   // Each has every node.

@@ -6,6 +6,7 @@
 #include "apps/godwitd/instrumentation.h"
 #include "apps/godwitd/monitoring.h"
 #include "apps/godwitd/process_setup.h"
+#include "apps/godwitd/reconfigurator.h"
 #include "domain/active_directory.h"
 #include "frontend/native/server.h"
 #include "frontend/smb/server.h"
@@ -27,6 +28,7 @@
 namespace godwit::daemon {
 namespace {
 
+constexpr int kRestartSignal = SIGUSR1;  // From the record loop; see `should_restart_`.
 constexpr Duration kStopTimeout = 30s;
 constexpr Duration kCleanExitTimeout = 1500ms;
 // By then the peers have acknowledged a recovery's messages, and its backlog has drained.
@@ -119,8 +121,9 @@ class Daemon {
                .cryptography = cryptography_,
                .address_backend = address_backend_.get(),
                .domain_backend = &active_directory_,
-               .diagnose_host = [this] { return monitoring_.DiagnoseHost(); },
-               .handle_recovery = [this] { HandleRecovery(); }},
+               .diagnose_host = [this] { return DiagnoseHost(); },
+               .handle_recovery = [this] { HandleRecovery(); },
+               .daemon = &reconfigurator_},
               GetNodeOptions(configuration, credentials, budget)),
         monitoring_({configuration, budget, control_.environment, record_.environment,
                      record_.events, record_.storage, cryptography_, connection_registry_, node_}),
@@ -130,8 +133,8 @@ class Daemon {
                     GetSmbOptions(configuration, budget)),
         smb_port_(configuration.node.smb.port),
         client_endpoint_(configuration.client_endpoints.at(self_.id)),
-        configuration_path_(configuration.path),
-        node_ids_(configuration.node.membership.node_ids) {}
+        reconfigurator_(record_.environment, record_.events, record_.storage, cryptography_,
+                        configuration, credentials, CreateReconfigurationHandlers()) {}
 
   [[noreturn]] void Run() {
     InstrumentEventLoops(control_.environment, record_.environment);
@@ -198,15 +201,17 @@ class Daemon {
 
   void HandleSignals() {
     int signal_number = 0;
-    while ((signal_number = platform::WaitForSignal({SIGHUP, SIGINT, SIGTERM})) == SIGHUP) {
-      LoadNewNodes();
-    }
+    do {
+      signal_number = platform::WaitForSignal({SIGHUP, SIGINT, SIGTERM, kRestartSignal});
+      if (signal_number == SIGHUP) record_.events.Post([this] { reconfigurator_.StartReload(); });
+    } while (signal_number == SIGHUP || (signal_number == kRestartSignal && !should_restart_));
+    if (signal_number != kRestartSignal) should_restart_ = false;
     log_.GetLogger().info("stopping: signal=SIG{}", sigabbrev_np(signal_number));
-    if (signal_number == SIGTERM) {
+    if (signal_number != SIGINT) {
       // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
-      kill(getpid(), SIGTERM);
+      if (signal_number == SIGTERM) kill(getpid(), SIGTERM);
       record_.events.Post([this] { node_.PrepareToStop([this] { record_.events.Stop(); }); });
-      platform::WaitForSignal({SIGINT}, kStopTimeout);
+      if (platform::WaitForSignal({SIGINT}, kStopTimeout) == SIGINT) should_restart_ = false;
       log_.GetLogger().warn("the handover is incomplete, so the remaining sessions are lost");
     }
     // LeaveCluster exits first, unless the storage or the record loop blocks it.
@@ -215,27 +220,45 @@ class Daemon {
     ExitNormally();
   }
 
-  void LoadNewNodes() {
-    auto reloaded = ReadConfiguration(configuration_path_);
-    if (!reloaded) return log_.GetLogger().error("cannot reload: {:?}", reloaded.error());
-    for (const NodeId id : reloaded->node.membership.node_ids) {
-      if (std::ranges::count(node_ids_, id) > 0) continue;
-      node_ids_.push_back(id);
-      // The node can join once the control loop answers it, so that loop is last.
-      record_.events.Post([this, id, configuration = *reloaded]() mutable {
-        reliable_transport_.AddPeer(id, configuration.peer_endpoints.at(id));
-        address_backend_->AddAddresses(configuration.interface_addresses);
-        node_.AddNode(id, configuration.node);
-        monitoring_.AddNode(id, configuration);
-        control_.events.Post([this, id, parameters = configuration.host.fence_parameters[id],
-                              endpoint = configuration.control_endpoints.at(id)] {
-          host_.SetFenceParameters(id, parameters);
-          datagram_transport_.AddPeer(id, endpoint);
-        });
-      });
-    }
-    log_.GetLogger().info("reloaded [[nodes]]: node_count={}; other changes need a restart",
-                          node_ids_.size());
+  Reconfigurator::Handlers CreateReconfigurationHandlers() {
+    return {.apply = std::bind_front(&Daemon::ApplyConfiguration, this),
+            .handle_certificate_load = [this] { monitoring_.HandleCertificateChange(); },
+            .add_node = std::bind_front(&Daemon::AddNode, this),
+            .revoke_nodes =
+                [this](const std::set<NodeId>& ids) {
+                  reliable_transport_.SetRevokedPeers(ids);
+                  control_.events.Post([this, ids] { datagram_transport_.SetRevokedPeers(ids); });
+                },
+            .restart =
+                [this] {
+                  should_restart_ = true;
+                  kill(getpid(), kRestartSignal);
+                }};
+  }
+
+  void ApplyConfiguration(const Configuration& effective) {
+    log_.GetLogger().set_level(effective.log_level);
+    log_.GetControlLogger().set_level(effective.log_level);
+    smb_server_.SetSecurityPolicy(effective.smb);
+    monitoring_.ApplyConfiguration(effective);
+    control_.events.Post([this, options = effective.host] { host_.SetFenceAgent(options); });
+  }
+
+  // The node can join once the control loop answers it, so that loop is last.
+  void AddNode(NodeId id, const Configuration& reloaded) {
+    reliable_transport_.AddPeer(id, reloaded.peer_endpoints.at(id));
+    address_backend_->AddAddresses(reloaded.interface_addresses);
+    node_.AddNode(id, reloaded.node);
+    monitoring_.AddNode(id, reloaded);
+    control_.events.Post([this, id, endpoint = reloaded.control_endpoints.at(id)] {
+      datagram_transport_.AddPeer(id, endpoint);
+    });
+  }
+
+  Task<proto::NodeDiagnosis> DiagnoseHost() {
+    proto::NodeDiagnosis diagnosis = co_await monitoring_.DiagnoseHost();
+    co_await reconfigurator_.DiagnoseFile(diagnosis);
+    co_return diagnosis;
   }
 
   // Proves this incarnation's death in advance, so that peers on other hosts neither wait for its
@@ -247,6 +270,7 @@ class Daemon {
   }
 
   [[noreturn]] void ExitNormally() {
+    if (should_restart_) host_.RestartProcess();
     log_.DrainQueue();
     _exit(EXIT_SUCCESS);
   }
@@ -274,8 +298,8 @@ class Daemon {
   frontend::smb::Server smb_server_;
   const std::optional<std::uint16_t> smb_port_;
   const platform::Endpoint client_endpoint_;
-  const std::filesystem::path configuration_path_;
-  std::vector<NodeId> node_ids_;  // Belongs to the signal thread.
+  Reconfigurator reconfigurator_;
+  std::atomic<bool> should_restart_ = false;
   Timer memory_release_timer_{record_.events};
 };
 

@@ -3,7 +3,6 @@
 namespace godwit::daemon {
 
 void Hooks::StartMonitor(Function<void(bool)> set_healthy) {
-  if (configuration_.hooks.monitor_command.empty()) return;
   monitor_task_.Spawn(MonitorHealth(std::move(set_healthy)));
 }
 
@@ -24,7 +23,8 @@ void Hooks::HandleRecovery() {
 Task<> Hooks::MonitorHealth(Function<void(bool)> set_healthy) {
   const Arguments arguments = {"monitor"};
   while (true) {
-    const auto result = co_await RunHook(configuration_.hooks.monitor_command, arguments);
+    const Result<void, std::string> result =
+        co_await RunHook(configuration_.hooks.monitor_command, arguments);
     const bool was_healthy = !monitor_error_;
     monitor_error_ = result ? std::nullopt : std::optional(result.error());
     if (result.has_value() != was_healthy) {
@@ -36,7 +36,7 @@ Task<> Hooks::MonitorHealth(Function<void(bool)> set_healthy) {
       QueueEvent({result ? "healthy" : "unhealthy"});
       set_healthy(result.has_value());
     }
-    co_await SleepFor(environment_.scheduler, configuration_.hooks.monitor_interval);
+    co_await monitor_timer_.WaitFor(configuration_.hooks.monitor_interval);
   }
 }
 
@@ -57,8 +57,9 @@ Task<> Hooks::RunQueuedEvents() {
 }
 
 Task<Result<void, std::string>> Hooks::RunHook(Arguments command, const Arguments& arguments) {
+  if (command.empty()) co_return {};
   command.insert(command.end(), arguments.begin(), arguments.end());
-  return launcher_.RunCommand(
+  co_return co_await launcher_.RunCommand(
       {.arguments = std::move(command), .timeout = configuration_.hooks.timeout});
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "apps/godwitd/configuration.h"
+#include "effects/poll_timer.h"
 #include "platform/host/child_process.h"
 
 namespace godwit::daemon {
@@ -14,11 +15,13 @@ namespace godwit::daemon {
 // cannot delay a failover. Belongs to the record loop.
 class Hooks {
  public:
+  // `configuration` can change between callbacks.
   Hooks(Environment environment, platform::EventLoop& loop, const Configuration& configuration)
       : environment_(environment), launcher_(loop), configuration_(configuration) {}
 
   // Calls `set_healthy` whenever the monitor command's result changes.
   void StartMonitor(Function<void(bool is_healthy)> set_healthy);
+  void RunMonitorNow() { monitor_timer_.Expire(); }
   // Describes the monitor command's failure while the node is unhealthy.
   const std::optional<std::string>& GetMonitorError() const { return monitor_error_; }
 
@@ -39,6 +42,7 @@ class Hooks {
   std::optional<std::string> monitor_error_;
   bool has_joined_ = false;
   std::deque<Arguments> events_;
+  PollTimer monitor_timer_{environment_.scheduler};
   TaskScope event_task_;
   TaskScope monitor_task_;
 };

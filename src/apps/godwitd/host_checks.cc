@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include "apps/godwitd/tunables.h"
 #include "inspection/report.h"
 #include "platform/runtime/system_error.h"
 #include "platform/tls/certificates.h"
@@ -20,13 +21,8 @@ constexpr std::size_t kMinDescriptorLimit = 4096;
 constexpr std::size_t kMaxConnectionUsagePercent = 80;
 
 constexpr char kNodeListKey[] = "the list of [[nodes]]";
-constexpr char kFenceParametersKey[] = "nodes.fence_parameters";
 
 std::string GetNodeKey(NodeId id) { return fmt::format("the [[nodes]] entry of node {}", id); }
-
-std::string GetName(std::span<const std::string_view> names, auto enumerator) {
-  return std::string(names[ToInteger(enumerator)]);
-}
 
 std::string DescribeNode(const Configuration& configuration, NodeId id) {
   std::vector<std::string> addresses = {configuration.peer_endpoints.at(id).ToString(),
@@ -38,14 +34,16 @@ std::string DescribeNode(const Configuration& configuration, NodeId id) {
   return fmt::to_string(fmt::join(addresses, " "));
 }
 
-// Returns the settings that must be equal on all nodes.
-std::map<std::string, std::string> ListSharedSettings(const Configuration& configuration,
-                                                      identity::Cryptography& cryptography) {
-  // For values that can contain a password. It depends on the cluster secret too.
-  const auto compute_digest = [&](const auto& value) {
-    const std::string hash = cryptography.ComputeKeyedHash(fmt::format("doctor {}", value));
-    return "digest " + boost::algorithm::hex_lower(hash.substr(0, 4));
-  };
+// For values that can contain a password. It depends on the cluster secret too.
+std::string ComputeDigest(identity::Cryptography& cryptography, const auto& value) {
+  const std::string hash = cryptography.ComputeKeyedHash(fmt::format("doctor {}", value));
+  return "digest " + boost::algorithm::hex_lower(hash.substr(0, 4));
+}
+
+// Returns the settings that must be equal on all nodes, and that only a restart or a new node
+// changes.
+std::map<std::string, std::string> ListFixedSettings(const Configuration& configuration,
+                                                     identity::Cryptography& cryptography) {
   const node::Options& node = configuration.node;
   std::error_code ignored_error;
   std::map<std::string, std::string> settings = {
@@ -53,17 +51,11 @@ std::map<std::string, std::string> ListSharedSettings(const Configuration& confi
       {kNodeListKey, fmt::to_string(fmt::join(node.membership.node_ids, ","))},
       {"cluster.directory",
        std::filesystem::weakly_canonical(node.membership.cluster_directory, ignored_error)},
-      {"cluster.secret_file", compute_digest("")},
+      {"cluster.secret_file", ComputeDigest(cryptography, "")},
       {"records.pipeline_depth", fmt::to_string(node.records.pipeline_depth)},
-      {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""},
-      {"smb.signing", configuration.smb.requires_signing ? "required" : "optional"},
-      {"smb.encryption", GetName(kEncryptionModeNames, configuration.smb.encryption_mode)}};
+      {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""}};
   for (const NodeId id : node.membership.node_ids) {
     settings[GetNodeKey(id)] = DescribeNode(configuration, id);
-  }
-  if (const platform::HostOptions& host = configuration.host; !host.fence_agent.empty()) {
-    settings["cluster.fence_agent"] = compute_digest(host.fence_agent);
-    settings[kFenceParametersKey] = compute_digest(host.fence_parameters);
   }
   return settings;
 }
@@ -74,31 +66,37 @@ HostChecks::HostChecks(const Configuration& configuration, DescriptorBudget budg
                        identity::Cryptography& cryptography)
     : configuration_(configuration),
       budget_(budget),
-      shared_settings_(ListSharedSettings(configuration, cryptography)) {
+      cryptography_(cryptography),
+      fixed_settings_(ListFixedSettings(configuration, cryptography)) {
+  ReadExpiryTimes();
+}
+
+void HostChecks::ReadExpiryTimes() {
   for (const auto& [key, path] :
-       {std::pair("tls.certificate", configuration.tls.certificate),
-        std::pair("tls.ca_certificate", configuration.tls.ca_certificate)}) {
+       {std::pair("tls.certificate", configuration_.tls.certificate),
+        std::pair("tls.ca_certificate", configuration_.tls.ca_certificate)}) {
     if (const auto info = platform::ReadCertificateInfo(path)) {
       expiry_times_[key] = info->expiry_time;
     }
   }
 }
 
-void HostChecks::AddNode(NodeId id, const Configuration& reloaded,
-                         identity::Cryptography& cryptography) {
-  const std::lock_guard lock(settings_mutex_);
-  for (const auto& [key, value] : ListSharedSettings(reloaded, cryptography)) {
-    if (key == kNodeListKey || key == kFenceParametersKey || key == GetNodeKey(id)) {
-      shared_settings_[key] = value;
-    }
+void HostChecks::AddNode(NodeId id, const Configuration& reloaded) {
+  for (const auto& [key, value] : ListFixedSettings(reloaded, cryptography_)) {
+    if (key == kNodeListKey || key == GetNodeKey(id)) fixed_settings_[key] = value;
   }
 }
 
 proto::NodeDiagnosis HostChecks::DiagnoseHost(std::size_t connection_count) const {
   proto::NodeDiagnosis diagnosis;
-  {
-    const std::lock_guard lock(settings_mutex_);
-    diagnosis.mutable_settings()->insert(shared_settings_.begin(), shared_settings_.end());
+  auto& settings = *diagnosis.mutable_settings();
+  settings.insert(fixed_settings_.begin(), fixed_settings_.end());
+  for (const auto& [key, value] : DescribeTunables(configuration_)) {
+    if (key.starts_with("smb.") || key == "help_desk_group") settings[key] = value;
+  }
+  if (const platform::HostOptions& host = configuration_.host; !host.fence_agent.empty()) {
+    settings["cluster.fence_agent"] = ComputeDigest(cryptography_, host.fence_agent);
+    settings["nodes.fence_parameters"] = ComputeDigest(cryptography_, host.fence_parameters);
   }
   CheckFencing(diagnosis);
   CheckCertificates(diagnosis);
@@ -106,7 +104,8 @@ proto::NodeDiagnosis HostChecks::DiagnoseHost(std::size_t connection_count) cons
   return diagnosis;
 }
 
-// The agent is not run: one that ignores its `action` would power a node off.
+// The agent is not run: one that ignores its `action` would power a node off. That is left to
+// `godwit fence test`.
 void HostChecks::CheckFencing(proto::NodeDiagnosis& diagnosis) const {
   const platform::HostOptions& host = configuration_.host;
   if (!host.fence_agent.empty() && ::access(host.fence_agent.front().c_str(), X_OK) != 0) {
@@ -115,6 +114,13 @@ void HostChecks::CheckFencing(proto::NodeDiagnosis& diagnosis) const {
                     fmt::format("cannot run the fence agent {:?}: {}", host.fence_agent.front(),
                                 platform::DescribeErrno()),
                     "install it as an executable file, or correct cluster.fence_agent");
+  }
+  if (configuration_.node.membership.fencing_method == membership::FencingMethod::kCommand &&
+      !host.fence_parameters.empty() && !host.fence_parameters.contains(configuration_.node_id)) {
+    *diagnosis.add_problems() =
+        MakeProblem(Problem::FENCING, configuration_.node_id,
+                    "other nodes have fence_parameters, but this one has none",
+                    "add them to its [[nodes]] table on every host, and run `godwit node reload`");
   }
   if (!host.is_kill_timer_enabled || host.host_id) {
     *diagnosis.add_problems() =
@@ -131,7 +137,7 @@ void HostChecks::CheckCertificates(proto::NodeDiagnosis& diagnosis) const {
         MakeProblem(Problem::CERTIFICATES, configuration_.node_id,
                     fmt::format("{} is valid only until {:%FT%TZ}", key,
                                 fmt::gmtime(expiry_time.time_since_epoch() / 1s)),
-                    "install a new certificate, and restart the node");
+                    "run `godwit certificate renew`, or `replace-authority` for the authority");
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <string>
 
 #include "apps/godwitd/configuration.h"
@@ -10,18 +9,21 @@
 
 namespace godwit::daemon {
 
-// The checks of `godwit doctor` that concern one host and its configuration file.
+// The checks of `godwit doctor` that concern one host and its configuration file. Belongs to the
+// record loop.
 class HostChecks {
  public:
-  // Reads the certificates now, because the daemon keeps those with which it started.
+  // `configuration` can change between callbacks.
   HostChecks(const Configuration& configuration, DescriptorBudget budget,
              identity::Cryptography& cryptography);
 
-  // Blocks. Thread-safe.
   proto::NodeDiagnosis DiagnoseHost(std::size_t connection_count) const;
 
-  // Takes the settings that a new node changes from `reloaded`. Thread-safe.
-  void AddNode(NodeId id, const Configuration& reloaded, identity::Cryptography& cryptography);
+  // Takes the settings that a new node changes from `reloaded`.
+  void AddNode(NodeId id, const Configuration& reloaded);
+
+  // Must follow each load of the certificates, because the files can change afterwards.
+  void ReadExpiryTimes();
 
   // By configuration key.
   const std::map<std::string, WallTime>& GetExpiryTimes() const { return expiry_times_; }
@@ -33,8 +35,8 @@ class HostChecks {
 
   const Configuration& configuration_;
   const DescriptorBudget budget_;
-  mutable std::mutex settings_mutex_;
-  std::map<std::string, std::string> shared_settings_;
+  identity::Cryptography& cryptography_;
+  std::map<std::string, std::string> fixed_settings_;
   std::map<std::string, WallTime> expiry_times_;
 };
 

@@ -68,7 +68,8 @@ int RemountStorage(const platform::HostOptions& options) {
 int RunCommand(const Arguments& arguments) {
   auto configuration = ReadConfiguration(arguments.configuration_path);
   if (!configuration) return ReportError(configuration.error(), kUsageExitStatus);
-  const auto credentials = LoadNodeCredentials(*configuration);
+  const auto credentials =
+      (arguments.should_check ? LoadVerifiedNodeCredentials : LoadNodeCredentials)(*configuration);
   if (!credentials) {
     return ReportError(arguments.configuration_path + ": " + credentials.error(), kUsageExitStatus);
   }

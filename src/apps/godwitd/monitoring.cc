@@ -16,22 +16,38 @@ constexpr std::string_view kFaultCounters[] = {"addresses.failure",    "files.sy
                                                "hooks.event_failures", "membership.renewal_failure",
                                                "recovery.completed",   "sessions.logon_failures"};
 
-// Blocks until `loop` has run `function`. Returns nullopt if the loop is stuck.
-template <typename Callable, typename Value = std::invoke_result_t<Callable>>
-std::optional<Value> CallLoop(Scheduler& loop, Callable function) {
-  std::packaged_task<Value()> task(std::move(function));
-  std::future<Value> result = task.get_future();
-  loop.Post(std::move(task));
+template <typename Value>
+std::optional<Value> WaitForLoop(std::future<Value> result) {
   if (result.wait_for(kLoopTimeout) != std::future_status::ready) return std::nullopt;
   return result.get();
+}
+
+template <typename Value>
+Task<> FulfillPromise(Task<Value> task, std::promise<Value> promise) {
+  promise.set_value(co_await task);
+}
+
+void AddVolumeGauges(const inspection::VolumeState& volume, MetricSet& metrics) {
+  const MetricSet::Labels labels = {{"share", volume.share}};
+  metrics.AddGauge("storage_probe_seconds",
+                   "The time to open a share's directory and read its free space.",
+                   ToMilliseconds(volume.latency) / 1000, labels);
+  if (!volume.space) return;
+  metrics.AddGauge("storage_size_bytes", "The size of a share's volume.", volume.space->total_bytes,
+                   labels);
+  metrics.AddGauge("storage_available_bytes", "The free space of a share's volume.",
+                   volume.space->available_bytes, labels);
 }
 
 }  // namespace
 
 Monitoring::Monitoring(const Sources& sources)
     : sources_(sources),
-      host_checks_(sources.configuration, sources.budget, sources.cryptography),
-      hooks_(sources.record, sources.record_loop, sources.configuration),
+      configuration_(sources.configuration),
+      volumes_(sources.record_loop, sources.storage, sources.node.GetIdentityService(),
+               configuration_.node.membership.cluster_directory),
+      host_checks_(configuration_, sources.budget, sources.cryptography),
+      hooks_(sources.record, sources.record_loop, configuration_),
       server_(std::bind_front(&Monitoring::ServePath, this)) {}
 
 Result<void, std::string> Monitoring::Start() {
@@ -43,40 +59,68 @@ Result<void, std::string> Monitoring::Start() {
       [](const std::string& error) { return "monitoring.address: " + error; });
 }
 
+void Monitoring::ApplyConfiguration(const Configuration& effective) {
+  const Configuration previous = std::exchange(configuration_, effective);
+  configuration_.interface_addresses.insert(previous.interface_addresses.begin(),
+                                            previous.interface_addresses.end());
+  if (previous.hooks != effective.hooks) hooks_.RunMonitorNow();
+}
+
 Task<proto::NodeDiagnosis> Monitoring::DiagnoseHost() {
-  const std::size_t connection_count = sources_.connections.GetConnectionCount();
-  proto::NodeDiagnosis diagnosis = co_await sources_.storage.Run(
-      [&](FileSystem&) { return host_checks_.DiagnoseHost(connection_count); });
-  if (const auto& error = hooks_.GetMonitorError()) {
-    *diagnosis.add_problems() =
-        inspection::MakeProblem(inspection::Problem::NODES, sources_.record.self.id,
-                                "it is unhealthy: " + *error, "repair what hooks.monitor reports");
+  proto::NodeDiagnosis diagnosis =
+      host_checks_.DiagnoseHost(sources_.connections.GetConnectionCount());
+  for (Finding& finding : co_await FindConditions()) {
+    *(finding.health_state.empty() ? diagnosis.add_warnings() : diagnosis.add_problems()) =
+        std::move(finding.problem);
   }
   co_return diagnosis;
 }
 
-HttpResponse Monitoring::ServePath(std::string_view path) const {
-  std::optional<HttpResponse> response = HttpResponse{404, "expected /metrics or /health\n"};
-  if (path == "/metrics") {
-    response = CollectMetrics();
-  } else if (path == "/health") {
-    response = CallLoop(sources_.record_loop, [this] {
-      const std::string_view state = GetHealthState();
-      return HttpResponse{state == kHealthyState ? 200 : 503, fmt::format("{}\n", state)};
-    });
+Task<std::vector<Finding>> Monitoring::FindConditions() {
+  const std::vector<inspection::VolumeState> volumes = co_await volumes_.MeasureVolumes();
+  std::vector<Finding> findings;
+  if (const auto& error = hooks_.GetMonitorError()) {
+    findings.push_back(
+        {"unhealthy", inspection::MakeProblem(inspection::Problem::NODES, sources_.record.self.id,
+                                              "it is unhealthy: " + *error,
+                                              "repair what hooks.monitor reports")});
   }
-  return response.value_or(HttpResponse{503, "stuck\n"});
+  CheckPublicInterface(sources_.configuration, findings);
+  CheckVolumes(configuration_, volumes, findings);
+  co_return findings;
 }
 
-std::optional<HttpResponse> Monitoring::CollectMetrics() const {
-  auto control_counts = CallLoop(sources_.control.scheduler,
-                                 [this] { return sources_.control.counters.GetCounts(); });
-  auto metrics = CallLoop(sources_.record_loop, [this] {
-    MetricSet record_metrics;
-    record_metrics.AddCounters(sources_.record.counters);
-    AddGauges(record_metrics);
-    return record_metrics;
+template <typename Value>
+std::optional<Value> Monitoring::CallRecordLoop(Task<Value> (Monitoring::*collect)()) {
+  std::promise<Value> promise;
+  std::future<Value> result = promise.get_future();
+  sources_.record_loop.Post([this, collect, promise = std::move(promise)]() mutable {
+    tasks_.Spawn(FulfillPromise((this->*collect)(), std::move(promise)));
   });
+  return WaitForLoop(std::move(result));
+}
+
+HttpResponse Monitoring::ServePath(std::string_view path) {
+  if (path == "/metrics") return ServeMetrics().value_or(HttpResponse{503, "stuck\n"});
+  if (path != "/health") return {404, "expected /metrics or /health\n"};
+  const std::string_view state = CallRecordLoop(&Monitoring::GetHealthState).value_or("stuck");
+  return {state == kHealthyState ? 200 : 503, fmt::format("{}\n", state)};
+}
+
+Task<MetricSet> Monitoring::CollectMetrics() {
+  MetricSet metrics;
+  for (const auto& volume : co_await volumes_.MeasureVolumes()) AddVolumeGauges(volume, metrics);
+  metrics.AddCounters(sources_.record.counters);
+  AddGauges(metrics);
+  co_return metrics;
+}
+
+std::optional<HttpResponse> Monitoring::ServeMetrics() {
+  std::packaged_task get_counts([this] { return sources_.control.counters.GetCounts(); });
+  auto counts = get_counts.get_future();
+  sources_.control.scheduler.Post(std::move(get_counts));
+  const auto control_counts = WaitForLoop(std::move(counts));
+  auto metrics = CallRecordLoop(&Monitoring::CollectMetrics);
   if (!control_counts || !metrics) return std::nullopt;
   for (const auto& [name, count] : *control_counts) metrics->AddCounter(name, count);
   for (const std::string_view name : kFaultCounters) metrics->AddCounter(name, 0);
@@ -89,7 +133,7 @@ void Monitoring::AddGauges(MetricSet& metrics) const {
   const NodeId self = sources_.record.self.id;
   metrics.AddGauge("info", "The node's identity.", 1,
                    {{"node", fmt::to_string(ToInteger(self))}, {"version", GODWIT_VERSION}});
-  metrics.AddGauge("serving", "1 if the node has a lease and is not in a recovery.",
+  metrics.AddGauge("serving", "1 if the node has joined and has a lease.",
                    sources_.node.IsServing());
   metrics.AddGauge("healthy", "0 while the monitor hook fails.", !hooks_.GetMonitorError());
   metrics.AddGauge("generation", "The generation of the latest view.", ToInteger(view.generation));
@@ -110,12 +154,15 @@ void Monitoring::AddGauges(MetricSet& metrics) const {
   }
 }
 
-std::string_view Monitoring::GetHealthState() const {
-  if (hooks_.GetMonitorError()) return "unhealthy";
-  if (!sources_.node.IsServing()) return "not serving";
-  const bool takes_sessions =
-      sources_.node.GetView().GetServingNodes().contains(sources_.record.self.id);
-  return takes_sessions ? kHealthyState : "drained";
+Task<std::string_view> Monitoring::GetHealthState() {
+  if (hooks_.GetMonitorError()) co_return "unhealthy";
+  if (!sources_.node.IsServing()) co_return "not serving";
+  if (!sources_.node.GetView().GetServingNodes().contains(sources_.record.self.id))
+    co_return "drained";
+  for (const Finding& finding : co_await FindConditions()) {
+    if (!finding.health_state.empty()) co_return finding.health_state;
+  }
+  co_return kHealthyState;
 }
 
 }  // namespace godwit::daemon

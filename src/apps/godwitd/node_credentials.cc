@@ -61,12 +61,26 @@ Result<NodeCredentials, std::string> LoadNodeCredentials(const Configuration& co
   const auto secrets =
       ReadSecrets("cluster.secret_file", configuration.secret_file, kMinClusterSecretSize);
   if (!secrets) return Fail(secrets.error());
-  if (!configuration.bootstrap)
-    return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secrets};
+  NodeCredentials credentials{*control_tls, *peer_tls,
+                              *server_tls,  *secrets,
+                              "",           platform::ComputeTlsFingerprint(configuration.tls)};
+  if (!configuration.bootstrap) return credentials;
   const auto password = ReadSecrets("bootstrap.password_file",
                                     configuration.bootstrap->password_file, /*min_size=*/1);
   if (!password) return Fail(password.error());
-  return NodeCredentials{*control_tls, *peer_tls, *server_tls, *secrets, password->front()};
+  credentials.bootstrap_password = password->front();
+  return credentials;
+}
+
+Result<NodeCredentials, std::string> LoadVerifiedNodeCredentials(
+    const Configuration& configuration) {
+  auto credentials = LoadNodeCredentials(configuration);
+  if (!credentials) return credentials;
+  const auto verified = credentials->peer_tls.VerifyOwnCertificate();
+  if (verified) return credentials;
+  return Fail(fmt::format(
+      "tls.certificate is {:?}; expected a certificate that tls.ca_certificate accepts: {}",
+      configuration.tls.certificate.native(), verified.error()));
 }
 
 }  // namespace godwit::daemon

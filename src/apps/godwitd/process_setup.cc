@@ -57,7 +57,7 @@ std::size_t RaiseDescriptorLimit() {
 }
 
 void ConfigureProcess() {
-  platform::BlockSignals({SIGHUP, SIGINT, SIGTERM});
+  platform::BlockSignals({SIGHUP, SIGINT, SIGTERM, SIGUSR1});
   // The failed write reports these conditions.
   signal(SIGPIPE, SIG_IGN);
   signal(SIGXFSZ, SIG_IGN);

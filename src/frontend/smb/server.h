@@ -23,6 +23,12 @@ class Server {
   // Serves a socket from another listener, such as that of a public address.
   void AcceptConnection(platform::UniqueDescriptor socket);
 
+  // Applies to the sessions that log on from now on.
+  void SetSecurityPolicy(const Options& options) {
+    context_.options.requires_signing = options.requires_signing;
+    context_.options.encryption_mode = options.encryption_mode;
+  }
+
  private:
   platform::EventLoop& loop_;
   platform::ConnectionRegistry& registry_;

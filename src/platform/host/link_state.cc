@@ -5,6 +5,9 @@
 
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <sys/ioctl.h>
+
+#include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::platform {
 
@@ -24,6 +27,13 @@ bool HasCarrier(const Endpoint& endpoint) {
     if (Endpoint(storage).GetAddress() == address) return true;
   }
   return false;
+}
+
+bool IsInterfaceRunning(const std::string& name) {
+  const UniqueDescriptor handle(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(*handle, SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
 }  // namespace godwit::platform

@@ -50,8 +50,11 @@ class LinuxHost final : public membership::Host {
   // a sync fails.
   bool CompleteWrites(Callback handle_exit);
 
-  void SetFenceParameters(NodeId target, std::map<std::string, std::string> parameters) {
-    options_.fence_parameters[target] = std::move(parameters);
+  // Takes the agent, its timeout and its parameters.
+  void SetFenceAgent(const HostOptions& options) {
+    options_.fence_agent = options.fence_agent;
+    options_.fence_agent_timeout = options.fence_agent_timeout;
+    options_.fence_parameters = options.fence_parameters;
   }
 
   membership::ProcessIdentity GetIdentity() const override { return identity_; }

@@ -26,6 +26,21 @@ std::string DescribeValue(const toml::node* node, std::string_view key) {
   return (std::ostringstream() << toml::node_view(node)).str();
 }
 
+void AddValues(const toml::node& node, const std::string& key,
+               std::map<std::string, std::string>& values) {
+  if (const toml::table* const table = node.as_table()) {
+    for (const auto& [name, child] : *table) {
+      AddValues(child, fmt::format("{}{}{}", key, key.empty() ? "" : ".", name.str()), values);
+    }
+  } else if (node.is_array_of_tables()) {
+    for (std::size_t index = 0; const toml::node& child : *node.as_array()) {
+      AddValues(child, fmt::format("{}[{}]", key, index++), values);
+    }
+  } else {
+    values[key] = (std::ostringstream() << toml::node_view(node)).str();
+  }
+}
+
 }  // namespace
 
 Result<SettingsFile, std::string> SettingsFile::Parse(const std::filesystem::path& path) {
@@ -44,6 +59,12 @@ Result<SettingsFile, std::string> SettingsFile::Parse(const std::filesystem::pat
 
 Setting SettingsFile::GetRoot() { return {*this, &root_, ""}; }
 
+std::map<std::string, std::string> SettingsFile::ListValues() const {
+  std::map<std::string, std::string> values;
+  AddValues(root_, "", values);
+  return values;
+}
+
 Result<void, std::string> SettingsFile::CheckSettings() {
   for (const auto& [prefix, table] : read_tables_) {
     for (const auto& [key, node] : *table) {
@@ -56,6 +77,7 @@ Result<void, std::string> SettingsFile::CheckSettings() {
 }
 
 void SettingsFile::AddError(const toml::node* node, const std::string& message) {
+  if (path_.empty()) return errors_.push_back(message);
   const std::string line = node == nullptr ? "" : fmt::format(":{}", node->source().begin.line);
   errors_.push_back(fmt::format("{}{}: {}", path_.native(), line, message));
 }

@@ -23,17 +23,21 @@ class SettingsFile {
  public:
   static Result<SettingsFile, std::string> Parse(const std::filesystem::path& path);
 
+  // If `path` is empty, errors name no file.
+  SettingsFile(std::filesystem::path path, toml::table&& root)
+      : path_(std::move(path)), root_(std::move(root)) {}
+
   // The file must not move while a Setting exists.
   Setting GetRoot();
+
+  // Returns each value as TOML, by its complete key.
+  std::map<std::string, std::string> ListValues() const;
 
   // Fails with one line for each invalid setting, and for each key that was never read.
   Result<void, std::string> CheckSettings();
 
  private:
   friend Setting;
-
-  SettingsFile(std::filesystem::path path, toml::table&& root)
-      : path_(std::move(path)), root_(std::move(root)) {}
 
   void AddError(const toml::node* node, const std::string& message);
 

@@ -98,6 +98,9 @@ class PeerMesh::Link final : private Connection::Handler {
     if (!id || *id == mesh_.environment_.self.id || !mesh_.options_.endpoints.contains(*id)) {
       return Fail<std::string>("its certificate does not name another configured node");
     }
+    if (mesh_.revoked_peers_.contains(*id)) {
+      return Fail(fmt::format("its certificate names node={}, which is removed", *id));
+    }
     if (destination_ && id != destination_) {
       return Fail(
           fmt::format("its certificate names node={}; expected node={}", *id, *destination_));
@@ -180,6 +183,11 @@ Result<void, std::string> PeerMesh::Start() {
 void PeerMesh::AddPeer(NodeId peer, const Endpoint& endpoint) {
   options_.endpoints.emplace(peer, endpoint);
   if (peer < environment_.self.id) ConnectToPeer(peer);
+}
+
+void PeerMesh::SetRevokedPeers(const std::set<NodeId>& peers) {
+  revoked_peers_ = peers;
+  for (const NodeId peer : peers) ResetConnection(peer);
 }
 
 Connection* PeerMesh::FindConnection(NodeId peer) const {

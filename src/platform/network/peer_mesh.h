@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "effects/environment.h"
@@ -50,6 +51,9 @@ class PeerMesh {
   // Requires: Start has run, and `peer` is new.
   void AddPeer(NodeId peer, const Endpoint& endpoint);
 
+  // Closes and refuses the connections of `peers`, whose certificates are still valid.
+  void SetRevokedPeers(const std::set<NodeId>& peers);
+
   // Both return null while there is no connection. The pointer is valid in the current callback.
   Connection* FindConnection(NodeId peer) const;
   Connection* FindConnection(Member peer) const;
@@ -74,6 +78,7 @@ class PeerMesh {
   std::list<Link> links_;
   boost::unordered_flat_map<NodeId, Link*> established_links_;
   std::map<NodeId, Timer> reconnect_timers_;
+  std::set<NodeId> revoked_peers_;
   Time next_rejection_log_time_;
 };
 

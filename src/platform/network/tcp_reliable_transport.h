@@ -31,6 +31,7 @@ class TcpReliableTransport final : public ReliableTransport, private PeerMesh::H
   // Listens and starts to connect. The receiver must be set before the loop runs.
   Result<void, std::string> Start() { return mesh_.Start(); }
   void AddPeer(NodeId peer, const Endpoint& endpoint) { mesh_.AddPeer(peer, endpoint); }
+  void SetRevokedPeers(const std::set<NodeId>& peers) { mesh_.SetRevokedPeers(peers); }
 
   void SetReceiver(PeerReceiver receiver) override { receiver_ = std::move(receiver); }
   void Send(Member recipient, std::string_view payload) override;

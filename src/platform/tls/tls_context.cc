@@ -1,5 +1,8 @@
 #include "platform/tls/tls_context.h"
 
+#include <fstream>
+
+#include <openssl/sha.h>
 #include <openssl/ssl.h>
 
 #include "base/check.h"
@@ -44,8 +47,10 @@ Result<void, std::string> LoadOwnCertificate(SSL_CTX* context, const TlsFiles& f
 
 }  // namespace
 
-TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  SSL_CTX* const context = context_.get();
+TlsContext::TlsContext()
+    : context_(std::make_shared<decltype(context_)::element_type>(
+          std::shared_ptr<SSL_CTX>(SSL_CTX_new(TLS_method()), SSL_CTX_free))) {
+  SSL_CTX* const context = GetNativeHandle().get();
   GODWIT_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                    SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1 &&
                    SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1,
@@ -61,20 +66,44 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
 Result<TlsContext, std::string> TlsContext::CreateForClient(
     const std::filesystem::path& ca_certificate, const std::string& server_name) {
   TlsContext context;
-  return RequirePeerCertificate(context.GetNativeHandle(), ca_certificate, server_name).map([&] {
-    return context;
-  });
+  return RequirePeerCertificate(context.GetNativeHandle().get(), ca_certificate, server_name)
+      .map([&] { return context; });
 }
 
 Result<TlsContext, std::string> TlsContext::CreateForServer(const TlsFiles& files) {
   TlsContext context;
-  return LoadOwnCertificate(context.GetNativeHandle(), files).map([&] { return context; });
+  return LoadOwnCertificate(context.GetNativeHandle().get(), files).map([&] { return context; });
 }
 
 Result<TlsContext, std::string> TlsContext::CreateForPeer(const TlsFiles& files) {
   auto context = CreateForClient(files.ca_certificate);
   if (!context) return context;
-  return LoadOwnCertificate(context->GetNativeHandle(), files).map([&] { return *context; });
+  return LoadOwnCertificate(context->GetNativeHandle().get(), files).map([&] { return *context; });
+}
+
+Result<void, std::string> TlsContext::VerifyOwnCertificate() const {
+  const std::shared_ptr<SSL_CTX> context = GetNativeHandle();
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context.get(), &chain);
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  GODWIT_CHECK(
+      verifier && X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context.get()),
+                                      SSL_CTX_get0_certificate(context.get()), chain) == 1,
+      "cannot verify a certificate: {}", TakeOpenSslError());
+  if (X509_verify_cert(verifier.get()) == 1) return {};
+  return Fail<std::string>(X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+}
+
+std::string ComputeTlsFingerprint(const TlsFiles& files) {
+  std::string text;
+  for (const std::filesystem::path& path : {files.ca_certificate, files.certificate}) {
+    std::ifstream file(path);
+    text.append(std::istreambuf_iterator(file), {});
+  }
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  return digest;
 }
 
 }  // namespace godwit::platform

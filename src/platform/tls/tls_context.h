@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -18,6 +19,9 @@ struct TlsFiles {
   std::filesystem::path private_key;
 };
 
+// Returns a digest of the contents of the two certificate files.
+std::string ComputeTlsFingerprint(const TlsFiles& files);
+
 // TLS 1.3 settings and credentials. Cheap to copy and usable from any thread. An error names the
 // file and the cause.
 class TlsContext {
@@ -32,12 +36,18 @@ class TlsContext {
   // Connects to and accepts other nodes; both sides present a certificate.
   static Result<TlsContext, std::string> CreateForPeer(const TlsFiles& files);
 
-  ssl_ctx_st* GetNativeHandle() const { return context_.get(); }
+  // Fails unless a peer with this context would accept it. Requires: it is from CreateForPeer.
+  Result<void, std::string> VerifyOwnCertificate() const;
+
+  // Gives the credentials of `other` to this context and all its copies, for their next handshakes.
+  void ReplaceWith(const TlsContext& other) const { *context_ = other.GetNativeHandle(); }
+
+  std::shared_ptr<ssl_ctx_st> GetNativeHandle() const { return *context_; }
 
  private:
   TlsContext();
 
-  std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<std::atomic<std::shared_ptr<ssl_ctx_st>>> context_;
 };
 
 }  // namespace godwit::platform

@@ -16,7 +16,7 @@ TlsSendLimits GetSendLimits(const SSL& ssl) {
 }  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, Role role, ByteQueue& wire_output)
-    : handshake_(new Handshake{{SSL_new(context.GetNativeHandle()), {}}, wire_output}) {
+    : handshake_(new Handshake{{SSL_new(context.GetNativeHandle().get()), {}}, wire_output}) {
   SSL* const ssl = handshake_->ssl.get();
   GODWIT_CHECK(ssl != nullptr, "cannot create a TLS session: {}", TakeOpenSslError());
   BIO* const bio = CreateBio(*handshake_);

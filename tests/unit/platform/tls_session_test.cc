@@ -14,7 +14,7 @@ using Role = TlsSession::Role;
 class TlsSessionTest : public testing::TestWithParam<std::tuple<Role, std::string>> {
  protected:
   void SetUp() override {
-    SSL_CTX_set_keylog_callback(peer_context.GetNativeHandle(), nullptr);
+    SSL_CTX_set_keylog_callback(peer_context.GetNativeHandle().get(), nullptr);
     SSL_set_bio(peer.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     ASSERT_EQ(SSL_set_ciphersuites(peer.get(), std::get<std::string>(GetParam()).c_str()), 1);
     (role == Role::kClient ? SSL_set_accept_state : SSL_set_connect_state)(peer.get());
@@ -62,7 +62,7 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<Role, std::strin
   const Role role = std::get<Role>(GetParam());
   TestAuthority authority;
   TlsContext peer_context = TlsContext::CreateForPeer(authority.GetNodeFiles(NodeId{1})).value();
-  OpenSslPointer<SSL, SSL_free> peer{SSL_new(peer_context.GetNativeHandle())};
+  OpenSslPointer<SSL, SSL_free> peer{SSL_new(peer_context.GetNativeHandle().get())};
   ByteQueue wire_output;
   TlsSession session{TlsContext::CreateForPeer(authority.GetNodeFiles(NodeId{2})).value(), role,
                      wire_output};

@@ -12,14 +12,7 @@ namespace {
 
 constexpr char kAdministrator[] = "admin";
 
-// Relative to the layout's root.
-constexpr char kAuthorityCertificate[] = "tls/ca.pem";
-constexpr char kAuthorityKey[] = "tls/ca.key";
-
 // Relative to a node's directory.
-constexpr char kCaFile[] = "ca.pem";
-constexpr char kCertificateFile[] = "node.pem";
-constexpr char kKeyFile[] = "node.key";
 constexpr char kPasswordFile[] = "admin.password";
 constexpr char kSecretFile[] = "cluster.secret";
 
@@ -82,8 +75,8 @@ CommandResult WriteNodeFiles(const ClusterLayout& layout, NodeId id, const Crede
   const std::filesystem::path directory = layout.GetNodeDirectory(id);
   create_directories(directory);
   copy_file(credentials.authority.certificate, directory / kCaFile);
-  const auto created = platform::CreateNodeCertificate(
-      credentials.authority, id, {directory / kCertificateFile, directory / kKeyFile});
+  const auto created =
+      platform::CreateNodeCertificate(credentials.authority, id, layout.GetNodeCertificate(id));
   if (!created) return FailLocally(created.error());
   const std::pair<std::filesystem::path, std::string> files[] = {
       {directory / kPasswordFile, credentials.password + "\n"},
@@ -122,7 +115,7 @@ CommandResult GenerateClusterFiles(const ClusterLayout& layout,
     if (!applied) return applied;
   }
 
-  const Credentials credentials{{layout.root / kAuthorityCertificate, layout.root / kAuthorityKey}};
+  const Credentials credentials{layout.GetAuthority()};
   create_directories(credentials.authority.certificate.parent_path());
   if (const auto created = platform::CreateCertificateAuthority(credentials.authority); !created) {
     return FailLocally(created.error());
@@ -150,15 +143,17 @@ void AppendNodeTable(NodeId id, const NodeDefinition& node, toml::table& configu
 CommandResult GenerateNodeCredentials(const ClusterLayout& layout, NodeId id) {
   const std::filesystem::path directory = layout.GetNodeDirectory(id);
   create_directories(directory);
-  for (const char* name : {kCaFile, kPasswordFile, kSecretFile}) {
+  // Node 0 can be removed, and then keeps an old authority.
+  copy_file(layout.GetAuthority().certificate, directory / kCaFile,
+            std::filesystem::copy_options::overwrite_existing);
+  for (const char* name : {kPasswordFile, kSecretFile}) {
     copy_file(layout.GetNodeDirectory(NodeId{0}) / name, directory / name,
               std::filesystem::copy_options::overwrite_existing);
   }
   // An earlier attempt with an invalid argument may have left these.
   for (const char* name : {kCertificateFile, kKeyFile}) remove(directory / name);
-  const auto created = platform::CreateNodeCertificate(
-      {layout.root / kAuthorityCertificate, layout.root / kAuthorityKey}, id,
-      {directory / kCertificateFile, directory / kKeyFile});
+  const auto created =
+      platform::CreateNodeCertificate(layout.GetAuthority(), id, layout.GetNodeCertificate(id));
   if (!created) return FailLocally(created.error());
   return {};
 }

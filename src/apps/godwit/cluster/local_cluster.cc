@@ -137,6 +137,25 @@ CommandResult UpdateConfigurations(const ClusterLayout& layout,
   });
 }
 
+// Without the parameters that the other nodes have, their agent could not address the new node.
+CommandResult CheckFenceParameters(NodeId id, toml::table configuration,
+                                   const std::vector<std::string>& overrides) {
+  if (auto applied = ApplySettingOverrides(overrides, id, configuration); !applied) return applied;
+  const auto has_parameters = [](const toml::node& node) {
+    const toml::table* parameters = node.at_path("fence_parameters").as_table();
+    return parameters != nullptr && !parameters->empty();
+  };
+  const toml::array* nodes = configuration["nodes"].as_array();
+  if (configuration["cluster"]["fencing"] != "command" || nodes == nullptr ||
+      std::ranges::none_of(*nodes, has_parameters) || has_parameters(nodes->back())) {
+    return {};
+  }
+  return FailUsage(
+      fmt::format("node {} could not be fenced; expected --set "
+                  "'nodes.{}.fence_parameters={{...}}', as the other nodes have",
+                  id, nodes->size() - 1));
+}
+
 CommandResult FailMissingCluster(const ClusterLayout& layout) {
   return Fail(Error{Status::kObjectNameNotFound,
                     fmt::format("--dir {:?} contains no cluster", layout.root.string())});
@@ -199,7 +218,8 @@ Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& ho
   for (auto& [other_id, configuration] : *configurations) AppendNodeTable(id, *node, configuration);
 
   CommandResult result =
-      GenerateNodeCredentials(layout, id)
+      CheckFenceParameters(id, configurations->at(NodeId{0}), overrides)
+          .and_then([&] { return GenerateNodeCredentials(layout, id); })
           .and_then([&] { return WriteConfigurations(layout, *configurations, overrides); })
           .and_then([&] { return AddNodeToClientConfiguration(layout, id, *node); });
   for (const NodeId other_id : layout.ListNodes()) {

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "apps/godwitd/configuration.h"
+#include "inspection/report.h"
+#include "inspection/volume_monitor.h"
+
+// The conditions that both `/health` and `godwit doctor` report.
+namespace godwit::daemon {
+
+struct Finding {
+  std::string_view health_state;  // Empty for a warning, which leaves the node healthy.
+  inspection::Problem problem;
+};
+
+void CheckVolumes(const Configuration& configuration,
+                  std::span<const inspection::VolumeState> volumes, std::vector<Finding>& findings);
+
+void CheckPublicInterface(const Configuration& configuration, std::vector<Finding>& findings);
+
+}  // namespace godwit::daemon

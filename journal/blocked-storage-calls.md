@@ -98,3 +98,10 @@ one file, for a period that is measured without Godwit. With it, the first run s
 | Before opens were deferred | 230,120 | 2 | 33 | 1 |
 | After | 294,327 | 3 | 30 | 0 |
 | After, with MooseFS's syncs enabled | 201,403 | 3 | 24 | 0 |
+
+## Threads
+
+Only transfers were limited per file, so about 1,000 stats of one blocked file took all storage threads. Now
+every job has a key, and waits without a thread: 32 per file, and more per directory, because one limit for both
+would let a blocked file stop its siblings. The directory's limit was first 256, which the test showed to be wrong:
+that equals the limit on FUSE calls, so one blocked directory still stopped every tree connect. It is 128.

@@ -86,9 +86,38 @@ GlusterFS 10.3, two mounts:
 ## Appends
 
 `O_APPEND` is not atomic between NFS hosts. An append takes a cluster-wide lock, reads the size and
-writes there. Truncations take that lock unless their share mode excludes other writers. An ordinary
-write does not, since every write would pay a round trip; one that extends the file at the same time
-can overlap the append, as two ordinary writes can.
+writes there. Truncations take that lock unless their share mode excludes other writers.
+
+At first an ordinary write that extended the file could land between those two steps, and was overwritten.
+
+| Option | Verdict |
+|---|---|
+| Every write takes that lock | A round trip per write, also without any appender |
+| Only writes beyond the last known size take it | A truncation by a third handle makes any write an extending one |
+| The append takes an exclusive range lock | Other clients' reads and locks would be refused |
+| A reservation on the whole file that excludes only writes, then an ordinary one | Deadlocks: a lock waits for the delayed write, and the second reservation for that lock |
+| **A reservation mode that delays writes, and then reading the size again** | Writes pay nothing. An append pays a second stat |
+
+It first reserves everything from the size on, so a writer that streams cannot starve it. Only if a lock lies
+beyond does it reserve its own range, and repeat while the size changes.
 
 For an append-only handle, refusing an offset below the size was the alternative. It loses a log
 line whenever two hosts race, so the write goes to the end instead, as on a local Windows volume.
+
+## Direct or buffered, where the storage's caches are coherent
+
+With `--fuse-disable-pagecache`, ceph-fuse's own cache is coherent, so shared handles could read through it.
+A direct write does not update that cache, so writes must go through it too; `O_DSYNC` keeps them on the
+storage before they are answered. A build that used this in place of `O_DIRECT` ran on four machines with that
+option, over SMB, before directory records. One run each, direct first:
+
+| | `O_DIRECT` | Buffered, with `O_DSYNC` |
+|---|--:|--:|
+| `office-peak`, 400 clients, 20,000 files: requests/s | 3,002 | 3,333 |
+| `shared-database`, 40 clients: requests/s | 15,750 | 16,106 |
+| `bulk-io`, median of a 1 MiB read with four outstanding, ms | 42 | 18 |
+| The same for a write | 242 | 291 |
+
+Only repeated bulk reads by a handle that shares writing gain clearly. A handle that denies writing, as a copy's
+does, is buffered already. The mode would need a mount option that is not Ceph's default, and could not change
+while a file is open. It was not kept. The kernel's CephFS client was not timed, since it runs only under emulation.

@@ -62,10 +62,17 @@ forms, a request costs about 300 us instead of 150-200. It was not profiled. Int
 first guess, but the first release, which sends none, also showed 229 us in one run. Scans of large
 directories, and each node's cold directory cache, are the next suspects.
 
-**Open: processor time on slow storage.** At `792cdd7`, 37,500/s gave 4,699, 4,673 and 4,492/s with 12
+**Processor time on slow storage.** At `792cdd7`, 37,500/s gave 4,699, 4,673 and 4,492/s with 12
 calls each, and an open p99 of 19-20 s. The nodes spent 5,300-5,700 us per request, which is 25 cores;
-the first release spent 1,650-2,200. So the processors limit that rate, not the storage's delay. It was
-not profiled. Contention among the more numerous storage threads, or on the one shared mount, is a guess.
+the first release spent 1,650-2,200. The guess was contention in the thread pool or the call limiter, and was
+wrong: together they had under 1% of the profile. Four fifths of the storage threads' time was the kernel
+spinning in `d_alloc_parallel` and `lockref_get_not_dead`. Lookups of one name that FUSE does not cache as
+absent run one at a time, and each wakes all that wait. A tenth of the paths is in upper case, so probably that
+name was the upper-case form of the top directory: about 1,700 lookups per second, of 0.55 ms each. The first
+release allowed only seven calls at once, which hid this. Directory records never look an absent spelling up.
+
+The slow storage itself took two cores in that run. More than half of its time is waking threads, so a
+cheaper inode table or xattr path would gain little, and it was left as it is.
 
 In the runs of `47c5274`, a timeout ended the preceding slow-storage cluster's script without its
 clean-up. The rows that followed agree with those of `050d837`.

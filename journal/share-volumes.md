@@ -32,3 +32,12 @@ Giving each session a new tree would not repair handles. The root's descriptor i
 place with `dup3`, so jobs in progress need no lock, and a handle reopens its file when its device number is
 outdated. Checking after each error was the alternative to polling; it needs a hook in every request, and
 leaves `status` silent on an idle node.
+
+## When the hosts' mounts differ
+
+`share add` went through a random node. If only one host had mounted the new volume, every second attempt stored
+the ID in the other's empty directory, and the right one was then refused. It now uses the first active node.
+
+A volume that is mounted over a share lacks the ID. Adopting it at the first connection is wrong with several
+nodes: a mount on one host would take the share from all others, whose open handles would no longer conflict with
+the new ones. With one configured node nobody can disagree, so there it is adopted.

@@ -4,7 +4,7 @@ import zipfile
 
 import pytest
 
-from mounts import mount_smb
+from mounts import mount_file_system, mount_smb
 
 # The client's default caches absent names and attributes for a second, whatever the server does.
 MOUNT_OPTIONS = ["actimeo=0"]
@@ -76,3 +76,32 @@ def test_libreoffice_saves_a_document_through_both_nodes(guest, cluster):
     with zipfile.ZipFile(cluster.share_directory / "plan.odt") as document:
         assert b">second<" in document.read("content.xml")
     assert [path.name for path in cluster.share_directory.glob("*")] == ["plan.odt"]
+
+
+def test_attributes_holes_and_server_side_copies_reach_the_other_node(guest):
+    output = guest.run("""
+        cd /mnt/node0
+        head -c 3M /dev/urandom >model
+        cp model copy
+        cmp model /mnt/node1/copy
+        python3 -c "import os; os.setxattr('model', 'user.Color', b'red')"
+        python3 -c "import os; print(os.getxattr('/mnt/node1/model', 'user.Color').decode())"
+        fallocate --punch-hole --offset 1M --length 1M model
+        cmp -i 1M -n 1M /mnt/node1/model /dev/zero
+        grep -h -o 'Bytes written: [1-9][0-9]*' /proc/fs/cifs/Stats
+    """)
+    # The copy's data has not passed through the client.
+    assert output.splitlines() == ["red", f"Bytes written: {3 << 20}"]
+
+
+@pytest.mark.parametrize("signing, options", [
+    ("optional", ["guest"]), ("required", ["username=guest", "password="]),
+])
+def test_guest_mounts_a_share_that_admits_guests(start_guests, start_cluster, signing, options):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1, arguments=["--set", f"smb.signing={signing}"])
+    cluster.run_cli("share", "set", "data", "--guests", "yes")
+    (cluster.share_directory / "notice").write_text("public")
+    host, port = cluster.get_node_status(0)["smb_address"].rsplit(":", 1)
+    mount_file_system(guest, "cifs", f"//{host}/data", "/mnt/smb", [f"port={port}", *options])
+    assert guest.run("cat /mnt/smb/notice") == "public"

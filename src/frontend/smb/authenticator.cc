@@ -17,6 +17,16 @@ std::string GetAccountName(const NtlmResponse& response) {
   return is_local ? response.user_name : domain + '\\' + response.user_name;
 }
 
+// macOS logs on in this way for a guest. Returns the session key, which can be empty.
+std::optional<std::string> VerifyGuestLogon(const NtlmChallenge& challenge,
+                                            const NtlmResponse& response) {
+  constexpr std::string_view kEmptyPasswordHash =
+      "\x31\xD6\xCF\xE0\xD1\x6A\xE9\x31\xB7\x3C\x59\xD7\xE0\xC0\x89\xC0";
+  if (identity::FoldName(response.user_name) != "guest") return std::nullopt;
+  if (response.nt_response.empty()) return "";
+  return VerifyNtlmResponse(challenge, response, kEmptyPasswordHash);
+}
+
 }  // namespace
 
 Task<Result<AuthenticationStep>> Authenticator::AcceptToken(std::string_view token, WallTime now) {
@@ -59,7 +69,12 @@ Result<AuthenticationStep> Authenticator::CreateChallenge(std::string_view token
 Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoRequest& request) {
   const auto response = DecodeNtlmResponse(request.token);
   if (!response) co_return Fail(Status::kInvalidParameter);
-  if (response->IsAnonymous()) co_return AuthenticationStep{EncodeToken({}), identity::User{}};
+  if (response->IsAnonymous()) {
+    co_return AuthenticationStep{EncodeToken({}), identity::User{}, "", /*is_anonymous=*/true};
+  }
+  if (auto key = VerifyGuestLogon(*challenge_, *response)) {
+    co_return AuthenticationStep{EncodeToken({}), identity::User{}, *std::move(key)};
+  }
 
   claimed_name_ = GetAccountName(*response);
   std::optional<std::string> session_key;

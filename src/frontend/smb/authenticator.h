@@ -15,11 +15,12 @@ namespace godwit::frontend::smb {
 struct AuthenticationStep {
   std::string token;                   // For the client.
   std::optional<identity::User> user;  // Set by the last step.
-  std::string session_key;             // Empty for a guest.
+  std::string session_key;             // Can be empty for a guest.
+  bool is_anonymous = false;           // The client has sent no name.
 };
 
 // One logon with Kerberos inside SPNEGO, or with NTLMv2 inside or without it. An anonymous logon
-// gives the guest; an unknown user never does.
+// gives the guest, as does the name "guest" without a password; an unknown user never does.
 class Authenticator {
  public:
   Authenticator(identity::LogonService& logons, std::string client_address)

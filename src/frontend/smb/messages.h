@@ -192,6 +192,7 @@ struct SessionSetupRequest {
 };
 
 struct SessionSetupResponse {
+  static constexpr std::uint16_t kGuest = 0x1;
   static constexpr std::uint16_t kAnonymous = 0x2;
   static constexpr std::uint16_t kEncryptData = 0x4;
 

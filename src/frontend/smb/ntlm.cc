@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <vector>
 
+#include <absl/strings/ascii.h>
 #include <boost/locale/encoding_utf.hpp>
 #include <utf8proc.h>
 
@@ -242,9 +244,15 @@ std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,
   const std::string challenges =
       challenge.GetNonce().append(response.nt_response.substr(kDigestSize));
   std::string response_key;
+  // Some clients hash the domain in upper case, or omit it (MS-NLMP 3.2.5.1.2).
+  const std::set<std::string> domains = {
+      std::string(response.domain_name),
+      EncodeUtf16(absl::AsciiStrToUpper(DecodeUtf16(response.domain_name).value_or(""))), ""};
   const auto is_proven = [&](const std::string& user_name) {
-    response_key = ComputeHmacMd5(nt_hash, EncodeUtf16(user_name).append(response.domain_name));
-    return AreEqualInConstantTime(proof, ComputeHmacMd5(response_key, challenges));
+    return std::ranges::any_of(domains, [&](const std::string& domain) {
+      response_key = ComputeHmacMd5(nt_hash, EncodeUtf16(user_name).append(domain));
+      return AreEqualInConstantTime(proof, ComputeHmacMd5(response_key, challenges));
+    });
   };
   if (std::ranges::none_of(ListUpperCaseSpellings(response.user_name), is_proven))
     return std::nullopt;

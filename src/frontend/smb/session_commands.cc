@@ -34,7 +34,7 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   if (session.core) {
     co_return session.core->Reauthenticate(*step.user) ? Status::kSuccess : Status::kAccessDenied;
   }
-  const bool is_guest = step.session_key.empty();
+  const bool is_guest = step.user->IsGuest();
   const Negotiation& negotiation = connection.GetNegotiation();
   const bool can_encrypt = !is_guest && negotiation.CanEncrypt();
   if (server.options.encryption_mode == EncryptionMode::kRequired && !can_encrypt) {
@@ -47,9 +47,13 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   auto core = co_await CreateCoreSession(connection, session.id, *step.user);
   if (!core) co_return core.error();
   session.core = std::move(*core);
-  if (!is_guest) {
+  // A guest's key is no secret. But if the server requires signing, Linux verifies it for a guest
+  // too.
+  if (!step.session_key.empty()) {
     connection.AddKeys(
         session, negotiation.DeriveSessionKeys(session.id, step.session_key, session.preauth_hash));
+  }
+  if (!is_guest) {
     session.requires_encryption =
         can_encrypt && server.options.encryption_mode != EncryptionMode::kOptional;
     // Whoever has seen a Kerberos token can repeat it at another node, but cannot sign.
@@ -82,7 +86,10 @@ Task<Status> ContinueLogon(Exchange& exchange, const SessionSetupRequest& reques
   Status status = kMoreProcessingRequired;
   if (step->user) {
     status = co_await EstablishSession(exchange, request, *step);
-    if (step->session_key.empty()) response.flags = SessionSetupResponse::kAnonymous;
+    if (step->user->IsGuest()) {
+      response.flags =
+          step->is_anonymous ? SessionSetupResponse::kAnonymous : SessionSetupResponse::kGuest;
+    }
     if (session.requires_encryption) response.flags = SessionSetupResponse::kEncryptData;
   } else {
     session.authenticator = std::move(authenticator);

@@ -113,9 +113,9 @@ def encode_write(file_id, offset, data):
     return struct.pack("<HHIQ16s16x", 49, 112, len(data), offset, file_id) + data
 
 
-def encode_ntlm_response(user, nt_response):
+def encode_ntlm_response(user, nt_response, domain=""):
     fields, payload = b"", b""
-    for value in (b"", nt_response, b"", encode_text(user), b"", b""):
+    for value in (b"", nt_response, encode_text(domain), encode_text(user), b"", b""):
         fields += struct.pack("<HHI", len(value), len(value), 64 + len(payload))
         payload += value
     return b"NTLMSSP\0\3\0\0\0" + fields + struct.pack("<I", 0x201) + payload
@@ -200,13 +200,14 @@ class RawClient:
         self.session_id = response.session_id
         return response.body[32:40]
 
-    def log_on(self, user="", password="", previous_session_id=0):
+    def log_on(self, user="", password="", previous_session_id=0, domain="", hashed_domain=""):
         """Uses NTLMv2, or logs on anonymously without `user`."""
         assert self.negotiate_dialect().status == Status.SUCCESS
-        key = hmac.digest(MD4.new(encode_text(password)).digest(), encode_text(user.upper()), "md5")
+        nt_hash = MD4.new(encode_text(password)).digest()
+        key = hmac.digest(nt_hash, encode_text(user.upper() + hashed_domain), "md5")
         client_challenge = b"\1\1" + bytes(14) + os.urandom(8) + bytes(8)
         proof = hmac.digest(key, self.request_challenge() + client_challenge, "md5")
-        token = encode_ntlm_response(user, proof + client_challenge if user else b"")
+        token = encode_ntlm_response(user, proof + client_challenge if user else b"", domain)
         status = self.send_token(token, previous_session_id).status
         self.session_key = hmac.digest(key, proof, "md5") if user else None
         return status

@@ -15,6 +15,24 @@ def test_wrong_credentials_give_no_session(cluster, connect_socket, user):
     assert client.connect_tree() == Status.USER_SESSION_DELETED
 
 
+@pytest.mark.parametrize("hashed_domain, expected", [
+    ("Workgroup", Status.SUCCESS), ("WORKGROUP", Status.SUCCESS), ("", Status.SUCCESS),
+    ("Other", Status.LOGON_FAILURE),
+])
+def test_response_may_hash_a_domain_variant(cluster, connect_socket, hashed_domain, expected):
+    status = connect_socket(cluster).log_on(*get_credentials(cluster), domain="Workgroup",
+                                            hashed_domain=hashed_domain)
+    assert status == expected
+
+
+def test_name_guest_without_a_password_is_the_guest(start_cluster):
+    cluster = start_cluster(1)
+    assert "ACCESS_DENIED" in run_smbclient(cluster, "ls", credentials=("GUEST", ""))
+    cluster.run_cli("share", "set", "data", "--guests", "yes")
+    assert "blocks available" in run_smbclient(cluster, "ls", credentials=("GUEST", ""))
+    assert "ACCESS_DENIED" in run_smbclient(cluster, "mkdir new", credentials=("GUEST", ""))
+
+
 def test_ntlmv1_is_refused(cluster):
     assert "LOGON_FAILURE" in run_smbclient(cluster, "ls", "--option=client ntlmv2 auth=no")
 

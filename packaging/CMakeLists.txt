@@ -5,6 +5,13 @@ include(GNUInstallDirs)
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME server)
 install(TARGETS godwit godwitd)
 install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/godwit-cephfs-agent TYPE BIN)
+set(manual_page ${CMAKE_CURRENT_BINARY_DIR}/godwit.1)
+install(CODE "execute_process(COMMAND $<TARGET_FILE:godwit> print-manual-page
+  OUTPUT_FILE ${manual_page} COMMAND_ERROR_IS_FATAL ANY)")
+install(FILES ${manual_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES godwitd.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
+install(FILES godwit.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
+  RENAME godwit)
 install(FILES godwitd.service DESTINATION lib/systemd/system)
 install(DIRECTORY ../docs/ TYPE DOC FILES_MATCHING PATTERN *.md)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)

@@ -1,5 +1,6 @@
 """Takeover and failback of public addresses, and fencing, as real clients see them."""
 
+import concurrent.futures
 import socket
 import ssl
 import sys
@@ -183,7 +184,7 @@ def test_resumed_node_does_not_disturb_client_that_relocked(
     other_session.open("data", "ranges", access="rw", share_mode="").lock(0, 20)
 
 
-def test_failing_agent_keeps_address_until_administrator_confirms_death(
+def test_failing_agent_keeps_locks_but_not_addresses_until_death_is_confirmed(
     start_cluster, connect, tmp_path
 ):
     script = tmp_path / "agent.py"
@@ -193,9 +194,14 @@ def test_failing_agent_keeps_address_until_administrator_confirms_death(
     assert cluster.run_cli("node", "confirm-dead", 2, check=False).returncode != 0
     cluster.kill_node(2)
     wait_until(lambda: "power switch" in get_nodes(cluster)[2].fencing_error)
-    assert cluster.get_node_status(2)["state"] == "fencing"
-    assert find_holder(cluster, home=2) == 2
-
-    cluster.run_cli("node", "confirm-dead", 2)
-    wait_until(lambda: find_holder(cluster, home=2) in (0, 1))
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        blocked_open = executor.submit(open_exclusively, connect(cluster, 0))
+        try:
+            wait_until(lambda: find_holder(cluster, home=2) in (0, 1))
+            assert cluster.get_node_status(2)["state"] == "fencing"
+            assert not blocked_open.done() or blocked_open.exception()
+        finally:
+            cluster.run_cli("node", "confirm-dead", 2)
+        if not blocked_open.exception():
+            blocked_open.result().close()
     open_exclusively(connect(cluster, 0)).write(0, b"released")

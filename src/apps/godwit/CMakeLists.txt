@@ -7,6 +7,7 @@ godwit_add_executable(godwit
     certificate_commands.cc
     cluster/certificate_store.cc
     cluster/generator.cc
+    cluster/host_names.cc
     cluster/local_cluster.cc
     cluster/node_processes.cc
     cluster/setting_overrides.cc
@@ -14,6 +15,7 @@ godwit_add_executable(godwit
     cluster_commands.cc
     cluster_status.cc
     command.cc
+    command_reference.cc
     configuration_commands.cc
     csv_table.cc
     database_commands.cc
@@ -47,6 +49,7 @@ godwit_add_executable(godwit
     share_commands.cc
     text_input.cc
     transfer_commands.cc
+    tree_transfer.cc
     user_commands.cc
   DEPENDS godwit::allocator godwit::client godwit::domain godwit::files godwit::identity godwit::platform
           Boost::json CLI11::CLI11 csv)

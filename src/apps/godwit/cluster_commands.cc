@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "apps/godwit/cluster/generator.h"
+#include "apps/godwit/cluster/host_names.h"
 #include "apps/godwit/cluster/local_cluster.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
@@ -43,12 +44,22 @@ CommandResult StartNode(const Arguments& arguments) {
 
 Result<std::vector<NodeDefinition>, Error> DefineNodes(const Arguments& arguments) {
   std::vector<NodeDefinition> nodes;
+  std::vector<std::string> addresses;
   for (const std::string& host : arguments.hosts) {
-    const auto node = NodeDefinition::Create(host, kDefaultFirstPort);
-    if (!node || std::ranges::count(arguments.hosts, host) > 1) {
+    const auto address = ResolveHost(host);
+    if (!address) return Fail(address.error());
+    if (std::ranges::count(addresses, *address) > 0) {
       return FailUsage(fmt::format("--host {:?} is invalid; expected a unique IP address", host));
     }
-    nodes.push_back(*node);
+    addresses.push_back(*address);
+    // Debian's /etc/hosts gives a host's own name the address 127.0.1.1.
+    if (IsLoopbackAddress(*address) != IsLoopbackAddress(addresses.front())) {
+      return FailUsage(
+          fmt::format("--host {:?} is {}, and --host {:?} is {}; expected addresses at which the "
+                      "hosts reach each other",
+                      arguments.hosts.front(), addresses.front(), host, *address));
+    }
+    nodes.push_back(*NodeDefinition::Create(*address, kDefaultFirstPort));
   }
   if (arguments.public_addresses.size() > nodes.size()) {
     return FailUsage("too many --public-address options; expected at most one per --host");
@@ -89,7 +100,9 @@ CommandResult CreateCluster(const Arguments& arguments) {
 }
 
 CommandResult ExtendCluster(const Arguments& arguments) {
-  return AddNode(arguments.GetLayout(), arguments.added_host, arguments.added_public_address,
+  const auto address = ResolveHost(arguments.added_host);
+  if (!address) return Fail(address.error());
+  return AddNode(arguments.GetLayout(), *address, arguments.added_public_address,
                  arguments.options.setting_overrides)
       .map([&](NodeId id) {
         fmt::print(
@@ -126,7 +139,8 @@ void AddCreateCommand(Command cluster) {
       "godwit cluster create --dir office --storage /mnt/storage \\\n"
       "    --host 10.0.0.10 --host 10.0.0.11 --set cluster.fencing=cephfs");
   Arguments& arguments = SetClusterAction(command, CreateCluster);
-  command.AddRequired("--host ADDRESS", arguments.hosts, "A node's IP address; one per node");
+  command.AddRequired("--host HOST", arguments.hosts,
+                      "A node's IP address or host name; one per node");
   command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.public_addresses,
                     "The address that fails over from each node, in the order of --host");
   command.AddRequired("--storage DIRECTORY", arguments.storage_directory,
@@ -139,7 +153,7 @@ void AddExtendCommand(Command cluster) {
       "add-node", "Generate the certificate and configuration of a further node",
       "godwit cluster add-node --dir office --host 10.0.0.12 --public-address 10.0.0.112/24");
   Arguments& arguments = SetClusterAction(command, ExtendCluster);
-  command.AddRequired("--host ADDRESS", arguments.added_host, "The node's IP address");
+  command.AddRequired("--host HOST", arguments.added_host, "The node's IP address or host name");
   command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.added_public_address,
                     "The address that fails over from the node");
   command.AddOption("--set [ID:]KEY=VALUE", arguments.options.setting_overrides, kSetDescription);

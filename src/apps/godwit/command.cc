@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <fmt/format.h>
 
+#include "apps/godwit/command_reference.h"
 #include "base/parse_integer.h"
 #include "client/run_task.h"
 
@@ -97,6 +98,21 @@ int Command::RunProgram(int argument_count, char** arguments, void (*define_comm
                  "How long to wait for an unavailable cluster (default: 20)");
   root.AddFlag("--json", program.is_json, "Print JSON instead of tables");
   define_commands(root);
+  // For the package, so --help omits them.
+  Command manual = root.AddCommand("print-manual-page", "Print godwit(1)");
+  manual.SetLocalAction([&] {
+    fmt::print("{}", BuildManualPage(parser));
+    return CommandResult();
+  });
+  std::vector<std::string> typed_words;
+  Command completions =
+      root.AddCommand("list-completions", "List what can follow the words after --");
+  completions.AddTrailingArguments(typed_words);
+  completions.SetLocalAction([&] {
+    fmt::print("{}\n", fmt::join(ListCompletions(parser, typed_words), "\n"));
+    return CommandResult();
+  });
+  for (const Command hidden : {manual, completions}) hidden.parser_->group("");
   parser.footer(std::string(kExitCodeHelp));
 
   CommandResult result;

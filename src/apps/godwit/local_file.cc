@@ -7,6 +7,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "platform/runtime/signals.h"
+
 namespace godwit::cli {
 
 CommandResult ReadBytes(int descriptor, std::size_t size, std::string& buffer,
@@ -65,7 +67,12 @@ CommandResult FileReplacement::Commit() {
 
 void DeleteOnSignal(const std::string& path) {
   static char deleted_path[PATH_MAX];  // Has no destructor that a signal could follow.
-  path.copy(deleted_path, PATH_MAX - 1);
+  // A handler that ran during the copy would delete a path that is part old and part new.
+  const sigset_t signals = platform::MakeSignalSet({SIGHUP, SIGINT, SIGTERM});
+  sigset_t previous_mask;
+  sigprocmask(SIG_BLOCK, &signals, &previous_mask);
+  deleted_path[path.copy(deleted_path, PATH_MAX - 1)] = '\0';
+  sigprocmask(SIG_SETMASK, &previous_mask, nullptr);
   const auto handle_signal = [](int signal_number) {
     unlink(deleted_path);
     signal(signal_number, SIG_DFL);

@@ -38,7 +38,8 @@ class FileReplacement {
   platform::UniqueDescriptor file_;  // Open while the temporary file exists.
 };
 
-// Makes SIGHUP, SIGINT and SIGTERM delete `path` before they end the process. Call it at most once.
+// Makes SIGHUP, SIGINT and SIGTERM delete `path` before they end the process. It replaces the
+// previous call's path.
 void DeleteOnSignal(const std::string& path);
 
 // Creates or atomically replaces a file that only its owner can read.

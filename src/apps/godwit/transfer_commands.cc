@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "apps/godwit/commands.h"
+#include "apps/godwit/file_transfer.h"
 #include "apps/godwit/local_file.h"
 #include "apps/godwit/progress_line.h"
 #include "apps/godwit/remote_path.h"
@@ -18,6 +19,7 @@ constexpr std::size_t kStreamBatchSize = 4 * client::kMaxTransferSize;
 struct TransferArguments {
   std::string source;
   std::string destination = ".";
+  bool is_recursive = false;
 };
 
 // For standard output, pipes and devices, which cannot be replaced. A write to one can block for
@@ -63,19 +65,20 @@ CommandTask DownloadToPath(const client::File& file, std::filesystem::path path)
   co_return result.and_then([&] { return output->Commit(); });
 }
 
-CommandTask GetFile(Context& context, const TransferArguments& arguments) {
+CommandTask RunGet(Context& context, const TransferArguments& arguments) {
   const RemotePath source = RemotePath::Parse(arguments.source);
-  // Denying writers makes the copy one version of the file.
-  const auto file =
-      co_await source.GetShare(context.session)
-          .Open(source.path, {.share_access = proto::SHARE_ACCESS_READ | proto::SHARE_ACCESS_DELETE,
-                              .kind = proto::OpenRequest::REGULAR_FILE});
-  if (!file) co_return FailOperation("get", arguments.source, file.error());
   std::filesystem::path destination = arguments.destination;
-  if (is_directory(destination)) destination /= source.GetFileName();
-  const auto result = co_await DownloadToPath(*file, destination);
-  if (!result) co_return FailOperation("get", arguments.source, result.error());
-  co_return {};
+  if (is_directory(destination))
+    destination /= source.path.empty() ? source.share : source.GetFileName();
+  if (arguments.is_recursive) {
+    const auto info = co_await source.GetShare(context.session).Stat(source.path);
+    if (info && info->is_directory()) {
+      if (destination == kStandardStream)
+        co_return FailUsage("a directory cannot be written to standard output");
+      co_return co_await DownloadTree(context, source, destination);
+    }
+  }
+  co_return co_await DownloadFile(context.session, source, destination);
 }
 
 CommandTask SetDeletePending(const client::File& file, bool is_pending) {
@@ -141,38 +144,66 @@ Task<Result<RemotePath, Error>> ResolveDestination(client::Session& session,
   if (arguments.source == kStandardStream) {
     co_return FailUsage("it is a directory; expected a file name for standard input");
   }
-  const std::string name = std::filesystem::path(arguments.source).filename();
+  // For "cad/" and ".", it is the directory's name.
+  const std::filesystem::path source =
+      (std::filesystem::absolute(arguments.source) / "").lexically_normal();
+  const std::string name = source.parent_path().filename();
   // The server would take a backslash for a separator.
   if (name.find('\\') != std::string::npos) co_return Fail(Error{Status::kObjectNameInvalid});
   co_return remote.GetChild(name);
 }
 
-CommandTask PutFile(Context& context, const TransferArguments& arguments) {
+CommandTask RunPut(Context& context, const TransferArguments& arguments) {
   const std::string& source = arguments.source;
-  const UniqueDescriptor input(source == kStandardStream ? dup(STDIN_FILENO)
-                                                         : open(source.c_str(), O_RDONLY));
-  if (!input.IsOpen()) co_return FailSystemCall("open", source);
   const auto destination = co_await ResolveDestination(context.session, arguments);
   if (!destination) co_return FailOperation("put", arguments.destination, destination.error());
-  CommandResult result = co_await CheckNotInUse(context.session, *destination);
-  if (result) result = co_await UploadToPath(context.session, *input, source, *destination);
-  if (!result) co_return FailOperation("put", destination->ToString(), result.error());
-  co_return {};
+  if (arguments.is_recursive && source != kStandardStream &&
+      std::filesystem::is_directory(source)) {
+    co_return co_await UploadTree(context, source, *destination);
+  }
+  co_return co_await UploadFile(context.session, source, *destination);
 }
 
 }  // namespace
 
+CommandTask DownloadFile(client::Session& session, const RemotePath& source,
+                         const std::filesystem::path& destination) {
+  // Denying writers makes the copy one version of the file.
+  const auto file = co_await source.GetShare(session).Open(
+      source.path, {.share_access = proto::SHARE_ACCESS_READ | proto::SHARE_ACCESS_DELETE,
+                    .kind = proto::OpenRequest::REGULAR_FILE});
+  if (!file) co_return FailOperation("get", source.ToString(), file.error());
+  const auto result = co_await DownloadToPath(*file, destination);
+  if (!result) co_return FailOperation("get", source.ToString(), result.error());
+  co_return {};
+}
+
+CommandTask UploadFile(client::Session& session, const std::string& source,
+                       const RemotePath& destination) {
+  const UniqueDescriptor input(source == kStandardStream ? dup(STDIN_FILENO)
+                                                         : open(source.c_str(), O_RDONLY));
+  if (!input.IsOpen()) co_return FailSystemCall("open", source);
+  CommandResult result = co_await CheckNotInUse(session, destination);
+  if (result) result = co_await UploadToPath(session, *input, source, destination);
+  if (!result) co_return FailOperation("put", destination.ToString(), result.error());
+  co_return {};
+}
+
 void AddTransferCommands(Command root) {
-  Command get = root.AddCommand("get", "Copy a file from a share",
+  Command get = root.AddCommand("get", "Copy a file or a tree from a share",
                                 "godwit get data/cad/frame.asm\ngodwit get data/notes.txt - | wc");
-  auto& get_arguments = get.SetAction(GetFile);
+  auto& get_arguments = get.SetAction(RunGet);
+  get.AddFlag("-r,--recursive", get_arguments.is_recursive,
+              "Copy a directory with all its contents");
   get.AddRequired("SOURCE", get_arguments.source, "SHARE/PATH");
   get.AddOption("DESTINATION", get_arguments.destination,
                 "A local file or directory (default: .), or - for standard output");
 
-  Command put = root.AddCommand("put", "Copy a file to a share",
+  Command put = root.AddCommand("put", "Copy a file or a tree to a share",
                                 "godwit put frame.asm data/cad\ndate | godwit put - data/now.txt");
-  auto& put_arguments = put.SetAction(PutFile);
+  auto& put_arguments = put.SetAction(RunPut);
+  put.AddFlag("-r,--recursive", put_arguments.is_recursive,
+              "Copy a directory with all its contents");
   put.AddRequired("SOURCE", put_arguments.source, "A local file, or - for standard input");
   put.AddRequired("DESTINATION", put_arguments.destination, "SHARE/PATH of a file or directory");
 }

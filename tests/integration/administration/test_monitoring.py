@@ -102,6 +102,56 @@ def test_http_server_has_only_two_paths(start_cluster, allocate_address):
     assert send_request(address, "/metrics")[0] == 200
 
 
+def assert_condition(cluster, address, state, description):
+    assert send_request(address, "/health") == (503, state + "\n")
+    problems = query_cli(cluster, "doctor", exit_code=10)["problems"]
+    assert any(description in problem["description"] for problem in problems), problems
+
+
+def test_volume_that_fills_up_is_a_warning_and_then_a_failure(
+        mount_point, start_cluster, allocate_address):
+    address = allocate_address()
+    cluster = start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    cluster.run_cli("share", "add", "small", mount_point)
+    cluster.run_cli("config", "set", "monitoring.min_free_space_percent", 60)
+    (mount_point / "first").write_bytes(bytes(8 << 20))
+    warnings = query_cli(cluster, "doctor")["warnings"]
+    assert any('share "small" has only 50.0% free' in entry["description"] for entry in warnings)
+    assert send_request(address, "/health") == (200, "ok\n")
+    assert 'godwit_storage_size_bytes{share="small"} 16777216' in send_request(
+        address, "/metrics")[1]
+
+    (mount_point / "second").write_bytes(bytes(15 << 19))
+    assert_condition(cluster, address, "storage full", 'share "small" is full')
+    (mount_point / "second").unlink()
+    assert send_request(address, "/health") == (200, "ok\n")
+
+
+def test_blocked_volume_is_named_and_takes_one_thread(
+        mount_slow_storage, start_cluster, allocate_address):
+    storage = mount_slow_storage()
+    address = allocate_address()
+    cluster = start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    cluster.run_cli("share", "add", "slow", storage.mount_point)
+    with storage.add_rule("statfs", block=True) as rule:
+        assert send_request(address, "/health") == (503, "storage slow\n")
+        assert send_request(address, "/metrics")[0] == 200
+        assert len(rule.get_calls()) == 1
+        assert_condition(cluster, address, "storage slow", 'share "slow" gave no answer')
+    wait_until(lambda: send_request(address, "/health") == (200, "ok\n"))
+
+
+def test_missing_public_interface_is_reported(start_cluster, allocate_address):
+    address = allocate_address()
+    cluster = start_cluster(2, arguments=make_set_arguments(f"1:monitoring.address={address}"))
+    path = cluster.directory / "nodes/1/godwitd.toml"
+    path.write_text('public_interface = "absent0"\n' + path.read_text())
+    cluster.terminate_node(1)
+    cluster.start_node(1)
+    wait_until(lambda: send_request(address, "/health") == (503, "interface down\n"))
+    assert_condition(cluster, address, "interface down", 'public_interface="absent0" is missing')
+
+
 def test_json_log_has_one_object_per_line(start_cluster, tmp_path):
     hook = write_script(tmp_path / "event", r'''printf 'a "quote"\n\033[2J\377'; exit 3''')
     cluster = start_cluster(node_count=1, arguments=make_set_arguments(

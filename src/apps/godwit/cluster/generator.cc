@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
+#include "apps/godwit/cluster/host_names.h"
 #include "apps/godwit/cluster/setting_overrides.h"
 #include "apps/godwit/local_file.h"
 #include "platform/tls/certificates.h"
@@ -28,6 +29,11 @@ toml::array& GetArray(toml::table& table, std::string_view key) {
   return *table[key].as_array();
 }
 
+// Windows connects only to 445. A cluster on loopback addresses must run without privileges.
+int SelectSmbPort(const platform::Endpoint& client_address) {
+  return IsLoopbackAddress(client_address.GetAddress()) ? client_address.GetPort() + 1 : 445;
+}
+
 toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId id) {
   const std::filesystem::path& storage = definition.storage_directory;
   toml::table configuration{
@@ -44,7 +50,7 @@ toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId i
       {"bootstrap", toml::table{{"administrator", kAdministrator},
                                 {"password_file", kPasswordFile},
                                 {"shares", toml::table{{"data", (storage / "data").string()}}}}},
-      {"smb", toml::table{{"port", definition.nodes.front().client_address.GetPort() + 1}}}};
+      {"smb", toml::table{{"port", SelectSmbPort(definition.nodes.front().client_address)}}}};
   for (std::size_t index = 0; index < definition.nodes.size(); ++index) {
     AppendNodeTable(static_cast<NodeId>(index), definition.nodes[index], configuration);
   }

@@ -83,6 +83,13 @@ proto::ClusterStatusResponse QueryClusterStatus(const client::Configuration& con
   return response->cluster_status();
 }
 
+void RefreshShare(const client::Configuration& configuration) {
+  proto::AdminRequest request;
+  request.mutable_share_refresh()->set_name(std::string(kShareName));
+  const auto response = SendAdminRequest(configuration, request);
+  if (!response) PrintDiagnostic("new files can be absent for max_cache_age: " + response.error());
+}
+
 boost::json::array QueryRecoveries(const client::Configuration& configuration,
                                    std::uint64_t generation) {
   proto::AdminRequest request;

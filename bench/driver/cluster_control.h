@@ -14,6 +14,10 @@ namespace godwit::bench {
 
 proto::ClusterStatusResponse QueryClusterStatus(const client::Configuration& configuration);
 
+// Makes the nodes see the files that were written directly on the storage. A failure is only
+// printed.
+void RefreshShare(const client::Configuration& configuration);
+
 // Describes the recoveries that ended in a generation after `generation`. A failure is only
 // printed, because exiting would discard the run's other results.
 boost::json::array QueryRecoveries(const client::Configuration& configuration,

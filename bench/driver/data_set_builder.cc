@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "bench/driver/acl_writer.h"
+#include "bench/driver/cluster_control.h"
 #include "bench/driver/tasks.h"
 #include "bench/driver/workers.h"
 #include "platform/runtime/core_count.h"
@@ -176,6 +177,7 @@ void DataSetBuilder::CreateFiles(std::span<const PathId> ids) const {
   const platform::UniqueDescriptor directory(open(share_directory_.c_str(), O_RDONLY));
   if (syncfs(*directory) != 0)
     ExitWithCreationError(share_directory_.native(), std::strerror(errno));
+  if (configuration_) RefreshShare(*configuration_);
 }
 
 // The storage is case-sensitive: only the cluster finds an existing name in another letter case.

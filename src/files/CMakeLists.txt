@@ -8,19 +8,22 @@ godwit_add_library(files
     client_attributes.cc
     close.cc
     coherence_probe.cc
+    creation_jobs.cc
     deletion.cc
     descriptor_budget.cc
     descriptor_cache.cc
-    directory_cache.cc
+    directory_descriptors.cc
     directory_lister.cc
     directory_syncer.cc
     directory_watch.cc
     durability.cc
     entry_claims.cc
     entry_jobs.cc
+    entry_reader.cc
     entry_value.cc
-    exact_lookup.cc
     extended_attributes.cc
+    file_creator.cc
+    file_opener.cc
     file_service.cc
     handle_table.cc
     handle_transfer.cc
@@ -32,15 +35,18 @@ godwit_add_library(files
     lost_writes.cc
     metadata.cc
     modification_claims.cc
-    name_change_log.cc
+    name_lookup.cc
     names.cc
+    naming_change.cc
     naming_job.cc
     naming_rules.cc
     open.cc
+    open_attempt.cc
     open_jobs.cc
     open_rules.cc
     owned_descriptor.cc
     page_cache_policy.cc
+    path_cache.cc
     path_resolver.cc
     path_snapshot.cc
     permissions.cc

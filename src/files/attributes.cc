@@ -16,7 +16,7 @@ SystemResult<> ApplyUpdate(FileSystem& file_system, Descriptor file,
   if (!result || !ChangesStoredAttributes(update)) return result;
   return ExtendedAttributes::List(file_system, file)
       .and_then([&](const ExtendedAttributes& attributes) {
-        return UpdateStoredAttributes(attributes, update);
+        return UpdateStoredAttributes(attributes, update).map([](const StoredAttributes&) {});
       });
 }
 
@@ -44,6 +44,12 @@ HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
 Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
   if (handle.stream) co_return co_await QueryStreamInfo(*context_, handle);
   const HandleTable::Call call(context_->handles, handle);
+  // A handle with data access sees a direct change at once, since a stale size would truncate a
+  // copy.
+  if (handle.is_directory || !HasAccess(handle, locking::kDataAccess)) {
+    if (const auto location = co_await context_->locator.LookUpLink(handle))
+      co_return ToFileInfo(*location->metadata, location->attributes.value());
+  }
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
   const Descriptor file = *(*pin)->descriptor;
@@ -94,10 +100,8 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
-  DescriptorBudget::Permit permit(context_->budget, Location::kDescriptorCount);
-  co_await permit.Acquire();
-  const auto location = co_await context_->resolver.ResolvePath(
-      tree, std::move(*normalized_path), {.needs_permissions = true, .revocable_permit = &permit});
+  const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
+                                                                {.can_lock_names = true});
   if (!location) co_return Fail(location.error());
   if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
   co_return GetVisibleInfo(tree, *location);

@@ -7,7 +7,6 @@
 #include "files/change_reports.h"
 #include "files/deletion.h"
 #include "files/descriptor_cache.h"
-#include "files/directory_cache.h"
 #include "files/directory_syncer.h"
 #include "files/end_of_file.h"
 #include "files/entry_claims.h"
@@ -17,7 +16,6 @@
 #include "files/link_locator.h"
 #include "files/member_poll.h"
 #include "files/modification_claims.h"
-#include "files/name_change_log.h"
 #include "files/path_resolver.h"
 #include "files/rename_barriers.h"
 #include "files/share_roots.h"
@@ -65,7 +63,14 @@ struct Context {
   AbandonedHandles abandoned{environment.scheduler};
   AppendQueues appends{environment.scheduler};
   TransferMonitor transfers{environment};
-  LinkLocator locator{environment, storage, closer, locks};
+  DirectoryDescriptors directory_descriptors{environment.scheduler, storage, closer,
+                                             options.max_directory_descriptor_count};
+  EntryReader reader{environment.scheduler, storage, directory_descriptors};
+  NameLookup lookup{environment.scheduler, storage, names, claims, decoder,
+                    directory_descriptors, reader};
+  PathCache paths{environment, names, lookup, options.max_cached_directory_count};
+  PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths};
+  LinkLocator locator{environment, storage, closer, locks, resolver, budget};
   LostWrites lost_writes{environment, poll, [this](records::RecordKey file, Status status) {
                            descriptors.FailWriters(file, status);
                          }};
@@ -80,10 +85,6 @@ struct Context {
   TunnelCache tunnels{environment.scheduler};
   UnsyncedFiles unsynced_files{environment, poll};
   DirectorySyncer directory_syncer{environment, storage};
-  NameChangeLog changes{environment.scheduler, storage, poll};
-  DirectoryCache directories{environment, storage, poll, options.max_directory_cache_bytes,
-                             options.large_directory_entry_count};
-  PathResolver resolver{environment.scheduler, storage, closer, directories, locks};
   RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};
   TaskScope orphan_removals;

@@ -45,41 +45,62 @@ Task<Result<records::ScopedLock>> LockRemovedName(Context& context, const Locati
   co_return *std::move(request->lock);
 }
 
-// Removes the handle's link, if one of `paths` still refers to its file. It opens no descriptor of
-// the file, for which NFS would keep a name.
-Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths) {
-  Location location;
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount,
-                                  [&location] { location.CloseDescriptors(); });
-  co_await permit.Acquire();
-  auto found = co_await context.locator.SearchPaths(handle, std::move(paths), std::nullopt);
-  if (!found) co_return found.error();
-  location = std::move(*found);
-
-  permit.AllowRevocation();
+// Returns false if the entry at `location` is not the handle's file. It opens no descriptor of the
+// file, for which NFS would keep a name.
+Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location location) {
+  const Tree& tree = *handle.tree;
+  location.CloseDescriptors();
   const auto name_lock = co_await LockRemovedName(context, location);
-  if (!name_lock) co_return name_lock.error();
-  co_await permit.Acquire();
-  if (!location.parent.descriptor.IsOpen()) {
-    found =
-        co_await context.locator.SearchPaths(handle, std::vector(1, location.path), std::nullopt);
-    if (!found) co_return found.error();
-    location = std::move(*found);
-  }
+  if (!name_lock) co_return Fail(name_lock.error());
   context.environment.counters.Increment("files.deletions");
   EntryClaim claim = co_await context.claims.ClaimEntry(
       location.parent.GetKey(), location.GetName(),
       handle.is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry);
-  std::vector<NameChangeLog::Change> changes{{.directory = &location.parent}};
+  const Status status = co_await context.resolver.OpenDirectory(tree, location.parent);
+  if (status == Status::kRetry) co_return false;
+  if (status != Status::kSuccess) co_return Fail(status);
   // Runs as the daemon: the permission is that of the handle that requested the deletion.
-  const Status status = ToStatus(
-      co_await context.changes.ApplyChange(std::move(changes), [&](FileSystem& file_system) {
-        return RemoveEntry(file_system, GetEntryName(location), handle.identity,
+  const SystemResult<bool> removed = co_await context.storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return RemoveEntry(file_system, GetEntryName(tree, location), handle.identity,
                            handle.is_directory);
-      }));
+      });
+  if (removed != true) context.directory_descriptors.DiscardDescriptor(location.parent.path);
+  if (removed == false) co_return false;
+  if (removed) claim.SetAbsent();
   co_await ReportNameChange(
-      context, {.old_path = location.path, .is_directory = handle.is_directory}, status);
-  co_return status;
+      context, {.old_path = location.path, .is_directory = handle.is_directory}, ToStatus(removed));
+  if (!removed) co_return Fail(ToStatus(removed));
+  co_return true;
+}
+
+Task<Result<Location>> FindEntry(Context& context, const Handle& handle,
+                                 std::vector<std::string> paths) {
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  co_return co_await context.locator.SearchPaths(handle, std::move(paths), std::nullopt);
+}
+
+// Removes the handle's link, if one of `paths` still refers to its file. Only a search on the
+// storage shows that none does.
+Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths) {
+  Result<bool> is_removed = false;
+  std::optional<Directory> parent;
+  if (paths.size() == 1)
+    parent = co_await context.locator.OpenCachedParent(*handle.tree, paths.front());
+  if (parent) {
+    Location location{.path = paths.front(),
+                      .parent = *std::move(parent),
+                      .metadata = FileMetadata{.inode = handle.identity.inode}};
+    is_removed = co_await UnlinkEntry(context, handle, std::move(location));
+  }
+  if (is_removed == false) {
+    auto location = co_await FindEntry(context, handle, std::move(paths));
+    if (!location) co_return location.error();
+    is_removed = co_await UnlinkEntry(context, handle, *std::move(location));
+  }
+  if (!is_removed) co_return is_removed.error();
+  co_return *is_removed ? Status::kSuccess : Status::kUnexpectedIoError;
 }
 
 Task<Result<std::shared_ptr<const ShareRoot>>> OpenShareRoot(Context& context,

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "files/location.h"
-#include "files/name_list.h"
+#include "files/name_lookup.h"
 #include "files/tree.h"
 #include "files/types.h"
 
@@ -14,44 +12,33 @@ namespace godwit::files {
 
 struct Context;
 
-// Reads one page of a listing. Pages are ordered and continued by folded name, so a rename that
-// changes only the case of a name does not move its file to another page.
+// Reads one page of a directory from its record, and from the storage what the record lacks.
 class DirectoryLister {
  public:
-  // `path` is that of `directory`, and absolute.
-  // Requires: a permit for Location::kDescriptorCount descriptors.
   DirectoryLister(Context& context, const Tree& tree, const Directory& directory,
-                  std::string_view path)
-      : context_(context), tree_(tree), directory_(directory), path_(path) {}
+                  ListOptions options)
+      : context_(context), tree_(tree), directory_(directory), options_(options) {}
 
-  // Fails with kRetry if the directory has been removed.
-  Task<Result<ListPage>> ReadPage(ListOptions options);
+  // Fails with kRetry if the directory has been renamed or removed.
+  Task<Result<ListPage>> ReadPage();
 
  private:
-  struct StoredEntry {
-    std::string name;
-    std::optional<FileInfo> info;  // Absent if the name is.
-    bool is_symbolic_link = false;
-    bool has_earlier_spelling = false;
-    bool has_later_spelling = false;
-  };
+  // The entries that have one folded name.
+  using Equivalents = std::vector<StoredEntry>;
 
-  Task<Result<std::shared_ptr<const NameList>>> GetCandidateNames(std::string_view pattern,
-                                                                  bool can_be_outdated);
-  Task<SystemResult<>> ReadEntriesConcurrently(std::span<StoredEntry> entries);
-  // These three run inside a Storage job. The first advances `index`.
-  static std::vector<StoredEntry> SelectEntries(const NameList& names, std::string_view pattern,
-                                                std::size_t max_count, std::size_t& index);
-  SystemResult<> ReadEntries(FileSystem& file_system, std::span<StoredEntry> entries);
-  SystemResult<> ReadEntry(FileSystem& file_system, StoredEntry& entry);
-  Task<Status> CompleteEntries(std::vector<StoredEntry>& entries);
-  Task<Status> FindOtherSpelling(StoredEntry& entry);
-  Task<Status> FollowSymbolicLink(StoredEntry& entry);
+  Task<Status> ListMatchingNames();
+  Task<Result<std::vector<Equivalents>>> CompleteEntries(names::Answer& answer);
+  Task<Result<Equivalents>> LookUpName(const std::string& name);
+  // Returns false if the page has no room for all of them.
+  bool AddEntries(Equivalents& entries);
+  Task<Status> FollowSymbolicLinks();
 
   Context& context_;
   const Tree& tree_;
   const Directory& directory_;
-  std::string_view path_;
+  ListOptions options_;
+  ListPage page_;
+  std::vector<std::pair<std::size_t, std::string>> links_;  // Indexes in the page, and names.
 };
 
 }  // namespace godwit::files

@@ -1,6 +1,19 @@
 #include "files/directory_syncer.h"
 
 namespace godwit::files {
+namespace {
+
+// Most directories are never synced, and are opened with OpenMode::kPath because that costs no
+// request. The first sync makes the cached descriptor readable for the later ones.
+SystemResult<> SyncDirectory(FileSystem& file_system, Descriptor directory) {
+  const SystemResult<> synced = file_system.SyncFile(directory);
+  if (synced != Fail(std::errc::bad_file_descriptor)) return synced;
+  return file_system.ReopenFile(directory, OpenMode::kRead, IoMode::kBuffered).and_then([&] {
+    return file_system.SyncFile(directory);
+  });
+}
+
+}  // namespace
 
 Task<SystemResult<>> DirectorySyncer::SyncNames(const Directory& directory) {
   const auto entry = queues_.try_emplace(directory.GetKey(), environment_.scheduler).first;

@@ -6,13 +6,25 @@ namespace godwit::files {
 
 namespace {
 
+// Needed even if this handle did not create the file: its creator may not have synced it.
 Task<Status> SyncName(Context& context, Handle& handle) {
-  // Needed even if this handle did not create the file: its creator may not have synced it.
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
-  co_await permit.Acquire();
-  const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
-  if (!location) co_return location.error();
-  const SystemResult<> synced = co_await context.directory_syncer.SyncNames(location->parent);
+  const auto names = GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim));
+  std::optional<Directory> parent;
+  if (names.size() == 1)
+    parent = co_await context.locator.OpenCachedParent(*handle.tree, names.front().path);
+  SystemResult<> synced = Fail(kStaleFileError);
+  if (parent && parent->metadata.inode == names.front().parent_inode)
+    synced = co_await context.directory_syncer.SyncNames(*parent);
+  // A rename that was announced meanwhile can have moved the name to a directory that it has not
+  // synced yet.
+  if ((!synced && IsRemovalError(synced.error())) ||
+      (synced && names != GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim)))) {
+    DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+    co_await permit.Acquire();
+    const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
+    if (!location) co_return location.error();
+    synced = co_await context.directory_syncer.SyncNames(location->parent);
+  }
   if (handle.sync_status == Status::kSuccess) handle.sync_status = ToStatus(synced);
   handle.is_name_durable = synced.has_value();
   co_return handle.sync_status;

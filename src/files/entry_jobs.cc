@@ -1,7 +1,5 @@
 #include "files/entry_jobs.h"
 
-#include "files/share_roots.h"
-
 namespace godwit::files {
 namespace {
 
@@ -36,7 +34,7 @@ SystemResult<> CallRename(FileSystem& file_system, const EntryName& source, cons
 
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
                                 FileIdentity file) {
-  const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name);
+  const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name, entry.coherence);
   if (metadata) return GetIdentity(*metadata) == file;
   if (metadata.error() != errc::no_such_file_or_directory) return Fail(metadata.error());
   // A fenced ceph-fuse mount gives that error for every stat, also for that of the directory.
@@ -68,17 +66,17 @@ SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const
   return ResolveFailure(linked.error(), has_new_name);
 }
 
-SystemResult<> RemoveEntry(FileSystem& file_system, const EntryName& entry, FileIdentity file,
-                           bool is_directory) {
+SystemResult<bool> RemoveEntry(FileSystem& file_system, const EntryName& entry, FileIdentity file,
+                               bool is_directory) {
   const auto exists = RefersToFile(file_system, entry, file);
-  if (exists != true) return exists.map([](bool) {});
+  if (exists != true) return exists;
   const auto removed = is_directory ? file_system.RemoveDirectory(entry.directory, entry.name)
                                     : file_system.UnlinkFile(entry.directory, entry.name);
-  if (removed) return {};
+  if (removed) return true;
   const auto is_gone = RefersToFile(file_system, entry, file).map(std::logical_not());
   // The caller would take no_such_file_or_directory for a completed removal.
-  return ResolveFailure(IsRemovalError(removed.error()) ? errc::io_error : removed.error(),
-                        is_gone);
+  return ResolveFailure(IsRemovalError(removed.error()) ? errc::io_error : removed.error(), is_gone)
+      .map([] { return true; });
 }
 
 Task<Status> SyncNameOfEmptyParent(Storage& storage, const Tree& tree, const Location& location) {

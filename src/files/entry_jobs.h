@@ -10,6 +10,7 @@
 #include <string>
 
 #include "files/location.h"
+#include "files/share_roots.h"
 #include "files/tree.h"
 
 namespace godwit::files {
@@ -17,10 +18,11 @@ namespace godwit::files {
 struct EntryName {
   Descriptor directory;
   std::string name;
+  Coherence coherence = Coherence::kEnforced;  // Of a stat of the name.
 };
 
-inline EntryName GetEntryName(const Location& location) {
-  return {*location.parent.descriptor, location.GetName()};
+inline EntryName GetEntryName(const Tree& tree, const Location& location) {
+  return {*location.parent.descriptor, location.GetName(), tree.root->lookup_coherence};
 }
 
 // If this host unlinks or replaces a file that it has open, NFS and libfuse first rename it to a
@@ -38,9 +40,9 @@ SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
 SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const EntryName& target,
                          FileIdentity file);
 
-// Does nothing unless `entry` refers to `file`.
-SystemResult<> RemoveEntry(FileSystem& file_system, const EntryName& entry, FileIdentity file,
-                           bool is_directory);
+// Does nothing, and returns false, unless `entry` refers to `file`.
+SystemResult<bool> RemoveEntry(FileSystem& file_system, const EntryName& entry, FileIdentity file,
+                               bool is_directory);
 
 // Returns kRetry if the addition of an entry lost a race: its directory was removed, or a program
 // that bypasses the cluster has removed its source or taken its name.

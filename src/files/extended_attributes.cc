@@ -25,6 +25,14 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_syste
   return ExtendedAttributes(file_system, file, "", {}).ListAgain();
 }
 
+ExtendedAttributes ExtendedAttributes::AssumeKeys(FileSystem& file_system, Descriptor file,
+                                                  const FileMetadata& metadata,
+                                                  std::vector<std::string> keys) {
+  ExtendedAttributes attributes(file_system, file, "", metadata);
+  attributes.keys_ = std::move(keys);
+  return attributes;
+}
+
 SystemResult<ExtendedAttributes> ExtendedAttributes::ListAgain() const {
   const auto metadata = name_.empty() ? file_system_->GetMetadata(directory_)
                                       : file_system_->GetMetadataAt(directory_, name_);

@@ -31,6 +31,10 @@ class ExtendedAttributes {
   // Lists the attributes of `file`, after reading its metadata.
   static SystemResult<ExtendedAttributes> List(FileSystem& file_system, Descriptor file);
 
+  // For a file that the caller has created, and so knows to have no other keys that matter.
+  static ExtendedAttributes AssumeKeys(FileSystem& file_system, Descriptor file,
+                                       const FileMetadata& metadata, std::vector<std::string> keys);
+
   // Returns the same file's current metadata and keys.
   SystemResult<ExtendedAttributes> ListAgain() const;
 

@@ -61,8 +61,6 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->poll.HandleResponse(sender, message);
   } else if (message.has_notification()) {
     context_->notifier.HandleMessage(sender, message.notification());
-  } else if (message.has_read_changes()) {
-    context_->changes.HandleRequest(sender, message);
   } else if (message.has_unsynced_file() || message.has_unsynced_duration()) {
     context_->unsynced_files.HandleMessage(sender, message);
   } else if (message.has_write_loss()) {
@@ -128,6 +126,12 @@ Task<Result<std::uint64_t, std::string>> FileService::DiagnoseShare(TreeOptions 
                        options.volume};
   const auto diagnosis = co_await context_->roots.DiagnoseShare(std::move(address), should_probe);
   co_return diagnosis.map_error([](const ShareError& error) { return error.message; });
+}
+
+void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {
+  context_->names.DiscardVolume(file_system_id);
+  context_->paths.DiscardVolume(file_system_id);
+  context_->directory_descriptors.DiscardAllDescriptors();
 }
 
 std::string FileService::GetStorageError(NodeId node) const {

@@ -34,9 +34,8 @@ struct FileServiceOptions {
   std::size_t max_idle_descriptor_count = 6144;
   // For operations in progress, which also use what idle handles do not. At least 6.
   std::size_t operation_descriptor_count = 1024;
-  std::size_t max_directory_cache_bytes = std::size_t{64} << 20;
-  // From this size on, asking every member for a directory's changes replaces scanning it again.
-  std::size_t large_directory_entry_count = 4096;
+  std::size_t max_directory_descriptor_count = 2048;
+  std::size_t max_cached_directory_count = 65536;  // See PathCache.
   MountGuard admit_mount;
 };
 
@@ -68,6 +67,9 @@ class FileService {
   // Repeats those checks, the last only with `should_probe`. Returns the root's inode number, or
   // the cause of a failure.
   Task<Result<std::uint64_t, std::string>> DiagnoseShare(TreeOptions options, bool should_probe);
+  // Forgets this node's cached names and attributes of a volume. Until every node has done so, this
+  // one can cache an outdated path again, so a refresh takes two rounds.
+  void DiscardCachedEntries(std::uint32_t file_system_id);
   // Describes a share that `node` has recently been unable to serve, or returns "".
   std::string GetStorageError(NodeId node) const;
 

@@ -68,7 +68,8 @@ SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, 
   const auto removed =
       OpenHiddenDirectory(file_system, **root).and_then([&](const ScopedDescriptor& directory) {
         return RemoveEntry(file_system, {*directory, std::string(GetLastName(path))}, file,
-                           /*is_directory=*/false);
+                           /*is_directory=*/false)
+            .map([](bool) {});
       });
   if (removed) RemoveHiddenDirectory(file_system, **root);
   return !removed && IsRemovalError(removed.error()) ? SystemResult<>() : removed;

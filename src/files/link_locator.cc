@@ -18,34 +18,29 @@ Version GetVersion(const locking::LinkState* link) {
 }
 
 // Starting at the share's root saves its lookups, and an open of the directory for reading.
-SystemResult<Descriptor> OpenDirectory(FileSystem& file_system, const ShareRoot& root,
-                                       std::string_view path) {
-  if (!root.descriptor.IsOpen() || !IsAtOrBelow(path, root.path))
-    return file_system.OpenRoot(ToSystemPath(path));
-  return file_system.OpenFile(*root.descriptor, "." + std::string(path.substr(root.path.size())),
-                              OpenMode::kPath);
+SystemResult<> OpenParent(FileSystem& file_system, DescriptorCloser& closer, const ShareRoot& root,
+                          Directory& parent) {
+  const auto opened =
+      IsAtOrBelow(parent.path, root.path)
+          ? file_system.OpenFile(*root.descriptor, "." + parent.path.substr(root.path.size()),
+                                 OpenMode::kPath)
+          : file_system.OpenRoot(ToSystemPath(parent.path));
+  if (!opened) return Fail(opened.error());
+  parent.descriptor = OwnedDescriptor(closer, *opened);
+  return file_system.GetMetadata(*opened).map(
+      [&](const FileMetadata& metadata) { parent.metadata = metadata; });
 }
 
-// Opens `location.path` and its parent.
-SystemResult<> OpenLocation(FileSystem& file_system, DescriptorCloser& closer,
-                            std::optional<OpenMode> mode, const ShareRoot& root,
-                            Location& location) {
-  return OpenDirectory(file_system, root, GetParentPath(location.path))
-      .and_then([&](Descriptor parent) {
-        location.parent.descriptor = OwnedDescriptor(closer, parent);
-        return file_system.GetMetadata(parent);
-      })
-      .and_then([&](const FileMetadata& parent) {
-        location.parent.metadata = parent;
-        const Descriptor directory = *location.parent.descriptor;
-        if (!mode) return file_system.GetMetadataAt(directory, location.GetName());
-        return file_system.OpenFile(directory, location.GetName(), *mode, root.io_mode)
-            .and_then([&](Descriptor file) {
-              location.descriptor = OwnedDescriptor(closer, file);
-              return file_system.GetMetadata(file);
-            });
-      })
-      .map([&](const FileMetadata& file) { location.metadata = file; });
+SystemResult<FileMetadata> OpenEntry(FileSystem& file_system, DescriptorCloser& closer,
+                                     const ShareRoot& root, std::optional<OpenMode> mode,
+                                     Location& location) {
+  const Descriptor directory = *location.parent.descriptor;
+  if (!mode) return file_system.GetMetadataAt(directory, location.GetName(), root.lookup_coherence);
+  return file_system.OpenFile(directory, location.GetName(), *mode, root.io_mode)
+      .and_then([&](Descriptor file) {
+        location.descriptor = OwnedDescriptor(closer, file);
+        return file_system.GetMetadata(file, root.lookup_coherence);
+      });
 }
 
 bool IsOutdatedPathError(std::errc error) {
@@ -54,6 +49,62 @@ bool IsOutdatedPathError(std::errc error) {
 }
 
 }  // namespace
+
+Task<std::optional<Location>> LinkLocator::LookUpLink(const Handle& handle) {
+  const std::vector<std::string> paths =
+      GetCandidatePaths(handle, locks_.FindLinkState(*handle.claim));
+  const std::string& root_path = handle.tree->root->path;
+  if (paths.size() > 1 || !IsAtOrBelow(paths.front(), root_path) ||
+      IsInternalName(GetLastName(GetParentPath(paths.front())))) {
+    co_return std::nullopt;
+  }
+  auto location = co_await resolver_.ResolvePath(
+      *handle.tree, paths.front().substr(root_path.size()), {.follows_last_link = false});
+  if (!location || !location->metadata || location->path != paths.front() ||
+      GetIdentity(*location->metadata) != handle.identity) {
+    co_return std::nullopt;
+  }
+  co_return *std::move(location);
+}
+
+Task<Result<Location>> LinkLocator::ReadLink(const Handle& handle, bool uses_cache) {
+  if (uses_cache) {
+    if (auto location = co_await LookUpLink(handle)) co_return *std::move(location);
+  }
+  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  auto location = co_await LocateLink(handle, OpenMode::kPath);
+  if (!location) co_return location;
+  const SystemResult<> read =
+      co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        // NFS would keep a name for a file that is removed before the DescriptorCloser has run.
+        const ScopedDescriptor file(file_system, location->descriptor.Release());
+        const auto keys = ExtendedAttributes::List(file_system, *file, "", *location->metadata);
+        return keys.and_then(ReadPermissions)
+            .and_then([&](FilePermissions permissions) {
+              location->permissions = std::move(permissions);
+              return ReadStoredAttributes(*keys);
+            })
+            .map([&](const StoredAttributes& attributes) { location->attributes = attributes; });
+      });
+  if (!read)
+    co_return Fail(IsRemovalError(read.error()) ? Status::kUnexpectedIoError : ToStatus(read));
+  location->CloseDescriptors();
+  co_return location;
+}
+
+Task<std::optional<Directory>> LinkLocator::OpenCachedParent(const Tree& tree,
+                                                             std::string_view path) {
+  const std::string_view parent_path = GetParentPath(path);
+  if (!IsBelow(path, tree.root->path) || IsInternalName(GetLastName(parent_path)))
+    co_return std::nullopt;
+  auto parent = co_await resolver_.FindDirectory(tree, std::string(parent_path));
+  if (!parent || parent->path != parent_path ||
+      co_await resolver_.OpenDirectory(tree, *parent) != Status::kSuccess) {
+    co_return std::nullopt;
+  }
+  co_return *std::move(parent);
+}
 
 Task<Result<Location>> LinkLocator::FindLink(const Handle& handle, std::optional<OpenMode> mode) {
   // A new name reaches this node before the rename takes effect, so a search that a rename has
@@ -84,15 +135,21 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
                                                 std::optional<OpenMode> mode) {
   if (handle.is_directory && AccessesData(mode)) mode = OpenMode::kRead;
   if (handle.is_special_file && mode) mode = OpenMode::kPath;
+  if (paths.size() == 1) {
+    if (auto parent = co_await OpenCachedParent(*handle.tree, paths.front())) {
+      Location location{.path = paths.front(), .parent = *std::move(parent)};
+      if (co_await OpenLocation(handle, mode, location) &&
+          GetIdentity(*location.metadata) == handle.identity) {
+        co_return location;
+      }
+    }
+  }
   int stale_count = 0;
   for (auto path = paths.begin(); path != paths.end();) {
-    while (closer_.IsCongested()) co_await closer_.WaitForBatch();
     Location location{.path = *path,
-                      .parent = {.file_system_id = handle.tree->options.file_system_id}};
-    const SystemResult<> opened =
-        co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-          return OpenLocation(file_system, closer_, mode, *handle.tree->root, location);
-        });
+                      .parent = {.file_system_id = handle.tree->options.file_system_id,
+                                 .path = std::string(GetParentPath(*path))}};
+    const SystemResult<> opened = co_await OpenLocation(handle, mode, location);
     if (opened && GetIdentity(*location.metadata) == handle.identity) co_return location;
     // This error shows only that the path has changed during the job, not what it names now.
     if (!opened && opened.error() == kStaleFileError && ++stale_count < kMaxStaleCount) continue;
@@ -101,6 +158,21 @@ Task<Result<Location>> LinkLocator::SearchPaths(const Handle& handle,
   }
   const Status status = co_await ConfirmMountSession(storage_, *handle.tree->root);
   co_return Fail(status == Status::kSuccess ? Status::kObjectNameNotFound : status);
+}
+
+Task<SystemResult<>> LinkLocator::OpenLocation(const Handle& handle, std::optional<OpenMode> mode,
+                                               Location& location) {
+  while (closer_.IsCongested()) co_await closer_.WaitForBatch();
+  const ShareRoot& root = *handle.tree->root;
+  co_return co_await storage_.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        SystemResult<> opened;
+        if (!location.parent.descriptor.IsOpen())
+          opened = OpenParent(file_system, closer_, root, location.parent);
+        return opened
+            .and_then([&] { return OpenEntry(file_system, closer_, root, mode, location); })
+            .map([&](const FileMetadata& file) { location.metadata = file; });
+      });
 }
 
 }  // namespace godwit::files

@@ -9,6 +9,7 @@
 #include "files/owned_descriptor.h"
 #include "files/stored_attributes.h"
 #include "files/stored_permissions.h"
+#include "namespace/types.h"
 #include "records/record_key.h"
 
 namespace godwit::files {
@@ -24,17 +25,23 @@ constexpr bool AccessesData(std::optional<OpenMode> mode) {
   return mode.value_or(OpenMode::kPath) != OpenMode::kPath;
 }
 
-// An open directory, with metadata that was read during the current request.
+// A directory on a request's path. Its times can be older than the request.
 struct Directory {
   records::RecordKey GetKey() const { return records::MakeFileKey(file_system_id, metadata.inode); }
+  names::DirectoryId GetId() const { return {GetKey(), metadata.birth_time}; }
+
+  // Returns the parts that say which directory this is.
+  Directory CopyAddress() const {
+    return {.file_system_id = file_system_id, .metadata = metadata, .path = path};
+  }
 
   std::uint32_t file_system_id = 0;
-  OwnedDescriptor descriptor;  // In any mode.
+  OwnedDescriptor descriptor;  // In any mode. See PathResolver::OpenDirectory.
   FileMetadata metadata;
-  // These are set if ResolveOptions requests them.
   std::optional<FilePermissions> permissions;
   // The storage does not let the user change it, and it has no descriptor that overrides that.
   bool is_write_refused = false;
+  std::string path;  // Absolute and as stored.
 };
 
 // A directory has one link. A constant hash lets a node address it without knowing its parent.
@@ -79,18 +86,14 @@ struct Location {
   OwnedDescriptor descriptor;            // While it is open, the inode number is not reused.
   bool is_root = false;
   bool is_symbolic_link_target = false;  // The requested path's last name is a symbolic link.
-  bool is_parent_empty = false;          // Set with a proof of absence.
+  bool is_parent_empty = false;          // The entry is absent, and no other one is known.
 
-  // These are set if ResolveOptions requests them, and the entry exists.
+  // PathResolver sets these if the entry exists.
   std::optional<FilePermissions> permissions;
   std::optional<StoredAttributes> attributes;
+  names::Stamp stamp;  // Of the lookup in the parent's record, if there was one.
+  Time read_time;      // See EntryValue.
+  bool is_undeleted = false;
 };
-
-// Makes the names in `directory` durable. The descriptor can have any mode.
-inline SystemResult<> SyncDirectory(FileSystem& file_system, Descriptor directory) {
-  return file_system.OpenFile(directory, ".", OpenMode::kRead).and_then([&](Descriptor readable) {
-    return file_system.SyncFile(*ScopedDescriptor(file_system, readable));
-  });
-}
 
 }  // namespace godwit::files

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "files/hidden_links.h"
+#include "files/open_jobs.h"
 
 namespace godwit::files {
 namespace {
@@ -28,10 +29,10 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
   const std::string path = GetHiddenLinkPath(
       job.tree, file, fmt::format("new-{:x}", ToInteger(job.target.GetNameHash())));
   const auto renamed =
-      CreateHiddenLink(file_system, GetEntryName(job.source), file, path)
+      CreateHiddenLink(file_system, GetEntryName(job.tree, job.source), file, path)
           .and_then([&](const ScopedDescriptor& directory) {
             return RenameEntry(file_system, {*directory, std::string(GetLastName(path))},
-                               GetEntryName(job.target), file, RenameMode::kReplace);
+                               GetEntryName(job.tree, job.target), file, RenameMode::kReplace);
           });
   std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
   return renamed;
@@ -40,8 +41,9 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
 SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
   if (job.is_hard_link) return ReplaceWithLink(file_system, job);
   const auto rename_source = [&] {
-    return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
-                       GetIdentity(*job.source.metadata), RenameMode::kReplace);
+    return RenameEntry(file_system, GetEntryName(job.tree, job.source),
+                       GetEntryName(job.tree, job.target), GetIdentity(*job.source.metadata),
+                       RenameMode::kReplace);
   };
   if (!job.source_permissions) return rename_source();
 
@@ -63,21 +65,70 @@ bool IsUnsupportedLinkError(errc error) {
          ToStatus(error) == Status::kAccessDenied;
 }
 
+// The lookups can predate a direct change. Without this check, the job could then move another
+// file, or replace one whose permissions and handles were not checked.
+SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
+  const auto verify_entry = [&](const Location& location) -> SystemResult<> {
+    const EntryName entry = GetEntryName(job.tree, location);
+    const auto current = file_system.GetMetadataAt(entry.directory, entry.name, entry.coherence);
+    if (!location.metadata) {
+      if (current) return Fail(errc::file_exists);
+      return IsRemovalError(current.error()) ? SystemResult<>() : Fail(current.error());
+    }
+    if (!current) return Fail(current.error());
+    const FileMetadata& expected = *location.metadata;
+    if (GetIdentity(*current) == GetIdentity(expected) && current->mode == expected.mode &&
+        current->uid == expected.uid && current->link_count == expected.link_count) {
+      return {};
+    }
+    return Fail(errc::no_such_file_or_directory);
+  };
+  const SystemResult<> verified = verify_entry(job.source);
+  return verified && job.can_replace ? verify_entry(job.target) : verified;
+}
+
 }  // namespace
 
+std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
+                                                   std::optional<EntryValue> value) const {
+  const Descriptor directory = *target.parent.descriptor;
+  const Coherence coherence = tree.root->lookup_coherence;
+  const FileIdentity file = GetIdentity(*source.metadata);
+  if (!creation_time) {
+    if (!value) return std::nullopt;
+    const auto metadata = file_system.GetMetadataAt(directory, new_name, coherence);
+    if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
+    value->metadata = *metadata;
+    return value;
+  }
+  const auto opened = file_system.OpenFile(directory, new_name, OpenMode::kPath);
+  if (!opened) return std::nullopt;
+  const ScopedDescriptor descriptor(file_system, *opened);
+  const auto metadata = file_system.GetMetadata(*opened, coherence);
+  if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
+  const auto keys = ExtendedAttributes::List(file_system, *opened, "", *metadata);
+  if (!keys) return std::nullopt;
+  const auto applied = ApplyAttributes(*keys, {.creation_time = creation_time});
+  if (!applied || !value) return std::nullopt;
+  value->metadata = applied->metadata;
+  value->attributes = applied->attributes;
+  return value;
+}
+
 SystemResult<> NamingJob::Run(FileSystem& file_system) {
+  if (auto verified = VerifyEntries(file_system, *this); !verified) return verified;
   const FileIdentity file = GetIdentity(*source.metadata);
   const EntryName new_entry{*target.parent.descriptor, new_name};
   if (!is_replacing) {
-    if (is_hard_link) return LinkEntry(file_system, GetEntryName(source), new_entry, file);
-    EntryName old_entry = GetEntryName(source);
+    if (is_hard_link) return LinkEntry(file_system, GetEntryName(tree, source), new_entry, file);
+    EntryName old_entry = GetEntryName(tree, source);
     // RenameEntry recognizes a change of case by one descriptor of the directory.
     if (source.parent.GetKey() == target.parent.GetKey()) old_entry.directory = new_entry.directory;
     return RenameEntry(file_system, old_entry, new_entry, file,
                        can_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
   }
 
-  const EntryName old_entry = GetEntryName(target);
+  const EntryName old_entry = GetEntryName(tree, target);
   const FileIdentity old_file = GetIdentity(*target.metadata);
   if (hidden_path) {
     if (const auto linked = CreateHiddenLink(file_system, old_entry, old_file, *hidden_path);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "files/entry_value.h"
 #include "files/location.h"
 #include "files/tree.h"
 
@@ -15,9 +16,14 @@ struct NamingJob {
   // program that bypasses the cluster has changed either entry.
   SystemResult<> Run(FileSystem& file_system);
 
+  // Follows a successful Run: stores `creation_time`, which may fail. Returns `value`, which is the
+  // source's from before, with what has changed.
+  std::optional<EntryValue> CompleteEntry(FileSystem& file_system,
+                                          std::optional<EntryValue> value) const;
+
   const Tree& tree;
-  const Location& source;
-  const Location& target;
+  Location& source;
+  Location& target;
   std::string new_name;  // Equivalent to the target's.
   bool is_hard_link = false;
   bool is_replacing = false;
@@ -26,6 +32,7 @@ struct NamingJob {
   // Where the target's handles will find its content, if it has any.
   std::optional<std::string> hidden_path;
   std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.
+  std::optional<FileTime> creation_time;              // From the TunnelCache.
 
   // Set by Run if it changed nothing because the storage cannot give the target that path.
   bool is_hidden_link_refused = false;

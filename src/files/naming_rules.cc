@@ -1,7 +1,7 @@
 #include "files/naming_rules.h"
 
 #include "files/access_rules.h"
-#include "files/share_roots.h"
+#include "files/context.h"
 
 namespace godwit::files {
 namespace {
@@ -14,33 +14,49 @@ bool WouldHideOtherLinks(const Tree& tree, const FileMetadata& target) {
 
 }  // namespace
 
-Task<Result<std::optional<FilePermissions>>> AuthorizeNaming(Storage& storage, const Tree& tree,
-                                                             const Location& source,
-                                                             const Location& target,
-                                                             bool is_hard_link, bool is_replacing) {
+// The storage can have ACLs of its own kind, as NFS has, or be read-only. FUSE would need a request
+// to tell, and the file systems behind it have only the permissions that this daemon reads.
+Task<Status> CheckStorageWriteAccess(Context& context, const Tree& tree, Directory& directory) {
+  if (directory.permissions.value().is_stored || OwnsFilesOfRoot(tree) || tree.root->is_on_fuse)
+    co_return Status::kSuccess;
+  Status status = co_await context.resolver.OpenDirectory(tree, directory);
+  if (status != Status::kSuccess) co_return status;
+  const SystemResult<> writable = co_await context.storage.Run(
+      MakeDirectoryJobKey(directory.file_system_id, directory.metadata.inode), JobLength::kShort,
+      [&](FileSystem& file_system) {
+        file_system.SetCredentials(tree.options.credentials);
+        return file_system.CheckWriteAccess(*directory.descriptor);
+      });
+  directory.descriptor = {};
+  if (!writable && IsRemovalError(writable.error())) {
+    context.directory_descriptors.DiscardDescriptor(directory.path);
+    co_return Status::kRetry;
+  }
+  status = ToStatus(writable);
+  directory.is_write_refused = status == Status::kAccessDenied;
+  co_return directory.is_write_refused ? Status::kSuccess : status;
+}
+
+Result<std::optional<FilePermissions>> AuthorizeNaming(const Tree& tree, const Location& source,
+                                                       const Location& target, bool is_hard_link,
+                                                       bool is_replacing) {
   const FileMetadata& metadata = source.metadata.value();
   if (!CanAddEntry(tree, target.parent, IsDirectory(metadata)) ||
       (is_replacing && !GrantAccess(tree, target, AccessMask::kDelete))) {
-    co_return Fail(Status::kAccessDenied);
+    return Fail(Status::kAccessDenied);
   }
   if (is_replacing && WouldHideOtherLinks(tree, target.metadata.value()))
-    co_return Fail(Status::kNotSupported);
+    return Fail(Status::kNotSupported);
+  const FilePermissions& permissions = source.permissions.value();
+  if (is_hard_link) {
+    // As in Windows. A link would keep a file, and its quota, after its owner has deleted it.
+    if (HasAny(GetOwnAccess(tree, permissions), AccessMask::kWriteAttributes)) return std::nullopt;
+    return Fail(Status::kAccessDenied);
+  }
   const bool is_save = is_replacing && source.parent.GetKey() == target.parent.GetKey() &&
                        metadata.type == FileType::kRegular && metadata.link_count == 1 &&
                        target.metadata.value().type == FileType::kRegular;
-  if (!is_hard_link && !is_save) co_return std::nullopt;
-
-  const auto permissions = co_await storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
-    return ExtendedAttributes::List(file_system, *source.parent.descriptor, source.GetName(),
-                                    metadata)
-        .and_then(ReadPermissions);
-  });
-  if (!permissions) co_return Fail(ToStatus(permissions));
-  if (!is_hard_link) co_return PlanReplacement(tree, *permissions, target);
-  // As in Windows. A link would keep a file, and its quota, after its owner has deleted it.
-  if (HasAny(GetOwnAccess(tree, *permissions), AccessMask::kWriteAttributes))
-    co_return std::nullopt;
-  co_return Fail(Status::kAccessDenied);
+  return is_save ? PlanReplacement(tree, permissions, target) : std::nullopt;
 }
 
 }  // namespace godwit::files

@@ -1,30 +1,31 @@
 #pragma once
 
-// The blocking steps of an open. Each runs inside a Storage job.
+// The blocking steps of the open of an existing file. Each runs inside a Storage job.
 
+#include "files/entry_value.h"
 #include "files/location.h"
 #include "files/tree.h"
 #include "files/types.h"
 
 namespace godwit::files {
 
-// Returns the file's current metadata, or kRetry if the name no longer refers to it.
-Result<FileMetadata> VerifyName(FileSystem& file_system, const Location& location);
+// Returns kRetry if the name no longer refers to the file of `location`.
+Status VerifyName(FileSystem& file_system, const Tree& tree, const Location& location);
 
-// Creates the entry, a file with the creation marker, and stores its descriptor and metadata in
-// `location`. It gets `location.permissions` if they are present, and otherwise GetInheritedMode.
-SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                           const OpenOptions& options, Location& location);
+// Opens the entry as the tree's user, unless `location` has a descriptor, and reads its current
+// state. Fails with kRetry if the name has another file. Returns true if it has replaced the
+// permissions, which the caller must then check again. `is_cached` states that they were not read
+// from the storage during this request.
+Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
+                             OpenMode mode, bool is_cached, Location& location);
 
-// Follows the grant: clears a file's creation marker or syncs a directory's name, and stores the
-// DOS attributes.
-Result<FileInfo> PrepareNewFile(FileSystem& file_system, const OpenOptions& options,
-                                const Location& location);
+// These two change the open file of `location`, and update its metadata and attributes.
+Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
+                     Location& location);
+Status StartModificationTracking(FileSystem& file_system, Location& location);
 
-// Follows the grant: calls VerifyName unless the open `follows_rename`, and overwrites the file if
-// the disposition asks for that.
-Result<FileInfo> PrepareExistingFile(FileSystem& file_system, const Tree& tree,
-                                     const OpenOptions& options, const Location& location,
-                                     bool follows_rename);
+// Returns the file's metadata and attributes after `update`. Storage without extended attributes
+// ignores the part of it that needs them.
+Result<EntryValue> ApplyAttributes(const ExtendedAttributes& file, const AttributeUpdate& update);
 
 }  // namespace godwit::files

@@ -44,14 +44,6 @@ Status CheckOptions(const Tree& tree, const OpenOptions& options) {
   return tree.options.is_read_only && is_modifying ? Status::kAccessDenied : Status::kSuccess;
 }
 
-bool NeedsParentPermissions(const OpenOptions& options) {
-  const Access access = GetInitialAccess(options);
-  const bool is_exclusive_reader = access != Access::kNone && !HasAny(access, Access::kWrite) &&
-                                   !HasAny(options.share, Access::kRead);
-  return is_exclusive_reader || options.needs_maximal_access ||
-         HasAny(options.access, AccessMask::kDelete | AccessMask::kMaximumAllowed);
-}
-
 Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
                                      const OpenOptions& options) {
   const FileMetadata& file = *location.metadata;

@@ -21,9 +21,6 @@ bool OpensLinkItself(const OpenOptions& options);
 
 Status CheckOptions(const Tree& tree, const OpenOptions& options);
 
-// Returns true if the open of an existing file needs the permissions of its parent.
-bool NeedsParentPermissions(const OpenOptions& options);
-
 // These return the access that the handle gets.
 Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
                                      const OpenOptions& options);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -55,9 +56,15 @@ class OwnedDescriptor {
   OwnedDescriptor(DescriptorCloser& closer, Descriptor descriptor)
       : closer_(&closer), descriptor_(descriptor) {}
   OwnedDescriptor(OwnedDescriptor&& other) noexcept
-      : closer_(std::exchange(other.closer_, nullptr)), descriptor_(other.descriptor_) {}
+      : closer_(std::exchange(other.closer_, nullptr)),
+        shared_(std::move(other.shared_)),
+        descriptor_(other.descriptor_) {}
+  // An alias that keeps `shared` open.
+  explicit OwnedDescriptor(std::shared_ptr<const OwnedDescriptor> shared)
+      : shared_(std::move(shared)), descriptor_(**shared_) {}
   OwnedDescriptor& operator=(OwnedDescriptor&& other) noexcept {
     std::swap(closer_, other.closer_);
+    std::swap(shared_, other.shared_);
     std::swap(descriptor_, other.descriptor_);
     return *this;
   }
@@ -83,6 +90,7 @@ class OwnedDescriptor {
 
  private:
   DescriptorCloser* closer_ = nullptr;
+  std::shared_ptr<const OwnedDescriptor> shared_;
   Descriptor descriptor_{-1};
 };
 

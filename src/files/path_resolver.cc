@@ -1,17 +1,34 @@
 #include "files/path_resolver.h"
 
+#include "access/access_check.h"
+#include "access/posix_mapping.h"
 #include "files/access_rules.h"
-#include "files/case_variant_search.h"
-#include "files/exact_lookup.h"
-#include "files/mount_session.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 namespace {
 
-using Outcome = ExactLookup::Outcome;
-
 constexpr int kMaxSymbolicLinkCount = 16;
-constexpr Duration kMaxLockWaitWithDescriptors = 5ms;
+constexpr int kMaxUnlockedRaceCount = 2;
+
+// Samba leaves traversal to the kernel, so its trees can have descriptors that do not allow it. The
+// kernel cannot tell the users of an unprivileged daemon apart, nor a guest from another user.
+bool IsTraversable(const Tree& tree, const FilePermissions& directory) {
+  if (CanTraverse(tree, directory)) return true;
+  return directory.is_stored && directory.enforces_posix && !tree.token->GetOptions().is_guest &&
+         HasAny(access::GetGrantedAccess(*tree.token, access::DeriveDescriptor(directory.posix)),
+                AccessMask::kExecute);
+}
+
+bool HasOwnPermissions(const Tree& tree, const FilePermissions& directory) {
+  return directory.enforces_posix && !directory.is_stored &&
+         tree.root->mount.info.type.starts_with("nfs") && !OwnsFilesOfRoot(tree);
+}
+
+// Another mounted file system has its own inode numbers, which would collide in record keys.
+bool IsServed(const Tree& tree, const FileMetadata& file) {
+  return !file.is_mount_point || tree.root->HasDevice(file.device);
+}
 
 }  // namespace
 
@@ -22,35 +39,34 @@ bool IsUnreachable(const Result<Location>& location) {
          status == Status::kObjectNameInvalid;
 }
 
-// One resolution. Each lookup continues in the directory where the previous one stopped, after the
-// name that stopped it has been corrected in `path_`.
+// One resolution. It starts at the root again after a symbolic link, and after a step has found
+// that its directory is gone.
 class PathResolver::Walk {
  public:
-  Walk(PathResolver& resolver, const Tree& tree, std::string path, ResolveOptions options)
-      : resolver_(resolver), tree_(tree), path_(std::move(path)), options_(options) {}
+  // With `is_for_user`, it checks the user's access and follows links.
+  Walk(PathResolver& resolver, const Tree& tree, std::string path, ResolveOptions options,
+       bool is_for_user)
+      : resolver_(resolver),
+        tree_(tree),
+        path_(std::move(path)),
+        options_(options),
+        is_for_user_(is_for_user) {}
 
-  // The kernel checks a lookup with the user's credentials at no cost, but it knows only the POSIX
-  // permissions. These can be narrower than a stored descriptor, so a refusal counts only if a
-  // second lookup, with the daemon's credentials, meets none.
-  Task<Result<Location>> Run() {
-    for (bool has_waited = false;; has_waited = true) {
-      is_refused_ = false;
-      auto location = co_await RunLookups();
-      if (location || location.error() != Status::kAccessDenied) co_return location;
-      is_refused_ = true;
-      location = co_await RunLookups();
-      if (location || !incomplete_directory_key_ || options_.revocable_permit == nullptr ||
-          has_waited) {
-        const bool is_answer = location || IsUnreachable(location);
-        if (is_answer && !has_met_descriptor_ && !OwnsFilesOfRoot(tree_))
-          co_return Fail(Status::kAccessDenied);
-        co_return location;
-      }
-      name_lock_.reset();
-      options_.revocable_permit->AllowRevocation();
-      std::ignore = co_await resolver_.locks_.LockName(*incomplete_directory_key_,
-                                                       locking::RangeMode::kShared);
-      co_await options_.revocable_permit->Acquire();
+  Task<Result<Location>> FindEntry() {
+    while (true) {
+      Status status = co_await EnterDirectories(GetParentPath(path_).size());
+      if (status == Status::kSuccess) status = co_await LookUpLastName();
+      if (status == Status::kSuccess) co_return std::move(location_);
+      if (!ShouldRestart(status)) co_return Fail(status);
+    }
+  }
+
+  Task<Result<Directory>> FindDirectory(bool bypasses_cache) {
+    is_path_suspect_ = bypasses_cache;
+    while (true) {
+      Status status = co_await EnterDirectories(path_.size());
+      if (status == Status::kSuccess) co_return TakeDirectory();
+      if (!ShouldRestart(status)) co_return Fail(status);
     }
   }
 
@@ -58,140 +74,159 @@ class PathResolver::Walk {
   const std::optional<std::string>& GetLastLinkPath() const { return last_link_path_; }
 
  private:
-  Task<Result<Location>> RunLookups() {
-    Status failure = Status::kRetry;
-    while (race_count_ < kMaxLookupRaceCount) {
-      while (resolver_.closer_.IsCongested()) co_await resolver_.closer_.WaitForBatch();
-      ExactLookup lookup(
-          resolver_.closer_, tree_, path_,
-          {options_.mode, options_.needs_permissions, options_.needs_parent_permissions,
-           options_.follows_last_link, is_refused_},
-          std::exchange(directory_, {}), directory_size_);
-      const auto outcome = co_await resolver_.storage_.Run(
-          MakePathJobKey(tree_.options.file_system_id, path_), JobLength::kShort,
-          [&](FileSystem& file_system) { return lookup.RunJob(file_system); });
-      has_met_descriptor_ |= lookup.HasMetDescriptor();
-      incomplete_directory_key_ = lookup.GetIncompleteDirectoryKey();
-      if (!outcome && outcome.error() != kStaleFileError) co_return Fail(ToStatus(outcome));
+  // Turns kRetry into an error if the storage keeps reporting removed files.
+  bool ShouldRestart(Status& status) {
+    if (status != Status::kRetry) return false;
+    if (std::exchange(is_restart_planned_, false)) return true;
+    is_path_suspect_ = true;
+    if (++race_count_ < kMaxLookupRaceCount) return true;
+    status = Status::kUnexpectedIoError;
+    return false;
+  }
 
-      if (outcome == Outcome::kAbsent && path_.empty()) co_return Fail(Status::kUnexpectedIoError);
-
-      Status status = Status::kRetry;
-      if (outcome == Outcome::kSymbolicLink) {
-        status = FollowLink(lookup);
-      } else if (outcome == Outcome::kAbsent &&
-                 (options_.needs_proof_of_absence || !lookup.IsAtLastName())) {
-        status = co_await SelectSpelling(lookup);
-      } else if (outcome) {
-        co_return TakeLocation(lookup);
+  // Makes `directory_` the one at the first `size` bytes of `path_`.
+  Task<Status> EnterDirectories(std::size_t size) {
+    if (tree_.root->path.size() + path_.size() > kMaxPathSize) co_return Status::kObjectNameInvalid;
+    directory_ = {.file_system_id = tree_.options.file_system_id,
+                  .metadata = {.type = FileType::kDirectory, .inode = tree_.root->inode},
+                  .path = tree_.root->path};
+    directory_.path.reserve(directory_.path.size() + path_.size());
+    entry_ = nullptr;
+    for (std::size_t start = 0, end = 0;; start = end + 1, end = FindNameEnd(start)) {
+      const bool is_root = end == 0;
+      const std::string_view name =
+          is_root ? kOwnEntryName : std::string_view(path_).substr(start, end - start);
+      PathEntryPointer entry =
+          is_path_suspect_ ? nullptr : resolver_.paths_.FindEntry(tree_, directory_, name);
+      if (!entry) {
+        auto loaded = co_await resolver_.paths_.LoadEntry(tree_, directory_, std::string(name),
+                                                          is_path_suspect_);
+        if (!loaded) co_return loaded.error();
+        entry = *std::move(loaded);
       }
-
-      if (status == Status::kObjectNameNotFound) co_return TakeLocation(lookup);
-      if (status == Status::kRetry) {
-        // A file or directory was removed during the lookup, which starts at the root again. If
-        // the storage keeps reporting that, it has failed.
-        ++race_count_;
-        failure = Status::kUnexpectedIoError;
-      } else if (status != Status::kSuccess) {
-        co_return Fail(status);
+      if (!entry) co_return is_root ? Status::kUnexpectedIoError : Status::kObjectPathNotFound;
+      const EntryValue& value = entry->value;
+      if (value.metadata.type == FileType::kSymbolicLink && is_for_user_) {
+        co_return FollowLink(value.link_target, end);
       }
+      if (!IsDirectory(value.metadata)) co_return Status::kObjectPathNotFound;
+      if (!IsServed(tree_, value.metadata)) co_return Status::kAccessDenied;
+
+      // The root needs no traversal to be its own last name. Most directories have their parent's
+      // permissions, which are then one object.
+      const bool is_checked = !is_for_user_ || path_.empty() ||
+                              (entry_ && entry_->value.permissions == value.permissions);
+      if (!is_checked && !IsTraversable(tree_, *value.permissions)) {
+        co_return co_await HandleRefusal(*entry);
+      }
+      directory_.metadata = value.metadata;
+      if (!is_root) directory_.path.append("/").append(entry->name);
+      entry_ = std::move(entry);
+      if (is_for_user_ && !path_.empty() && HasOwnPermissions(tree_, *value.permissions)) {
+        const Status status = co_await CheckStorageTraversal();
+        if (status != Status::kSuccess) co_return status;
+      }
+      if (end >= size) co_return Status::kSuccess;
     }
-    co_return Fail(failure);
   }
 
-  Location TakeLocation(ExactLookup& lookup) const {
-    lookup.GetLocation().is_symbolic_link_target = last_link_path_.has_value();
-    return std::move(lookup.GetLocation());
+  std::size_t FindNameEnd(std::size_t start) const {
+    return std::min(path_.find('/', start), path_.size());
   }
 
-  // Replaces the symbolic link in `path_` with its target.
-  Status FollowLink(const ExactLookup& lookup) {
-    if (lookup.IsAtLastName() && !last_link_path_) {
-      last_link_path_ = path_;
-      options_.needs_proof_of_absence = true;
-    }
-    std::string target = lookup.GetLinkTarget();
-    if (!target.starts_with('/')) {
-      target = JoinPath(path_.substr(0, lookup.GetParentSize()), target);
-    } else if (IsAtOrBelow(target, tree_.root->path)) {
-      target.erase(0, tree_.root->path.size());
-    } else {
-      return Status::kAccessDenied;
-    }
-    const auto normalized = NormalizePath("." + EscapeName(target));
-    if (!normalized || ++link_count_ > kMaxSymbolicLinkCount) return Status::kAccessDenied;
-    path_.replace(0, lookup.GetParentSize() + 1 + lookup.GetName().size(), *normalized);
-    search_.reset();
-    name_lock_.reset();
-    return Status::kSuccess;
+  Task<records::ScopedLock> LockName(std::string_view name) const {
+    const Location location{.path = JoinPath(directory_.path, name),
+                            .parent = directory_.CopyAddress()};
+    return resolver_.locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
   }
 
-  // Puts another spelling of the absent name into `path_`. If there is none, fails with
-  // kObjectPathNotFound, or for the last name with kObjectNameNotFound.
-  Task<Status> SelectSpelling(ExactLookup& lookup) {
-    Location& location = lookup.GetLocation();
-    std::optional<std::string> name;
-    if (!search_ || directory_size_ != lookup.GetParentSize()) {
-      directory_size_ = lookup.GetParentSize();
-      search_.emplace(lookup.GetName());
-      name_lock_.reset();
-      // Only absence needs a current scan: the next lookup verifies a spelling from an old one.
-      const auto names =
-          resolver_.directories_.FindCachedEquivalents(location.parent, lookup.GetName());
-      if (names && names->size() == 1 && names->front() != lookup.GetName()) name = names->front();
+  // `entry` is in `directory_`. Its creator holds its name lock until it has its permissions.
+  Task<Status> HandleRefusal(const PathEntry& entry) {
+    if (!IsIncomplete(entry.value.metadata) || !std::exchange(options_.can_lock_names, false)) {
+      co_return Status::kAccessDenied;
     }
-    // A scan of network storage can miss a name whose case changes during it; see LockSpellings.
-    // That rename holds the name's lock. So does a caller that passes no permit.
-    if (!name && !tree_.root->mount.info.is_local && CanLockName()) {
-      co_await LockName(location);
-      if (!location.parent.descriptor.IsOpen()) co_return Status::kSuccess;
-    }
-    if (!name) {
-      auto equivalents =
-          co_await resolver_.directories_.FindEquivalents(location.parent, lookup.GetName());
-      if (!equivalents) co_return equivalents.error();
-      location.is_parent_empty = equivalents->is_directory_empty;
-      name = search_->SelectNextName(*std::move(equivalents));
-    }
-    if (!name) {
-      location.path = JoinPath(GetParentPath(location.path), search_->GetRequestedName());
-      co_return lookup.IsAtLastName() ? Status::kObjectNameNotFound : Status::kObjectPathNotFound;
-    }
+    std::ignore = co_await LockName(entry.name);
+    is_restart_planned_ = true;
+    co_return Status::kRetry;
+  }
 
-    path_.replace(directory_size_ + 1, lookup.GetName().size(), *name);
-    if (search_->HasLostRace()) ++race_count_;
-    if (search_->HasLostRace() && CanLockName()) co_await LockName(location);
-    directory_ = std::move(location.parent);
+  Task<Status> CheckStorageTraversal() {
+    const std::uint32_t uid = tree_.token->GetOptions().uid;
+    if (entry_->admitted_uids.contains(uid)) co_return Status::kSuccess;
+    Directory directory = directory_.CopyAddress();
+    directory.permissions = *entry_->value.permissions;
+    const Status status = co_await resolver_.CheckStorageAccess(tree_, directory, OpenMode::kPath);
+    if (status == Status::kSuccess) entry_->admitted_uids.insert(uid);
+    co_return status;
+  }
+
+  Task<Status> LookUpLastName() {
+    const bool is_root = path_.empty();
+    const std::string name(is_root ? kOwnEntryName : GetLastName(path_));
+    // Renames that keep changing the name's case would otherwise defeat every attempt.
+    records::ScopedLock name_lock;
+    if (race_count_ >= kMaxUnlockedRaceCount && options_.can_lock_names && !is_root)
+      name_lock = co_await LockName(name);
+    auto found = co_await resolver_.lookup_.LookUpName(
+        tree_, directory_, name,
+        {tree_.options.max_cache_age, options_.bypasses_cache || is_path_suspect_});
+    if (!found) co_return found.error();
+    if (!found->entry && is_root) co_return Status::kUnexpectedIoError;
+    if (found->entry) {
+      const EntryValue& value = found->entry->value;
+      const FileType type = value.metadata.type;
+      if (type == FileType::kSymbolicLink && options_.follows_last_link) {
+        if (!last_link_path_) last_link_path_ = path_;
+        co_return FollowLink(value.link_target, path_.size());
+      }
+      const bool has_data = type == FileType::kRegular || type == FileType::kDirectory;
+      if (!IsServed(tree_, value.metadata) || (AccessesData(options_.mode) && !has_data)) {
+        co_return Status::kAccessDenied;
+      }
+      location_ = {.metadata = value.metadata,
+                   .permissions = *value.permissions,
+                   .attributes = value.attributes,
+                   .stamp = found->stamp,
+                   .read_time = value.read_time,
+                   .is_undeleted = value.is_undeleted};
+    }
+    location_.path = is_root ? directory_.path
+                             : JoinPath(directory_.path, found->entry ? found->entry->name : name);
+    location_.parent = TakeDirectory();
+    location_.is_root = is_root;
+    location_.is_symbolic_link_target = last_link_path_.has_value();
+    location_.is_parent_empty = found->is_directory_empty;
     co_return Status::kSuccess;
   }
 
-  bool CanLockName() const { return !name_lock_ && options_.revocable_permit != nullptr; }
+  Directory TakeDirectory() {
+    directory_.permissions = *entry_->value.permissions;
+    return std::move(directory_);
+  }
 
-  // If the wait is long, it closes the descriptors, and the next lookup starts at the root.
-  Task<> LockName(Location& location) {
-    Timer timer(resolver_.scheduler_);
-    timer.Start(kMaxLockWaitWithDescriptors, [&] {
-      location.CloseDescriptors();
-      options_.revocable_permit->AllowRevocation();
-    });
-    name_lock_ =
-        co_await resolver_.locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
-    timer.Cancel();
-    co_await options_.revocable_permit->Acquire();
+  // Replaces the first `size` bytes of `path_`, which name a link in `directory_`, with its target.
+  Status FollowLink(std::string target, std::size_t size) {
+    const std::string& root_path = tree_.root->path;
+    if (!target.starts_with('/')) target = JoinPath(directory_.path, target);
+    if (!IsAtOrBelow(target, root_path)) return Status::kAccessDenied;
+    const auto normalized = NormalizePath("." + EscapeName(target.substr(root_path.size())));
+    if (!normalized || ++link_count_ > kMaxSymbolicLinkCount) return Status::kAccessDenied;
+    path_.replace(0, size, *normalized);
+    is_restart_planned_ = true;
+    return Status::kRetry;
   }
 
   PathResolver& resolver_;
   const Tree& tree_;
   std::string path_;
   ResolveOptions options_;
-  Directory directory_;  // If open, the one at the first `directory_size_` bytes of `path_`.
-  std::size_t directory_size_ = 0;
-  std::optional<CaseVariantSearch> search_;  // For the name after those bytes.
-  std::optional<records::ScopedLock> name_lock_;
+  bool is_for_user_;
+  Directory directory_;
+  PathEntryPointer entry_;  // That of `directory_`.
+  Location location_;
   std::optional<std::string> last_link_path_;
-  std::optional<records::RecordKey> incomplete_directory_key_;
-  bool is_refused_ = false;
-  bool has_met_descriptor_ = false;
+  bool is_path_suspect_ = false;  // Every name is read from the storage.
+  bool is_restart_planned_ = false;
   int link_count_ = 0;
   int race_count_ = 0;
 };
@@ -199,36 +234,80 @@ class PathResolver::Walk {
 Task<Result<Location>> PathResolver::ResolvePath(const Tree& tree, std::string path,
                                                  ResolveOptions options) {
   {
-    Walk walk(*this, tree, std::move(path), options);
-    auto location = co_await walk.Run();
-    if (IsUnreachable(location) || (!location && location.error() == Status::kObjectNameNotFound)) {
-      const Status status = co_await ConfirmMountSession(storage_, *tree.root);
-      if (status != Status::kSuccess) co_return Fail(status);
-    }
+    Walk walk(*this, tree, std::move(path), options, /*is_for_user=*/true);
+    auto location = co_await walk.FindEntry();
     const std::optional<std::string>& link_path = walk.GetLastLinkPath();
     if (!link_path || AccessesData(options.mode) || !IsUnreachable(location)) co_return location;
     path = *link_path;
   }
   options.follows_last_link = false;
-  co_return co_await Walk(*this, tree, std::move(path), options).Run();
+  co_return co_await Walk(*this, tree, std::move(path), options, /*is_for_user=*/true).FindEntry();
 }
 
-Task<Status> PathResolver::ReopenLocation(const Tree& tree, Location& location,
-                                          std::optional<OpenMode> mode) {
-  auto current = co_await ResolvePath(tree, location.path.substr(tree.root->path.size()),
-                                      {.mode = mode,
-                                       .needs_permissions = AccessesData(mode),
-                                       .follows_last_link = AccessesData(mode),
-                                       .needs_proof_of_absence = false});
-  if (!current) co_return current.error();
-  if (current->path != location.path ||
-      GetIdentity(current->parent.metadata) != GetIdentity(location.parent.metadata) ||
-      (mode && (!current->metadata || !IsSameFile(*current->metadata, *location.metadata)))) {
-    co_return Status::kRetry;
+Task<Result<Directory>> PathResolver::FindDirectory(const Tree& tree, std::string path) {
+  if (!IsAtOrBelow(path, tree.root->path)) co_return co_await ReadOuterDirectory(tree, path);
+  path.erase(0, tree.root->path.size());
+  co_return co_await Walk(*this, tree, std::move(path), {}, /*is_for_user=*/false)
+      .FindDirectory(/*bypasses_cache=*/false);
+}
+
+Task<Result<Directory>> PathResolver::ReadOuterDirectory(const Tree& tree, std::string path) {
+  Directory directory{.file_system_id = tree.options.file_system_id, .path = std::move(path)};
+  const SystemResult<> read = co_await storage_.Run(
+      MakePathJobKey(directory.file_system_id, directory.path), [&](FileSystem& file_system) {
+        return file_system.OpenRoot(ToSystemPath(directory.path)).and_then([&](Descriptor opened) {
+          const ScopedDescriptor descriptor(file_system, opened);
+          return ExtendedAttributes::List(file_system, opened)
+              .and_then([&](const ExtendedAttributes& attributes) {
+                directory.metadata = attributes.GetMetadata();
+                return ReadPermissions(attributes);
+              })
+              .map([&](FilePermissions permissions) {
+                directory.permissions = std::move(permissions);
+              });
+        });
+      });
+  if (read) co_return directory;
+  co_return Fail(IsRemovalError(read.error()) ? Status::kObjectPathNotFound : ToStatus(read));
+}
+
+Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory) {
+  if (directory.descriptor.IsOpen()) co_return Status::kSuccess;
+  auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
+  if (descriptor) {
+    directory.descriptor = *std::move(descriptor);
+    co_return Status::kSuccess;
   }
-  location.parent.descriptor = std::move(current->parent.descriptor);
-  location.descriptor = std::move(current->descriptor);
-  co_return Status::kSuccess;
+  if (descriptor.error() == Status::kRetry && IsBelow(directory.path, tree.root->path)) {
+    std::ignore = co_await Walk(*this, tree, directory.path.substr(tree.root->path.size()), {},
+                                /*is_for_user=*/false)
+                      .FindDirectory(/*bypasses_cache=*/true);
+  }
+  co_return descriptor.error();
+}
+
+Task<bool> PathResolver::IsUnchanged(const Location& location) {
+  if (location.stamp.time == 0 || !location.metadata || !IsCacheable(*location.metadata)) {
+    co_return false;
+  }
+  const std::string name = location.is_root ? kOwnEntryName : location.GetName();
+  co_return co_await names_.VerifyEntry(GetRecordId(location.parent.GetId(), name), FoldName(name),
+                                        location.stamp);
+}
+
+Task<Status> PathResolver::CheckStorageAccess(const Tree& tree, Directory& directory,
+                                              OpenMode mode) {
+  if (!HasOwnPermissions(tree, directory.permissions.value())) co_return Status::kSuccess;
+  const Status status = co_await OpenDirectory(tree, directory);
+  if (status != Status::kSuccess) co_return status;
+  const SystemResult<> opened = co_await storage_.Run(
+      MakeDirectoryJobKey(directory.file_system_id, directory.metadata.inode),
+      [&](FileSystem& file_system) {
+        file_system.SetCredentials(tree.options.credentials);
+        return file_system.OpenFile(*directory.descriptor, ".", mode)
+            .and_then([&](Descriptor file) { return file_system.CloseFile(file); });
+      });
+  co_return !opened && IsRemovalError(opened.error()) ? Status::kRetry : ToStatus(opened);
 }
 
 }  // namespace godwit::files

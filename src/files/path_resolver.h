@@ -3,63 +3,75 @@
 #include <optional>
 #include <string>
 
-#include "files/directory_cache.h"
 #include "files/location.h"
+#include "files/path_cache.h"
 #include "files/tree.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
 
 struct ResolveOptions {
-  // The mode of Location::descriptor; a directory is never writable. nullopt opens nothing.
+  // How the caller is going to open the entry. A mode that accesses data refuses symbolic links
+  // and special files.
   std::optional<OpenMode> mode;
-  // Location gets the entry's permissions and attributes. It also gets those of the parent if only
-  // they can let the user see the entry. The caller checks them.
-  bool needs_permissions = false;
-  bool needs_parent_permissions = false;
   // If false, a symbolic link in the last name is the result. It also is if its target cannot be
-  // reached, unless `mode` accesses data. Such a mode refuses links and special files.
+  // reached, unless `mode` accesses data.
   bool follows_last_link = true;
-  // If false, an absent entry may still exist under a last name that differs in case.
-  bool needs_proof_of_absence = true;
-  // The caller's permit, if it holds no name lock and no descriptor. A lookup that loses a race
-  // with a rename then waits for the name lock, so further renames cannot starve it. On network
-  // storage it takes that lock before any scan.
-  DescriptorBudget::Permit* revocable_permit = nullptr;
+  // The last name is read from the storage, because the caller has seen a sign of a direct change.
+  bool bypasses_cache = false;
+  // The lookup waits for the name lock of a directory that is being created, instead of being
+  // refused by its temporary permissions, and for that of a name whose races it keeps losing.
+  // Requires: the caller holds no name lock.
+  bool can_lock_names = false;
 };
 
 // Returns true if a path names nothing that the client can reach, and false after a storage error.
 bool IsUnreachable(const Result<Location>& location);
 
 // Finds the directory entry that a client's path names, if it may traverse each directory. It
-// ignores case, and follows symbolic links that stay inside the share. A path in the stored case
-// and without symbolic links takes one storage job, and any other calls in proportion to its depth.
+// ignores case, and follows symbolic links that stay inside the share. A path in use takes one
+// round trip and no storage call, at any depth. No result has an open descriptor.
 class PathResolver {
  public:
-  PathResolver(Scheduler& scheduler, Storage& storage, DescriptorCloser& closer,
-               DirectoryCache& directories, records::LockService& locks)
-      : scheduler_(scheduler),
-        storage_(storage),
-        closer_(closer),
-        directories_(directories),
-        locks_(locks) {}
+  PathResolver(Storage& storage, records::LockService& locks, names::NameService& names,
+               DirectoryDescriptors& descriptors, NameLookup& lookup, PathCache& paths)
+      : storage_(storage),
+        locks_(locks),
+        names_(names),
+        descriptors_(descriptors),
+        lookup_(lookup),
+        paths_(paths) {}
 
   // `path` is from NormalizePath. Succeeds if the entry's parent exists.
-  // Requires: a permit for Location::kDescriptorCount descriptors.
   Task<Result<Location>> ResolvePath(const Tree& tree, std::string path, ResolveOptions options);
 
-  // After Location::CloseDescriptors, opens the parent again, and with `mode` the entry too. Fails
-  // with kRetry if one of them has been removed or replaced.
-  Task<Status> ReopenLocation(const Tree& tree, Location& location, std::optional<OpenMode> mode);
+  // Finds the directory with an absolute, stored path, which can be outside the tree. It checks no
+  // access and follows no link. Fails with kObjectPathNotFound if there is none.
+  Task<Result<Directory>> FindDirectory(const Tree& tree, std::string path);
+
+  // Sets `directory.descriptor`. Fails with kRetry if the directory no longer has its path; the
+  // next lookup then does not find it there.
+  Task<Status> OpenDirectory(const Tree& tree, Directory& directory);
+
+  // Returns true if no node has changed the entry since ResolvePath, so that `location` still
+  // describes it. False proves nothing. It takes at most one round trip.
+  Task<bool> IsUnchanged(const Location& location);
+
+  // Returns kAccessDenied if the storage has permissions of its own kind, as NFS does, that refuse
+  // the user such an open of the directory.
+  Task<Status> CheckStorageAccess(const Tree& tree, Directory& directory, OpenMode mode);
 
  private:
   class Walk;
 
-  Scheduler& scheduler_;
+  Task<Result<Directory>> ReadOuterDirectory(const Tree& tree, std::string path);
+
   Storage& storage_;
-  DescriptorCloser& closer_;
-  DirectoryCache& directories_;
   records::LockService& locks_;
+  names::NameService& names_;
+  DirectoryDescriptors& descriptors_;
+  NameLookup& lookup_;
+  PathCache& paths_;
 };
 
 }  // namespace godwit::files

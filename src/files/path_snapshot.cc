@@ -15,18 +15,32 @@ bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
          CheckOptions(tree, options) == Status::kSuccess;
 }
 
-// Returns true if `path` still names the file of `location`.
-Task<bool> IsNameUnchanged(Context& context, const Tree& tree, const std::string& path,
-                           const Location& location) {
-  if (location.parent.descriptor.IsOpen()) {
-    co_return co_await context.storage.Run(JobLength::kShort, [&](FileSystem& file_system) {
-      return VerifyName(file_system, location).has_value();
-    });
+// Returns true if an open would have succeeded at some moment of this call. The file can have been
+// delete-pending during ResolvePath and removed before ProbeOpen, which then succeeds too, so the
+// name is verified afterwards.
+Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, bool is_cached) {
+  const records::OpenRequest request{.name = location.GetLinkHash(*location.metadata)};
+  if (co_await context.locks.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess)
+    co_return false;
+  if (co_await context.resolver.IsUnchanged(location)) {
+    if (!is_cached) co_return true;  // The name can have further spellings.
+    const StoredEntry entry{
+        location.is_root ? kOwnEntryName : location.GetName(),
+        {.metadata = *location.metadata,
+         .attributes = location.attributes.value(),
+         .permissions = std::make_shared<FilePermissions>(location.permissions.value()),
+         .read_time = location.read_time,
+         .is_undeleted = true}};
+    context.lookup.StoreEntries(location.parent, location.stamp, {&entry, 1});
+    co_return true;
   }
-  const auto current =
-      co_await context.resolver.ResolvePath(tree, path, {.needs_proof_of_absence = false});
-  co_return current &&
-      current->metadata&& GetIdentity(*current->metadata) == GetIdentity(*location.metadata);
+  if (co_await context.resolver.OpenDirectory(tree, location.parent) != Status::kSuccess)
+    co_return false;
+  co_return co_await context.storage.Run(
+      MakeFileJobKey(tree.options.file_system_id, location.metadata->inode), JobLength::kShort,
+      [&](FileSystem& file_system) {
+        return VerifyName(file_system, tree, location) == Status::kSuccess;
+      });
 }
 
 }  // namespace
@@ -37,17 +51,11 @@ Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::stri
   if (!normalized_path || !IsWithoutEffect(tree, options)) co_return Fail(Status::kRetry);
   Context& context = *context_;
   const RenameBarriers::Operation operation(context.barriers);
-  Location location;
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount,
-                                  [&location] { location.CloseDescriptors(); });
-  co_await permit.Acquire();
-  auto resolved = co_await context.resolver.ResolvePath(
-      tree, *normalized_path,
-      {.needs_permissions = true,
-       .needs_parent_permissions = NeedsParentPermissions(options),
-       .revocable_permit = &permit});
+  const Time start_time = context.environment.scheduler.GetTime();
+  auto resolved =
+      co_await context.resolver.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
   if (!resolved) co_return Fail(resolved.error());
-  location = std::move(*resolved);
+  Location& location = *resolved;
   if (operation.IsBlocked(location.path)) co_return Fail(Status::kRetry);
   if (!location.metadata) co_return Fail(Status::kObjectNameNotFound);
   const FileMetadata& file = *location.metadata;
@@ -57,15 +65,9 @@ Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::stri
   const auto access = CheckExistingFile(tree, location, options);
   if (!access) co_return Fail(access.error());
 
-  permit.AllowRevocation();
   context.profiler.CountRequest(&FileActivity::open_count, location.GetFileKey(), location.path);
-  const Status status =
-      co_await context.locks.ProbeOpen(location.GetFileKey(), {.name = location.GetLinkHash(file)});
-  co_await permit.Acquire();
-  // The file can have been delete-pending during ResolvePath, and removed before ProbeOpen. The
-  // probe then succeeds, although no open could have at any time during this call.
-  if (status != Status::kSuccess ||
-      !co_await IsNameUnchanged(context, tree, *normalized_path, location)) {
+  if (!location.is_undeleted &&
+      !co_await IsUndeleted(context, tree, location, location.read_time < start_time)) {
     co_return Fail(Status::kRetry);
   }
   context.environment.counters.Increment("files.snapshots");

@@ -27,18 +27,14 @@ AccessMask GetRequiredAccess(const access::DescriptorUpdate& update) {
                                                                                   : kNone);
 }
 
-// Returns the entry at `path` with its permissions, and without descriptors.
+// Fails if the entry is absent.
 Task<Result<Location>> ReadPathPermissions(Context& context, const Tree& tree,
                                            std::string_view path, ResolveOptions options) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
-  co_await permit.Acquire();
-  options.needs_permissions = true;
-  options.revocable_permit = &permit;
+  options.can_lock_names = true;
   auto location = co_await context.resolver.ResolvePath(tree, *std::move(normalized_path), options);
   if (!location) co_return location;
-  location->CloseDescriptors();
   if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
   co_return location;
 }
@@ -78,8 +74,8 @@ Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const T
 
 Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view path,
                                             access::DescriptorUpdate update, bool inherits) {
-  const auto location = co_await ReadPathPermissions(
-      *context_, tree, path, {.needs_parent_permissions = inherits, .follows_last_link = false});
+  const auto location =
+      co_await ReadPathPermissions(*context_, tree, path, {.follows_last_link = false});
   if (!location) co_return location.error();
   if (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)
     co_return Status::kInvalidDeviceRequest;
@@ -94,6 +90,10 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
 Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& handle) {
   if (!HasAny(handle.access, AccessMask::kReadPermissions)) co_return Fail(Status::kAccessDenied);
   const HandleTable::Call call(context_->handles, handle);
+  if (!handle.cached_descriptor) {
+    if (const auto location = co_await context_->locator.LookUpLink(handle))
+      co_return GetVisibleDescriptor(*handle.tree, location->permissions.value());
+  }
   const auto permissions = co_await ReadHandlePermissions(*context_, handle);
   if (!permissions) co_return Fail(permissions.error());
   co_return GetVisibleDescriptor(*handle.tree, *permissions);

@@ -4,14 +4,12 @@
 
 #include <fmt/format.h>
 
-#include "effects/concurrent_tasks.h"
 #include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/hidden_links.h"
-#include "files/naming_job.h"
+#include "files/naming_change.h"
 #include "files/naming_rules.h"
-#include "files/spelling_lock.h"
 
 namespace godwit::files {
 namespace {
@@ -40,20 +38,15 @@ class NamingAttempt {
         attempts_(attempts),
         handle_(handle),
         tree_(request.tree),
-        request_(request),
-        permit_(context.budget, 3 * Location::kDescriptorCount, [this] {
-          source_.CloseDescriptors();
-          target_.CloseDescriptors();
-        }) {}
+        request_(request) {}
 
   Task<Status> Run() {
     Status status = co_await SyncSource();
     if (status == Status::kSuccess) status = co_await ChangeNames();
     // Without a hidden link, the target's inode number is free, and a new file may be waiting for
-    // its record. With one, the close may have to remove names, and so needs this permit.
+    // its record.
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
     if (status == Status::kSuccess) status = co_await SyncNames();
-    permit_.AllowRevocation();
     if (target_handle_ != nullptr) co_await CloseTarget();
     co_return status;
   }
@@ -85,14 +78,24 @@ class NamingAttempt {
     if (status != Status::kSuccess) co_return status;
     const bool needs_sync =
         !is_dirty && !handle_.is_special_file && co_await MayHaveUnsyncedWrites(context_, handle_);
-    co_await permit_.Acquire();
+    const auto names = GetCandidateNames(handle_, context_.locks.FindLinkState(*handle_.claim));
+    if (!needs_sync && names.size() == 1 && attempts_.IsFirstAttempt()) {
+      // RefreshLocations reads the entry. Until then only its path and its name's key matter.
+      source_ = {.path = names.front().path,
+                 .parent = {.file_system_id = tree_.options.file_system_id,
+                            .metadata = {.inode = names.front().parent_inode}}};
+      if (!IsSourceReachable()) co_return Status::kAccessDenied;
+      co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
+    }
+    DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount);
+    co_await permit.Acquire();
     auto source = co_await context_.locator.LocateLink(
         handle_, needs_sync ? std::optional(OpenMode::kRead) : std::nullopt);
     if (!source) co_return source.error();
-    source_ = std::move(*source);
+    source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
     if (!IsSourceReachable()) co_return Status::kAccessDenied;
     if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
-    co_return co_await SyncAllWrites(context_, handle_, *source_.descriptor);
+    co_return co_await SyncAllWrites(context_, handle_, *source->descriptor);
   }
 
   // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
@@ -102,9 +105,7 @@ class NamingAttempt {
     if (!barrier) co_return barrier.error();
 
     RenameBarriers::Operation operation(context_.barriers);
-    co_await permit_.Acquire();
-    Status status = co_await ResolveTarget({.needs_proof_of_absence = false});
-    permit_.AllowRevocation();
+    Status status = co_await ResolveTarget();
     if (status != Status::kSuccess) co_return status;
     if (IsBelow(target_.path, source_.path)) co_return Status::kAccessDenied;
     if (operation.IsBlocked(target_.path)) {
@@ -121,25 +122,19 @@ class NamingAttempt {
       name_locks.push_back(co_await context_.locks.LockName(key));
     }
     status = co_await RefreshLocations();
-    permit_.AllowRevocation();
     if (status == Status::kSuccess) status = co_await CheckTarget();
     if (status == Status::kSuccess) {
       status = co_await SyncNameOfEmptyParent(context_.storage, tree_, target_);
     }
     if (status != Status::kSuccess) co_return status;
-    if (IsOwnName() && GetNewPath() == source_.path) co_return co_await RestoreDescriptors();
-    records::ScopedLock spelling_lock;
-    if (target_.metadata && GetNewPath() != target_.path) {
-      spelling_lock = co_await LockSpellings(context_.locks, tree_, target_.parent.GetKey(),
-                                             locking::RangeMode::kExclusive);
-    }
+    if (IsOwnName() && GetNewPath() == source_.path)
+      co_return co_await context_.resolver.OpenDirectory(tree_, target_.parent);
     co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
   }
 
   // A barrier delays opens, so the refusals that need none come first.
   Task<Result<records::ScopedLock>> RaiseBarrier() {
-    Status status = co_await ResolveTarget({});
-    permit_.AllowRevocation();
+    Status status = co_await ResolveTarget();
     // Without the name locks, another handle may just have given the directory the new name.
     if (status == Status::kSuccess && !IsTargetSameFile()) {
       const bool is_cycle = IsBelow(target_.path, source_.path);
@@ -149,10 +144,9 @@ class NamingAttempt {
     co_return co_await context_.barriers.RaiseBarrier(source_.path);
   }
 
-  // Opens no descriptor of the target. NFS would rename it first, and so leave its name absent.
-  Task<Status> ResolveTarget(ResolveOptions options) {
-    options.follows_last_link = false;
-    auto target = co_await context_.resolver.ResolvePath(tree_, request_.path, options);
+  Task<Status> ResolveTarget() {
+    auto target =
+        co_await context_.resolver.ResolvePath(tree_, request_.path, {.follows_last_link = false});
     if (!target) co_return target.error();
     target_ = std::move(*target);
     co_return Status::kSuccess;
@@ -165,17 +159,16 @@ class NamingAttempt {
                         std::string(GetParentPath(target_.path)), target_.GetNameKey());
     };
     const auto locked_names = get_locked_names();
-    co_await permit_.Acquire();
-    auto source = co_await context_.locator.LocateLink(handle_, std::nullopt);
+    auto source = co_await context_.locator.ReadLink(handle_, attempts_.IsFirstAttempt());
     if (!source) co_return source.error();
     source_ = std::move(*source);
-    const Status status = co_await ResolveTarget(
-        {.needs_permissions = request_.can_replace, .needs_parent_permissions = true});
+    Status status = co_await ResolveTarget();
     if (status != Status::kSuccess) co_return status;
     if (get_locked_names() != locked_names) co_return Status::kRetry;
-    auto permissions =
-        co_await AuthorizeNaming(context_.storage, tree_, source_, target_, request_.is_hard_link,
-                                 IsReplacing() && request_.can_replace);
+    status = co_await CheckStorageWriteAccess(context_, tree_, target_.parent);
+    if (status != Status::kSuccess) co_return status;
+    auto permissions = AuthorizeNaming(tree_, source_, target_, request_.is_hard_link,
+                                       IsReplacing() && request_.can_replace);
     if (!permissions) co_return permissions.error();
     source_permissions_ = *std::move(permissions);
     co_return Status::kSuccess;
@@ -261,8 +254,7 @@ class NamingAttempt {
       co_await SetNames(*handle_.claim, new_name);
     } else {
       // A call that failed may have taken effect.
-      co_await permit_.Acquire();
-      const auto actual = co_await context_.locator.LocateLink(handle_, std::nullopt);
+      const auto actual = co_await context_.locator.ReadLink(handle_, /*uses_cache=*/false);
       if (actual) co_await SetNames(*handle_.claim, GetLinkName(*actual));
     }
     co_return status;
@@ -276,49 +268,7 @@ class NamingAttempt {
     std::ignore = co_await context_.locks.UpdateLink(claim, std::move(update));
   }
 
-  // The descriptors then stay open until the sync. The nodes that the remaining steps need have
-  // just answered.
-  Task<Status> RestoreDescriptors() {
-    co_await permit_.Acquire();
-    if (source_.parent.descriptor.IsOpen()) co_return Status::kSuccess;
-    const Status status = co_await context_.resolver.ReopenLocation(tree_, source_, std::nullopt);
-    if (status != Status::kSuccess) co_return status;
-    co_return co_await context_.resolver.ReopenLocation(tree_, target_, std::nullopt);
-  }
-
-  // A rename that does not replace can consist of a link and an unlink of the source.
-  Task<records::ScopedLock> CloseDescriptorsOfRemovedName() {
-    const bool removes_name =
-        IsReplacing() || !(request_.can_replace || request_.is_hard_link || handle_.is_directory);
-    if (!removes_name || !RenamesOpenFiles(tree_.root->mount.info)) co_return {};
-    source_.descriptor = {};
-    target_.descriptor = {};
-    records::ScopedLock suspension =
-        co_await context_.descriptors.SuspendFile((IsReplacing() ? target_ : source_).GetFileKey());
-    co_await context_.closer.WaitForEarlierCloses();
-    co_return suspension;
-  }
-
-  Task<std::vector<EntryClaim>> ClaimEntries() {
-    const ClaimKind kind = handle_.is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry;
-    std::vector<Task<EntryClaim>> requests;
-    requests.push_back(
-        context_.claims.ClaimEntry(source_.parent.GetKey(), source_.GetName(), kind));
-    requests.push_back(context_.claims.ClaimEntry(target_.parent.GetKey(),
-                                                  std::string(GetLastName(GetNewPath()))));
-    if (GetInitialPath() != GetNewPath())
-      requests.push_back(context_.claims.ClaimEntry(target_.parent.GetKey(), target_.GetName()));
-    return RunConcurrently(context_.environment.scheduler, std::move(requests));
-  }
-
   Task<Status> ChangeEntries() {
-    const std::vector<EntryClaim> claims = co_await ClaimEntries();
-    if (const Status status = co_await RestoreDescriptors(); status != Status::kSuccess) {
-      co_return status;
-    }
-    const records::ScopedLock suspension = co_await CloseDescriptorsOfRemovedName();
-    // A call that fails may have changed the name, and SyncNames then does not run.
-    const bool was_name_durable = std::exchange(handle_.is_name_durable, false);
     NamingJob job{.tree = tree_,
                   .source = source_,
                   .target = target_,
@@ -328,18 +278,7 @@ class NamingAttempt {
                   .can_replace = request_.can_replace && !handle_.is_directory,
                   .source_permissions = source_permissions_};
     if (hidden_name_) job.hidden_path = hidden_name_->path;
-    std::vector<NameChangeLog::Change> changes{{&target_.parent, job.new_name}};
-    if (!HasOneParent()) changes.push_back({.directory = &source_.parent});
-    const SystemResult<> changed = co_await context_.changes.ApplyChange(
-        std::move(changes), [&job](FileSystem& file_system) { return job.Run(file_system); });
-    if (changed) handle_.is_name_durable = was_name_durable;
-    if (changed && IsReplacing()) co_await ReportNameChange(context_, {.old_path = target_.path});
-    const std::string new_path = GetNewPath();
-    const auto old_path = request_.is_hard_link ? std::string_view() : source_.path;
-    co_await ReportNameChange(context_, {old_path, new_path, handle_.is_directory},
-                              ToStatus(changed));
-    // After kAccessDenied, the Linux client would delete the target.
-    co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
+    co_return co_await ApplyNamingJob(context_, handle_, job);
   }
 
   // Returns the target's path with its last name in the requested case. A name that the client
@@ -381,7 +320,6 @@ class NamingAttempt {
   Handle& handle_;
   const Tree& tree_;
   const NamingRequest& request_;
-  DescriptorBudget::Permit permit_;  // For both locations, and for one that is being refreshed.
   Location source_;
   Location target_;
   Handle* target_handle_ = nullptr;  // Delays the opens of a target that is being replaced.

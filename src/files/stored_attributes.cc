@@ -37,8 +37,9 @@ bool IsArchived(const FileInfo& info) {
 }
 
 // Keeps the bits of `previous` that FileInfo does not have.
-SystemResult<> WriteAttributes(const ExtendedAttributes& file, const StoredAttributes& previous,
-                               const FileInfo& info) {
+SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
+                                               const StoredAttributes& previous,
+                                               const FileInfo& info) {
   constexpr std::uint32_t kKnownBits = ToInteger(DosAttributes::kAll) | kReadOnlyBit | kNormalBit;
   const access::DosAttribute value{
       .attributes = (previous.value ? previous.value->attributes & ~kKnownBits : 0) |
@@ -51,7 +52,12 @@ SystemResult<> WriteAttributes(const ExtendedAttributes& file, const StoredAttri
         return IsArchived(info) ? file.WriteValue(kArchivedTimeKey, GetBytes(modification_time))
                                 : file.RemoveValue(kArchivedTimeKey);
       })
-      .and_then([&] { return file.RemoveValue(kFirstFormatKey); });
+      .and_then([&] { return file.RemoveValue(kFirstFormatKey); })
+      .map([&] {
+        StoredAttributes written{.value = value, .has_read_only_mode = previous.has_read_only_mode};
+        if (IsArchived(info)) written.archived_time = ToWindowsTime(info.modification_time);
+        return written;
+      });
 }
 
 }  // namespace
@@ -106,8 +112,8 @@ bool ChangesStoredAttributes(const AttributeUpdate& update) {
          update.is_sparse.has_value();
 }
 
-SystemResult<> UpdateStoredAttributes(const ExtendedAttributes& file,
-                                      const AttributeUpdate& update) {
+SystemResult<StoredAttributes> UpdateStoredAttributes(const ExtendedAttributes& file,
+                                                      const AttributeUpdate& update) {
   const auto stored = ReadStoredAttributes(file);
   if (!stored) return Fail(stored.error());
   const FileMetadata& metadata = file.GetMetadata();
@@ -123,34 +129,40 @@ SystemResult<> UpdateStoredAttributes(const ExtendedAttributes& file,
   // A creation time that is not stored can follow the modification time, so an equal one is stored.
   if (is_mode_sufficient && info.is_read_only == current.is_read_only &&
       (stored->value || !update.creation_time)) {
-    return {};
+    return stored;
   }
 
-  SystemResult<> result = WriteAttributes(file, *stored, info);
+  auto result = WriteAttributes(file, *stored, info);
   bool needs_read_only_mode = stored->has_read_only_mode && info.is_read_only;
   if (result == Fail(std::errc::operation_not_supported) && is_mode_sufficient &&
       !(info.is_directory && info.is_read_only)) {
     needs_read_only_mode = info.is_read_only;
-    result = {};
+    result = stored;
   }
   if (!result || needs_read_only_mode == stored->has_read_only_mode) return result;
-  return file.GetFileSystem().SetMode(file.GetFile(), metadata.mode ^ kOwnerWriteBit);
+  result->has_read_only_mode = needs_read_only_mode;
+  return file.GetFileSystem().SetMode(file.GetFile(), metadata.mode ^ kOwnerWriteBit).and_then([&] {
+    return result;
+  });
 }
 
 SystemResult<> PreserveReadOnlyAttribute(const ExtendedAttributes& file) {
   return ReadStoredAttributes(file).and_then([&](const StoredAttributes& stored) {
     if (!stored.has_read_only_mode) return SystemResult<>();
-    return WriteAttributes(file, stored, ToFileInfo(file.GetMetadata(), stored));
+    return WriteAttributes(file, stored, ToFileInfo(file.GetMetadata(), stored))
+        .map([](const StoredAttributes&) {});
   });
 }
 
-SystemResult<bool> TrackModifications(FileSystem& file_system, Descriptor file,
-                                      const FileMetadata& metadata,
-                                      const StoredAttributes& attributes) {
-  if (attributes.archived_time || !IsArchived(ToFileInfo(metadata, attributes))) return false;
+bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes) {
+  return !attributes.archived_time && IsArchived(ToFileInfo(metadata, attributes));
+}
+
+SystemResult<> TrackModifications(FileSystem& file_system, Descriptor file,
+                                  const FileMetadata& metadata) {
   const Le64 modification_time = ToWindowsTime(metadata.modification_time);
-  return file_system.WriteExtendedAttribute(file, "", kArchivedTimeKey, GetBytes(modification_time))
-      .map([] { return true; });
+  return file_system.WriteExtendedAttribute(file, "", kArchivedTimeKey,
+                                            GetBytes(modification_time));
 }
 
 }  // namespace godwit::files

@@ -33,18 +33,18 @@ records::RecordKey GetAttributeLockKey(records::RecordKey file_key);
 // Returns true if `update` concerns UpdateStoredAttributes.
 bool ChangesStoredAttributes(const AttributeUpdate& update);
 
-// Storage without extended attributes keeps the read-only attribute in the mode, and refuses any
-// other change with operation_not_supported.
-SystemResult<> UpdateStoredAttributes(const ExtendedAttributes& file,
-                                      const AttributeUpdate& update);
+// Returns the new attributes. Storage without extended attributes keeps the read-only attribute in
+// the mode, and refuses any other change with operation_not_supported.
+SystemResult<StoredAttributes> UpdateStoredAttributes(const ExtendedAttributes& file,
+                                                      const AttributeUpdate& update);
 
 // Precedes a change of the mode: moves a read-only attribute from there to the stored attributes.
 SystemResult<> PreserveReadOnlyAttribute(const ExtendedAttributes& file);
 
-// Precedes writes to a file whose archive attribute Samba has cleared, so that they set it again.
-// Returns true if it has changed the file.
-SystemResult<bool> TrackModifications(FileSystem& file_system, Descriptor file,
-                                      const FileMetadata& metadata,
-                                      const StoredAttributes& attributes);
+// Returns true if Samba has cleared the file's archive attribute. TrackModifications must then
+// precede writes, so that they set it again.
+bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes);
+SystemResult<> TrackModifications(FileSystem& file_system, Descriptor file,
+                                  const FileMetadata& metadata);
 
 }  // namespace godwit::files

@@ -204,6 +204,41 @@ SystemResult<> WritePermissions(const ExtendedAttributes& file,
   return WriteUnprivilegedNtacl(file, permissions);
 }
 
+// The descriptor has its final digest at once. Until the last call, the file's mode differs from
+// that digest, so the descriptor is superseded and only the owner has access.
+bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,
+                               const FileMetadata& metadata, bool has_inherited_acl,
+                               const FilePermissions& permissions) {
+  const PosixPermissions& posix = permissions.posix;
+  if (!permissions.enforces_posix || posix.uid != metadata.uid || posix.gid != metadata.gid ||
+      posix.special_bits != 0 || posix.default_acl) {
+    return false;
+  }
+  const auto attributes =
+      ExtendedAttributes::AssumeKeys(file_system, file, metadata, {kAccessAclKey});
+  SystemResult<> result = attributes.WriteValue(
+      kNtaclKey, access::EncodeNtacl(*permissions.descriptor, access::ComputePosixDigest(posix)));
+  if (result && posix.acl.mask) {
+    result = attributes.WriteValue(kAccessAclKey, access::EncodePosixAcl(posix.acl));
+  } else if (result && has_inherited_acl) {
+    result = attributes.RemoveValue(kAccessAclKey);
+  }
+  return result && file_system.SetMode(file, posix.acl.GetMode());
+}
+
+bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
+                       const FilePermissions& permissions) {
+  if (!permissions.is_stored) {
+    const auto attributes = ExtendedAttributes::List(file_system, file, "", metadata);
+    return attributes && !attributes->HasDescriptor();
+  }
+  if (!permissions.enforces_posix) return false;
+  const auto attributes = ExtendedAttributes::AssumeKeys(file_system, file, metadata, {kNtaclKey});
+  const auto value = ReadNtacl(attributes);
+  const auto descriptor = value && *value ? DecodeNtacl(attributes, **value, permissions) : nullptr;
+  return descriptor && *descriptor == *permissions.descriptor;
+}
+
 SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file) {
   if (file.HasKey(kNtaclKey)) return false;
   auto posix = ReadPosixPermissions(file);

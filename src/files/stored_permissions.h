@@ -26,6 +26,17 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file);
 // Requires: the file's attribute lock, or that no other client can reach the file.
 SystemResult<> WritePermissions(const ExtendedAttributes& file, const FilePermissions& permissions);
 
+// Gives a new regular file `permissions` and clears its creation marker, with the fewest calls.
+// Returns false if that needs WritePermissions, which may follow whatever this has written.
+bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,
+                               const FileMetadata& metadata, bool has_inherited_acl,
+                               const FilePermissions& permissions);
+
+// Returns true if one call shows that the file still has the stored descriptor of `permissions`, or
+// still has none. False proves nothing.
+bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
+                       const FilePermissions& permissions);
+
 // Makes a daemon that runs as root trust the file's kUnprivilegedNtaclKey. Returns false if the
 // file has no such attribute that could apply. Requires: the caller runs as root.
 SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file);

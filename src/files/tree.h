@@ -11,6 +11,7 @@
 
 #include "access/identity_map.h"
 #include "access/token.h"
+#include "base/time.h"
 #include "effects/volume_id.h"
 
 namespace godwit::files {
@@ -24,11 +25,13 @@ struct TreeOptions {
   VolumeIdentity volume;
   access::TokenPointer token;  // If null, the user has only the SIDs of `credentials`.
   const access::IdentityMap* identities = nullptr;  // If null, only those SIDs have Unix IDs.
+  Duration max_cache_age = 10s;  // For how long a direct change of a name can go unnoticed.
 
   friend bool operator==(const TreeOptions& left, const TreeOptions& right) {
     const auto get_values = [](const TreeOptions& options) {
       return std::tie(options.root_path, options.file_system_id, options.is_read_only,
-                      options.credentials, options.volume, options.identities);
+                      options.credentials, options.volume, options.identities,
+                      options.max_cache_age);
     };
     return get_values(left) == get_values(right) &&
            (left.token == right.token ||

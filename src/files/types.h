@@ -192,12 +192,11 @@ struct ListEntry {
 struct ListPage {
   // Returns the cursor that continues after `entry`, which need not be the page's last.
   std::string GetCursorAfter(const ListEntry& entry) const {
-    return cursor_prefix + (entry.ambiguous_name.empty() ? entry.name : "/" + entry.ambiguous_name);
+    return entry.ambiguous_name.empty() ? entry.name : "/" + entry.ambiguous_name;
   }
 
   std::vector<ListEntry> entries;  // Sorted by folded name, without "." and "..".
   bool is_last = false;            // If false, `entries` is not empty.
-  std::string cursor_prefix;
 };
 
 }  // namespace godwit::files

@@ -18,6 +18,7 @@ using NameList = google::protobuf::RepeatedPtrField<std::string>;
 // Of a share's lists together. It bounds the size of a record.
 constexpr int kMaxListedNameCount = 4000;
 constexpr std::size_t kMaxPathSize = 4095;
+constexpr std::uint32_t kMaxCacheAgeSeconds = 86'400;
 
 // The result ends in '/', so it is a prefix of exactly the results for its subdirectories.
 std::string NormalizeDirectory(const std::string& path) {
@@ -94,6 +95,14 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
   if (request.has_gid()) {
     if (auto validated = ValidateUnixId("gid", request.gid()); !validated) return validated;
     share.set_gid(request.gid());
+  }
+  if (request.has_max_cache_age_seconds()) {
+    if (request.max_cache_age_seconds() > kMaxCacheAgeSeconds) {
+      return FailRequest(Status::kInvalidParameter,
+                         "max_cache_age_seconds={} is invalid; expected 0 to {}",
+                         request.max_cache_age_seconds(), kMaxCacheAgeSeconds);
+    }
+    share.set_max_cache_age_seconds(request.max_cache_age_seconds());
   }
   records.PutRecord(kShares, share.name(), share);
   return {};

@@ -24,6 +24,12 @@ struct ShareDirectory {
   VolumeIdentity volume;  // Set by Registry::IdentifyDirectory.
 };
 
+inline std::chrono::seconds GetMaxCacheAge(const proto::ShareEntry& share) {
+  constexpr std::uint32_t kDefaultSeconds = 10;
+  return std::chrono::seconds(share.has_max_cache_age_seconds() ? share.max_cache_age_seconds()
+                                                                : kDefaultSeconds);
+}
+
 inline VolumeIdentity GetVolumeIdentity(const proto::ShareEntry& share) {
   return {share.volume_id(), share.colocated_path()};
 }

@@ -1,5 +1,7 @@
 #include "inspection/inspector.h"
 
+#include <set>
+
 #include "files/names.h"
 #include "inspection/force_close.h"
 #include "inspection/node_report.h"
@@ -67,6 +69,8 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
       *response.mutable_outcome() = co_await run_action_(request.action());
       response.mutable_outcome()->set_node_id(context_.GetNodeId());
     }
+  } else if (message.has_discard_cached_entries()) {
+    context_.files.DiscardCachedEntries(message.discard_cached_entries());
   } else if (message.has_read_clock()) {
     response.set_wall_time(context_.environment.scheduler.GetWallTime().time_since_epoch().count());
   } else if (message.has_write_challenge()) {
@@ -191,6 +195,23 @@ Task<sessions::AdminResult> Inspector::RunNodeAction(const proto::NodeActionRequ
     co_return FailRequest(Status::kInvalidParameter, "node {} is no member", request.node_id());
   }
   co_return result;
+}
+
+// During the first round, a node can cache a path again from a record that is not yet discarded.
+Task<sessions::AdminResult> Inspector::RefreshShare(std::string name) {
+  const auto share = co_await context_.identities.FindShare(name);
+  if (!share) co_return FailRequest(Status::kObjectNameNotFound, "share={:?} does not exist", name);
+  Message message;
+  message.set_discard_cached_entries(share->file_system_id());
+  std::set<std::uint32_t> silent_node_ids;
+  for (int round = 0; round < 2; ++round) {
+    const Poll::Outcome outcome = co_await context_.AskMembers(message);
+    for (const Member member : outcome.silent_members) silent_node_ids.insert(ToInteger(member.id));
+  }
+  proto::AdminResponse response;
+  response.mutable_share_refresh()->mutable_silent_node_ids()->Assign(silent_node_ids.begin(),
+                                                                      silent_node_ids.end());
+  co_return response;
 }
 
 }  // namespace godwit::inspection

@@ -27,6 +27,7 @@ class Inspector {
   Task<sessions::AdminResult> InspectCluster(const proto::InspectRequest& request);
   Task<sessions::AdminResult> ForceClose(const sessions::User& administrator,
                                          const proto::ForceCloseRequest& request);
+  Task<sessions::AdminResult> RefreshShare(std::string name);
   Task<sessions::AdminResult> RunNodeAction(const proto::NodeActionRequest& request);
 
  private:

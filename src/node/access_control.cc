@@ -19,7 +19,8 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
       .credentials = Credentials{token.uid, token.gid, token.supplementary_gids},
       .volume = identity::GetVolumeIdentity(*grant->share),
       .token = grant->token,
-      .identities = &GetIdentityMap()};
+      .identities = &GetIdentityMap(),
+      .max_cache_age = identity::GetMaxCacheAge(*grant->share)};
 }
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,
@@ -43,6 +44,9 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
     auto response = co_await inspector_->InspectCluster(request.inspect());
     if (response) settings_.AddFencingWarning(*response->mutable_inspect());
     co_return response;
+  }
+  if (request.has_share_refresh()) {
+    co_return co_await inspector_->RefreshShare(request.share_refresh().name());
   }
   if (request.has_force_close()) {
     co_return co_await inspector_->ForceClose(user, request.force_close());

@@ -6,7 +6,9 @@
 #include "apps/godwit/admin_requests.h"
 #include "apps/godwit/cluster_status.h"
 #include "apps/godwit/commands.h"
+#include "apps/godwit/inspection.h"
 #include "apps/godwit/output.h"
+#include "identity/shares.h"
 
 namespace godwit::cli {
 namespace {
@@ -24,6 +26,7 @@ struct SetArguments {
   std::vector<std::string> write_list;
   std::optional<std::uint32_t> gid;
   std::optional<std::string> guests;
+  std::optional<std::uint32_t> max_cache_age_seconds;
 };
 
 struct AccessArguments {
@@ -62,6 +65,9 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
   share.mutable_read_list()->Assign(arguments.read_list.begin(), arguments.read_list.end());
   share.mutable_write_list()->Assign(arguments.write_list.begin(), arguments.write_list.end());
   if (arguments.gid) share.set_gid(*arguments.gid);
+  if (arguments.max_cache_age_seconds) {
+    share.set_max_cache_age_seconds(*arguments.max_cache_age_seconds);
+  }
   if (arguments.guests) {
     share.set_allows_guest_writes(absl::EqualsIgnoreCase(*arguments.guests, "write"));
     bool allows_guests = true;
@@ -96,6 +102,15 @@ CommandTask RemoveShare(Context& context, const std::string& name) {
   return SendChange(context, std::move(request));
 }
 
+CommandTask RefreshShare(Context& context, const std::string& name) {
+  AdminRequest request;
+  request.mutable_share_refresh()->set_name(name);
+  const auto response = co_await context.session.SendAdminRequest(std::move(request));
+  if (!response) co_return Fail(response.error());
+  WarnOfSilentNodes(context, response->share_refresh().silent_node_ids());
+  co_return {};
+}
+
 const char* DescribeGuestAccess(const proto::ShareEntry& share) {
   if (!share.allows_guests()) return "no";
   return share.allows_guest_writes() ? "write" : "yes";
@@ -115,6 +130,7 @@ CommandTask ListShares(Context& context) {
                       {"gid", share.gid()},
                       {"allows_guests", share.allows_guests()},
                       {"allows_guest_writes", share.allows_guest_writes()},
+                      {"max_cache_age_seconds", identity::GetMaxCacheAge(share).count()},
                       {"write_list", boost::json::array(writers.begin(), writers.end())},
                       {"read_list", boost::json::array(readers.begin(), readers.end())}});
     table.push_back({share.name(), share.path(), fmt::to_string(share.file_system_id()),
@@ -133,6 +149,9 @@ SetArguments& SetShareAction(Command command) {
                     "The group with which all users access its files (initially the directory's)");
   command.AddOption("--guests no|yes|write", arguments.guests,
                     "Whether guests can read, or also write (initially no)");
+  command.AddOption("--max-cache-age SECONDS", arguments.max_cache_age_seconds,
+                    "How long a name that changes directly on the storage can go unnoticed "
+                    "(initially 10)");
   return arguments;
 }
 
@@ -168,6 +187,11 @@ void AddShareCommands(Command root) {
   access.AddRequired("ACCESS", access_arguments.access, "write, read or none");
 
   share.AddCommand("list", "List the shares", "godwit share list --json").SetAction(ListShares);
+
+  Command refresh =
+      share.AddCommand("refresh", "Make all nodes see the changes made directly on the storage",
+                       "godwit share refresh cad");
+  refresh.AddRequired("NAME", refresh.SetAction(RefreshShare), "The share");
 
   Command remove = share.AddCommand("remove", "Stop exporting a directory; its files remain",
                                     "godwit share remove cad");

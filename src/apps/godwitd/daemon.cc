@@ -46,7 +46,9 @@ std::string ResolveSymbolicLinks(const std::filesystem::path& path) {
 node::Options GetNodeOptions(const Configuration& configuration, const NodeCredentials& credentials,
                              DescriptorBudget budget) {
   node::Options options = configuration.node;
-  options.files.max_idle_descriptor_count = budget.idle_file_count;
+  options.files.max_directory_descriptor_count = budget.idle_file_count / 4;
+  options.files.max_idle_descriptor_count =
+      budget.idle_file_count - options.files.max_directory_descriptor_count;
   options.sessions.max_node_session_count = budget.connection_count;
   options.files.operation_descriptor_count = budget.operation_count;
   if (const auto& bootstrap = configuration.bootstrap) {

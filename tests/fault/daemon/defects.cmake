@@ -77,7 +77,7 @@ insert_defect(files/rename.cc
 
 insert_defect(files/deletion.cc
   "context.environment.counters.Increment(\"files.deletions\");"
-  [[if (HasDefect("skipped-deletion")) co_return Status::kSuccess;]])
+  [[if (HasDefect("skipped-deletion")) co_return true;]])
 
 insert_defect(inspection/force_close.cc
   "const sessions::HandleId handle_id{"

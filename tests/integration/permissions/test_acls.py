@@ -100,9 +100,11 @@ def test_command_adopts_the_descriptors_of_an_unprivileged_daemon(
     site = Site(root_cluster, exit_stack, 0, GID)
     (old_site.directory / "hr").rename(site.directory / "hr")
     (site.directory / "hr/link").symlink_to(old_site.directory / "outside")
+    root_cluster.run_cli("share", "refresh", site.share)
 
     assert site.list_readers("hr/plan") == []
     assert "Adopted 2 " in root_cluster.run_cli("acl", "adopt", site.directory).stdout
+    root_cluster.run_cli("share", "refresh", site.share)
     assert site.list_readers("hr/plan") == ["hanna", "erik"]
     assert "user.NTACL" not in os.listxattr(site.directory / "hr/plan")
     assert "security.NTACL" not in os.listxattr(old_site.directory / "outside")

@@ -48,8 +48,8 @@ node::Options DrawNodeOptions(Random& random) {
   shrink_limit(options.recovery.chunk_size);
   shrink_limit(options.files.max_idle_descriptor_count);
   options.files.operation_descriptor_count = options.files.max_idle_descriptor_count + 6;
-  shrink_limit(options.files.max_directory_cache_bytes);
-  shrink_limit(options.files.large_directory_entry_count);
+  shrink_limit(options.files.max_directory_descriptor_count);
+  shrink_limit(options.files.max_cached_directory_count);
   return options;
 }
 

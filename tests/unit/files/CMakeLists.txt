@@ -1,6 +1,7 @@
 godwit_add_test(files
   SOURCES
     append_test.cc
+    cached_entries_test.cc
     concurrency_test.cc
     delete_test.cc
     descriptor_budget_test.cc
@@ -20,5 +21,6 @@ godwit_add_test(files
     replacement_test.cc
     stream_test.cc
     times_test.cc
+    tunnel_test.cc
     watch_test.cc
   DEPENDS godwit::files godwit::namespace godwit::recovery godwit::simulation)

@@ -16,10 +16,11 @@ class NameRace {
   explicit NameRace(std::uint64_t seed)
       : cluster_({.max_idle_descriptor_count = 0,
                   .operation_descriptor_count = seed % 3 == 0 ? 6U : 1024U,
-                  .large_directory_entry_count = seed % 2 * 100},
+                  .max_cached_directory_count = 1 + seed % 2 * 100},
                  seed) {
     cluster_.volume.SetTimestampResolution(random_.DrawOneOf<Duration>({1us, 4ms, 1s}));
     if (random_.DrawBool(0.5)) cluster_.volume.DisableBirthTimes();
+    if (random_.DrawBool(0.5)) cluster_.volume.SetMountInfo({.type = "fuse.simulated"});
   }
 
   void Run() {
@@ -37,6 +38,7 @@ class NameRace {
     cluster_.RunUntilIdle();
     ExpectDistinctNames(*cluster_.volume.FindInode("/share"));
     EXPECT_EQ(clients_[0].service.GetHandleCount(), 0);
+    cluster_.simulation.RunFor(70s);  // Until the idle directories are closed.
     EXPECT_EQ(clients_[0].process.GetDescriptorCount(), 1);
     cluster_.LosePower();
   }

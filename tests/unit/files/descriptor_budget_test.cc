@@ -44,8 +44,9 @@ TEST_F(DescriptorLimitTest, ConcurrentOperationsShareOneBudget) {
     peak_count = std::max(peak_count, first.process.GetDescriptorCount());
     return edits.IsEmpty();
   }));
-  // The share's root has a descriptor, and each operation's sync of a directory has one in its job.
-  EXPECT_LE(peak_count, kIdleCount + kOperationCount + 1 + kOperationCount / 2);
+  // The share's root and "directory" have a descriptor. A job that verifies that directory's path
+  // has one until it ends.
+  EXPECT_LE(peak_count, kIdleCount + kOperationCount + 2 + Storage::kMaxJobsPerFile);
   EXPECT_THAT(second.ListNames("directory"), ElementsAre());
 }
 

@@ -5,25 +5,28 @@ namespace {
 
 using enum Status;
 
-class LargeDirectoryTest : public FileClusterTest {
+// Counts the scans of all nodes.
+class DirectoryTest : public FileClusterTest {
  protected:
-  LargeDirectoryTest() : FileClusterTest({.large_directory_entry_count = 2}) {}
-
-  // The first scan finds the directory large, and the second has a change log cursor.
-  void FillCache() {
+  DirectoryTest() {
+    RunUntilIdle();
+    volume.SetFaultInjector([this](const FileCall& call) {
+      if (call.operation == FileOperation::kList) ++scan_count;
+      return std::nullopt;
+    });
     EXPECT_EQ(first.Stat("absent"), kObjectNameNotFound);
-    EXPECT_EQ(first.Stat("absent"), kObjectNameNotFound);
-    EXPECT_EQ(GetScanCount(), 2);
+    EXPECT_EQ(std::exchange(scan_count, 0), 1);
   }
+  ~DirectoryTest() override { volume.SetFaultInjector(nullptr); }
 
-  std::uint64_t GetScanCount() { return first.GetCount("files.directory_scans"); }
+  int scan_count = 0;
 };
 
 // On CephFS, a change from a host whose clock is behind leaves the directory's times as they are.
 TEST(ClockOffsetTest, SeesANameWhoseCreationLeftTheDirectoryTimesUnchanged) {
-  for (const std::size_t large_directory_entry_count : {2, 4096}) {
-    SCOPED_TRACE(large_directory_entry_count);
-    FileCluster cluster({.large_directory_entry_count = large_directory_entry_count});
+  for (const bool is_local : {false, true}) {
+    SCOPED_TRACE(is_local);
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "simulated", .is_local = is_local});
     Client client = cluster.Connect(0);
     for (int index = 0; index < 2; ++index) {
       EXPECT_THAT(client.ListNames(""), ElementsAre("directory", "file"));
@@ -38,10 +41,10 @@ TEST(ClockOffsetTest, SeesANameWhoseCreationLeftTheDirectoryTimesUnchanged) {
   }
 }
 
-TEST_F(FileClusterTest, FindsAnotherCaseAgainWithoutAScan) {
+TEST_F(DirectoryTest, FindsAnotherCaseAgainWithoutAScan) {
   volume.WriteFile("/share/directory/file", "");
   for (int index = 0; index < 5; ++index) EXPECT_EQ(first.Stat("DIRECTORY/FILE"), kSuccess);
-  EXPECT_EQ(first.GetCount("files.directory_scans"), 2);
+  EXPECT_EQ(scan_count, 1);
 }
 
 TEST_F(FileClusterTest, LookupMakesCallsInProportionToTheExistingDepth) {
@@ -60,7 +63,7 @@ TEST_F(FileClusterTest, LookupMakesCallsInProportionToTheExistingDepth) {
   EXPECT_EQ(first.Stat(repeat("b/", 2000)), kObjectPathNotFound);
   EXPECT_LT(std::exchange(call_count, 0), 10);
   EXPECT_EQ(first.Stat(repeat("a/", 2000)), kObjectPathNotFound);
-  EXPECT_LT(std::exchange(call_count, 0), 3 * kDepth);
+  EXPECT_LT(std::exchange(call_count, 0), 5 * kDepth);
   EXPECT_EQ(first.Stat(repeat("A/", kDepth)), kSuccess);
   EXPECT_LT(call_count, 7 * kDepth);
   volume.SetFaultInjector(nullptr);
@@ -78,8 +81,7 @@ TEST_F(FileClusterTest, SeesAChangeThatLeavesTheTimestampUnchanged) {
   EXPECT_EQ(volume.FindInode("/share")->metadata.change_time, change_time);
 }
 
-TEST_F(LargeDirectoryTest, FollowsChangesOfAllNodesWithoutRescanning) {
-  FillCache();
+TEST_F(DirectoryTest, FollowsChangesOfAllNodesWithoutRescanning) {
   for (int index = 0; index < 20; ++index) {
     Client& client = index % 2 == 0 ? first : second;
     EXPECT_EQ(client.Create("new"), kSuccess);
@@ -88,11 +90,10 @@ TEST_F(LargeDirectoryTest, FollowsChangesOfAllNodesWithoutRescanning) {
     EXPECT_EQ(first.Stat("NEW"), kObjectNameNotFound);
     EXPECT_EQ(first.Delete(fmt::format("MOVED{}", index)), kSuccess);
   }
-  EXPECT_EQ(GetScanCount(), 2);
+  EXPECT_EQ(scan_count, 0);
 }
 
-TEST_F(LargeDirectoryTest, ListsOneNameWithoutRescanning) {
-  FillCache();
+TEST_F(DirectoryTest, ListsOneNameWithoutRescanning) {
   for (const char* name : {"new", "New", "new"}) {
     EXPECT_EQ(second.Create(name), kSuccess);
     EXPECT_THAT(first.ListNames("", "NEW"), ElementsAre(name));
@@ -100,53 +101,42 @@ TEST_F(LargeDirectoryTest, ListsOneNameWithoutRescanning) {
     EXPECT_EQ(second.Delete(name), kSuccess);
     EXPECT_THAT(first.ListNames("", name), ElementsAre());
   }
-  EXPECT_EQ(GetScanCount(), 2);
+  EXPECT_EQ(scan_count, 0);
 }
 
-TEST_F(LargeDirectoryTest, ListsOneNameThatBypassedTheClusterAtTheSameTimestamp) {
+TEST_F(DirectoryTest, ListsOneNameThatBypassedTheClusterAtTheSameTimestamp) {
   volume.SetTimestampResolution(1s);
-  FillCache();
   volume.WriteFile("/share/FILE", "");
   EXPECT_THAT(first.ListNames("", "FILE"), ElementsAre("FILE"));
   for (const char* pattern : {".", ".."}) EXPECT_THAT(first.ListNames("", pattern), ElementsAre());
 }
 
-TEST_F(LargeDirectoryTest, CreatesANameInTheRequestedCaseAfterAnotherWasRemoved) {
-  FillCache();
+TEST_F(DirectoryTest, CreatesANameInTheRequestedCaseAfterAnotherWasRemoved) {
   EXPECT_EQ(second.Delete("file"), kSuccess);
   EXPECT_EQ(first.Create("FILE"), kSuccess);
   EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "FILE"));
 }
 
-TEST_F(LargeDirectoryTest, RescansAfterAChangeThatBypassedTheCluster) {
-  FillCache();
+TEST_F(DirectoryTest, SeesAChangeThatBypassedTheClusterWithinTheCacheAge) {
   RunUntilIdle();
   volume.WriteFile("/share/external", "");
-  RunUntilIdle();
-  EXPECT_EQ(second.Create("new"), kSuccess);
+  simulation.RunFor(TreeOptions().max_cache_age);
   EXPECT_EQ(first.Stat("EXTERNAL"), kSuccess);
 }
 
-TEST_F(LargeDirectoryTest, RescansIfALogIsUnavailable) {
-  volume.SetTimestampResolution(1s);
-  FillCache();
+TEST_F(DirectoryTest, SeesTheNamesOfANodeThatHasDied) {
   EXPECT_EQ(second.Create("lost"), kSuccess);
   CrashNode(1);
   StartNode(1);
   PublishView();
   EXPECT_EQ(first.Stat("LOST"), kSuccess);
-
-  Client paused = Connect(2);
-  EXPECT_EQ(paused.Create("paused"), kSuccess);
-  paused.process.Pause();
-  EXPECT_EQ(first.Stat("PAUSED"), kSuccess);
 }
 
 // Each lookup of the stored name is delayed until a rename has had time to change that name.
 TEST(CaseChangeTest, RenamesNeitherHideAFileNorStarveItsLookup) {
-  for (const std::size_t large_directory_entry_count : {2, 4096}) {
-    SCOPED_TRACE(large_directory_entry_count);
-    FileCluster cluster({.large_directory_entry_count = large_directory_entry_count});
+  for (const bool is_local : {false, true}) {
+    SCOPED_TRACE(is_local);
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "simulated", .is_local = is_local});
     Client client = cluster.Connect(0);
     for (int index = 0; index < 2; ++index) EXPECT_EQ(client.Stat("absent"), kObjectNameNotFound);
     OpenFile file = cluster.Connect(1).Open("file", "d");
@@ -168,42 +158,6 @@ TEST(CaseChangeTest, RenamesNeitherHideAFileNorStarveItsLookup) {
       ASSERT_EQ(rename.GetResult(), kSuccess);
     }
     EXPECT_EQ(GetStatus(stat.GetResult()), kSuccess);
-  }
-}
-
-TEST(DirectoryCacheTest, EvictsBeyondItsMemoryLimit) {
-  FileCluster cluster({.max_directory_cache_bytes = 1});
-  Client client = cluster.Connect(0);
-  EXPECT_EQ(client.Stat("DIRECTORY/absent"), kObjectNameNotFound);
-  EXPECT_EQ(client.Stat("FILE"), kSuccess);
-  EXPECT_EQ(client.GetCount("files.directory_evictions"), 2);
-}
-
-TEST(DirectoryCacheTest, ListsADirectoryBeyondItsMemoryLimitFromOneScan) {
-  FileCluster cluster({.max_directory_cache_bytes = 4096});
-  for (int index = 0; index < 40; ++index) {
-    cluster.volume.WriteFile(fmt::format("/share/directory/{:0200}", index), "");
-  }
-  Client client = cluster.Connect(0);
-  std::uint64_t page_count = 0;
-  for (ListPage page; !page.is_last; ++page_count) {
-    const std::string cursor = page_count == 0 ? "" : page.GetCursorAfter(page.entries.back());
-    page = cluster.simulation
-               .RunTask(client.service.ListPath(*client.tree, "directory", {cursor, "*", 4}))
-               .value();
-    EXPECT_EQ(client.Stat("absent"), kObjectNameNotFound);  // Scans the root.
-  }
-  EXPECT_EQ(client.GetCount("files.directory_scans"), 1 + page_count);
-}
-
-TEST(DirectoryCacheTest, EvictsOnlyIdleDirectoriesBelowItsMemoryLimit) {
-  FileCluster cluster;
-  Client client = cluster.Connect(0);
-  EXPECT_EQ(client.Stat("DIRECTORY/absent"), kObjectNameNotFound);
-  for (const int expected_count : {0, 1}) {
-    cluster.simulation.RunFor(40s);
-    EXPECT_EQ(client.Create(fmt::format("new{}", expected_count)), kSuccess);
-    EXPECT_EQ(client.GetCount("files.directory_evictions"), expected_count);
   }
 }
 

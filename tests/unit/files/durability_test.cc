@@ -88,7 +88,7 @@ TEST_F(SyncCountTest, ConcurrentRenamesShareTheSyncOfTheirDirectory) {
   simulation.EndStall(stall);
   RunUntilIdle();
   for (auto& rename : renames) EXPECT_EQ(rename.GetResult(), kSuccess);
-  EXPECT_EQ(synced_paths.size(), 2);
+  EXPECT_EQ(first.GetCount("files.directory_syncs"), 2);
   LosePower();
   for (int index = kRenameCount; index < 2 * kRenameCount; ++index)
     EXPECT_TRUE(volume.FindInode("/share/" + paths[index]));

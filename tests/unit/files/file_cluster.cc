@@ -5,7 +5,8 @@
 namespace godwit::files {
 
 INSTANTIATE_TEST_SUITE_P(Placements, SemanticsTest,
-                         testing::Combine(testing::Values(0, 1), testing::Values(0, 100)));
+                         testing::Combine(testing::Values(0, 1), testing::Values(0, 100),
+                                          testing::Bool()));
 
 OpenOptions MakeOptions(std::string_view access, std::string_view share, Disposition disposition) {
   using enum AccessMask;
@@ -68,8 +69,10 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
   cluster.files_bus_.Attach(process, files);
 }
 
-FileCluster::FileCluster(FileServiceOptions options, std::uint64_t seed)
+FileCluster::FileCluster(FileServiceOptions options, std::uint64_t seed,
+                         std::optional<MountInfo> mount)
     : simulation(seed), options_(std::move(options)) {
+  if (mount) volume.SetMountInfo(*std::move(mount));
   volume.WriteFile("/share/file", "old");
   volume.CreateDirectories("/share/directory");
   for (int node = 0; node < kNodeCount; ++node) StartNode(node);

@@ -30,6 +30,10 @@ using testing::ElementsAre;
 OpenOptions MakeOptions(std::string_view access, std::string_view share = "rwd",
                         Disposition disposition = Disposition::kOpen);
 
+// On this mount every lookup reads the storage, through a descriptor of the file. A lookup that is
+// stalled during a rename therefore still finds the file under its old name.
+inline const MountInfo kLocalFuseMount{.type = "fuse.simulated", .is_local = true};
+
 template <typename Value>
 Status GetStatus(const Result<Value>& result) {
   return result ? Status::kSuccess : result.error();
@@ -107,7 +111,8 @@ class FileCluster {
  public:
   static constexpr int kNodeCount = 3;
 
-  explicit FileCluster(FileServiceOptions options = {}, std::uint64_t seed = 1);
+  explicit FileCluster(FileServiceOptions options = {}, std::uint64_t seed = 1,
+                       std::optional<MountInfo> mount = std::nullopt);
   ~FileCluster();
 
   void StartNode(int node);
@@ -115,6 +120,8 @@ class FileCluster {
   // Gives all running nodes a view of themselves, except for `evicted_node`.
   void PublishView(std::optional<int> evicted_node = std::nullopt);
   void LosePower();
+  // Lets the nodes see what the test has changed directly in `volume`.
+  void ExpireCaches() { simulation.RunFor(names::kValueAgeFactor * TreeOptions().max_cache_age); }
   void RunUntilIdle() { simulation.RunFor(100ms); }
   simulation::Simulation::StallId StallCalls(int node, FileOperation operation);
 
@@ -154,17 +161,22 @@ class FileCluster {
 
 class FileClusterTest : public testing::Test, public FileCluster {
  protected:
-  explicit FileClusterTest(FileServiceOptions options = {}) : FileCluster(std::move(options)) {}
+  explicit FileClusterTest(FileServiceOptions options = {},
+                           std::optional<MountInfo> mount = std::nullopt)
+      : FileCluster(std::move(options), /*seed=*/1, std::move(mount)) {}
 
   Client first = Connect(0);
   Client second = Connect(1);
 };
 
-// Runs a test with both clients on one node and on two, with and without cached descriptors.
-class SemanticsTest : public testing::TestWithParam<std::tuple<int, std::size_t>>,
+// Runs a test with both clients on one node and on two, with and without cached descriptors,
+// and on local and on network storage. Only the latter is looked up in the directory records first.
+class SemanticsTest : public testing::TestWithParam<std::tuple<int, std::size_t, bool>>,
                       public FileCluster {
  protected:
-  SemanticsTest() : FileCluster({.max_idle_descriptor_count = std::get<1>(GetParam())}) {}
+  SemanticsTest()
+      : FileCluster({.max_idle_descriptor_count = std::get<1>(GetParam())}, /*seed=*/1,
+                    MountInfo{.type = "simulated", .is_local = std::get<2>(GetParam())}) {}
 
   Client first = Connect(0);
   Client second = Connect(std::get<0>(GetParam()));

@@ -7,9 +7,9 @@ namespace {
 using enum Status;
 
 TEST(ListingTest, ReturnsEachFileOnceWhileItsCaseChanges) {
-  for (const std::size_t large_directory_entry_count : {2, 4096}) {
+  for (const bool is_local : {false, true}) {
     for (const bool is_rescanned : {false, true}) {
-      FileCluster cluster({.large_directory_entry_count = large_directory_entry_count});
+      FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "simulated", .is_local = is_local});
       for (const char* name : {"a", "B", "c", "D"}) {
         cluster.volume.WriteFile(JoinPath("/share/directory", name), "");
       }
@@ -20,12 +20,12 @@ TEST(ListingTest, ReturnsEachFileOnceWhileItsCaseChanges) {
             .RunTask(lister.service.ListPath(*lister.tree, "directory", options))
             .value();
       };
-      list({});  // The next scan of a large directory has a change log cursor.
       const ListPage first_page = list({.max_entry_count = 2});
       for (const char* name : {"A", "b", "C", "d"}) {
         const std::string path = JoinPath("directory", name);
         EXPECT_EQ(editor.Rename(path, path), kSuccess);
       }
+      if (is_rescanned) cluster.ExpireCaches();
       if (is_rescanned) list({});
       EXPECT_THAT(list({.cursor = first_page.GetCursorAfter(first_page.entries.back())}).entries,
                   ElementsAre(testing::Field(&ListEntry::name, "C"),
@@ -34,41 +34,59 @@ TEST(ListingTest, ReturnsEachFileOnceWhileItsCaseChanges) {
   }
 }
 
-TEST(ListingTest, ChangeOfCaseWaitsForAScanOfNetworkStorage) {
-  FileCluster cluster;
-  cluster.volume.EnableCloseToOpen();
-  cluster.volume.WriteFile("/share/directory/file", "");
-  Client lister = cluster.Connect(0);
-  Client editor = cluster.Connect(1);
-  const auto stall = cluster.StallCalls(0, FileOperation::kList);
-  Future listing(lister.service.ListPath(*lister.tree, "directory", {}));
-  cluster.RunUntilIdle();
-  EXPECT_EQ(editor.Rename("file", "directory/other"), kSuccess);
-  Future rename(editor.StartRename("directory/file", "directory/FILE"));
-  cluster.RunUntilIdle();
-  EXPECT_TRUE(cluster.volume.FindInode("/share/directory/file"));
-  cluster.simulation.EndStall(stall);
-  cluster.RunUntilIdle();
-  EXPECT_EQ(listing.GetResult().value().entries.front().name, "file");
-  EXPECT_EQ(rename.GetResult(), kSuccess);
+// Network storage returns a directory in parts, so a scan can miss both spellings of a name whose
+// case changes during it.
+TEST(ListingTest, ScanThatMissesAChangeOfCaseHidesNoName) {
+  for (const bool is_listing : {false, true}) {
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "simulated"});
+    cluster.volume.WriteFile("/share/directory/file", "");
+    Client reader = cluster.Connect(0);
+    OpenFile file = cluster.Connect(1).Open("directory/file", "d");
+    cluster.RunUntilIdle();
+    const auto scan_stall = cluster.StallCalls(0, FileOperation::kList);
+    Future listing(
+        reader.service.ListPath(*reader.tree, "directory", {.pattern = is_listing ? "*" : "File"}));
+    cluster.simulation.RunFor(20ms);
+    Future rename(file.service.Rename(file.handle, "directory/FILE", /*can_replace=*/false));
+    ASSERT_TRUE(cluster.simulation.RunUntil([&] { return rename.IsReady(); }));
+
+    // The scan runs while the entry is taken out, and the next call finds it again.
+    simulation::Inode::Entries& entries = cluster.volume.FindInode("/share/directory")->entries;
+    simulation::Inode::Entries hidden_entries;
+    cluster.volume.SetFaultInjector([&](const FileCall& call) {
+      entries.merge(hidden_entries);
+      if (call.operation == FileOperation::kList) entries.swap(hidden_entries);
+      return std::nullopt;
+    });
+    cluster.simulation.EndStall(scan_stall);
+    cluster.RunUntilIdle();
+    cluster.volume.SetFaultInjector(nullptr);
+    EXPECT_EQ(rename.GetResult(), kSuccess);
+    EXPECT_THAT(listing.GetResult().value().entries,
+                ElementsAre(testing::Field(&ListEntry::name, "FILE")));
+  }
 }
 
-TEST(ListingTest, ChangeOfCaseWaitsForALookupThatScansNetworkStorage) {
-  FileCluster cluster;
-  cluster.volume.EnableCloseToOpen();
-  cluster.volume.WriteFile("/share/directory/file", "");
-  Client reader = cluster.Connect(0);
-  Client editor = cluster.Connect(1);
-  const auto stall = cluster.StallCalls(0, FileOperation::kList);
-  Future stat(reader.service.StatPath(*reader.tree, "directory/File"));
-  cluster.RunUntilIdle();
-  Future rename(editor.StartRename("directory/file", "directory/FILE"));
-  cluster.RunUntilIdle();
-  EXPECT_TRUE(cluster.volume.FindInode("/share/directory/file"));
-  cluster.simulation.EndStall(stall);
-  cluster.RunUntilIdle();
-  EXPECT_EQ(GetStatus(stat.GetResult()), kSuccess);
+// The reader reads the old spelling before a replacement that changes the case, and the new one
+// after it.
+TEST_F(FileClusterTest, ReplacementInAnotherCaseIsNeverListedTwice) {
+  volume.WriteFile("/share/directory/A", "old");
+  ASSERT_THAT(first.ListNames("directory"), ElementsAre("A"));
+  const auto rename_stall = StallCalls(1, FileOperation::kRename);
+  Future rename(second.StartRename("file", "directory/a", /*can_replace=*/true));
+  RunUntilIdle();
+  const auto read_stall = simulation.StallStorage([](const FileCall& call) {
+    return call.caller.id == NodeId{0} && call.path == "/share/directory/a";
+  });
+  Future listing(first.service.ListPath(*first.tree, "directory", {}));
+  RunUntilIdle();
+  simulation.EndStall(rename_stall);
+  RunUntilIdle();
+  simulation.EndStall(read_stall);
+  RunUntilIdle();
   EXPECT_EQ(rename.GetResult(), kSuccess);
+  EXPECT_THAT(listing.GetResult().value().entries,
+              ElementsAre(testing::Field(&ListEntry::name, "a")));
 }
 
 TEST_F(FileClusterTest, ChangeOfCaseNeverStoresTwoSpellings) {
@@ -95,8 +113,14 @@ TEST_F(FileClusterTest, PagesOfAnUnchangedDirectoryNeedOneScan) {
   for (int index = 0; index < 9; ++index) {
     volume.WriteFile(fmt::format("/share/directory/{}", index), "");
   }
+  int scan_count = 0;
+  volume.SetFaultInjector([&](const FileCall& call) {
+    if (call.operation == FileOperation::kList && call.path == "/share/directory") ++scan_count;
+    return std::nullopt;
+  });
   EXPECT_EQ(first.ListNames("directory").size(), 9);
-  EXPECT_EQ(first.GetCount("files.directory_scans"), 1);
+  EXPECT_EQ(scan_count, 1);
+  volume.SetFaultInjector(nullptr);
 }
 
 TEST_F(FileClusterTest, ReachesNoInternalName) {
@@ -121,6 +145,7 @@ TEST_P(SemanticsTest, ReachesEveryStoredName) {
     SCOPED_TRACE(EscapeName(stored_name));
     const std::string stored_path = fmt::format("/share/directory/{0}/{0}", stored_name);
     volume.WriteFile(stored_path, "old");
+    ExpireCaches();
     const std::string name = first.ListNames("directory").at(0);
     const std::string directory = JoinPath("directory", name);
     const std::string path = JoinPath(directory, name);
@@ -132,6 +157,7 @@ TEST_P(SemanticsTest, ReachesEveryStoredName) {
     EXPECT_EQ(first.Create(path), kObjectNameCollision);
 
     volume.WriteFile("/share/temporary", "new");
+    ExpireCaches();
     EXPECT_EQ(first.Rename("temporary", path, /*can_replace=*/true), kSuccess);
     EXPECT_EQ(volume.ReadFile(stored_path), "new");
     EXPECT_EQ(first.Rename(path, "moved", /*can_replace=*/true), kSuccess);
@@ -143,6 +169,7 @@ TEST_P(SemanticsTest, DeletesRenamesAndReplacesASymbolicLinkItself) {
   for (const char* target : {"file", "directory", "absent", "link", "../outside"}) {
     SCOPED_TRACE(target);
     volume.CreateSymbolicLink("/share/link", target);
+    ExpireCaches();
     EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "file", "link"));
     EXPECT_EQ(first.TryOpen("link"), kSuccess);
     EXPECT_EQ(first.Rename("LINK", "moved"), kSuccess);
@@ -151,6 +178,7 @@ TEST_P(SemanticsTest, DeletesRenamesAndReplacesASymbolicLinkItself) {
 
     volume.CreateSymbolicLink("/share/link", target);
     volume.WriteFile("/share/new", "new");
+    ExpireCaches();
     EXPECT_EQ(first.Rename("new", "link"), kObjectNameCollision);
     EXPECT_EQ(first.Rename("new", "link", /*can_replace=*/true), kSuccess);
     EXPECT_EQ(volume.ReadFile("/share/link"), "new");

@@ -157,6 +157,7 @@ TEST_F(FileClusterTest, FollowsOnlySymbolicLinksInsideTheShare) {
 
 TEST_F(FileClusterTest, OpenTakesTwoJobsAndCloseNone) {
   volume.WriteFile("/share/directory/file", "");
+  ASSERT_EQ(first.Stat("directory/file"), kSuccess);
   RunUntilIdle();
   const int job_count = GetJobCount(0);
   const std::size_t descriptor_count = first.process.GetDescriptorCount();
@@ -215,7 +216,7 @@ TEST_F(FileClusterTest, OpenReturnsTheTimesOfTheNextQuery) {
 
 TEST(OpenTest, IgnoresTheAnswerOfAFileThatLostTheName) {
   for (const char* share : {"", "rwd"}) {
-    FileCluster cluster;
+    FileCluster cluster({}, /*seed=*/1, kLocalFuseMount);
     OpenFile renamed = cluster.Connect(0).Open("file", "rwd", share);
     Client client = cluster.Connect(1);
     // Stalls the lookup after it has opened the old file.

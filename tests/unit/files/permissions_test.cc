@@ -160,15 +160,14 @@ TEST_F(PermissionsTest, MaximumAllowedOpensWithTheGrantedRights) {
 }
 
 TEST_F(PermissionsTest, MaximumAllowedOmitsWritingIfTheStorageRefusesIt) {
-  // The first open is the lookup, and the next two are for data, as the user and as the daemon.
+  // The first open is the one for writing.
   volume.SetFaultInjector(
       [count = 0](const FileCall& call) mutable -> std::optional<simulation::FileFault> {
         if (call.operation != FileOperation::kOpen || call.path != "/share/file")
           return std::nullopt;
         ++count;
-        return count == 2 || count == 3
-                   ? std::optional(simulation::FileFault{std::errc::read_only_file_system})
-                   : std::nullopt;
+        return count == 1 ? std::optional(simulation::FileFault{std::errc::read_only_file_system})
+                          : std::nullopt;
       });
   OpenFile file = alice.Open("file", {.access = kMaximumAllowed});
   EXPECT_FALSE(HasAny(file.GetInfo().access, kWriteData));
@@ -197,7 +196,7 @@ TEST_F(PermissionsTest, NewEntryIsPrivateUntilItsDescriptorIsStoredAndRemovedIfT
   EXPECT_EQ(alice.Create("directory/new"), kDiskFull);
   EXPECT_EQ(simulation.RunTask(alice.service.CreateDirectory(*alice.tree, "directory/new")),
             kDiskFull);
-  EXPECT_THAT(modes, ElementsAre(0600, 0600));
+  EXPECT_THAT(modes, ElementsAre(0600, 0600, 0600));
   EXPECT_EQ(volume.FindInode("/share/directory/new"), nullptr);
 }
 

@@ -29,6 +29,7 @@ TEST_P(SemanticsTest, ReplacesOnlyAWritableFileWhoseHandlesShareDeletion) {
   volume.FindInode("/share/target")->metadata.mode = 0444;
   EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kAccessDenied);
   volume.FindInode("/share/target")->metadata.mode = 0644;
+  ExpireCaches();
   EXPECT_EQ(first.Rename("file", "TARGET", /*can_replace=*/true), kSuccess);
   EXPECT_THAT(second.ListNames(""), ElementsAre("directory", "TARGET"));
   EXPECT_EQ(second.Open("target", "r").Read(), "old");
@@ -225,6 +226,8 @@ TEST_F(FileClusterTest, DirectoryRenameWaitsUntilAnEvictedNodeIsDeclaredDead) {
 // An open of "file" on node 0 that denies write access, and that a rename overtakes.
 class OvertakenOpenTest : public FileClusterTest {
  protected:
+  OvertakenOpenTest() : FileClusterTest({}, kLocalFuseMount) {}
+
   // An open reads the file's metadata and attribute keys before its grant, and its metadata after.
   auto StallMetadataCalls(int unstalled_count) {
     return simulation.StallStorage([=, count = 0](const FileCall& call) mutable {

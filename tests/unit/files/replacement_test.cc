@@ -66,6 +66,7 @@ TEST_P(SemanticsTest, ReplacementLeavesOtherHardLinksAlone) {
   EXPECT_EQ(first.Link("file", "link"), kSuccess);
   OpenFile link = second.Open("link", "r");
   EXPECT_EQ(first.Rename("link", "file", /*can_replace=*/true), kAccessDenied);
+  ExpireCaches();
   EXPECT_EQ(Save(first, "new"), kSuccess);
   EXPECT_FALSE(volume.FindInode(kHiddenDirectory));
   EXPECT_FALSE(link.GetInfo().is_delete_pending);
@@ -154,6 +155,7 @@ TEST_F(FileClusterTest, ReplacingHardLinkNeedsTheUsersPermissions) {
   const auto link = [&](std::uint32_t directory_mode, std::uint32_t source_mode) {
     volume.FindInode("/share")->metadata.mode = directory_mode;
     volume.FindInode("/share/directory/source")->metadata.mode = source_mode;
+    ExpireCaches();
     return user.Link("directory/source", "file", /*can_replace=*/true);
   };
   EXPECT_EQ(link(0755, 0666), kAccessDenied);

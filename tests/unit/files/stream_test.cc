@@ -105,6 +105,7 @@ TEST_F(StreamTest, HasThePermissionsOfItsFile) {
   volume.FindInode("/share")->metadata.mode = 0755;
   Client bob = Connect(1, {.root_path = "/share", .credentials = Credentials{1002, 2001}});
   volume.FindInode("/share/file")->metadata.mode = 0644;
+  ExpireCaches();
   EXPECT_EQ(bob.Open("file", MakeStreamOptions("r")).Write("x"), kAccessDenied);
   EXPECT_EQ(bob.TryOpen("file", MakeStreamOptions("w")), kAccessDenied);
   EXPECT_EQ(bob.TryOpen("file", MakeStreamOptions("d")), kAccessDenied);

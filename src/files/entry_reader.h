@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "files/directory_descriptors.h"
+#include "files/entry_value.h"
+
+namespace godwit::files {
+
+struct StoredEntry {
+  std::string name;
+  EntryValue value;
+};
+
+// Reads what a directory's record lacks from the storage, with the daemon's credentials. Each
+// method fails with kRetry if the directory has been renamed or removed.
+class EntryReader {
+ public:
+  EntryReader(Scheduler& scheduler, Storage& storage, DirectoryDescriptors& descriptors)
+      : scheduler_(scheduler), storage_(storage), descriptors_(descriptors) {}
+
+  // Returns those of `spellings` that exist, with their permissions.
+  Task<Result<std::vector<StoredEntry>>> ReadEntry(const Tree& tree, const Directory& directory,
+                                                   const names::Spellings& spellings);
+
+  // Does the same for each of `entries`, concurrently and without their permissions.
+  Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
+      const Tree& tree, const Directory& directory,
+      std::span<const names::Spellings* const> entries);
+
+  // Returns the sorted union of `scan_count` scans.
+  Task<Result<std::vector<names::ScannedName>>> ScanDirectory(const Tree& tree,
+                                                              const Directory& directory,
+                                                              int scan_count);
+
+ private:
+  Status ToDirectoryStatus(const Directory& directory, std::errc error);
+
+  Scheduler& scheduler_;
+  Storage& storage_;
+  DirectoryDescriptors& descriptors_;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,176 @@
+// CreateNewFile.
+
+#include "effects/concurrent_tasks.h"
+#include "files/access_rules.h"
+#include "files/creation_jobs.h"
+#include "files/deletion.h"
+#include "files/entry_jobs.h"
+#include "files/open_attempt.h"
+#include "files/open_jobs.h"
+#include "files/open_rules.h"
+
+namespace godwit::files {
+namespace {
+
+// Twice the time within which a failed node's opens are released.
+constexpr Duration kReusedInodeTimeout = 30s;
+
+class FileCreator {
+ public:
+  explicit FileCreator(OpenAttempt& attempt)
+      : attempt_(attempt),
+        context_(attempt.context),
+        tree_(attempt.tree),
+        options_(attempt.options),
+        location_(attempt.location),
+        is_directory_(options_.kind == FileKind::kDirectory) {}
+
+  Task<Result<OpenResult>> Run() {
+    const auto access = CheckNewFile(tree_, location_, options_);
+    if (!access) co_return Fail(access.error());
+    attempt_.options.access = *access;
+    auto permissions = PlanNewPermissions(tree_, location_.parent.permissions.value(),
+                                          is_directory_, options_.descriptor);
+    if (!permissions) co_return Fail(permissions.error());
+    location_.permissions = *std::move(permissions);
+    if (const Status status = co_await AddEntry(); status != Status::kSuccess)
+      co_return Fail(status);
+    const AccessMask maximal_access =
+        location_.permissions ? GetMaximalAccess(tree_, location_) : AccessMask::kFileAll;
+    context_.environment.counters.Increment("files.creations");
+    context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
+                                   location_.path);
+
+    attempt_.permit.AllowRevocation();
+    const auto grant = co_await OpenRecord();
+    // The file exists now, so neither kRetry nor a conflict status would be true.
+    if (!grant) co_return Fail(Status::kUnexpectedIoError);
+    Handle& handle = attempt_.AddHandle(*grant->claim);
+    auto value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
+    if (!value) {
+      // The name lock has kept other opens away from the new file.
+      if (!is_directory_)
+        std::ignore =
+            co_await context_.locks.UpdateLinkBeforeClose(*grant->claim, MakeDeletion(handle));
+      claim_ = {};
+      co_await attempt_.CloseHandle(handle);
+      co_return Fail(value.error());
+    }
+    const FileInfo info = ToFileInfo(value->metadata, value->attributes);
+    attempt_.CompleteHandle(handle, CreateAction::kCreated);
+    value->read_time = attempt_.start_time;
+    value->is_undeleted = true;
+    context_.modifications.AdoptClaim(handle, std::move(claim_), *std::move(value));
+    co_return OpenResult{&handle, CreateAction::kCreated, grant->version, info, maximal_access};
+  }
+
+ private:
+  JobKey GetJobKey() const {
+    return MakeDirectoryJobKey(tree_.options.file_system_id, location_.parent.metadata.inode);
+  }
+
+  Task<Status> ClaimEntry() {
+    claim_ = co_await context_.claims.ClaimEntry(location_.parent.GetKey(), location_.GetName());
+    co_return Status::kSuccess;
+  }
+
+  Task<Status> AddEntry() {
+    std::vector<Task<Status>> requests;
+    requests.push_back(
+        context_.locks.ProbeOpen(location_.parent.GetKey(), {.name = kDirectoryLinkHash}));
+    requests.push_back(ClaimEntry());
+    Status status =
+        (co_await RunConcurrently(context_.environment.scheduler, std::move(requests))).front();
+    if (status != Status::kSuccess) co_return attempt_.attempts.HandleRecordStatus(status);
+    status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
+    if (status == Status::kSuccess) status = co_await attempt_.OpenParent();
+    if (status != Status::kSuccess) co_return status;
+
+    const SystemResult<> created = co_await context_.storage.Run(
+        GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
+          return CreateEntry(file_system, context_.closer, tree_, is_directory_, location_);
+        });
+    co_await ReportNameChange(context_, {.new_path = location_.path, .is_directory = is_directory_},
+                              ToStatus(created));
+    co_return ToRetryOrStatus(created);
+  }
+
+  // A refusal comes from a removed file with this inode number. If its node has failed during the
+  // removal, that lasts until the recovery.
+  Task<Result<records::OpenGrant>> OpenRecord() {
+    records::OpenRequest request = attempt_.MakeRecordRequest(GetAccessClasses(options_.access));
+    request.lease.wait = nullptr;  // This loop polls.
+    records::ScopedLock reuse_lock;
+    AttemptSequence attempts(context_, kReusedInodeTimeout);
+    auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+    while (!grant && attempts.ShouldRepeat(grant.error())) {
+      if (attempts.IsFirstAttempt())
+        reuse_lock = co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
+      co_await attempts.WaitForNextAttempt();
+      grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+    }
+    // A deleted file whose close is in progress keeps its last path in the record.
+    if (grant && context_.locks.FindLinkState(*grant->claim) != nullptr) {
+      locking::LinkUpdate update{
+          .names = {{request.name, location_.path, location_.parent.metadata.inode}}};
+      std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
+    }
+    co_return grant;
+  }
+
+  std::optional<AttributeUpdate> PlanAttributes() const {
+    auto update = GetAttributeUpdate(options_, ToFileInfo(*location_.metadata));
+    if (is_directory_) return update;
+    if (const auto time =
+            context_.tunnels.FindCreationTime(location_.parent.GetKey(), location_.GetName())) {
+      if (!update) update.emplace();
+      update->creation_time = time;
+    }
+    return update;
+  }
+
+  // The name stays locked until the creation marker is cleared, which would undo another handle's
+  // change of the mode.
+  Task<Result<EntryValue>> CompleteFile() { return RunCompletionJob(PlanAttributes()); }
+
+  // A directory has no marker, so other handles can already change its attributes.
+  Task<Result<EntryValue>> CompleteDirectory() {
+    attempt_.name_lock.reset();
+    const std::optional<AttributeUpdate> update = PlanAttributes();
+    records::ScopedLock attribute_lock;
+    if (update)
+      attribute_lock =
+          co_await context_.locks.LockName(GetAttributeLockKey(location_.GetFileKey()));
+    // Any other status would deny that the directory exists.
+    if (co_await attempt_.OpenParent() != Status::kSuccess ||
+        !co_await context_.directory_syncer.SyncNames(location_.parent)) {
+      co_return Fail(Status::kUnexpectedIoError);
+    }
+    co_return co_await RunCompletionJob(update);
+  }
+
+  Task<Result<EntryValue>> RunCompletionJob(std::optional<AttributeUpdate> update) {
+    if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
+      co_return Fail(status);
+    co_return co_await context_.storage.Run(
+        GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
+          return CompleteEntry(file_system, context_.closer, tree_, update, location_);
+        });
+  }
+
+  OpenAttempt& attempt_;
+  Context& context_;
+  const Tree& tree_;
+  const OpenOptions& options_;
+  Location& location_;
+  const bool is_directory_;
+  EntryClaim claim_;
+};
+
+}  // namespace
+
+Task<Result<OpenResult>> CreateNewFile(OpenAttempt& attempt) {
+  co_return co_await FileCreator(attempt).Run();
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,222 @@
+// OpenExistingFile.
+//
+// The access check and the record's grant rest on a lookup that locks nothing, so the open then
+// verifies that lookup. A handle with data access does so by opening its descriptor; any other asks
+// the directory's record.
+
+#include "files/access_rules.h"
+#include "files/end_of_file.h"
+#include "files/naming_rules.h"
+#include "files/open_attempt.h"
+#include "files/open_jobs.h"
+#include "files/open_rules.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+
+class FileOpener {
+ public:
+  FileOpener(OpenAttempt& attempt, AccessMask access_limit)
+      : attempt_(attempt),
+        context_(attempt.context),
+        tree_(attempt.tree),
+        location_(attempt.location),
+        requested_options_(attempt.options),
+        access_limit_(access_limit),
+        has_abandoned_handle_(context_.abandoned.HasHandle(location_.GetFileKey())) {}
+
+  Task<Result<OpenResult>> Run() {
+    const OpenOptions& options = attempt_.options;
+    if (options.disposition == Disposition::kCreate) co_return Fail(co_await RefuseCreation());
+    if (HasAny(options.access, AccessMask::kDelete | AccessMask::kMaximumAllowed)) {
+      const Status status = co_await CheckStorageWriteAccess(context_, tree_, location_.parent);
+      if (status != Status::kSuccess) co_return Fail(status);
+    }
+    const auto access = CheckAccess();
+    if (!access) co_return Fail(access.error());
+    attempt_.options.access = *access;
+    if (IsDirectory(*location_.metadata) && HasAny(*access, AccessMask::kReadData)) {
+      Directory directory{.file_system_id = tree_.options.file_system_id,
+                          .metadata = *location_.metadata,
+                          .permissions = location_.permissions,
+                          .path = location_.path};
+      const Status status =
+          co_await context_.resolver.CheckStorageAccess(tree_, directory, OpenMode::kRead);
+      if (status != Status::kSuccess) co_return Fail(status);
+    }
+
+    records::OpenRequest request = attempt_.MakeRecordRequest(GetInitialAccess(options));
+    // A caller who can write neither the directory nor the file must not exclude other readers.
+    if (!HasAny(request.mode.access, Access::kWrite) && !HasAny(options.share, Access::kRead) &&
+        !CanAddEntry(tree_, location_.parent, /*is_directory=*/false)) {
+      request.mode.share = request.mode.share | Access::kRead;
+    }
+    // A directory has no creation marker, so any open that can conflict waits for its creator. No
+    // record has a value for it before that creator's open is granted.
+    if (IsDirectory(*location_.metadata) && request.mode.access != Access::kNone &&
+        !location_.is_root && !attempt_.name_lock && attempt_.HasReadStorage()) {
+      attempt_.name_lock =
+          co_await context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared);
+    }
+    context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
+                                   location_.path);
+    const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+    if (!grant) co_return Fail(co_await VerifyRefusal(request, grant.error()));
+    attempt_.name_lock.reset();
+
+    Handle& handle = attempt_.AddHandle(*grant->claim);
+    const Status status = co_await PrepareFile(handle);
+    if (status != Status::kSuccess) {
+      co_await attempt_.CloseHandle(handle);
+      co_return Fail(status);
+    }
+    const CreateAction action = GetActionOnExistingFile(options.disposition);
+    attempt_.CompleteHandle(handle, action);
+    if (GetAccessClasses(options.access) != request.mode.access)
+      co_await context_.locks.ReduceAccess(*grant->claim, GetAccessClasses(options.access));
+    if (action != CreateAction::kOpened) {
+      co_await ReportModification(context_, handle,
+                                  kDataFilter | notification::Filter::kAttributes);
+    }
+    co_return OpenResult{
+        &handle, action, grant->version, GetInfo(),
+        options.needs_maximal_access ? GetMaximalAccess(tree_, location_) : AccessMask::kNone};
+  }
+
+ private:
+  Result<AccessMask> CheckAccess() const {
+    return CheckExistingFile(tree_, location_, requested_options_).map([this](AccessMask access) {
+      return access & access_limit_;
+    });
+  }
+
+  FileInfo GetInfo() const { return ToFileInfo(*location_.metadata, location_.attributes.value()); }
+
+  JobKey GetJobKey() const {
+    return MakeFileJobKey(tree_.options.file_system_id, location_.metadata->inode);
+  }
+
+  Task<Status> RefuseCreation() {
+    const records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata)};
+    const Status status = co_await context_.locks.ProbeOpen(location_.GetFileKey(), request);
+    co_return co_await VerifyRefusal(
+        request, status == Status::kSuccess ? Status::kObjectNameCollision : status);
+  }
+
+  // A refusal is no answer if its cause may be a handle that no client holds, or if the file has
+  // lost the name.
+  Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
+    AttemptSequence& attempts = attempt_.attempts;
+    const records::RecordKey key = location_.GetFileKey();
+    if (refusal == Status::kRetry || refusal == Status::kCancelled)
+      co_return attempts.HandleRecordStatus(refusal);
+    if (has_abandoned_handle_) co_return attempts.RetryAfterPendingCloses(key);
+    if (refusal == Status::kOtherLinkConflict)
+      refusal = co_await attempts.HandleOtherLinkConflict(key, request);
+    if (refusal == Status::kRetry || co_await context_.resolver.IsUnchanged(location_))
+      co_return refusal;
+
+    Status status = co_await attempt_.OpenParent();
+    if (status != Status::kSuccess) co_return status;
+    status = co_await context_.storage.Run(
+        GetJobKey(), JobLength::kShort,
+        [this](FileSystem& file_system) { return VerifyName(file_system, tree_, location_); });
+    if (status == Status::kRetry) co_await DiscardCachedValue();
+    co_return status == Status::kSuccess ? refusal : status;
+  }
+
+  Task<Status> PrepareFile(Handle& handle) {
+    const OpenOptions& options = attempt_.options;
+    const bool is_truncating = IsTruncating(options.disposition);
+    // The holders of these two can need a permit, so they precede that of VerifyFile.
+    records::ScopedLock size_change;
+    records::ScopedLock attribute_lock;
+    if (is_truncating) size_change = co_await context_.locks.ReserveSizeChange(*handle.claim);
+    if (is_truncating && GetAttributeUpdate(options, GetInfo()))
+      attribute_lock = co_await context_.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+    const Status status = co_await VerifyFile(handle);
+    const bool needs_tracking =
+        !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite) &&
+        NeedsModificationTracking(*location_.metadata, location_.attributes.value());
+    if (status != Status::kSuccess || (!is_truncating && !needs_tracking)) co_return status;
+
+    records::ScopedLock end_lock;
+    if (is_truncating && HasAny(options.share, Access::kWrite))
+      end_lock = co_await LockEndOfFile(context_.locks, GetFileKey(handle));
+    co_return co_await context_.modifications.RunModification(
+        handle, Modification::kAttributes,
+        context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
+          return is_truncating ? OverwriteFile(file_system, tree_, options, location_)
+                               : StartModificationTracking(file_system, location_);
+        }));
+  }
+
+  // Brings `location_` up to the time of the grant.
+  Task<Status> VerifyFile(const Handle& handle) {
+    const OpenMode mode = handle.is_directory || handle.is_special_file
+                              ? OpenMode::kPath
+                              : GetOpenMode(GetInitialAccess(attempt_.options));
+    if (mode == OpenMode::kPath && co_await context_.resolver.IsUnchanged(location_))
+      co_return Status::kSuccess;
+
+    const FileMetadata expected = *location_.metadata;
+    bool has_read_permissions = false;
+    const auto read_file = [&, is_cached = !attempt_.HasReadStorage()](FileSystem& file_system) {
+      return RefreshLocation(file_system, context_.closer, tree_, mode, is_cached, location_)
+          .map([&](bool has_read) { has_read_permissions = has_read; });
+    };
+    Status status = co_await attempt_.OpenParent();
+    if (status == Status::kSuccess)
+      status = GetStatus(co_await context_.storage.Run(GetJobKey(), JobLength::kShort, read_file));
+    if (status != Status::kSuccess || has_read_permissions ||
+        location_.metadata->size != expected.size ||
+        location_.metadata->modification_time != expected.modification_time) {
+      co_await DiscardCachedValue();
+    }
+    if (status == Status::kRetry && co_await FollowRename(handle, mode))
+      status = GetStatus(co_await context_.storage.Run(GetJobKey(), JobLength::kShort, read_file));
+    if (status != Status::kSuccess || !has_read_permissions) co_return status;
+    co_return CheckAccess() == attempt_.options.access ? Status::kSuccess : Status::kRetry;
+  }
+
+  // The storage contradicts the lookup. Unless a claim explains that, the change was a direct one.
+  Task<> DiscardCachedValue() {
+    if (attempt_.HasReadStorage() || !co_await context_.resolver.IsUnchanged(location_)) co_return;
+    std::ignore = co_await context_.claims.ClaimEntry(
+        location_.parent.GetKey(), location_.is_root ? kOwnEntryName : location_.GetName());
+  }
+
+  // An open that was granted before a rename follows the file, because its share mode may already
+  // have caused a refusal. So does one that was granted before a replacement. Returns false if its
+  // link has no other name, or no longer exists.
+  Task<bool> FollowRename(const Handle& handle, OpenMode mode) {
+    const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
+    if (link == nullptr || link->names.empty()) co_return false;
+    location_.CloseDescriptors();  // The permit covers one location.
+    auto location = co_await context_.locator.FindLink(handle, mode);
+    if (location) location_.descriptor = std::move(location->descriptor);
+    co_return location.has_value();
+  }
+
+  static Status GetStatus(const Result<void>& result) {
+    return result ? Status::kSuccess : result.error();
+  }
+
+  OpenAttempt& attempt_;
+  Context& context_;
+  const Tree& tree_;
+  Location& location_;
+  const OpenOptions requested_options_;
+  const AccessMask access_limit_;
+  const bool has_abandoned_handle_;  // The file had one before this attempt's record operation.
+};
+
+}  // namespace
+
+Task<Result<OpenResult>> OpenExistingFile(OpenAttempt& attempt, AccessMask access_limit) {
+  co_return co_await FileOpener(attempt, access_limit).Run();
+}
+
+}  // namespace godwit::files

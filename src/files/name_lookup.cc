@@ -1,0 +1,131 @@
+#include "files/name_lookup.h"
+
+#include <algorithm>
+
+#include "files/mount_session.h"
+
+namespace godwit::files {
+
+// On a local file system a call costs less than a message, so a lookup tries the storage first. It
+// then needs the record only for an absent name or another case.
+Task<Result<LookupResult>> NameLookup::LookUpName(const Tree& tree, const Directory& directory,
+                                                  const std::string& name, LookupOptions options) {
+  const bool is_local = tree.root->mount.info.is_local;
+  const names::Spellings spellings{name};
+  const bool reads_first = is_local && !options.requests_hold;
+  if (reads_first) {
+    auto entries = co_await reader_.ReadEntry(tree, directory, spellings);
+    if (!entries) co_return Fail(entries.error());
+    if (!entries->empty()) co_return LookupResult{.entry = std::move(entries->front())};
+    options.bypasses_cache = true;
+  }
+  auto result = co_await AskMaster(tree, directory, name, options);
+  if (!result || result->entry || !(is_local || options.bypasses_cache)) co_return result;
+
+  // A direct change can have replaced the directory, or added the name.
+  const Status status = co_await descriptors_.VerifyPath(tree, directory);
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (reads_first) co_return result;
+  const auto entries = co_await reader_.ReadEntry(tree, directory, spellings);
+  if (!entries) co_return Fail(entries.error());
+  if (entries->empty()) co_return result;
+  std::ignore = co_await claims_.ClaimEntry(directory.GetKey(), name);  // Adds the spelling.
+  co_return co_await AskMaster(tree, directory, name, options);
+}
+
+Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directory& directory,
+                                                 const std::string& name, LookupOptions options) {
+  names::Query query{GetRecordId(directory.GetId(), name), FoldName(name), options.max_age};
+  names::Stamp absence_stamp;
+  for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
+    names::Answer answer =
+        co_await names_.LookUpName(query, name, absence_stamp, options.requests_hold);
+    query.first_stamp = answer.first_stamp;
+    if (answer.scan != names::Answer::Scan::kNone) {
+      const Status status = co_await HandleScanRequest(tree, directory, answer);
+      if (status != Status::kSuccess) co_return Fail(status);
+      if (answer.scan == names::Answer::Scan::kRequired) continue;
+    }
+    LookupResult result{.stamp = answer.stamp,
+                        .is_held = answer.is_held,
+                        .is_directory_empty = answer.may_be_empty};
+    if (answer.entries.empty()) co_return result;
+
+    names::Entry& entry = answer.entries.front();
+    auto value = options.bypasses_cache ? std::nullopt : DecodeValue(entry, options.max_age);
+    if (value && value->permissions) {
+      result.entry = {std::move(entry.spellings.front()), *std::move(value)};
+      co_return result;
+    }
+
+    auto found = co_await reader_.ReadEntry(tree, directory, entry.spellings);
+    if (!found) co_return Fail(found.error());
+    if (found->empty()) {
+      const Status status = co_await ConfirmMountSession(storage_, *tree.root);
+      if (status != Status::kSuccess) co_return Fail(status);
+      absence_stamp = answer.stamp;
+      continue;
+    }
+    StoreEntries(directory, answer.stamp, *found);
+    // Only a change that needs no recall can have begun since the hold: the directory's creation.
+    result.is_held =
+        result.is_held && co_await names_.VerifyEntry(query.directory, query.key, answer.stamp);
+    result.is_ambiguous = found->size() > 1;
+    const auto exact_match = std::ranges::find(*found, name, &StoredEntry::name);
+    result.entry = std::move(exact_match != found->end()
+                                 ? *exact_match
+                                 : *std::ranges::min_element(*found, {}, &StoredEntry::name));
+    co_return result;
+  }
+  co_return Fail(Status::kRetry);
+}
+
+// A change of a directory's entries does not claim that directory's own entry, so its times
+// expire as early as names do.
+std::optional<EntryValue> NameLookup::DecodeValue(const names::Entry& entry, Duration max_age) {
+  if (!entry.value) return std::nullopt;
+  EntryValue value = decoder_.DecodeValue(*entry.value);
+  const bool is_expired =
+      IsDirectory(value.metadata) && scheduler_.GetTime() - value.read_time >= max_age;
+  return is_expired ? std::nullopt : std::optional(std::move(value));
+}
+
+void NameLookup::StoreEntries(const Directory& directory, names::Stamp stamp,
+                              std::span<const StoredEntry> entries) {
+  const StoredEntry& first = entries.front();
+  names::Entry stored;
+  for (const StoredEntry& entry : entries) stored.spellings.push_back(entry.name);
+  if (entries.size() == 1 && IsCacheable(first.value.metadata)) {
+    stored.value = EncodeEntryValue(first.value);
+  }
+  names_.StoreEntry(GetRecordId(directory.GetId(), first.name), FoldName(first.name), stamp,
+                    std::move(stored));
+}
+
+Task<Status> NameLookup::HandleScanRequest(const Tree& tree, const Directory& directory,
+                                           const names::Answer& answer) {
+  if (answer.scan == names::Answer::Scan::kRefresh) {
+    refreshes_.Spawn(RefreshNames(&tree, directory.CopyAddress(), answer.stamp));
+  } else if (answer.scan == names::Answer::Scan::kRequired) {
+    co_return co_await ScanDirectory(tree, directory, answer.stamp, answer.is_provisional);
+  }
+  co_return Status::kSuccess;
+}
+
+// A provisional record lacks the claims of one node. That node can complete one rename per name,
+// which can hide the name from only one of two scans.
+Task<Status> NameLookup::ScanDirectory(const Tree& tree, const Directory& directory,
+                                       names::Stamp stamp, bool is_provisional) {
+  auto scanned = co_await reader_.ScanDirectory(tree, directory, is_provisional ? 2 : 1);
+  const Status status = scanned ? Status::kSuccess : scanned.error();
+  co_await names_.StoreNames(directory.GetId(), stamp,
+                             scanned ? std::optional(*std::move(scanned)) : std::nullopt);
+  co_return status;
+}
+
+// After a failure the names expire, and the request that needs them gets the error.
+Task<> NameLookup::RefreshNames(TreePointer tree, Directory directory, names::Stamp stamp) {
+  std::ignore = co_await ScanDirectory(*tree, directory, stamp, /*is_provisional=*/false);
+}
+
+}  // namespace godwit::files

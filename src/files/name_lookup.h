@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "files/entry_claims.h"
+#include "files/entry_reader.h"
+
+namespace godwit::files {
+
+// A lookup that keeps losing races with other nodes' changes fails after so many attempts.
+inline constexpr int kMaxLookupRaceCount = 64;
+
+struct LookupOptions {
+  Duration max_age{};
+  bool bypasses_cache = false;  // The storage is read, and the record corrected.
+  bool requests_hold = false;   // See names::NameService::LookUpName.
+};
+
+struct LookupResult {
+  std::optional<StoredEntry> entry;  // With its permissions. Absent if the name is.
+  names::Stamp stamp;
+  bool is_held = false;       // Also: the entry has been unchanged since the hold began.
+  bool is_ambiguous = false;  // Another stored name is equivalent.
+  bool is_directory_empty = false;
+};
+
+// Finds a name in a directory, ignoring case: in the directory's record, or on the storage if the
+// record lacks it. What it reads there, it stores in the record.
+class NameLookup {
+ public:
+  NameLookup(Scheduler& scheduler, Storage& storage, names::NameService& names, EntryClaims& claims,
+             EntryDecoder& decoder, DirectoryDescriptors& descriptors, EntryReader& reader)
+      : scheduler_(scheduler),
+        storage_(storage),
+        names_(names),
+        claims_(claims),
+        decoder_(decoder),
+        descriptors_(descriptors),
+        reader_(reader) {}
+
+  // Fails with kRetry if the directory has been renamed or removed.
+  Task<Result<LookupResult>> LookUpName(const Tree& tree, const Directory& directory,
+                                        const std::string& name, LookupOptions options);
+
+  // Makes the scan that `answer` asks for, and awaits it if the answer depends on it.
+  Task<Status> HandleScanRequest(const Tree& tree, const Directory& directory,
+                                 const names::Answer& answer);
+
+  // Returns the entry's cached value, unless it is too old for a stat or listing.
+  std::optional<EntryValue> DecodeValue(const names::Entry& entry, Duration max_age);
+  void StoreEntries(const Directory& directory, names::Stamp stamp,
+                    std::span<const StoredEntry> entries);
+
+ private:
+  Task<Result<LookupResult>> AskMaster(const Tree& tree, const Directory& directory,
+                                       const std::string& name, LookupOptions options);
+  Task<Status> ScanDirectory(const Tree& tree, const Directory& directory, names::Stamp stamp,
+                             bool is_provisional);
+  Task<> RefreshNames(TreePointer tree, Directory directory, names::Stamp stamp);
+
+  Scheduler& scheduler_;
+  Storage& storage_;
+  names::NameService& names_;
+  EntryClaims& claims_;
+  EntryDecoder& decoder_;
+  DirectoryDescriptors& descriptors_;
+  EntryReader& reader_;
+  TaskScope refreshes_;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,105 @@
+#include "files/naming_change.h"
+
+#include "effects/concurrent_tasks.h"
+#include "files/entry_jobs.h"
+
+namespace godwit::files {
+namespace {
+
+FileTime GetCreationTime(const Location& location) {
+  return ToFileInfo(location.metadata.value(), location.attributes.value()).creation_time;
+}
+
+bool IsRegularFile(const Location& location) {
+  return location.metadata && location.metadata->type == FileType::kRegular;
+}
+
+// Returns the creation time that the source gets with its new name, if that differs from its own.
+std::optional<FileTime> PlanCreationTime(TunnelCache& tunnels, const NamingJob& job) {
+  if (job.is_hard_link || !IsRegularFile(job.source) || job.source.metadata->link_count > 1)
+    return std::nullopt;
+  std::optional<FileTime> time;
+  if (!job.target.metadata)
+    time = tunnels.FindCreationTime(job.target.parent.GetKey(), job.new_name);
+  if (job.is_replacing && IsRegularFile(job.target)) time = GetCreationTime(job.target);
+  return time == GetCreationTime(job.source) ? std::nullopt : time;
+}
+
+// Returns the claims of the source, of the new name, and of the target if that has another case.
+Task<std::vector<EntryClaim>> ClaimEntries(Context& context, const NamingJob& job) {
+  const ClaimKind kind =
+      IsDirectory(*job.source.metadata) ? ClaimKind::kDirectory : ClaimKind::kEntry;
+  const records::RecordKey directory = job.target.parent.GetKey();
+  std::vector<Task<EntryClaim>> requests;
+  requests.push_back(
+      context.claims.ClaimEntry(job.source.parent.GetKey(), job.source.GetName(), kind));
+  requests.push_back(context.claims.ClaimEntry(directory, job.new_name));
+  if (job.is_replacing && job.target.GetName() != job.new_name)
+    requests.push_back(context.claims.ClaimEntry(directory, job.target.GetName()));
+  return RunConcurrently(context.environment.scheduler, std::move(requests));
+}
+
+// A rename that does not replace can consist of a link and an unlink of the source.
+Task<records::ScopedLock> CloseDescriptorsOfRemovedName(Context& context, const NamingJob& job) {
+  const bool removes_name = job.is_replacing || !(job.can_replace || job.is_hard_link ||
+                                                  IsDirectory(*job.source.metadata));
+  if (!removes_name || !RenamesOpenFiles(job.tree.root->mount.info)) co_return {};
+  records::ScopedLock suspension = co_await context.descriptors.SuspendFile(
+      (job.is_replacing ? job.target : job.source).GetFileKey());
+  co_await context.closer.WaitForEarlierCloses();
+  co_return suspension;
+}
+
+// Returns the part of the source's value that a rename leaves true.
+std::optional<EntryValue> GetMovedValue(const EntryClaim& source_claim, const NamingJob& job) {
+  if (job.is_hard_link || job.source_permissions) return std::nullopt;
+  auto value = source_claim.GetPreviousValue();
+  return value && IsSameFile(value->metadata, *job.source.metadata) ? value : std::nullopt;
+}
+
+}  // namespace
+
+Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
+  job.creation_time = PlanCreationTime(context.tunnels, job);
+  records::ScopedLock attribute_lock;
+  if (job.creation_time || job.source_permissions)
+    attribute_lock = co_await context.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+  context.modifications.ReleaseClaims(handle);  // It would overlap the source's.
+  std::vector<EntryClaim> claims = co_await ClaimEntries(context, job);
+  for (Directory* parent : {&job.source.parent, &job.target.parent}) {
+    const Status status = co_await context.resolver.OpenDirectory(job.tree, *parent);
+    if (status != Status::kSuccess) co_return status;
+  }
+
+  const records::ScopedLock suspension = co_await CloseDescriptorsOfRemovedName(context, job);
+  // A call that fails may have changed the name, which is then not synced.
+  const bool was_name_durable = std::exchange(handle.is_name_durable, false);
+  std::optional<EntryValue> value = GetMovedValue(claims[0], job);
+  const SystemResult<> changed = co_await context.storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return job.Run(file_system).map([&] {
+          value = job.CompleteEntry(file_system, std::move(value));
+        });
+      });
+  if (changed) {
+    handle.is_name_durable = was_name_durable;
+    if (value) claims[1].SetValue(*value);
+    if (!job.is_hard_link) claims[0].SetAbsent();
+    if (!job.is_hard_link && IsRegularFile(job.source))
+      context.tunnels.AddName(job.source.parent.GetKey(), job.source.GetName(),
+                              GetCreationTime(job.source));
+  } else if (IsRemovalError(changed.error())) {
+    context.directory_descriptors.DiscardDescriptor(job.source.parent.path);
+    context.directory_descriptors.DiscardDescriptor(job.target.parent.path);
+  }
+
+  if (changed && job.is_replacing)
+    co_await ReportNameChange(context, {.old_path = job.target.path});
+  const std::string new_path = JoinPath(job.target.parent.path, job.new_name);
+  const auto old_path = job.is_hard_link ? std::string_view() : job.source.path;
+  co_await ReportNameChange(context, {old_path, new_path, handle.is_directory}, ToStatus(changed));
+  // After kAccessDenied, the Linux client would delete the target.
+  co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
+}
+
+}  // namespace godwit::files

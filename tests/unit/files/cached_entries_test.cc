@@ -1,0 +1,180 @@
+// What the directory records answer on network storage, and what they must not.
+
+#include "files/extended_attributes.h"
+#include "unit/access/fixtures.h"
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+class CachedEntriesTest : public FileClusterTest {
+ protected:
+  CachedEntriesTest() : FileClusterTest({}, MountInfo{.type = "fuse.simulated"}) {
+    volume.WriteFile("/share/directory/file", "old");
+    for (Client* client : {&first, &second}) EXPECT_EQ(client->Stat("DIRECTORY/FILE"), kSuccess);
+    EXPECT_EQ(first.Stat("directory/absent"), kObjectNameNotFound);
+    volume.SetFaultInjector([this](const FileCall& call) {
+      if (call.path.starts_with("/share/directory")) ++call_count;
+      return std::nullopt;
+    });
+  }
+  ~CachedEntriesTest() override { volume.SetFaultInjector(nullptr); }
+
+  FileInfo GetInfo(Client& client, std::string_view path = "directory/file") {
+    return simulation.RunTask(client.service.StatPath(*client.tree, path)).value();
+  }
+  Status TakeSnapshot(Client& client) {
+    const OpenOptions options;
+    return GetStatus(
+        simulation.RunTask(client.service.TakeSnapshot(*client.tree, "directory/file", options)));
+  }
+  void RefreshVolume() {
+    Client third = Connect(2);
+    for (Client* client : {&first, &second, &third}) client->service.DiscardCachedEntries(0);
+  }
+
+  int call_count = 0;
+};
+
+TEST_F(CachedEntriesTest, RequestsWithoutDataAccessMakeNoStorageCall) {
+  EXPECT_EQ(GetInfo(second, "Directory/File").size, 3);
+  EXPECT_EQ(second.Stat("directory/other"), kObjectNameNotFound);
+  EXPECT_THAT(second.ListNames("directory"), ElementsAre("file"));
+  EXPECT_EQ(TakeSnapshot(second), kSuccess);
+  OpenFile file = second.Open("directory/file", "d", "");
+  EXPECT_EQ(simulation.RunTask(file.service.QueryInfo(file.handle)).value().size, 3);
+  EXPECT_EQ(first.TryOpen("directory/file", MakeOptions("r")), kSharingViolation);
+  EXPECT_EQ(file.Close(), kSuccess);
+  EXPECT_EQ(call_count, 0);
+}
+
+TEST_F(CachedEntriesTest, SaveLeavesItsEntriesCached) {
+  OpenFile file = first.Open("directory/new.tmp", MakeOptions("w", "", Disposition::kCreate));
+  EXPECT_EQ(file.Write("newer"), kSuccess);
+  EXPECT_EQ(file.Close(), kSuccess);
+  EXPECT_EQ(first.Rename("directory/file", "directory/old.tmp"), kSuccess);
+  EXPECT_EQ(first.Rename("directory/new.tmp", "directory/file"), kSuccess);
+  EXPECT_EQ(first.Delete("directory/old.tmp"), kSuccess);
+  RunUntilIdle();
+  call_count = 0;
+  EXPECT_THAT(second.ListNames("directory"), ElementsAre("file"));
+  const FileInfo cached = GetInfo(second);
+  EXPECT_EQ(call_count, 0);
+
+  RefreshVolume();
+  const FileInfo stored = GetInfo(second);
+  EXPECT_GT(call_count, 0);
+  EXPECT_EQ(cached.size, 5);
+  EXPECT_EQ(cached.creation_time, stored.creation_time);
+  EXPECT_EQ(cached.modification_time, stored.modification_time);
+  EXPECT_EQ(cached.change_time, stored.change_time);
+}
+
+TEST_F(CachedEntriesTest, EachWriteIsVisibleAlsoAfterIdlenessAndRenames) {
+  OpenFile file = first.Open("directory/file", "w");
+  std::string path = "directory/file";
+  for (std::uint64_t size = 4; size < 16; ++size) {
+    EXPECT_EQ(file.Write("x", size - 1), kSuccess);
+    EXPECT_EQ(GetInfo(second, path).size, size);
+    if (size % 2 == 0) simulation.RunFor(2s);
+    if (size % 3 == 0) {
+      const std::string new_path = fmt::format("{}{}", size % 2 == 0 ? "" : "directory/", size);
+      EXPECT_EQ(second.Rename(path, new_path), kSuccess);
+      path = new_path;
+    }
+    EXPECT_EQ(GetInfo(second, path).size, size);
+  }
+}
+
+TEST_F(CachedEntriesTest, WriteThatARenameOvertakesIsVisibleUnderTheNewName) {
+  OpenFile file = first.Open("directory/file", "w");
+  const auto stall = StallCalls(0, FileOperation::kWrite);
+  Future write(file.service.Write(file.handle, 0, "newer"));
+  RunUntilIdle();
+  EXPECT_EQ(second.Rename("directory/file", "moved"), kSuccess);
+  EXPECT_EQ(GetInfo(second, "moved").size, 3);
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(write.GetResult(), kSuccess);
+  EXPECT_EQ(GetInfo(second, "moved").size, 5);
+}
+
+TEST_F(CachedEntriesTest, SnapshotSeesADeletionThatIsPending) {
+  EXPECT_EQ(TakeSnapshot(second), kSuccess);
+  OpenFile file = first.Open("directory/file", "d");
+  EXPECT_EQ(file.SetDeletePending(), kSuccess);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(TakeSnapshot(second), kRetry);
+    simulation.RunFor(2s);
+  }
+}
+
+TEST_F(CachedEntriesTest, OpenForDataSeesDirectChangesAtOnce) {
+  volume.WriteFile("/share/directory/file", "longer");
+  EXPECT_EQ(
+      simulation.RunTask(second.StartOpen("directory/file", MakeOptions("r"))).value().info.size,
+      6);
+  EXPECT_EQ(GetInfo(first).size, 6);
+
+  Client user = Connect(2, {.root_path = "/share", .credentials = Credentials{7, 7}});
+  for (const std::uint32_t mode : {0600, 0644, 0600}) {
+    GetInfo(first);
+    volume.FindInode("/share/directory/file")->metadata.mode = mode;
+    EXPECT_EQ(user.TryOpen("directory/file", MakeOptions("r")),
+              mode == 0644 ? kSuccess : kAccessDenied);
+  }
+}
+
+// On CephFS a change from a host whose clock is behind leaves the change time as it is.
+TEST_F(CachedEntriesTest, OpenForDataSeesADirectChangeOfOnlyTheDescriptor) {
+  const auto set_dacl = [&](std::string_view path, const access::Sid& sid) {
+    access::Acl dacl{access::MakeAllowEntry(sid, AccessMask::kFileAll)};
+    EXPECT_EQ(simulation.RunTask(first.service.SetPathDescriptor(
+                  *first.tree, path, {access::DescriptorParts::kDacl, {.dacl = dacl}}, false)),
+              kSuccess);
+  };
+  set_dacl("directory/file", access::kEveryoneSid);
+  Client user = Connect(2, {.root_path = "/share", .credentials = Credentials{7, 7}});
+  RunUntilIdle();
+  simulation.RunFor(2s);
+  EXPECT_EQ(user.TryOpen("directory/file", MakeOptions("r")), kSuccess);
+  volume.FindInode("/share/directory/file")->extended_attributes[kNtaclKey] = "undecodable";
+  EXPECT_EQ(user.TryOpen("directory/file", MakeOptions("r")), kAccessDenied);
+}
+
+TEST_F(CachedEntriesTest, StaleEntryNeverCostsAFileThatWasStoredDirectly) {
+  volume.WriteFile("/share/directory/absent", "direct");
+  EXPECT_EQ(first.Create("directory/absent"), kObjectNameCollision);
+  volume.WriteFile("/share/directory/other", "direct");
+  EXPECT_EQ(first.Rename("file", "directory/other"), kObjectNameCollision);
+
+  OpenFile file = first.Open("directory/file", "d");
+  volume.CreateHardLink("/share/old", "/share/directory/file");  // Its inode is not reused.
+  volume.FindInode("/share/directory")->entries.erase("file");
+  volume.WriteFile("/share/directory/file", "direct");
+  EXPECT_EQ(file.Rename("moved"), kUnexpectedIoError);
+  std::ignore = file.SetDeletePending();
+  EXPECT_EQ(file.Close(), kSuccess);
+  for (const char* name : {"absent", "other", "file"})
+    EXPECT_EQ(volume.ReadFile(fmt::format("/share/directory/{}", name)), "direct") << name;
+}
+
+TEST_F(CachedEntriesTest, DirectChangeAppearsAfterTheCacheAgeOrARefreshOrAtOnceWithoutACache) {
+  Client uncached = Connect(2, {.root_path = "/share", .max_cache_age = 0s});
+  volume.WriteFile("/share/directory/a", "");
+  EXPECT_EQ(first.Stat("directory/a"), kObjectNameNotFound);
+  simulation.RunFor(TreeOptions().max_cache_age);
+  EXPECT_EQ(first.Stat("directory/a"), kSuccess);
+  volume.WriteFile("/share/directory/b", "");
+  RefreshVolume();
+  EXPECT_THAT(first.ListNames("directory"), ElementsAre("a", "b", "file"));
+  volume.WriteFile("/share/directory/c", "");
+  volume.WriteFile("/share/directory/file", "longer");
+  EXPECT_EQ(uncached.Stat("directory/C"), kSuccess);
+  EXPECT_EQ(GetInfo(uncached).size, 6);
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -1,0 +1,59 @@
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+
+constexpr WallTime kCreationTime(1000s);
+
+void CreateDocument(Client& client) {
+  OpenFile file = client.Open("document", MakeOptions("t", "rwd", Disposition::kOpenIf));
+  EXPECT_EQ(client.simulation.RunTask(
+                file.service.SetAttributes(file.handle, {.creation_time = kCreationTime})),
+            kSuccess);
+  EXPECT_EQ(file.Close(), kSuccess);
+}
+
+FileTime GetCreationTime(Client& client, std::string_view path) {
+  return client.simulation.RunTask(client.service.StatPath(*client.tree, path))
+      .value()
+      .creation_time;
+}
+
+TEST_P(SemanticsTest, CreationTimeSurvivesEachKindOfSave) {
+  constexpr OpenOptions kDeleteOnClose{.access = AccessMask::kDelete, .is_delete_on_close = true};
+  const std::vector<std::function<Status()>> removals = {
+      [&] { return first.Delete("document"); },
+      [&] { return first.TryOpen("document", kDeleteOnClose); },
+      [&] { return first.Rename("document", "backup.tmp", /*can_replace=*/true); }};
+  for (const auto& remove_name : removals) {
+    for (const bool is_renamed : {false, true}) {
+      CreateDocument(second);
+      if (is_renamed) ASSERT_EQ(first.Create("new.tmp"), kSuccess);
+      ASSERT_EQ(remove_name(), kSuccess);
+      ASSERT_EQ(is_renamed ? first.Rename("new.tmp", "DOCUMENT") : first.Create("DOCUMENT"),
+                kSuccess);
+      EXPECT_EQ(GetCreationTime(second, "document"), kCreationTime);
+      ExpireCaches();
+      EXPECT_EQ(GetCreationTime(second, "document"), kCreationTime);
+    }
+  }
+  ASSERT_EQ(first.Create("new.tmp"), kSuccess);
+  ASSERT_EQ(first.Rename("new.tmp", "document", /*can_replace=*/true), kSuccess);
+  EXPECT_EQ(GetCreationTime(second, "document"), kCreationTime);
+}
+
+TEST_P(SemanticsTest, CreationTimePassesOnlyToTheSameNameWithinFifteenSeconds) {
+  CreateDocument(first);
+  ASSERT_EQ(first.Delete("document"), kSuccess);
+  ASSERT_EQ(first.Create("directory/document"), kSuccess);
+  ASSERT_EQ(first.Create("other"), kSuccess);
+  simulation.RunFor(15s);
+  ASSERT_EQ(first.Create("document"), kSuccess);
+  for (const char* path : {"directory/document", "other", "document"})
+    EXPECT_NE(GetCreationTime(second, path), kCreationTime) << path;
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -40,6 +40,7 @@ godwit_add_library(files
     naming_change.cc
     naming_job.cc
     naming_rules.cc
+    nested_volumes.cc
     open.cc
     open_attempt.cc
     open_jobs.cc

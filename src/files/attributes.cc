@@ -30,14 +30,15 @@ HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
   // A file that has left the share, or has been replaced, keeps the path that the client knows.
   path = IsBelow(path, root_path) && !is_replaced ? path.substr(root_path.size())
                                                   : handle.opened_path.get();
-  HandleInfo info{.path = EscapeName(path.erase(0, 1)),
-                  .key = GetFileKey(handle),
-                  .access = handle.access,
-                  .share = handle.share,
-                  .is_directory = handle.is_directory,
-                  .is_delete_on_close = handle.is_delete_on_close,
-                  .is_write_through = handle.is_write_through,
-                  .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
+  HandleInfo info{
+      .path = EscapeName(path.insert(0, handle.tree->options.path_in_share).erase(0, 1)),
+      .key = GetFileKey(handle),
+      .access = handle.access,
+      .share = handle.share,
+      .is_directory = handle.is_directory,
+      .is_delete_on_close = handle.is_delete_on_close,
+      .is_write_through = handle.is_write_through,
+      .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
   return handle.stream ? AddStreamInfo(*context_, handle, std::move(info)) : info;
 }
 
@@ -102,6 +103,11 @@ Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view 
   if (!normalized_path) co_return Fail(normalized_path.error());
   const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
                                                                 {.can_lock_names = true});
+  if (!location && location.error() == Status::kNotSameDevice) {
+    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    if (!nested) co_return Fail(nested.error());
+    co_return co_await StatPath(*nested->tree, nested->path);
+  }
   if (!location) co_return Fail(location.error());
   if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
   co_return GetVisibleInfo(tree, *location);

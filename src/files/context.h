@@ -16,6 +16,7 @@
 #include "files/link_locator.h"
 #include "files/member_poll.h"
 #include "files/modification_claims.h"
+#include "files/nested_volumes.h"
 #include "files/path_resolver.h"
 #include "files/rename_barriers.h"
 #include "files/share_roots.h"
@@ -70,6 +71,7 @@ struct Context {
                     directory_descriptors, reader};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
   PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths};
+  NestedVolumes volumes{storage, resolver, options.list_shares};
   LinkLocator locator{environment, storage, closer, locks, resolver, budget};
   LostWrites lost_writes{environment, poll, [this](records::RecordKey file, Status status) {
                            descriptors.FailWriters(file, status);

@@ -109,14 +109,15 @@ Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path) {
 
 Task<Status> FileService::RenamePath(const Tree& tree, std::string_view path,
                                      std::string_view new_path, bool can_replace) {
-  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete},
-                     [=, this](Handle& handle) { return Rename(handle, new_path, can_replace); });
+  return ApplyToPath(
+      *this, tree, path, {.access = AccessMask::kDelete},
+      [=, this, &tree](Handle& handle) { return Rename(handle, new_path, can_replace, &tree); });
 }
 
 Task<Status> FileService::LinkPath(const Tree& tree, std::string_view path,
                                    std::string_view new_path, bool can_replace) {
-  return ApplyToPath(*this, tree, path, {}, [=, this](Handle& handle) {
-    return CreateHardLink(handle, new_path, can_replace);
+  return ApplyToPath(*this, tree, path, {}, [=, this, &tree](Handle& handle) {
+    return CreateHardLink(handle, new_path, can_replace, &tree);
   });
 }
 

@@ -14,6 +14,7 @@
 #include "effects/storage.h"
 #include "effects/transport.h"
 #include "files/mount_guard.h"
+#include "files/share_directory.h"
 #include "files/tree.h"
 #include "files/types.h"
 #include "godwit/proto/files.pb.h"
@@ -37,6 +38,7 @@ struct FileServiceOptions {
   std::size_t max_directory_descriptor_count = 2048;
   std::size_t max_cached_directory_count = 65536;  // See PathCache.
   MountGuard admit_mount;
+  ShareLister list_shares;  // Can be empty.
 };
 
 // What an open without data access, queries of its handle and its close would have returned.
@@ -137,7 +139,8 @@ class FileService {
   Task<Result<bool>> HasExtendedAttributes(const Tree& tree);
 
   // `new_path` is in the handle's tree. Both are durable when they succeed. Rename needs kDelete.
-  // `caller` is a newer connection to that tree, whose permissions then apply to the new name.
+  // `caller` is a newer connection to that tree, whose permissions then apply to the new name. It
+  // is required for a handle on a volume that is mounted inside its share.
   Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace,
                       const Tree* caller = nullptr);
   Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace,

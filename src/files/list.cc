@@ -35,6 +35,11 @@ Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view 
     auto location = co_await context_->resolver.ResolvePath(
         tree, *normalized_path,
         {.mode = OpenMode::kRead, .bypasses_cache = attempt_count > 0, .can_lock_names = true});
+    if (!location && location.error() == Status::kNotSameDevice) {
+      const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+      if (!nested) co_return Fail(nested.error());
+      co_return co_await ListPath(*nested->tree, nested->path, std::move(options));
+    }
     if (!location) co_return Fail(location.error());
     if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
     if (!IsDirectory(*location->metadata)) co_return Fail(Status::kNotADirectory);

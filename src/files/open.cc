@@ -130,6 +130,11 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
         std::exchange(access_limit, reduced_limit) != reduced_limit) {
       continue;
     }
+    if (!result && result.error() == Status::kNotSameDevice) {
+      const auto nested = co_await context.volumes.EnterVolume(*this, tree, path);
+      if (!nested) co_return Fail(nested.error());
+      co_return co_await Open(*nested->tree, nested->path, std::move(options));
+    }
     if (result || !attempts.ShouldRepeat(result.error())) co_return result;
     co_await attempts.WaitForNextAttempt();
   }

@@ -25,9 +25,8 @@ bool HasOwnPermissions(const Tree& tree, const FilePermissions& directory) {
          tree.root->mount.info.type.starts_with("nfs") && !OwnsFilesOfRoot(tree);
 }
 
-// Another mounted file system has its own inode numbers, which would collide in record keys.
-bool IsServed(const Tree& tree, const FileMetadata& file) {
-  return !file.is_mount_point || tree.root->HasDevice(file.device);
+bool IsOnOtherVolume(const Tree& tree, const FileMetadata& file) {
+  return file.is_mount_point && !tree.root->HasDevice(file.device);
 }
 
 }  // namespace
@@ -72,6 +71,7 @@ class PathResolver::Walk {
 
   // Returns the path of the symbolic link in the requested path's last name, if it has one.
   const std::optional<std::string>& GetLastLinkPath() const { return last_link_path_; }
+  const std::optional<MountPoint>& GetMountPoint() const { return mount_point_; }
 
  private:
   // Turns kRetry into an error if the storage keeps reporting removed files.
@@ -110,7 +110,7 @@ class PathResolver::Walk {
         co_return FollowLink(value.link_target, end);
       }
       if (!IsDirectory(value.metadata)) co_return Status::kObjectPathNotFound;
-      if (!IsServed(tree_, value.metadata)) co_return Status::kAccessDenied;
+      if (IsOnOtherVolume(tree_, value.metadata)) co_return StopAtMountPoint(*entry, end);
 
       // The root needs no traversal to be its own last name. Most directories have their parent's
       // permissions, which are then one object.
@@ -180,9 +180,9 @@ class PathResolver::Walk {
         co_return FollowLink(value.link_target, path_.size());
       }
       const bool has_data = type == FileType::kRegular || type == FileType::kDirectory;
-      if (!IsServed(tree_, value.metadata) || (AccessesData(options_.mode) && !has_data)) {
-        co_return Status::kAccessDenied;
-      }
+      if (AccessesData(options_.mode) && !has_data) co_return Status::kAccessDenied;
+      if (IsOnOtherVolume(tree_, value.metadata))
+        co_return StopAtMountPoint(*found->entry, path_.size());
       location_ = {.metadata = value.metadata,
                    .permissions = *value.permissions,
                    .attributes = value.attributes,
@@ -197,6 +197,15 @@ class PathResolver::Walk {
     location_.is_symbolic_link_target = last_link_path_.has_value();
     location_.is_parent_empty = found->is_directory_empty;
     co_return Status::kSuccess;
+  }
+
+  // `entry` is in `directory_`, and has the first `size` bytes of `path_`.
+  Status StopAtMountPoint(const StoredEntry& entry, std::size_t size) {
+    if (!is_for_user_ || link_count_ > 0 || !IsDirectory(entry.value.metadata))
+      return Status::kAccessDenied;
+    mount_point_ = {JoinPath(directory_.path, entry.name), entry.value.metadata.device,
+                    path_.substr(std::min(size + 1, path_.size()))};
+    return Status::kNotSameDevice;
   }
 
   Directory TakeDirectory() {
@@ -225,6 +234,7 @@ class PathResolver::Walk {
   PathEntryPointer entry_;  // That of `directory_`.
   Location location_;
   std::optional<std::string> last_link_path_;
+  std::optional<MountPoint> mount_point_;
   bool is_path_suspect_ = false;  // Every name is read from the storage.
   bool is_restart_planned_ = false;
   int link_count_ = 0;
@@ -242,6 +252,13 @@ Task<Result<Location>> PathResolver::ResolvePath(const Tree& tree, std::string p
   }
   options.follows_last_link = false;
   co_return co_await Walk(*this, tree, std::move(path), options, /*is_for_user=*/true).FindEntry();
+}
+
+Task<Result<MountPoint>> PathResolver::FindMountPoint(const Tree& tree, std::string path) {
+  Walk walk(*this, tree, std::move(path), {.follows_last_link = false}, /*is_for_user=*/true);
+  const auto location = co_await walk.FindEntry();
+  if (const auto& mount_point = walk.GetMountPoint()) co_return *mount_point;
+  co_return Fail(location ? Status::kNotSameDevice : location.error());
 }
 
 Task<Result<Directory>> PathResolver::FindDirectory(const Tree& tree, std::string path) {

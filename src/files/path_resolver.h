@@ -25,6 +25,13 @@ struct ResolveOptions {
   bool can_lock_names = false;
 };
 
+// The directory at which a path enters another volume.
+struct MountPoint {
+  std::string path;  // Absolute and as stored.
+  std::uint64_t device = 0;
+  std::string remaining_path;  // Relative to `path`.
+};
+
 // Returns true if a path names nothing that the client can reach, and false after a storage error.
 bool IsUnreachable(const Result<Location>& location);
 
@@ -42,8 +49,12 @@ class PathResolver {
         lookup_(lookup),
         paths_(paths) {}
 
-  // `path` is from NormalizePath. Succeeds if the entry's parent exists.
+  // `path` is from NormalizePath. Succeeds if the entry's parent exists. Fails with kNotSameDevice
+  // if `path` enters another volume, and with kAccessDenied if a symbolic link does.
   Task<Result<Location>> ResolvePath(const Tree& tree, std::string path, ResolveOptions options);
+
+  // Fails with kNotSameDevice if `path` does not enter another volume.
+  Task<Result<MountPoint>> FindMountPoint(const Tree& tree, std::string path);
 
   // Finds the directory with an absolute, stored path, which can be outside the tree. It checks no
   // access and follows no link. Fails with kObjectPathNotFound if there is none.

@@ -54,7 +54,8 @@ Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::stri
   const Time start_time = context.environment.scheduler.GetTime();
   auto resolved =
       co_await context.resolver.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
-  if (!resolved) co_return Fail(resolved.error());
+  if (!resolved)
+    co_return Fail(resolved.error() == Status::kNotSameDevice ? Status::kRetry : resolved.error());
   Location& location = *resolved;
   if (operation.IsBlocked(location.path)) co_return Fail(Status::kRetry);
   if (!location.metadata) co_return Fail(Status::kObjectNameNotFound);

@@ -66,6 +66,11 @@ void CompleteDacl(const Tree& tree, const Location& location, bool inherits,
 Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const Tree& tree,
                                                                          std::string_view path) {
   const auto location = co_await ReadPathPermissions(*context_, tree, path, {});
+  if (!location && location.error() == Status::kNotSameDevice) {
+    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    if (!nested) co_return Fail(nested.error());
+    co_return co_await QueryPathDescriptor(*nested->tree, nested->path);
+  }
   if (!location) co_return Fail(location.error());
   co_return GrantAccess(tree, *location, AccessMask::kReadPermissions).map([&](AccessMask) {
     return GetVisibleDescriptor(tree, location->permissions.value());
@@ -76,6 +81,11 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
                                             access::DescriptorUpdate update, bool inherits) {
   const auto location =
       co_await ReadPathPermissions(*context_, tree, path, {.follows_last_link = false});
+  if (!location && location.error() == Status::kNotSameDevice) {
+    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    if (!nested) co_return nested.error();
+    co_return co_await SetPathDescriptor(*nested->tree, nested->path, std::move(update), inherits);
+  }
   if (!location) co_return location.error();
   if (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)
     co_return Status::kInvalidDeviceRequest;

@@ -330,6 +330,15 @@ class NamingAttempt {
 Task<Status> AddName(FileService& service, Context& context, Handle& handle,
                      NamingRequest request) {
   if (handle.stream) co_return Status::kNotSupported;
+  if (request.tree.options.path_in_share != handle.tree->options.path_in_share) {
+    if (!request.is_hard_link && !CanRemoveName(handle)) co_return Status::kAccessDenied;
+    const auto nested = co_await context.volumes.EnterVolume(service, request.tree, request.path);
+    if (!nested) co_return nested.error();
+    if (nested->path.empty()) co_return Status::kAccessDenied;
+    co_return co_await AddName(
+        service, context, handle,
+        {*nested->tree, nested->path, request.can_replace, request.is_hard_link});
+  }
   auto path = NormalizePath(request.path);
   if (!path) co_return path.error();
   if (path->empty()) co_return Status::kObjectNameInvalid;

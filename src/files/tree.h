@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,12 +27,14 @@ struct TreeOptions {
   access::TokenPointer token;  // If null, the user has only the SIDs of `credentials`.
   const access::IdentityMap* identities = nullptr;  // If null, only those SIDs have Unix IDs.
   Duration max_cache_age = 10s;  // For how long a direct change of a name can go unnoticed.
+  // For a volume that is mounted inside a share: the end of `root_path` that is below that share.
+  std::string path_in_share;
 
   friend bool operator==(const TreeOptions& left, const TreeOptions& right) {
     const auto get_values = [](const TreeOptions& options) {
       return std::tie(options.root_path, options.file_system_id, options.is_read_only,
                       options.credentials, options.volume, options.identities,
-                      options.max_cache_age);
+                      options.max_cache_age, options.path_in_share);
     };
     return get_values(left) == get_values(right) &&
            (left.token == right.token ||
@@ -47,6 +50,8 @@ struct Tree : boost::intrusive_ref_counter<Tree, boost::thread_unsafe_counter> {
   TreeOptions options;
   std::shared_ptr<const ShareRoot> root;
   access::TokenPointer token;  // Never null.
+  // By root path; see NestedVolumes.
+  mutable std::map<std::string, boost::intrusive_ptr<const Tree>> nested_trees;
 };
 
 using TreePointer = boost::intrusive_ptr<const Tree>;

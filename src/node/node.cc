@@ -10,8 +10,17 @@ using proto::PeerEnvelope;
 
 namespace {
 
-files::FileServiceOptions AddMountGuard(files::FileServiceOptions options,
-                                        ClusterAdministration& administration) {
+Task<std::vector<files::ShareAddress>> ListShareAddresses(identity::IdentityService& identities) {
+  std::vector<files::ShareAddress> addresses;
+  for (const proto::ShareEntry& share : co_await identities.ListShares())
+    addresses.push_back({share.path(), share.file_system_id(), identity::GetVolumeIdentity(share)});
+  co_return addresses;
+}
+
+files::FileServiceOptions AddCallbacks(files::FileServiceOptions options,
+                                       ClusterAdministration& administration,
+                                       identity::IdentityService& identities) {
+  options.list_shares = std::bind_front(ListShareAddresses, std::ref(identities));
   options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
   return options;
 }
@@ -59,7 +68,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              files::MatchPattern, options.names),
       files_(environment_, record_loop.storage, records_.GetLockService(), names_,
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
-             AddMountGuard(options.files, administration_)),
+             AddCallbacks(options.files, administration_, identities_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, files_, options.smb),
       settings_(databases_, record_loop.cryptography, administration_, daemon_),

@@ -24,6 +24,7 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
   message.set_volume_id(options.volume.id);
   message.set_colocated_path(options.volume.colocated_path);
   message.set_is_read_only(options.is_read_only);
+  message.set_path_in_share(options.path_in_share);
   message.set_max_cache_age(options.max_cache_age.count());
   if (!options.credentials) return;
   message.mutable_credentials()->set_uid(options.credentials->uid);
@@ -33,6 +34,7 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
 files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message) {
   files::TreeOptions options{message.root_path(), message.file_system_id(), message.is_read_only()};
   options.volume = {message.volume_id(), message.colocated_path()};
+  options.path_in_share = message.path_in_share();
   options.max_cache_age = Duration(message.max_cache_age());
   if (message.has_credentials()) {
     options.credentials = {message.credentials().uid(), message.credentials().gid()};

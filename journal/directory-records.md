@@ -1,50 +1,58 @@
 # Names in memory
 
-**Not built.** Every open, stat and listing still reads the storage. This entry has the measurements
-and the options, for the change that builds it.
-
 ## The problem
 
-A name is resolved on the storage from the share's root and verified after its claim, and an absent
-name costs a scan of its directory. On tmpfs that is cheap. On storage with 0.5 ms per call, the nodes
-serve under a tenth of the office's load ([performance](../docs/performance.md)). Correctness on network
-storage and Windows ACLs have since added calls: a small directory is scanned for every absent name, because
-its change time [proves nothing](case-insensitive-lookup.md), and each open, stat and listed entry
-[lists its extended attributes](access-check.md).
+A name was resolved on the storage from the share's root and verified after its claim, and an absent
+name cost a scan of its directory. On storage with 0.5 ms per call, six nodes served 4,500 of 37,500
+requests/s, at 14 calls and 5.4 ms of processor time each. Four fifths of that time was the kernel spinning in
+`d_alloc_parallel`: all threads looked up one absent spelling of the top directory, and FUSE serializes
+those. Nobody had guessed that; the suspects were thread switches and `listxattr`.
 
 A probe that made only the storage calls of `office-peak`, on four hosts with `ceph-fuse`, reached 4,400
 requests/s without a name cache and 10,500 with names cached for 10 s. With libcephfs it reached 15,200.
 
+## Where names are cached
+
+| Option | Verdict |
+|---|---|
+| Directory descriptors on each node | Removes only the calls for the path, and listings make most calls. Kept as a part |
+| Attributes by inode and change time | Wrong on CephFS, where a host with a slow clock changes a file without advancing that time |
+| Whole directories on each node, under read delegations | No round trip, but a silent node delays every create in each directory that it has listed |
+| A record at the directory's master, with shared, modifying and exclusive name claims that also replace name locks and the verification of opens | The first plan, and model-checked. Its claims must survive takeovers with bounds for a silent node, so it needs a second takeover protocol, or a second kind of table in the first. A silent node's shared claims also delay others' renames. And a data open must reach the storage after its grant anyway, which verifies it for free |
+| **A record at the master that is only a cache** (chosen) | Exclusion stays with name locks and link states. A claim only says "do not cache this", so a master that lacks one node's claims caches nothing instead of waiting. It costs a create one more round trip, and keeps the creation marker and the barrier for directory renames |
+
 ## Who makes the storage calls
 
-The planned design makes a directory a record at its bucket's master, which maps folded names to
-attributes. A change holds a claim on the name. The same probe compared two variants, in saves per second
-in one directory on `ceph-fuse`:
+Saves per second in one directory on `ceph-fuse`, by the probe:
 
-| Caller | 4 users | 16 | 64 | 16, while each host reads |
+| Caller of a change | 4 users | 16 | 64 | 16, while each host reads |
 |---|--:|--:|--:|--:|
-| Each requester | 22 | 43 | 37 | 33 |
+| Each requester (chosen) | 22 | 43 | 37 | 33 |
 | The directory's master, with a shared directory sync | 22 | 25 | 26 | 9 |
 
 The guess was that one host would win, because hosts would stop revoking each other's capabilities. It
 lost, probably because the kernel serializes one mount's changes of a directory. It also fails the
 isolation property in a model: a request whose call a silent master may have started must wait until that
-master is fenced. So the requester makes the calls.
+master is fenced.
 
-## Smaller steps that were rejected
+The requester also makes the *reads*, which the first plan gave to the master. A master whose volume is
+blocked or unmounted would have failed one directory in N for everybody, so the requester needed that code
+anyway. The master is thus a pure state machine, and no message carries a path. The price is that a scan
+crosses the network, in parts of 2,048 names, and that a dead node's values must be distrusted.
 
-| Option | Objection |
-|---|---|
-| A cache of directory descriptors on each node | It removes only the calls for the path, and listings make most calls. It skips the kernel's traversal check, so it needs the same invalidation of ACLs as the full design |
-| Attributes cached by inode and change time | Wrong on CephFS, where a host with a slow clock changes a file without advancing that time. On a local file system it would save at most the 6.6% of the nodes' processor time that `llistxattr` takes in `office-peak` |
-| A cache in front of today's resolver, with the resolver as its fallback | It needs every rule of the full design, for claims, takeovers and silent masters, and deletes none of the mechanisms that the full design replaces |
+## What was not obvious
 
-## What the change must account for
+- Only two things in a record are facts: values, and absence after a complete scan. An entry is a mere
+  candidate. So an old scan may bring back a deleted name, and no tombstone is needed.
+- "Absent", read from the storage, is not final even for a name that has no claim: a change of case can
+  begin after the master's answer. The requester asks again with that answer's stamp. A test that changes the
+  case before every read starved this loop, so its second failure takes the name lock.
+- A recall can cross a release and a new request for the same hold, and its acknowledgement would then end the
+  new hold. A node therefore runs one load per name at a time, and a recall voids the load in progress.
+- A hold on a name that does not exist yet gets no recall from the `mkdir`, which must not wait for a silent
+  node. The holder verifies its read instead.
+- In the Spin model, granting claims before the markers was harmless with three nodes: the new master's own
+  confirmation updates the second one. It takes four.
+- On a local file system a `statx` costs less than a message, so a lookup tries the storage first. Direct
+  changes then also stay visible to opens at once.
 
-- A cached lookup must call `CanTraverse` on each directory. That is stricter than today on Samba's
-  trees with mode 0777.
-- `FilePermissions` and `StoredAttributes` do not depend on the user and can be cached;
-  `Directory::is_write_refused` does.
-- All changes of names pass `NameChangeLog::ApplyChange`. Sizes, times and attributes change in `io.cc`,
-  `attributes.cc`, `permissions.cc` and a creating or truncating open.
-- The checker's `stale_name`, `stale_size` and `stale_time` rules [detect a stale cache](checking-names.md).

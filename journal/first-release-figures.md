@@ -47,7 +47,7 @@ Percentages and round trips refer to the echo of the same run.
 One run of 10 minutes with 450,000 requests/s offered answered 316,000 per second. It evicted no node, lost
 no session, and gave each client at least 89% of the mean.
 
-The hot files rely on [delegations](../docs/architecture.md#delegations). Locks on ever new ranges, and handles
+The hot files rely on [delegations](../docs/records.md#delegations). Locks on ever new ranges, and handles
 that ask for fencing tokens, still go through one data master.
 
 ```sh

@@ -35,6 +35,7 @@ set(GODWIT_MODULES
   addresses
   notification
   files
+  audit
   sessions
   inspection
   handover

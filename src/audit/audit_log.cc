@@ -1,0 +1,149 @@
+#include "audit/audit_log.h"
+
+#include "audit/log_reader.h"
+
+namespace godwit::audit {
+namespace {
+
+using Durability = SegmentWriter::Durability;
+
+constexpr Duration kWriteInterval = 10ms;
+constexpr Duration kSyncInterval = 1s;
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kEndTimeout = 300ms;
+
+// Anybody can fail to log on, or log on as a guest, and could so displace all other events.
+constexpr Duration kAnonymousWindow = 60s;
+constexpr int kMaxAnonymousCount = 1000;
+
+std::size_t EstimateSize(const Event& event) {
+  return sizeof(event) + event.user.size() + event.path.size() + event.new_path.size() +
+         event.detail.size();
+}
+
+}  // namespace
+
+AuditLog::AuditLog(Environment environment, Storage& storage, std::string cluster_directory,
+                   const Options& options)
+    : environment_(environment),
+      storage_(storage),
+      cluster_directory_(std::move(cluster_directory)),
+      options_(options),
+      writer_(environment.self, cluster_directory_, options.max_node_size),
+      work_(environment.scheduler),
+      sync_timer_(environment.scheduler),
+      end_timer_(environment.scheduler) {
+  tasks_.Spawn(WriteEvents());
+}
+
+void AuditLog::HandleView(const cluster_log::View& view) {
+  const bool was_member = std::ranges::count(members_, environment_.self) > 0;
+  members_ = view.members;
+  // A reader recognizes a crash by a segment without an end, so one precedes the first client.
+  if (!was_member && view.HasMember(environment_.self)) RecordEvent({.type = "node_start"});
+}
+
+void AuditLog::RecordEvent(Event event) {
+  if (AdmitEvent(event)) {
+    event.time = environment_.scheduler.GetWallTime();
+    queued_size_ += EstimateSize(event);
+    events_.push_back(std::move(event));
+    work_.NotifyAll();
+  } else {
+    environment_.counters.Increment("audit.events_dropped");
+    ScheduleSync();
+  }
+}
+
+bool AuditLog::AdmitEvent(const Event& event) {
+  if (event.sid.empty() && event.type == "logon") {
+    const Time now = environment_.scheduler.GetTime();
+    if (now >= anonymous_window_end_) {
+      anonymous_window_end_ = now + kAnonymousWindow;
+      anonymous_count_ = 0;
+    }
+    if (++anonymous_count_ > kMaxAnonymousCount) {
+      ++suppressed_count_;
+      return false;
+    }
+  }
+  if (queued_size_ + unsynced_size_ < options_.max_buffered_size) return true;
+  if (++dropped_count_ == 1) environment_.logger.error("the audit log is dropping events");
+  return false;
+}
+
+Task<persistent::AdminResult> AuditLog::QueryLog(const proto::AuditQueryRequest& query) {
+  // The other nodes write their latest events meanwhile.
+  if (!query.has_position()) co_await SleepFor(environment_.scheduler, 2 * kWriteInterval);
+  auto page = co_await storage_.Run([&, members = members_](FileSystem& file_system) {
+    return ReadLogPage(file_system, cluster_directory_, query, members);
+  });
+  if (!page) {
+    co_return persistent::FailRequest(Status::kUnexpectedIoError, "cannot read the audit log: {}",
+                                      std::make_error_code(page.error()).message());
+  }
+  proto::AdminResponse response;
+  *response.mutable_audit_query() = *std::move(page);
+  co_return response;
+}
+
+void AuditLog::EndSegment(Callback completion) {
+  end_completion_ = std::move(completion);
+  end_timer_.Start(kEndTimeout, [this] { CompleteEnd(); });
+  work_.NotifyAll();
+}
+
+void AuditLog::CompleteEnd() {
+  end_timer_.Cancel();
+  if (end_completion_) std::exchange(end_completion_, nullptr)();
+}
+
+Task<> AuditLog::WriteEvents() {
+  bool has_failed = false;
+  while (true) {
+    while (events_.empty() && !is_sync_due_ && !end_completion_) co_await work_.Wait();
+    Durability durability = Durability::kPublished;
+    if (std::exchange(is_sync_due_, false) || unsynced_size_ >= options_.max_buffered_size / 4) {
+      durability = Durability::kSynced;
+    }
+    if (end_completion_) durability = Durability::kEnded;
+    if (durability != Durability::kPublished && !has_failed) QueueGapEvent();
+
+    unsynced_size_ += std::exchange(queued_size_, 0);
+    const SystemResult<> written = co_await storage_.Run(
+        [this, durability, events = std::exchange(events_, {}),
+         now = environment_.scheduler.GetWallTime()](FileSystem& file_system) {
+          return writer_.WriteEvents(file_system, events, durability, now);
+        });
+    unsynced_size_ = writer_.GetUnsyncedSize();
+    if (!written && !has_failed) {
+      environment_.logger.warn("cannot write the audit log: {}",
+                               std::make_error_code(written.error()).message());
+    }
+    has_failed = !written;
+    if (durability == Durability::kEnded && events_.empty()) CompleteEnd();
+    if (unsynced_size_ + dropped_count_ + suppressed_count_ > 0) ScheduleSync();
+    co_await SleepFor(environment_.scheduler, has_failed ? kRetryInterval : kWriteInterval);
+  }
+}
+
+void AuditLog::ScheduleSync() {
+  if (sync_timer_.IsPending()) return;
+  sync_timer_.Start(kSyncInterval, [this] {
+    is_sync_due_ = true;
+    work_.NotifyAll();
+  });
+}
+
+void AuditLog::QueueGapEvent() {
+  const auto queue_count = [&](std::uint64_t& count, std::string_view description) {
+    if (count == 0) return;
+    events_.push_back({.type = kGapType,
+                       .detail = fmt::format("{} {}", std::exchange(count, 0), description),
+                       .time = environment_.scheduler.GetWallTime()});
+  };
+  queue_count(dropped_count_, "events were dropped, because the storage did not take them");
+  queue_count(suppressed_count_, "failed or anonymous logons were omitted");
+}
+
+}  // namespace godwit::audit

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "audit/segment_writer.h"
+#include "cluster_log/view.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
+#include "effects/wait_queue.h"
+#include "persistent/administration.h"
+
+namespace godwit::audit {
+
+struct Options {
+  std::uint64_t max_node_size = std::uint64_t{1} << 30;  // Of one node's segments together.
+  // Beyond it, events that the storage has not taken are counted instead of kept.
+  std::size_t max_buffered_size = std::size_t{16} << 20;
+};
+
+// One node's part of the audit log, in the cluster directory. No request waits for it: an event is
+// written in the background, at once if the log is idle. See journal/audit-log.md.
+class AuditLog {
+ public:
+  AuditLog(Environment environment, Storage& storage, std::string cluster_directory,
+           const Options& options);
+
+  void HandleView(const cluster_log::View& view);
+
+  void RecordEvent(Event event);
+
+  // Reads the segments of all nodes, including dead ones.
+  Task<persistent::AdminResult> QueryLog(const proto::AuditQueryRequest& query);
+
+  // Runs `completion` once the segment is marked as complete, or after a timeout.
+  void EndSegment(Callback completion);
+
+ private:
+  // Returns false if the event is beyond a limit. It is then counted in a gap event.
+  bool AdmitEvent(const Event& event);
+  Task<> WriteEvents();
+  void ScheduleSync();
+  void QueueGapEvent();
+  void CompleteEnd();
+
+  Environment environment_;
+  Storage& storage_;
+  const std::string cluster_directory_;
+  const Options options_;
+  std::vector<Member> members_;
+  SegmentWriter writer_;  // Belongs to the job of WriteEvents while that runs.
+  std::vector<Event> events_;
+  std::size_t queued_size_ = 0;    // Of `events_`.
+  std::size_t unsynced_size_ = 0;  // Of the earlier events.
+  std::uint64_t dropped_count_ = 0;
+  std::uint64_t suppressed_count_ = 0;
+  Time anonymous_window_end_;
+  int anonymous_count_ = 0;  // In the current window.
+  WaitQueue work_;
+  bool is_sync_due_ = false;
+  Timer sync_timer_;
+  Callback end_completion_;
+  Timer end_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::audit

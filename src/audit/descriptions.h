@@ -1,0 +1,20 @@
+#pragma once
+
+// The texts of Event::detail.
+
+#include <optional>
+#include <string>
+
+#include "access/security_descriptor.h"
+#include "audit/event.h"
+#include "godwit/proto/admin.pb.h"
+
+namespace godwit::audit {
+
+std::string DescribeUpdate(const access::DescriptorUpdate& update);
+
+// Returns the type and the detail, which has no password or key. Returns nullopt for a request that
+// only reads, and for the contents of the applications' databases.
+std::optional<Event> DescribeRequest(const proto::AdminRequest& request);
+
+}  // namespace godwit::audit

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "base/time.h"
+
+namespace godwit::audit {
+
+// One line of the audit log; docs/audit.md lists the types. A field that does not apply is empty.
+struct Event {
+  std::string_view type;  // Refers to static storage.
+  std::string user;
+  std::string sid;  // Empty for a guest and a failed logon.
+  std::string client_address;
+  std::string share;
+  std::string path;
+  std::string new_path;
+  std::string detail;
+  Status status = Status::kSuccess;
+  WallTime time;  // AuditLog sets it.
+};
+
+}  // namespace godwit::audit

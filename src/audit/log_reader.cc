@@ -1,0 +1,192 @@
+#include "audit/log_reader.h"
+
+#include <algorithm>
+#include <set>
+
+#include <absl/strings/str_split.h>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "audit/log_format.h"
+#include "files/names.h"
+
+namespace godwit::audit {
+namespace {
+
+// Exceeds the longest line, and fits in a response.
+constexpr std::uint64_t kPageSize = std::uint64_t{1} << 20;
+
+std::string GetField(const boost::json::object& line, const char* key) {
+  const boost::json::value* value = line.if_contains(key);
+  return value != nullptr && value->is_string() ? std::string(value->get_string()) : "";
+}
+
+// The result ends in '/', so it is a prefix of exactly the results for the paths below it.
+std::string FoldPath(const std::string& path) {
+  std::string folded;
+  for (const auto name : absl::StrSplit(path, absl::ByAnyChar("/\\"), absl::SkipEmpty())) {
+    folded += files::FoldName(std::string(name)) + '/';
+  }
+  return folded;
+}
+
+class Filter {
+ public:
+  explicit Filter(const proto::AuditQueryRequest& query)
+      : query_(query),
+        path_(FoldPath(query.path())),
+        user_(files::FoldName(query.user())),
+        since_(FormatTime(WallTime(Duration(query.since())))),
+        until_(
+            FormatTime(query.has_until() ? WallTime(Duration(query.until())) : WallTime::max())) {}
+
+  bool IsTooOld(const std::string& time) const { return time < since_; }
+
+  bool Matches(const boost::json::object& line) const {
+    const std::string time = GetField(line, "time");
+    const std::string type = GetField(line, "type");
+    if (IsTooOld(time) || time > until_ || type == kEndType) return false;
+    if (type == kGapType) return true;
+    return (query_.type().empty() || type == query_.type()) &&
+           (user_.empty() || user_ == files::FoldName(GetField(line, "user")) ||
+            user_ == GetField(line, "sid")) &&
+           (path_.empty() || MatchesPath(line, "path") || MatchesPath(line, "new_path"));
+  }
+
+ private:
+  // A file also disappears when a directory above it is renamed.
+  bool MatchesPath(const boost::json::object& line, const char* key) const {
+    if (!line.contains("share") || (!line.contains(key) && line.contains("path"))) return false;
+    const std::string path = FoldPath(GetField(line, "share") + '/' + GetField(line, key));
+    return path.starts_with(path_) || (line.contains("new_path") && path_.starts_with(path));
+  }
+
+  const proto::AuditQueryRequest& query_;
+  std::string path_;
+  std::string user_;
+  std::string since_;
+  std::string until_;
+};
+
+// Omits those that cannot have a match. A segment ends before its node's next one starts.
+std::vector<Segment> SelectSegments(std::vector<Segment> segments, const Filter& filter,
+                                    const std::string& first_name) {
+  std::vector<Segment> selected;
+  std::set<NodeId> complete_nodes;
+  for (Segment& segment : segments) {
+    if (complete_nodes.contains(segment.writer.id)) continue;
+    if (filter.IsTooOld(segment.start_time)) complete_nodes.insert(segment.writer.id);
+    if (first_name.empty() || segment.GetName() <= first_name)
+      selected.push_back(std::move(segment));
+  }
+  return selected;
+}
+
+boost::json::object MakeGap(const Segment& segment, const std::string& time, const char* detail) {
+  return {{"time", time},
+          {"node", ToInteger(segment.writer.id)},
+          {"type", kGapType},
+          {"detail", detail}};
+}
+
+// Scans the lines of one segment that end before an offset.
+class PageScanner {
+ public:
+  PageScanner(const Segment& segment, const Filter& filter, proto::AuditQueryResponse& response)
+      : segment_(segment), filter_(filter), response_(response), last_time_(segment.start_time) {}
+
+  // Returns the offset before which further matches can be.
+  SystemResult<std::uint64_t> ScanPage(FileSystem& file_system, Descriptor file,
+                                       std::uint64_t end) {
+    const std::uint64_t start = end - std::min(end, kPageSize);
+    std::string bytes(end - start, '\0');
+    const auto byte_count = file_system.ReadFile(file, start, bytes);
+    if (!byte_count) return Fail(byte_count.error());
+    bytes.resize(*byte_count);
+    // The next page has the line that is cut here. Damage can be longer than any line.
+    std::size_t first_index = start == 0 ? 0 : bytes.find('\n') + 1;
+    if (first_index == bytes.size()) first_index = 0;
+    bool has_reached_since = false;
+    for (std::size_t index = first_index, next = 0;
+         (next = bytes.find('\n', index)) != std::string::npos; index = next + 1) {
+      ScanLine(std::string_view(bytes).substr(index, next - index));
+      has_reached_since |= last_type_ != kGapType && filter_.IsTooOld(last_time_);
+    }
+    return has_reached_since ? 0 : start + first_index;
+  }
+
+  // For the last page of a segment whose writer has exited.
+  void CheckEnd() {
+    if (last_type_ == kEndType) return;
+    AddIfMatching(
+        MakeGap(segment_, last_time_, "the node has crashed, so its last events may be missing"));
+  }
+
+ private:
+  void ScanLine(std::string_view text) {
+    boost::json::error_code error;
+    const boost::json::value value = boost::json::parse(text, error);
+    if (value.is_object()) {
+      last_time_ = GetField(value.get_object(), "time");
+      last_type_ = GetField(value.get_object(), "type");
+      AddIfMatching(value.get_object());
+    } else if (std::exchange(last_type_, kGapType) != kGapType) {
+      AddIfMatching(MakeGap(segment_, last_time_, "lines of the log are damaged"));
+    }
+  }
+
+  void AddIfMatching(const boost::json::object& line) {
+    if (filter_.Matches(line)) response_.add_lines(serialize(line));
+  }
+
+  const Segment& segment_;
+  const Filter& filter_;
+  proto::AuditQueryResponse& response_;
+  std::string last_time_;
+  std::string last_type_;
+};
+
+SystemResult<proto::AuditQueryResponse> ReadPage(FileSystem& file_system, Descriptor directory,
+                                                 const proto::AuditQueryRequest& query,
+                                                 std::span<const Member> members) {
+  const Filter filter(query);
+  const auto segments = ListSegments(file_system, directory).map([&](std::vector<Segment> all) {
+    return SelectSegments(std::move(all), filter, query.position().segment());
+  });
+  if (!segments) return Fail(segments.error());
+  proto::AuditQueryResponse response;
+  if (segments->empty()) return response;
+
+  const Segment& segment = segments->front();
+  const auto opened = file_system.OpenFile(directory, segment.GetName(), OpenMode::kRead);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor file(file_system, *opened);
+  const bool is_continued =
+      segment.GetName() == query.position().segment() && query.position().end_offset() != 0;
+  PageScanner scanner(segment, filter, response);
+  const auto offset = file_system.GetMetadata(*file).and_then([&](const FileMetadata& metadata) {
+    return scanner.ScanPage(file_system, *file,
+                            is_continued ? query.position().end_offset() : metadata.size);
+  });
+  if (!offset) return Fail(offset.error());
+  if (!is_continued && std::ranges::count(members, segment.writer) == 0) scanner.CheckEnd();
+  if (*offset > 0 || segments->size() > 1) {
+    response.mutable_next()->set_segment((*segments)[*offset > 0 ? 0 : 1].GetName());
+    response.mutable_next()->set_end_offset(*offset);
+  }
+  return response;
+}
+
+}  // namespace
+
+SystemResult<proto::AuditQueryResponse> ReadLogPage(FileSystem& file_system,
+                                                    const std::string& cluster_directory,
+                                                    const proto::AuditQueryRequest& query,
+                                                    std::span<const Member> members) {
+  const auto opened = file_system.OpenRoot(cluster_directory + '/' + kDirectoryName);
+  if (opened == Fail(std::errc::no_such_file_or_directory)) return {};
+  if (!opened) return Fail(opened.error());
+  return ReadPage(file_system, *ScopedDescriptor(file_system, *opened), query, members);
+}
+
+}  // namespace godwit::audit

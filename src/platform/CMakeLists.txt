@@ -2,12 +2,14 @@
 godwit_add_library(network
   SOURCES
     kerberos/gssapi.cc
+    network/client_socket.cc
     network/connection.cc
     network/endpoint.cc
     network/listener.cc
     network/socket.cc
     runtime/event_loop.cc
-    runtime/fork_join_pool.cc
+    runtime/io_loop.cc
+    runtime/io_thread_pool.cc
     tls/certificates.cc
     tls/openssl_aead.cc
     tls/random.cc

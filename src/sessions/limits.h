@@ -6,10 +6,6 @@
 
 namespace godwit::sessions {
 
-// A connection starts this many pipelined requests before the others are served again.
-// journal/overload.md has its effect on latency and throughput.
-inline constexpr std::size_t kMaxConsecutiveRequestCount = 32;
-
 // The limits of sessions; docs/security.md lists them for users.
 struct Limits {
   // A request beyond one of these fails with kInsufficientResources.

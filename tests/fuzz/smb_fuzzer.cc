@@ -16,9 +16,9 @@ constexpr std::uint32_t kControlCodes[] = {0x11C017, 0x900C4,  0x940CF,  0x980C8
                                            0x900C0,  0x140078, 0x1480F2, 0x144064};
 
 // Keeps the last frame.
-class FakeSocket final : public platform::Connection {
+class FakeConnection final : public platform::Connection {
  public:
-  explicit FakeSocket(std::string& frame) : frame_(frame) {}
+  explicit FakeConnection(std::string& frame) : frame_(frame) {}
 
   char* AllocateFrame(std::size_t payload_size) override {
     return frame_.assign(payload_size, '\0').data();
@@ -36,6 +36,30 @@ class FakeSocket final : public platform::Connection {
  private:
   std::string& frame_;
   platform::Endpoint endpoint_;
+};
+
+class FakeSocket final : public platform::ClientSocket {
+ public:
+  explicit FakeSocket(std::string& frame) : connection_(frame) {}
+
+  void PostWriter(std::size_t /*byte_count*/, Writer writer) override { writer(connection_); }
+  std::size_t GetUnsentByteCount() const override { return 0; }
+  std::size_t GetBufferedByteCount() const override { return 0; }
+  void PauseReading() override {}
+  void ResumeReading() override {}
+  void SetMaxFrameSize(std::size_t /*max_frame_size*/) override {}
+  void Abort() override {}
+  const platform::Endpoint& GetLocalEndpoint() const override {
+    return connection_.GetLocalEndpoint();
+  }
+  const platform::Endpoint& GetRemoteEndpoint() const override {
+    return connection_.GetRemoteEndpoint();
+  }
+
+ private:
+  void CloseAndDelete() override { delete this; }
+
+  FakeConnection connection_;
 };
 
 class Harness final : public sessions::SessionFixture {
@@ -204,7 +228,9 @@ class Harness final : public sessions::SessionFixture {
     }
   }
 
-  void SendFrame(std::string_view frame) { handler_->HandleFrame(frame); }
+  void SendFrame(std::string_view frame) {
+    if (connection_->IsOpen()) decoder_(frame)();
+  }
 
   FuzzedDataProvider& input_;
   std::string response_;
@@ -212,12 +238,12 @@ class Harness final : public sessions::SessionFixture {
   std::uint64_t session_id_ = 0;
   std::uint32_t tree_id_ = 0;
   std::uint64_t last_handle_id_ = 0;  // Of the initial handles.
-  platform::Connection::Handler* handler_ = nullptr;
+  platform::ClientSocket::Decoder decoder_;
   ServerContext server_{manager};
   ClientConnectionPointer connection_{
-      new ClientConnection(server_, ConnectionId{}, [this](auto& handler) {
-        handler_ = &handler;
-        return std::make_unique<FakeSocket>(response_);
+      new ClientConnection(server_, ConnectionId{}, [this](auto decoder, auto& /*handler*/) {
+        decoder_ = std::move(decoder);
+        return platform::ClientSocket::Pointer(new FakeSocket(response_));
       })};
 };
 

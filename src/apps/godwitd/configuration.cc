@@ -206,8 +206,11 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   configuration.file_values = file->ListValues();
   configuration.node_id = ReadNodeId(root["node_id"]);
   configuration.state_directory = root["state_directory"].GetPath();
-  if (const Setting count = root["send_thread_count"]; count.IsPresent()) {
-    configuration.send_thread_count = count.GetInteger(0, 7);
+  // The first is the former name.
+  for (const char* key : {"send_thread_count", "io_thread_count"}) {
+    if (const Setting count = root[key]; count.IsPresent()) {
+      configuration.io_thread_count = count.GetInteger(0, platform::kMaxIoThreadCount);
+    }
   }
   const Setting memory_budget = root["memory_budget_mib"];
   configuration.node.sessions.max_node_memory_bytes =

@@ -46,7 +46,7 @@ struct Configuration {
   std::filesystem::path state_directory;
   spdlog::level::level_enum log_level = spdlog::level::info;
   platform::LogFormat log_format = platform::LogFormat::kText;
-  std::size_t send_thread_count = platform::ChooseSendThreadCount(/*node_count=*/1);
+  std::size_t io_thread_count = platform::ChooseIoThreadCount(/*node_count=*/1);
   std::optional<platform::Endpoint> monitoring_endpoint;
   HealthLimits health;
   HookSettings hooks;

@@ -16,7 +16,7 @@
 #include "platform/network/tcp_reliable_transport.h"
 #include "platform/runtime/allocator.h"
 #include "platform/runtime/async_log.h"
-#include "platform/runtime/fork_join_pool.h"
+#include "platform/runtime/io_thread_pool.h"
 #include "platform/runtime/signals.h"
 #include "platform/storage/inline_storage.h"
 #include "platform/storage/limited_file_system.h"
@@ -71,11 +71,8 @@ frontend::smb::Options GetSmbOptions(const Configuration& configuration, Descrip
 // An event loop and what belongs to it.
 template <typename StorageType>
 struct Loop {
-  Loop(Member self, spdlog::logger& logger, platform::ForkJoinPool* flush_pool,
-       auto... storage_arguments)
-      : events(flush_pool),
-        environment{self, events, counters, logger},
-        storage(events, storage_arguments...) {}
+  Loop(Member self, spdlog::logger& logger, auto... storage_arguments)
+      : environment{self, events, counters, logger}, storage(events, storage_arguments...) {}
 
   platform::EventLoop events;
   Counters counters;
@@ -93,10 +90,9 @@ class Daemon {
         log_(self_.id, configuration.log_level, configuration.log_format),
         call_limiter_(platform::CreateCallLimiter(configuration.node.membership.cluster_directory,
                                                   budget.job_count)),
-        flush_pool_(configuration.send_thread_count),
-        control_(self_, log_.GetControlLogger(), nullptr, nullptr),
-        record_(self_, log_.GetLogger(), &flush_pool_, &lease_guard_, budget.job_count,
-                call_limiter_.get()),
+        control_(self_, log_.GetControlLogger(), nullptr),
+        record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count, call_limiter_.get()),
+        io_threads_(record_.events, configuration.io_thread_count),
         host_(configuration.host, control_.events,
               {record_.events, lease_guard_, record_.storage.GetLoopThreadId()}, log_),
         active_directory_(record_.events, record_.environment),
@@ -129,9 +125,10 @@ class Daemon {
               GetNodeOptions(configuration, credentials, budget)),
         monitoring_({configuration, budget, control_.environment, record_.environment,
                      record_.events, record_.storage, cryptography_, connection_registry_, node_}),
-        native_server_(record_.events, credentials.server_tls, node_.GetSessionManager(),
-                       connection_registry_, {.max_connection_count = budget.connection_count}),
-        smb_server_(record_.events, node_.GetSessionManager(), connection_registry_,
+        native_server_(record_.events, io_threads_, credentials.server_tls,
+                       node_.GetSessionManager(), connection_registry_,
+                       {.max_connection_count = budget.connection_count}),
+        smb_server_(record_.events, io_threads_, node_.GetSessionManager(), connection_registry_,
                     GetSmbOptions(configuration, budget)),
         smb_port_(configuration.node.smb.port),
         client_endpoint_(configuration.client_endpoints.at(self_.id)),
@@ -281,9 +278,9 @@ class Daemon {
   platform::AsyncLog log_;
   platform::LeaseGuard lease_guard_;
   const std::unique_ptr<platform::CallLimiter> call_limiter_;  // Can be null.
-  platform::ForkJoinPool flush_pool_;
   Loop<platform::ThreadPoolStorage> control_;
   Loop<platform::InlineStorage> record_;
+  platform::IoThreadPool io_threads_;
   platform::LinuxHost host_;
   domain::ActiveDirectory active_directory_;
   platform::TcpDatagramTransport datagram_transport_;

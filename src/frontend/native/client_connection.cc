@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include <google/protobuf/stubs/logging.h>
-
-#include "frontend/native/field_limit.h"
 #include "frontend/native/operations.h"
 #include "frontend/native/request_traits.h"
 #include "frontend/native/responses.h"
@@ -14,25 +11,7 @@
 namespace godwit::frontend::native {
 namespace {
 
-// After a failure the request has no body, but still has its ID if that preceded the error. This
-// way a path that is not UTF-8 gets an answer.
-Status DecodeRequest(std::string_view payload, Exchange& exchange) {
-  const google::protobuf::LogSilencer silencer;  // Otherwise any client could fill the log.
-  proto::Request& request = exchange.GetRequest();
-  const std::optional<ExcessField> excess = FindExcessField(payload);
-  if (excess) payload = payload.substr(0, excess->offset);
-  if (request.ParseFromArray(payload.data(), static_cast<int>(payload.size())) && !excess) {
-    return Status::kSuccess;
-  }
-  request.clear_body();
-  exchange.GetResponse().set_error_message(
-      excess ? fmt::format("the request has too many elements; expected at most {} fields",
-                           kMaxFieldCount)
-             : "the request is malformed, or a string is not UTF-8");
-  const bool has_too_many_ranges = excess && (excess->number == proto::Request::kLockFieldNumber ||
-                                              excess->number == proto::Request::kUnlockFieldNumber);
-  return has_too_many_ranges ? Status::kInsufficientResources : Status::kInvalidParameter;
-}
+constexpr std::size_t kInlineResponseSize = 128;
 
 // A lock request that can wait has its own histogram, because other clients decide its latency.
 LatencyHistogram& GetLatencyHistogram(ServerContext& server, const proto::Request& request) {
@@ -64,12 +43,14 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                                    platform::UniqueDescriptor socket)
     : server_(server),
       id_(id),
-      transport_(platform::Connection::Accept(
-          server.loop, std::move(socket),
-          {.tls = &server.tls,
-           .can_peer_pause = true,
-           .max_consecutive_frame_count = sessions::kMaxConsecutiveRequestCount,
-           .registry = &server.registry},
+      transport_(platform::ClientSocket::Accept(
+          server.io_threads.SelectLoop(), std::move(socket),
+          {.tls = &server.tls, .can_peer_pause = true}, server.registry,
+          [this](std::string_view payload) -> Callback {
+            return [this, request = DecodeRequest(payload)]() mutable {
+              HandleRequest(std::move(request));
+            };
+          },
           *this)),
       close_timer_(server.loop) {
   AwaitAuthentication();
@@ -81,11 +62,12 @@ void ClientConnection::Reset() {
   Close();
 }
 
-void ClientConnection::HandleFrame(std::string_view payload) {
+void ClientConnection::HandleRequest(RequestPointer decoded) {
   if (moved_session_) return;
-  if (is_logging_off_) return HandleFrameDuringLogoff(payload);
+  if (is_logging_off_) return HandleRequestDuringLogoff(std::move(decoded));
   is_resume_unconfirmed_ = false;
-  server_.requests.Spawn(session_ ? ServeSessionRequest(payload) : ServeSetupRequest(payload));
+  server_.requests.Spawn(session_ ? ServeSessionRequest(std::move(decoded))
+                                  : ServeSetupRequest(std::move(decoded)));
 }
 
 void ClientConnection::HandleClosed(const platform::CloseReason& reason) {
@@ -104,7 +86,13 @@ void ClientConnection::HandleClosed(const platform::CloseReason& reason) {
 }
 
 void ClientConnection::SendResponse(std::string_view head, std::string_view tail) {
-  transport_->SendFrame(head, tail);
+  fmt::basic_memory_buffer<char, kInlineResponseSize> frame;
+  frame.reserve(head.size() + tail.size());
+  frame.append(head);
+  frame.append(tail);
+  transport_->PostWriter(head.size() + tail.size(), [frame = std::move(frame)](auto& connection) {
+    connection.SendFrame({frame.data(), frame.size()});
+  });
   UpdateFlowControl();
 }
 
@@ -126,13 +114,13 @@ void ClientConnection::HandleMoved(const std::string& server_address) {
   SendResponse(notice.SerializeAsString(), {});
 }
 
-Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
+Task<> ClientConnection::ServeSessionRequest(RequestPointer decoded) {
   const ClientConnectionPointer self(this);
   const sessions::SessionPointer session = session_;
   const sessions::Session::RequestScope request_scope(*session);
-  Exchange exchange;
+  Exchange& exchange = decoded->exchange;
   const proto::Request& request = exchange.GetRequest();
-  Status status = DecodeRequest(payload, exchange);
+  Status status = decoded->status;
   if (request.id() == 0) co_return ResetAfterProtocolError("a frame has no request ID");
 
   // The client resumes, is asked for a new ticket, and then repeats the request.
@@ -148,7 +136,9 @@ Task<> ClientConnection::ServeSessionRequest(std::string_view payload) {
   }
   if (request.has_logoff()) co_return co_await LogOff(exchange);
 
-  if (status == Status::kSuccess) status = co_await RunInWindow(*session, exchange, payload.size());
+  if (status == Status::kSuccess) {
+    status = co_await RunInWindow(*session, exchange, decoded->payload_size);
+  }
   if (status == Status::kInsufficientResources && exchange.GetResponse().error_message().empty()) {
     exchange.GetResponse().set_error_message(session->DescribeLimits());
   }
@@ -183,10 +173,10 @@ Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange&
   co_return status;
 }
 
-Task<> ClientConnection::ServeSetupRequest(std::string_view payload) {
+Task<> ClientConnection::ServeSetupRequest(RequestPointer decoded) {
   const ClientConnectionPointer self(this);
-  Exchange exchange;
-  Status status = DecodeRequest(payload, exchange);
+  Exchange& exchange = decoded->exchange;
+  Status status = decoded->status;
   if (exchange.GetRequest().id() == 0)
     co_return ResetAfterProtocolError("a frame has no request ID");
 
@@ -315,18 +305,18 @@ Task<> ClientConnection::LogOff(Exchange& exchange) {
   if (!transport_) co_return;
   AwaitAuthentication();
   SendResponse(EncodeResponse(exchange, status, server_.encoding_buffer), {});
-  if (const auto payload = std::exchange(frame_after_logoff_, std::nullopt)) HandleFrame(*payload);
+  if (request_after_logoff_) HandleRequest(std::move(request_after_logoff_));
 }
 
 // A logoff syncs the written files. Without answers to its echoes, the client would try to resume
 // meanwhile, find no session, and report saved data as lost. Any other request waits.
-void ClientConnection::HandleFrameDuringLogoff(std::string_view payload) {
-  Exchange exchange;
-  if (DecodeRequest(payload, exchange) == Status::kSuccess && exchange.GetRequest().has_echo()) {
+void ClientConnection::HandleRequestDuringLogoff(RequestPointer decoded) {
+  Exchange& exchange = decoded->exchange;
+  if (exchange.GetRequest().has_echo()) {
     exchange.GetResponse().mutable_echo();
     return SendResponse(EncodeResponse(exchange, Status::kSuccess, server_.encoding_buffer), {});
   }
-  frame_after_logoff_ = payload;
+  request_after_logoff_ = std::move(decoded);
   is_changing_session_ = true;
   UpdateFlowControl();
 }

@@ -3,19 +3,19 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
 #include <absl/container/btree_set.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "platform/network/connection.h"
+#include "frontend/native/request_decoder.h"
+#include "platform/network/client_socket.h"
+#include "platform/runtime/io_thread_pool.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::frontend::native {
 
-class Exchange;
 struct ServerContext;
 
 // docs/security.md lists these for users.
@@ -36,7 +36,7 @@ enum class ConnectionId : std::uint64_t {};  // In the order of acceptance.
 // to its response. A request outlives its connection, and is answered on the session's current one.
 class ClientConnection final
     : public boost::intrusive_ref_counter<ClientConnection, boost::thread_unsafe_counter>,
-      private platform::Connection::Handler,
+      private platform::ClientSocket::Handler,
       private sessions::ClientLink {
  public:
   ClientConnection(ServerContext& server, ConnectionId id, platform::UniqueDescriptor socket);
@@ -45,18 +45,18 @@ class ClientConnection final
   void Reset();
 
  private:
-  void HandleFrame(std::string_view payload) override;
-  void HandleInputGrowth() override { UpdateFlowControl(); }
-  void HandleDrained() override { UpdateFlowControl(); }
+  using RequestPointer = std::unique_ptr<DecodedRequest>;
+
+  void HandleBufferChange() override { UpdateFlowControl(); }
   void HandleClosed(const platform::CloseReason& reason) override;
   void SendResponse(std::string_view head, std::string_view tail) override;
   void HandleDetached() override;
   void UpdateFlowControl() override;
   void HandleMoved(const std::string& server_address) override;
 
-  // Both use `payload` only until their first suspension.
-  Task<> ServeSessionRequest(std::string_view payload);
-  Task<> ServeSetupRequest(std::string_view payload);
+  void HandleRequest(RequestPointer decoded);
+  Task<> ServeSessionRequest(RequestPointer decoded);
+  Task<> ServeSetupRequest(RequestPointer decoded);
 
   Task<Status> RunInWindow(sessions::Session& session, Exchange& exchange,
                            std::size_t payload_size);
@@ -69,7 +69,7 @@ class ClientConnection final
   Task<Status> StartSession(Exchange& exchange);
   Task<Status> ResumeSession(Exchange& exchange);
   Task<> LogOff(Exchange& exchange);
-  void HandleFrameDuringLogoff(std::string_view payload);
+  void HandleRequestDuringLogoff(RequestPointer decoded);
 
   sessions::Attachment MakeAttachment();
   void BindSession(sessions::SessionPointer session, Exchange& exchange);
@@ -82,12 +82,12 @@ class ClientConnection final
 
   ServerContext& server_;
   ConnectionId id_;
-  std::unique_ptr<platform::Connection> transport_;  // Null after Close.
+  platform::ClientSocket::Pointer transport_;  // Null after Close.
   sessions::SessionPointer session_;
   // Set once the session has moved away, until the client disconnects. Its charge stays too.
   sessions::SessionPointer moved_session_;
   Timer close_timer_;  // Pending without a session, and after an overflow of the buffers.
-  std::optional<std::string> frame_after_logoff_;
+  RequestPointer request_after_logoff_;
   std::uint16_t probe_port_ = 0;
   bool is_negotiated_ = false;
   bool is_logging_off_ = false;
@@ -101,6 +101,7 @@ using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;
 // What the connections of one server share.
 struct ServerContext {
   platform::EventLoop& loop;
+  platform::IoThreadPool& io_threads;
   const platform::TlsContext& tls;
   sessions::SessionManager& sessions;
   platform::ConnectionRegistry& registry;

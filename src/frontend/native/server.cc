@@ -7,11 +7,15 @@
 
 namespace godwit::frontend::native {
 
-Server::Server(platform::EventLoop& loop, const platform::TlsContext& tls,
-               sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
-               const ConnectionLimits& limits)
-    : context_{
-          .loop = loop, .tls = tls, .sessions = sessions, .registry = registry, .limits = limits} {
+Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
+               const platform::TlsContext& tls, sessions::SessionManager& sessions,
+               platform::ConnectionRegistry& registry, const ConnectionLimits& limits)
+    : context_{.loop = loop,
+               .io_threads = io_threads,
+               .tls = tls,
+               .sessions = sessions,
+               .registry = registry,
+               .limits = limits} {
   sessions.SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
 }
 

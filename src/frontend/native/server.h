@@ -14,9 +14,9 @@ namespace godwit::frontend::native {
 // loop has stopped, and before the SessionManager.
 class Server {
  public:
-  Server(platform::EventLoop& loop, const platform::TlsContext& tls,
-         sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
-         const ConnectionLimits& limits = {});
+  Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
+         const platform::TlsContext& tls, sessions::SessionManager& sessions,
+         platform::ConnectionRegistry& registry, const ConnectionLimits& limits = {});
 
   // The error names the endpoint and the cause.
   Result<void, std::string> Listen(const platform::Endpoint& endpoint);

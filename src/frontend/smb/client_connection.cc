@@ -86,7 +86,13 @@ void ClientConnection::CancelRequest(std::uint64_t message_id) {
 
 void ClientConnection::SendResponses(std::span<char> messages,
                                      std::uint64_t encrypting_session_id) {
-  if (transport_) transport_->SendResponses(messages, encrypting_session_id);
+  Buffer copy;
+  copy.append(messages.data(), messages.data() + messages.size());
+  SendResponses(std::move(copy), encrypting_session_id);
+}
+
+void ClientConnection::SendResponses(Buffer&& messages, std::uint64_t encrypting_session_id) {
+  if (transport_) transport_->SendResponses(std::move(messages), encrypting_session_id);
 }
 
 // A lease belongs to no session, so its notification has no key to be signed or encrypted with.
@@ -104,7 +110,7 @@ void ClientConnection::SendLeaseBreak(SessionId session_id, sessions::HandleId h
 
 void ClientConnection::UpdateFlowControl() {
   if (!transport_) return;
-  platform::Connection& socket = transport_->GetSocket();
+  platform::ClientSocket& socket = transport_->GetSocket();
   // The reset is deferred, because a caller may be inside the lock service.
   if (!request_window_.SetBufferedBytes(socket.GetBufferedByteCount())) {
     has_overflowed_ = true;
@@ -148,7 +154,10 @@ void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
   Reset();
 }
 
-void ClientConnection::HandleRequests(RequestFrame frame) {
+void ClientConnection::HandleRequests(std::unique_ptr<RequestFrame> frame) {
+  if (frame->encrypting_session_id != 0 && !sessions_.contains(frame->encrypting_session_id)) {
+    return ResetAfterProtocolError("a frame is encrypted for a session that has been removed");
+  }
   server_.requests.Spawn(ServeFrame(this, std::move(frame)));
 }
 

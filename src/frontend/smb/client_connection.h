@@ -81,6 +81,8 @@ class ClientConnection final
 
   // See Transport::SendResponses.
   void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
+  // The same without a copy.
+  void SendResponses(Buffer&& messages, std::uint64_t encrypting_session_id);
   void UpdateFlowControl() override;
 
   // Both may destroy this object.
@@ -88,7 +90,7 @@ class ClientConnection final
   void ResetAfterProtocolError(std::string_view cause);
 
  private:
-  void HandleRequests(RequestFrame frame) override;
+  void HandleRequests(std::unique_ptr<RequestFrame> frame) override;
   void HandleSmb1Message(std::string_view message) override;
   void HandleBufferChange() override { UpdateFlowControl(); }
   void HandleClosed(std::string_view protocol_error) override;

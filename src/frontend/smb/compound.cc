@@ -161,7 +161,7 @@ class Compound {
       if (!has_waited) RecordLatency(server, request.header.GetCommand(), start_time);
       FinishResponse(exchange, status);
     }
-    writer_.SendFinishedResponses();
+    writer_.SendLastResponses();
   }
 
  private:
@@ -272,20 +272,20 @@ class Compound {
   const SmbSessionPointer encrypting_session_;  // The reference keeps its keys in the transport.
   ResponseWriter writer_;
   ChainState chain_;
-  std::size_t index_ = 0;                                      // Of the request in progress.
-  std::bitset<Transport::kMaxCompoundCharge> async_requests_;  // They had an interim response.
+  std::size_t index_ = 0;                                         // Of the request in progress.
+  std::bitset<RequestFrame::kMaxCompoundCharge> async_requests_;  // They had an interim response.
   Timer lock_timer_;
   std::optional<ClientConnection::UnsentGrant> unsent_grant_;
 };
 
 }  // namespace
 
-Task<> ServeFrame(ClientConnectionPointer connection, RequestFrame frame) {
-  Compound compound(*connection, frame);
-  if (frame.requests.front().header.GetCommand() == Command::kCancel) {
+Task<> ServeFrame(ClientConnectionPointer connection, std::unique_ptr<RequestFrame> frame) {
+  Compound compound(*connection, *frame);
+  if (frame->requests.front().header.GetCommand() == Command::kCancel) {
     co_return compound.ExecuteCancel();
   }
-  for (const Request& request : frame.requests) {
+  for (const Request& request : frame->requests) {
     if (!connection->GetCreditWindow().ConsumeIds(request.header.message_id,
                                                   request.header.GetCreditCharge())) {
       co_return connection->ResetAfterProtocolError("a MessageId is outside the credit window");

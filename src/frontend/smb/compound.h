@@ -6,6 +6,6 @@ namespace godwit::frontend::smb {
 
 // Authorizes and executes the requests of one frame in order, and sends their responses (MS-SMB2
 // 3.3.5.2). If they are slow, each gets an interim response first.
-Task<> ServeFrame(ClientConnectionPointer connection, RequestFrame frame);
+Task<> ServeFrame(ClientConnectionPointer connection, std::unique_ptr<RequestFrame> frame);
 
 }  // namespace godwit::frontend::smb

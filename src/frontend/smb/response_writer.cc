@@ -40,11 +40,17 @@ void ResponseWriter::SendFinishedResponses() {
                             encrypting_session_id_);
 }
 
+void ResponseWriter::SendLastResponses() {
+  if (unsent_offset_ > 0 || finished_size_ == 0) return SendFinishedResponses();
+  unsent_offset_ = finished_size_;
+  connection_.SendResponses(std::move(output_), encrypting_session_id_);
+}
+
 void ResponseWriter::SendInterimResponse(Header header) {
   Buffer response;
   AppendStructure(response, header);
   AppendStructure(response, ErrorResponse{});
-  connection_.SendResponses({response.data(), response.size()}, encrypting_session_id_);
+  connection_.SendResponses(std::move(response), encrypting_session_id_);
 }
 
 }  // namespace godwit::frontend::smb

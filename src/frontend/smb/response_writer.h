@@ -24,6 +24,9 @@ class ResponseWriter {
   void SendFinishedResponses();
   // Sends it in a frame of its own, so that no client has to find it inside a compound.
   void SendInterimResponse(Header header);
+  // As SendFinishedResponses, but passes on the buffer instead of a copy. Only the destructor and
+  // SendFinishedResponses may follow.
+  void SendLastResponses();
 
  private:
   ClientConnection& connection_;

@@ -7,9 +7,10 @@ constexpr std::uint32_t kNetBiosKeepalive = 0x85000000;  // RFC 1002, section 4.
 
 }  // namespace
 
-Server::Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
-               platform::ConnectionRegistry& registry, const Options& options)
-    : loop_(loop), registry_(registry), context_{sessions, options} {}
+Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
+               sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
+               const Options& options)
+    : loop_(loop), io_threads_(io_threads), registry_(registry), context_{sessions, options} {}
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
   return platform::Listener::Listen(loop_, endpoint,
@@ -28,14 +29,12 @@ void Server::AcceptConnection(platform::UniqueDescriptor socket) {
     if (context_.unauthenticated_ids.empty()) return;
     context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();
   }
-  const auto create_socket = [&](platform::Connection::Handler& handler) {
-    return platform::Connection::Accept(
-        loop_, std::move(socket),
-        {.can_peer_pause = true,
-         .keepalive_header = kNetBiosKeepalive,
-         .max_consecutive_frame_count = sessions::kMaxConsecutiveRequestCount,
-         .registry = &registry_},
-        handler);
+  const auto create_socket = [&](platform::ClientSocket::Decoder decoder,
+                                 platform::ClientSocket::Handler& handler) {
+    return platform::ClientSocket::Accept(
+        io_threads_.SelectLoop(), std::move(socket),
+        {.can_peer_pause = true, .keepalive_header = kNetBiosKeepalive}, registry_,
+        std::move(decoder), handler);
   };
   const ConnectionId id{++last_connection_id_};
   context_.connections.emplace(id, new ClientConnection(context_, id, create_socket));

@@ -7,6 +7,7 @@
 #include "frontend/smb/client_connection.h"
 #include "platform/network/connection_registry.h"
 #include "platform/network/listener.h"
+#include "platform/runtime/io_thread_pool.h"
 
 namespace godwit::frontend::smb {
 
@@ -14,8 +15,9 @@ namespace godwit::frontend::smb {
 // has stopped, and before the SessionManager.
 class Server {
  public:
-  Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
-         platform::ConnectionRegistry& registry, const Options& options);
+  Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
+         sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
+         const Options& options);
 
   // The error names the endpoint and the cause.
   Result<void, std::string> Listen(const platform::Endpoint& endpoint);
@@ -31,6 +33,7 @@ class Server {
 
  private:
   platform::EventLoop& loop_;
+  platform::IoThreadPool& io_threads_;
   platform::ConnectionRegistry& registry_;
   ServerContext context_;
   std::uint64_t last_connection_id_ = 0;

@@ -1,103 +1,56 @@
 #include "frontend/smb/transport.h"
 
+#include <string>
 #include <utility>
 
 namespace godwit::frontend::smb {
 namespace {
 
-// Fills `frame.requests`. The error is the cause of a reset.
-Result<void, std::string_view> SplitRequests(RequestFrame& frame) {
-  std::size_t credit_charge = 0;
-  for (std::size_t offset = 0;;) {
-    const std::string_view remainder = GetBytes(frame.bytes).substr(offset);
-    const auto header = ReadStructure<Header>(remainder);
-    if (!header || header->protocol_id != Header::kProtocolId ||
-        header->structure_size != sizeof(Header) || header->HasFlag(Header::kResponse)) {
-      return Fail("expected an SMB2 request header");
-    }
-    const bool is_last = header->next_command == 0;
-    const std::size_t size = is_last ? remainder.size() : header->next_command.value();
-    if (!is_last && (size < sizeof(Header) || size > remainder.size() || size % 8 != 0)) {
-      return Fail("NextCommand is unaligned or out of range");
-    }
-    frame.requests.push_back({*header, offset, size});
-    credit_charge += header->GetCreditCharge();
-    if (header->GetCommand() == Command::kCancel) {
-      if (size != frame.bytes.size()) return Fail("CANCEL is part of a compound");
-    } else if (credit_charge > Transport::kMaxCompoundCharge) {
-      return Fail("the frame's CreditCharge exceeds 128");
-    }
-    if (is_last) return {};
-    offset += size;
+// Runs on the I/O loop. Only the returned callback uses `handler`.
+Callback DecodeFrame(FrameCodec& codec, std::string_view payload, Transport::Handler& handler) {
+  if (payload.starts_with("\xFFSMB")) {
+    return [&handler, message = std::string(payload)] { handler.HandleSmb1Message(message); };
   }
+  auto frame = std::make_unique_for_overwrite<RequestFrame>();
+  if (const auto decoded = codec.DecodeRequests(payload, *frame); !decoded) {
+    return [&handler, cause = decoded.error()] { handler.HandleClosed(cause); };
+  }
+  return
+      [&handler, frame = std::move(frame)]() mutable { handler.HandleRequests(std::move(frame)); };
 }
 
 }  // namespace
 
+Transport::Transport(SocketFactory create_socket, Handler& handler) : handler_(handler) {
+  auto codec = std::make_unique<FrameCodec>();
+  codec_ = codec.get();
+  socket_ =
+      create_socket([codec = std::move(codec), &handler](
+                        std::string_view payload) { return DecodeFrame(*codec, payload, handler); },
+                    *this);
+}
+
 void Transport::AddKeys(std::uint64_t session_id, SessionKeys keys) {
-  keys_.emplace(session_id, std::move(keys));
+  socket_->PostWriter(0, [codec = codec_, session_id, keys = std::move(keys)](auto&) mutable {
+    codec->AddKeys(session_id, std::move(keys));
+  });
 }
 
-void Transport::SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id) {
-  const std::string_view bytes(messages.data(), messages.size());
-  if (encrypting_session_id != 0) {
-    return keys_.at(encrypting_session_id)
-        .cipher->EncryptFrame(bytes,
-                              socket_->AllocateFrame(sizeof(TransformHeader) + bytes.size()));
-  }
-  for (std::size_t offset = 0; offset < bytes.size();) {
-    const Header header = ReadStructure<Header>(bytes, offset).value();
-    const std::size_t size =
-        header.next_command == 0 ? bytes.size() - offset : header.next_command.value();
-    SessionKeys* const keys =
-        header.HasFlag(Header::kSigned) ? FindKeys(header.session_id) : nullptr;
-    if (keys != nullptr) keys->signer.SignMessage(messages.subspan(offset, size));
-    offset += size;
-  }
-  socket_->SendFrame(bytes);
+void Transport::RemoveKeys(std::uint64_t session_id) {
+  socket_->PostWriter(0, [codec = codec_, session_id](auto&) { codec->RemoveKeys(session_id); });
 }
 
-void Transport::HandleFrame(std::string_view payload) {
-  if (payload.starts_with("\xFFSMB")) return handler_.HandleSmb1Message(payload);
-  RequestFrame frame;
-  if (ReadStructure<Le32>(payload) != TransformHeader::kProtocolId) {
-    frame.bytes.append(payload);
-  } else if (!DecryptFrame(payload, frame)) {
-    return handler_.HandleClosed("an encrypted frame is not authentic");
-  }
-  if (const auto split = SplitRequests(frame); !split) return handler_.HandleClosed(split.error());
-  if (frame.encrypting_session_id == 0) VerifySignatures(frame);
-  handler_.HandleRequests(std::move(frame));
+void Transport::SendResponses(Buffer messages, std::uint64_t encrypting_session_id) {
+  const std::size_t byte_count = messages.size();
+  socket_->PostWriter(byte_count, [codec = codec_, encrypting_session_id,
+                                   messages = std::move(messages)](auto& connection) mutable {
+    codec->SendResponses(messages, encrypting_session_id, connection);
+  });
 }
 
 void Transport::HandleClosed(const platform::CloseReason& reason) {
   const bool is_violation = reason.kind == platform::CloseReason::Kind::kProtocolError;
   handler_.HandleClosed(is_violation ? reason.message : "");
-}
-
-SessionKeys* Transport::FindKeys(std::uint64_t session_id) {
-  const auto entry = keys_.find(session_id);
-  return entry == keys_.end() ? nullptr : &entry->second;
-}
-
-bool Transport::DecryptFrame(std::string_view payload, RequestFrame& frame) {
-  const auto header = ReadStructure<TransformHeader>(payload);
-  SessionKeys* const keys = header ? FindKeys(header->session_id) : nullptr;
-  if (keys == nullptr || !keys->cipher) return false;
-  frame.encrypting_session_id = header->session_id;
-  return keys->cipher->DecryptFrame(payload, frame.bytes);
-}
-
-void Transport::VerifySignatures(RequestFrame& frame) {
-  std::uint64_t session_id = 0;  // A related request has that of its predecessor.
-  for (RequestFrame::Request& request : frame.requests) {
-    if (!request.header.HasFlag(Header::kRelated)) session_id = request.header.session_id;
-    SessionKeys* const keys =
-        request.header.HasFlag(Header::kSigned) ? FindKeys(session_id) : nullptr;
-    if (keys != nullptr && keys->signer.VerifyMessage(frame.GetMessage(request))) {
-      request.signing_session_id = session_id;
-    }
-  }
 }
 
 }  // namespace godwit::frontend::smb

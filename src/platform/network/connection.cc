@@ -5,7 +5,6 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
-#include "platform/network/connection_registry.h"
 #include "platform/network/output_monitor.h"
 #include "platform/network/segmented_byte_queue.h"
 #include "platform/network/socket.h"
@@ -41,7 +40,6 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
         handler_(handler),
         has_handshake_priority_(options.has_handshake_priority),
         keepalive_header_(options.keepalive_header),
-        max_consecutive_frame_count_(options.max_consecutive_frame_count),
         max_frame_size_(options.max_frame_size) {
     if (options.tls != nullptr) tls_.emplace(*options.tls, role, wire_output_);
   }
@@ -62,10 +60,6 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     }
     local_endpoint_ = Endpoint::GetLocalEndpoint(*socket_);
     remote_endpoint_ = Endpoint::GetRemoteEndpoint(*socket_);
-    if (options.registry != nullptr) {
-      usage_ = &options.registry->GetUsage(local_endpoint_.GetAddress());
-      usage_->connections.insert(this);
-    }
     state_ = State::kHandshaking;
     UpdateEventMask();
     if (!tls_) loop_.ScheduleBackgroundWork(*this);
@@ -154,10 +148,6 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     if (has_failed) return ReportSocketError(TakeSocketError());
     is_input_masked_ = true;
     UpdateEventMask();
-  }
-
-  void PrepareFlush() override {
-    if (state_ == State::kEstablished) SendOutput();
   }
 
   void HandleFlush() override {
@@ -255,11 +245,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   bool DeliverInput() {
     if (state_ != State::kEstablished) return true;
-    for (std::size_t count = 0; !is_paused_ && input_.GetSize() >= kFrameHeaderSize; ++count) {
-      if (count == max_consecutive_frame_count_) {
-        ScheduleDelivery();
-        return true;
-      }
+    while (!is_paused_ && input_.GetSize() >= kFrameHeaderSize) {
       const std::string_view bytes = input_.GetBytes();
       const std::size_t payload_size = boost::endian::load_big_u32(ToUnsigned(bytes));
       if (payload_size == keepalive_header_) {
@@ -355,7 +341,6 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   }
 
   void CloseSocket() {
-    if (usage_ != nullptr) usage_->connections.erase(this);
     if (output_monitor_) output_monitor_->Stop();
     loop_.UnwatchDescriptor(*socket_);
     socket_ = {};
@@ -391,7 +376,6 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   int connect_error_ = 0;
   int send_error_ = 0;
   bool* is_destroyed_ = nullptr;  // Points into CallHandler's frame while it runs.
-  const std::size_t max_consecutive_frame_count_;
   std::size_t max_frame_size_;
   ByteQueue input_;  // Ciphertext during a TLS handshake, otherwise frames.
   SegmentedByteQueue output_;
@@ -400,7 +384,6 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   std::optional<OutputMonitor> output_monitor_;
   Endpoint local_endpoint_;
   Endpoint remote_endpoint_;
-  ConnectionRegistry::Usage* usage_ = nullptr;
 };
 
 }  // namespace

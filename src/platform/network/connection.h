@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,8 +13,6 @@
 #include "platform/tls/tls_context.h"
 
 namespace godwit::platform {
-
-class ConnectionRegistry;
 
 struct CloseReason {
   enum class Kind : std::uint8_t {
@@ -41,9 +38,6 @@ struct ConnectionOptions {
   // Four bytes that the peer may send between frames, as a big-endian number. They are ignored.
   std::optional<std::uint32_t> keepalive_header;
   bool has_handshake_priority = false;  // Its handshake precedes those that are queued.
-  // After this many frames, the loop serves its other connections first.
-  std::size_t max_consecutive_frame_count = std::numeric_limits<std::size_t>::max();
-  ConnectionRegistry* registry = nullptr;  // Accept only. It outlives the connection.
 };
 
 // A TCP connection, plain or TLS 1.3, that carries frames: a 4-byte big-endian length, then the

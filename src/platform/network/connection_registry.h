@@ -5,16 +5,15 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "platform/network/connection.h"
+#include "platform/network/client_socket.h"
 
 namespace godwit::platform {
 
-// The open accepted connections of one event loop, by local address. Connections add and remove
-// themselves; see ConnectionOptions::registry.
+// The open ClientSockets of one owner loop, by local address. They add and remove themselves.
 class ConnectionRegistry {
  public:
   struct Usage {
-    boost::unordered_flat_set<const Connection*> connections;
+    boost::unordered_flat_set<const ClientSocket*> connections;
   };
 
   Usage& GetUsage(const std::string& local_address) { return usages_[local_address]; }

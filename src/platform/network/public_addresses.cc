@@ -88,7 +88,7 @@ Task<> InterfaceBackend::AnnounceAddress(const std::string& address,
 
 addresses::TcpConnections InterfaceBackend::ListConnections(const std::string& address) const {
   addresses::TcpConnections connections;
-  for (const Connection* connection : GetRegistry().GetUsage(address).connections) {
+  for (const ClientSocket* connection : GetRegistry().GetUsage(address).connections) {
     connections.insert(
         {connection->GetLocalEndpoint().GetPort(), connection->GetRemoteEndpoint().ToString()});
   }

@@ -13,10 +13,13 @@ inline std::size_t GetCoreCount() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
-// Returns the default send_thread_count for each of `node_count` nodes on this host. The threads
-// help only on spare cores, and more than three gain nothing (journal/runtime-costs.md).
-inline std::size_t ChooseSendThreadCount(std::size_t node_count) {
-  return std::clamp<std::size_t>(GetCoreCount() / node_count, 1, 4) - 1;
+// Each takes two of the daemon's reserved descriptors. One record thread cannot keep more busy.
+inline constexpr std::size_t kMaxIoThreadCount = 16;
+
+// Returns the default io_thread_count for each of `node_count` nodes on this host. The threads
+// help only on spare cores (journal/io-threads.md).
+inline std::size_t ChooseIoThreadCount(std::size_t node_count) {
+  return std::clamp<std::size_t>(GetCoreCount() / node_count, 1, kMaxIoThreadCount + 1) - 1;
 }
 
 }  // namespace godwit::platform

@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "platform/runtime/clock.h"
-#include "platform/runtime/fork_join_pool.h"
 #include "platform/runtime/system_error.h"
 
 namespace godwit::platform {
@@ -17,8 +16,6 @@ namespace {
 constexpr Duration kPostedCallbackTimeLimit = 500us;
 // epoll's clock stops while the host is suspended, so a longer wait could overrun a deadline.
 constexpr Duration kMaxPollTimeout = 1s;
-// Fewer are finished before another thread has woken.
-constexpr std::size_t kMinFlushCountPerThread = 16;
 // Marks an event that has no watcher.
 constexpr int kNoDescriptor = -1;
 
@@ -38,10 +35,8 @@ class CurrentLoopScope {
 
 }  // namespace
 
-EventLoop::EventLoop(ForkJoinPool* flush_pool)
-    : flush_pool_(flush_pool),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Edge-triggered: every write reports an event, so the counter never has to be read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = kNoDescriptor}};
   GODWIT_CHECK(epoll_.IsOpen() && wakeup_event_.IsOpen() &&
@@ -64,7 +59,11 @@ bool EventLoop::RunIteration() {
 void EventLoop::BeginIteration() {
   const CurrentLoopScope scope(*this);
   TakeRemoteCallbacks();
-  WaitForEvents();
+  WaitForEvents(GetPollTimeout());
+  RunReadyWork();
+}
+
+void EventLoop::RunReadyWork() {
   iteration_start_ = GetTime();
   DispatchEvents();
   RunExpiredTimers();
@@ -73,10 +72,25 @@ void EventLoop::BeginIteration() {
 
 bool EventLoop::EndIteration() {
   const CurrentLoopScope scope(*this);
-  PrepareFlushes();
   RunFlushes();
   RunBackgroundWork();
+  busy_time_.store(GetBusyTime() + (GetTime() - iteration_start_), std::memory_order_relaxed);
   return !std::exchange(is_stopping_, false);
+}
+
+void EventLoop::RunNestedIteration(bool is_descriptor_readable) {
+  const CurrentLoopScope scope(*this);
+  if (is_descriptor_readable) WaitForEvents(0s);
+  RunReadyWork();
+  RunFlushes();
+  RunBackgroundWork();
+}
+
+Time EventLoop::GetNextWorkTime() const {
+  if (!posted_callbacks_.empty() || !flush_queue_.empty() || !background_queue_.empty()) {
+    return Time::min();
+  }
+  return timers_.empty() ? Time::max() : timers_.begin()->first.deadline;
 }
 
 void EventLoop::Stop() {
@@ -136,14 +150,13 @@ void EventLoop::ScheduleBackgroundWork(Watcher& watcher, QueueEnd end) {
 }
 
 Duration EventLoop::GetPollTimeout() const {
-  if (!posted_callbacks_.empty() || !flush_queue_.empty() || !background_queue_.empty()) return 0s;
-  if (timers_.empty()) return kMaxPollTimeout;
+  const Time work_time = GetNextWorkTime();
+  if (work_time == Time::min()) return 0s;
   const Time now = GetTime();
-  return std::clamp(timers_.begin()->first.deadline, now, now + kMaxPollTimeout) - now;
+  return std::clamp(work_time, now, now + kMaxPollTimeout) - now;
 }
 
-void EventLoop::WaitForEvents() {
-  Duration timeout = GetPollTimeout();
+void EventLoop::WaitForEvents(Duration timeout) {
   if (timeout > 0s) {
     // Post accesses these two members in the opposite order, so one of the threads sees the other.
     is_sleeping_ = true;
@@ -193,17 +206,6 @@ void EventLoop::RunPostedCallbacks() {
     for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
     running_callbacks_.clear();
   } while (!posted_callbacks_.empty() && GetTime() < deadline);
-}
-
-void EventLoop::PrepareFlushes() {
-  if (flush_pool_ == nullptr) return;
-  const std::size_t watcher_count = flush_queue_.size();
-  const std::size_t thread_count = watcher_count / kMinFlushCountPerThread;
-  if (thread_count < 2) return;
-  std::vector<Watcher*> watchers(watcher_count);
-  std::ranges::transform(flush_queue_, watchers.begin(), [](Watcher& watcher) { return &watcher; });
-  flush_pool_->RunBatch(watcher_count, thread_count - 1,
-                        [&](std::size_t index) { watchers[index]->PrepareFlush(); });
 }
 
 void EventLoop::RunFlushes() {

@@ -16,13 +16,11 @@
 
 namespace godwit::platform {
 
-class ForkJoinPool;
-
 // A Scheduler over epoll, run by one thread at a time. One iteration handles the ready descriptors,
 // the expired timers, the posted callbacks and then the flushes, so that all output that an
 // iteration produces for one connection leaves in one system call.
 //
-// Post and Stop are thread-safe, and neither the caller nor the loop waits for the other. Every
+// Post, Stop and GetBusyTime are thread-safe, and neither side waits for the other. Every
 // other call, also on the objects that use the loop, is made on the loop's thread or while the loop
 // is not running. The loop outlives those objects and every call that another thread makes.
 class EventLoop final : public Scheduler {
@@ -37,9 +35,6 @@ class EventLoop final : public Scheduler {
 
     // `events` is a level-triggered epoll mask.
     virtual void HandleEvents(std::uint32_t /*events*/) {}
-    // May precede HandleFlush, to do a part of its work. It runs on any thread, concurrently with
-    // that of other watchers but with nothing else, and accesses only this watcher.
-    virtual void PrepareFlush() {}
     virtual void HandleFlush() {}
     virtual void HandleBackgroundWork() {}
 
@@ -52,8 +47,7 @@ class EventLoop final : public Scheduler {
 
   enum class QueueEnd : std::uint8_t { kFront, kBack };
 
-  // `flush_pool`, if any, shares the flushes of a busy iteration, and outlives the loop.
-  explicit EventLoop(ForkJoinPool* flush_pool = nullptr);
+  EventLoop();
   ~EventLoop() override;
 
   // Runs the loop on the calling thread until Stop is called. It can be run again afterwards.
@@ -64,8 +58,16 @@ class EventLoop final : public Scheduler {
   void BeginIteration();
   void RunPostedCallbacks();
   bool EndIteration();
+  // These three let another loop run this one. It calls RunNestedIteration when the descriptor is
+  // readable, at the next work time, and after it has posted a callback.
+  int GetDescriptor() const { return *epoll_; }
+  Time GetNextWorkTime() const;
+  void RunNestedIteration(bool is_descriptor_readable);
   // The current or next Run returns once the callbacks posted so far have run.
   void Stop();
+
+  // Returns the total duration of the finished iterations, except nested ones, without their waits.
+  Duration GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
 
   Time GetTime() const override;
   WallTime GetWallTime() const override;
@@ -96,15 +98,14 @@ class EventLoop final : public Scheduler {
   };
 
   Duration GetPollTimeout() const;
-  void WaitForEvents();
+  void WaitForEvents(Duration timeout);
+  void RunReadyWork();
   void DispatchEvents();
   void TakeRemoteCallbacks();
   void RunExpiredTimers();
-  void PrepareFlushes();
   void RunFlushes();
   void RunBackgroundWork();
 
-  ForkJoinPool* const flush_pool_;
   UniqueDescriptor epoll_;
   UniqueDescriptor wakeup_event_;
   std::vector<Watcher*> watchers_;  // Indexed by descriptor.
@@ -122,6 +123,7 @@ class EventLoop final : public Scheduler {
   // Shared with other threads.
   AtomicStack<RemoteCallback> remote_callbacks_;  // Owns its nodes.
   std::atomic<bool> is_sleeping_ = false;
+  std::atomic<Duration> busy_time_{};
 };
 
 }  // namespace godwit::platform

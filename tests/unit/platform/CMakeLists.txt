@@ -1,6 +1,7 @@
 godwit_add_test(network
-  SOURCES aead_test.cc certificates_test.cc connection_test.cc endpoint_test.cc
-          event_loop_test.cc fork_join_pool_test.cc tls_record_layer_test.cc tls_session_test.cc
+  SOURCES aead_test.cc certificates_test.cc client_socket_test.cc connection_test.cc
+          endpoint_test.cc event_loop_test.cc io_thread_pool_test.cc tls_record_layer_test.cc
+          tls_session_test.cc
   DEPENDS godwit::network)
 # The cipher depends on the processor. QEMU cannot map the sanitizers' shadow memory.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CMAKE_CXX_FLAGS_RELEASE MATCHES -fsanitize)

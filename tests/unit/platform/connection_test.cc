@@ -6,7 +6,6 @@
 
 #include "platform/network/listener.h"
 #include "platform/network/socket.h"
-#include "platform/runtime/fork_join_pool.h"
 #include "platform/tls/random.h"
 #include "unit/platform/fixtures.h"
 
@@ -68,8 +67,7 @@ class ConnectionTest : public testing::TestWithParam<bool> {
     return recorder.close_reason.value();
   }
 
-  ForkJoinPool flush_pool{3};
-  EventLoop loop{&flush_pool};
+  EventLoop loop;
   TestAuthority authority;
   TlsContext server_tls = TlsContext::CreateForServer(authority.GetNodeFiles(NodeId{7})).value();
   TlsContext client_tls = TlsContext::CreateForClient(authority.GetFiles().certificate).value();
@@ -104,35 +102,6 @@ TEST_P(ConnectionTest, EchoesFramesThatWereQueuedBeforeTheHandshake) {
   }
   ASSERT_TRUE(WaitForFrames(client, expected.size()));
   EXPECT_TRUE(client.frames == expected);
-}
-
-TEST_P(ConnectionTest, FlushesManyConnectionsInParallel) {
-  constexpr std::size_t kConnectionCount = 64;
-  std::vector<Recorder> senders(kConnectionCount);
-  std::vector<Recorder> receivers(kConnectionCount);
-  std::size_t index = 0;
-  listener = Listener::Listen(loop, *Endpoint::Parse("127.0.0.1:0"), [&](UniqueDescriptor socket) {
-               receivers[index].connection =
-                   Connection::Accept(loop, std::move(socket), server_options, receivers[index]);
-             }).value();
-  for (; index < kConnectionCount; ++index) {
-    senders[index].connection =
-        Connection::Connect(loop, listener->GetLocalEndpoint(), client_options, senders[index]);
-    ASSERT_TRUE(RunUntil(
-        loop, [&] { return senders[index].is_connected && receivers[index].is_connected; }));
-  }
-  const std::vector<std::string> expected = {"first", GenerateRandomBytes(600'000), "last"};
-  loop.Post([&] {
-    receivers.front().connection->Abort();
-    for (const Recorder& sender : senders) {
-      for (const std::string& frame : expected) sender.connection->SendFrame(frame);
-    }
-  });
-  EXPECT_EQ(WaitForClose(senders.front()).kind, Kind::kReset);
-  for (const Recorder& receiver : std::span(receivers).subspan(1)) {
-    ASSERT_TRUE(WaitForFrames(receiver, expected.size()));
-    EXPECT_EQ(receiver.frames, expected);
-  }
 }
 
 TEST_P(ConnectionTest, ConnectsFromTheSourceAddress) {
@@ -218,19 +187,6 @@ TEST_P(ConnectionTest, AppliesANewFrameSizeLimitToBufferedInput) {
   EXPECT_EQ(reason.kind, Kind::kProtocolError);
   EXPECT_EQ(reason.message, "frame size=6 exceeds max_frame_size=5");
   EXPECT_THAT(server.frames, ElementsAre("123", "12345"));
-}
-
-TEST_P(ConnectionTest, RunsOtherCallbacksBetweenBatchesOfBufferedFrames) {
-  server_options.max_consecutive_frame_count = 2;
-  std::vector<std::size_t> frame_counts;
-  server.after_frame = [&] { loop.Post([&] { frame_counts.push_back(server.frames.size()); }); };
-  Connect();
-  for (const char* frame : {"1", "2", "3", "4", "5"}) client.connection->SendFrame(frame);
-  client.connection.reset();
-  EXPECT_EQ(WaitForClose(server).kind, Kind::kOrderly);
-  ASSERT_TRUE(RunUntil(loop, [&] { return frame_counts.size() == 5; }));
-  EXPECT_THAT(server.frames, ElementsAre("1", "2", "3", "4", "5"));
-  EXPECT_THAT(frame_counts, ElementsAre(2, 2, 4, 4, 5));
 }
 
 TEST_P(ConnectionTest, PauseDelaysBufferedFramesAndTheOrderlyClose) {

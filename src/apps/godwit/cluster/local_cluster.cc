@@ -80,7 +80,7 @@ CommandResult CreateClusterIfAbsent(const ClusterLayout& layout, std::uint32_t n
     permissions(storage / "data", std::filesystem::perms::group_all,
                 std::filesystem::perm_options::add);
     const std::string thread_setting =
-        fmt::format("send_thread_count={}", platform::ChooseSendThreadCount(node_count));
+        fmt::format("io_thread_count={}", platform::ChooseIoThreadCount(node_count));
     auto generated = GenerateClusterFiles(layout, {.nodes = SelectLoopbackAddresses(node_count),
                                                    .storage_directory = "../../storage",
                                                    .state_directory = "state",

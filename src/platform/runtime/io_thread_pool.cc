@@ -1,0 +1,52 @@
+#include "platform/runtime/io_thread_pool.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace godwit::platform {
+namespace {
+
+// One client that waits for each answer causes a load of about 0.4. The threads start quickly,
+// because requests queue meanwhile, and stop slowly.
+constexpr double kStartLoad = 0.75;
+constexpr Duration kStartSampleDuration = 4ms;
+constexpr double kStopLoad = 0.6;
+constexpr Duration kStopSampleDuration = 50ms;
+
+}  // namespace
+
+IoThreadPool::IoThreadPool(EventLoop& owner, std::size_t thread_count)
+    : owner_(owner), sample_time_(owner.GetTime()) {
+  while (loops_.size() < thread_count) {
+    loops_.push_back(std::make_unique<ThreadedIoLoop>(owner, [this] { CheckForOverload(); }));
+  }
+}
+
+IoLoop& IoThreadPool::SelectLoop() {
+  if (loops_.empty()) return local_loop_;
+  return **std::ranges::min_element(loops_, {}, &IoLoop::GetSocketCount);
+}
+
+void IoThreadPool::SetThreadsRunning(bool are_running) {
+  are_threads_running_ = are_running;
+  for (const auto& loop : loops_) loop->SetThreadRunning(are_running);
+  if (!are_running) return underload_timer_.Cancel();
+  underload_timer_.Start(kStopSampleDuration,
+                         [this] { SetThreadsRunning(TakeLoad() > kStopLoad); });
+}
+
+double IoThreadPool::TakeLoad() {
+  Duration busy_time = owner_.GetBusyTime();
+  for (const auto& loop : loops_) busy_time += loop->GetEventLoop().GetBusyTime();
+  const Time now = owner_.GetTime();
+  return ToMilliseconds(busy_time - std::exchange(sampled_busy_time_, busy_time)) /
+         ToMilliseconds(now - std::exchange(sample_time_, now));
+}
+
+// Input triggers it instead of a timer, so that an idle node does not wake.
+void IoThreadPool::CheckForOverload() {
+  if (owner_.GetTime() - sample_time_ < kStartSampleDuration) return;
+  if (TakeLoad() > kStartLoad) SetThreadsRunning(true);
+}
+
+}  // namespace godwit::platform

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "platform/runtime/event_loop.h"
+#include "platform/runtime/io_loop.h"
+
+namespace godwit::platform {
+
+// The event loops that serve client sockets for one owner loop, and their threads.
+//
+// A thread switch takes longer than a small request. So the owner's thread runs all loops itself
+// until it is nearly always busy, and again once one thread could do the work of all. See
+// journal/io-threads.md.
+//
+// All calls are made on the owner loop. The pool is destroyed after that loop's last iteration.
+class IoThreadPool {
+ public:
+  // Without threads, the owner loop itself serves the sockets.
+  IoThreadPool(EventLoop& owner, std::size_t thread_count);
+
+  // Returns the loop with the fewest sockets.
+  IoLoop& SelectLoop();
+
+  bool AreThreadsRunning() const { return are_threads_running_; }
+  // Starts or stops the threads, until the load decides otherwise.
+  void SetThreadsRunning(bool are_running);
+
+ private:
+  // Returns the fraction of one thread's time that the loops have used since the previous call.
+  double TakeLoad();
+  void CheckForOverload();
+
+  EventLoop& owner_;
+  LocalIoLoop local_loop_{owner_};
+  std::vector<std::unique_ptr<ThreadedIoLoop>> loops_;
+  bool are_threads_running_ = false;
+  Time sample_time_;
+  Duration sampled_busy_time_{};
+  Timer underload_timer_{owner_};
+};
+
+}  // namespace godwit::platform

@@ -148,8 +148,8 @@ void InlineStorage::SubmitToPool(Work work) {
     job(file_system);
     result = ReadBootClock() - start_time;
   };
-  pool_.Submit(std::move(timed_job), [this, duration = std::move(duration),
-                                      completion = std::move(work.completion)]() mutable {
+  pool_.SubmitShort(std::move(timed_job), [this, duration = std::move(duration),
+                                           completion = std::move(work.completion)]() mutable {
     job_duration_.AddSample(*duration);
     completion();
   });

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include <boost/container/static_vector.hpp>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -13,6 +14,9 @@ namespace godwit::platform {
 namespace {
 
 constexpr Duration kIdleTimeout = 30s;
+constexpr std::size_t kFanOut = 2;
+// If the jobs do not block, the running threads finish them before more have woken.
+constexpr std::size_t kMaxWakingCount = 8;
 
 }  // namespace
 
@@ -24,36 +28,52 @@ ThreadPoolStorage::~ThreadPoolStorage() {
 }
 
 void ThreadPoolStorage::Submit(Job job, Callback completion) {
-  submitted_work_.push_back(std::make_unique<Work>(std::move(job), std::move(completion)));
+  submitted_work_.push_back(
+      std::make_unique<Work>(std::move(job), std::move(completion), JobLength::kLong));
   loop_.ScheduleFlush(*this);
+}
+
+void ThreadPoolStorage::SubmitShort(Job job, Callback completion) {
+  Submit(std::move(job), std::move(completion));
+  submitted_work_.back()->length = JobLength::kShort;
 }
 
 void ThreadPoolStorage::HandleFlush() {
   std::unique_lock lock(mutex_);
-  std::ranges::move(submitted_work_, std::back_inserter(queue_));
-  WakeThreadAndUnlock(lock);
+  for (std::unique_ptr<Work>& work : submitted_work_) {
+    (work->length == JobLength::kShort ? short_queue_ : long_queue_).push_back(std::move(work));
+  }
+  WakeThreadsAndUnlock(lock);
   submitted_work_.clear();
 }
 
-void ThreadPoolStorage::WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock) {
-  const bool is_exhausted = idle_threads_.empty() && thread_count_ == max_thread_count_;
-  if (queue_.empty() || is_wakeup_pending_ || is_exhausted) return lock.unlock();
-  is_wakeup_pending_ = true;
-  if (!idle_threads_.empty()) {
-    const std::shared_ptr<IdleThread> thread = std::move(idle_threads_.back());
-    idle_threads_.pop_back();
-    thread->is_woken = true;
-    lock.unlock();
-    return thread->wakeup.notify_one();
+void ThreadPoolStorage::WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock) {
+  // Null stands for a new thread.
+  boost::container::static_vector<std::shared_ptr<IdleThread>, kFanOut> threads;
+  while (threads.size() < kFanOut && waking_count_ < std::min(GetQueuedCount(), kMaxWakingCount)) {
+    if (!idle_threads_.empty()) {
+      threads.push_back(std::move(idle_threads_.back()));
+      idle_threads_.pop_back();
+      threads.back()->is_woken = true;
+    } else if (thread_count_ < max_thread_count_) {
+      threads.emplace_back();
+      ++thread_count_;
+    } else {
+      break;
+    }
+    ++waking_count_;
   }
-  ++thread_count_;
   lock.unlock();
+  for (const auto& thread : threads) thread ? thread->wakeup.notify_one() : StartThread();
+}
+
+void ThreadPoolStorage::StartThread() {
   try {
     std::thread([this] { RunThread(); }).detach();
   } catch (const std::system_error& error) {
     // At the system's thread limit, the queued jobs wait for the existing threads.
     const std::lock_guard relock(mutex_);
-    is_wakeup_pending_ = false;
+    --waking_count_;
     --thread_count_;
     GODWIT_CHECK(thread_count_ > 0, "cannot start a storage thread: {}", error.what());
   }
@@ -67,11 +87,12 @@ void ThreadPoolStorage::RunThread() {
   file_system->SetCredentials(daemon_credentials);
   const auto self = std::make_shared<IdleThread>();
   std::unique_lock lock(mutex_);
-  is_wakeup_pending_ = false;
+  --waking_count_;
   while (WaitForWork(lock, self)) {
-    std::unique_ptr<Work> work = std::move(queue_.front());
-    queue_.pop_front();
-    WakeThreadAndUnlock(lock);
+    auto& queue = short_queue_.empty() ? long_queue_ : short_queue_;
+    std::unique_ptr<Work> work = std::move(queue.front());
+    queue.pop_front();
+    WakeThreadsAndUnlock(lock);
     work->job(*file_system);
     file_system->SetCredentials(daemon_credentials);
     // The job's captures belong to the loop, so they are destroyed there.
@@ -84,14 +105,14 @@ void ThreadPoolStorage::RunThread() {
 
 bool ThreadPoolStorage::WaitForWork(std::unique_lock<std::mutex>& lock,
                                     const std::shared_ptr<IdleThread>& self) {
-  while (queue_.empty() && !is_stopping_) {
+  while (GetQueuedCount() == 0 && !is_stopping_) {
     idle_threads_.push_back(self);
     self->wakeup.wait_for(lock, kIdleTimeout, [&] { return self->is_woken || is_stopping_; });
     if (!std::exchange(self->is_woken, false)) {
       std::erase(idle_threads_, self);
       return false;
     }
-    is_wakeup_pending_ = false;
+    --waking_count_;
   }
   return !is_stopping_;
 }

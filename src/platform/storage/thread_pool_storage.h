@@ -16,9 +16,10 @@ namespace godwit::platform {
 
 // Runs jobs on threads that are created on demand and exit when idle.
 //
-// While a job is queued, one thread without a job is awake or being woken: a thread that takes a
-// job and leaves others behind first wakes its successor. A blocked job therefore delays no other,
-// up to the thread limit, yet a burst of short jobs wakes few threads.
+// While a job is queued, a thread without a job is awake or being woken: a thread that takes a job
+// and leaves others behind first wakes up to two successors. A blocked job therefore delays no
+// other, up to the thread limit, and n jobs that all block have their threads after log(n) wake-ups
+// in a row. Short jobs, for which a client usually waits, precede a burst of long ones.
 class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
  public:
   static constexpr std::size_t kMaxThreadCount = 1024;
@@ -34,11 +35,13 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   ~ThreadPoolStorage() override;
 
   void Submit(Job job, Callback completion) override;
+  void SubmitShort(Job job, Callback completion) override;
 
  private:
   struct Work {
     Job job;
     Callback completion;
+    JobLength length;
   };
 
   struct IdleThread {
@@ -48,7 +51,9 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
 
   // Hands the jobs of one iteration of the loop to the threads.
   void HandleFlush() override;
-  void WakeThreadAndUnlock(std::unique_lock<std::mutex>& lock);
+  std::size_t GetQueuedCount() const { return short_queue_.size() + long_queue_.size(); }
+  void WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock);
+  void StartThread();
   void RunThread();
   // Returns false if the thread is to exit.
   bool WaitForWork(std::unique_lock<std::mutex>& lock, const std::shared_ptr<IdleThread>& self);
@@ -60,11 +65,12 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   std::vector<std::unique_ptr<Work>> submitted_work_;
 
   std::mutex mutex_;  // Guards the members below.
-  std::deque<std::unique_ptr<Work>> queue_;
+  std::deque<std::unique_ptr<Work>> short_queue_;
+  std::deque<std::unique_ptr<Work>> long_queue_;
   // A stack, so that the thread with the most recent cache contents runs and the surplus expires.
   std::vector<std::shared_ptr<IdleThread>> idle_threads_;
   std::size_t thread_count_ = 0;
-  bool is_wakeup_pending_ = false;
+  std::size_t waking_count_ = 0;  // Threads that were woken or started, and have not run yet.
   bool is_stopping_ = false;
   std::condition_variable thread_exit_;
 };

@@ -49,6 +49,17 @@ TEST_F(ThreadPoolStorageTest, BlockedJobsDelayNoOther) {
   EXPECT_TRUE(WaitForCompletions(kBlockedJobCount + 1));
 }
 
+TEST_F(ThreadPoolStorageTest, ShortJobsPrecedeQueuedLongOnes) {
+  ThreadPoolStorage one_thread(loop, nullptr, /*max_thread_count=*/1);
+  std::string order;
+  const auto count_completion = [this] { ++completion_count; };
+  one_thread.Submit([&](FileSystem&) { order += 'L'; }, count_completion);
+  one_thread.SubmitShort([&](FileSystem&) { order += '1'; }, count_completion);
+  one_thread.SubmitShort([&](FileSystem&) { order += '2'; }, count_completion);
+  ASSERT_TRUE(WaitForCompletions(3));
+  EXPECT_EQ(order, "12L");
+}
+
 TEST_F(ThreadPoolStorageTest, EveryJobStartsWithTheCredentialsOfTheDaemon) {
   for (int count = 1; count <= 10; ++count) {
     Submit([](FileSystem& file_system) {

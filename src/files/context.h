@@ -7,6 +7,7 @@
 #include "files/change_reports.h"
 #include "files/deletion.h"
 #include "files/descriptor_cache.h"
+#include "files/descriptor_loan.h"
 #include "files/directory_syncer.h"
 #include "files/end_of_file.h"
 #include "files/entry_claims.h"
@@ -83,6 +84,7 @@ struct Context {
                               budget,
                               lost_writes,
                               options.max_idle_descriptor_count};
+  DescriptorLoan loan{environment.scheduler, options, budget, descriptors, directory_descriptors};
   ModificationClaims modifications{environment, storage, locks, claims};
   TunnelCache tunnels{environment.scheduler};
   UnsyncedFiles unsynced_files{environment, poll};

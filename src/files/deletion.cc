@@ -45,6 +45,13 @@ Task<Result<records::ScopedLock>> LockRemovedName(Context& context, const Locati
   co_return *std::move(request->lock);
 }
 
+// CephFS answers an unlink before its journal has it, and keeps the directory locked until then.
+// Another host's lookup that was already waiting does not cause a write of the journal, and so
+// waits up to 5 s for the periodic one. A sync causes it. `tree` keeps a share's root open.
+Task<> FlushCephJournal(Context& context, [[maybe_unused]] TreePointer tree, Directory directory) {
+  std::ignore = co_await context.directory_syncer.SyncNames(directory);
+}
+
 // Returns false if the entry at `location` is not the handle's file. It opens no descriptor of the
 // file, for which NFS would keep a name.
 Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location location) {
@@ -71,6 +78,10 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location 
   co_await ReportNameChange(
       context, {.old_path = location.path, .is_directory = handle.is_directory}, ToStatus(removed));
   if (!removed) co_return Fail(ToStatus(removed));
+  if (const std::string& type = tree.root->mount.info.type;
+      type == "ceph" || type == "fuse.ceph-fuse")
+    context.orphan_removals.Spawn(
+        FlushCephJournal(context, handle.tree, std::move(location.parent)));
   co_return true;
 }
 

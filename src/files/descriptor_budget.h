@@ -65,6 +65,11 @@ class DescriptorBudget {
   void AddUsage(std::size_t descriptor_count) { used_count_ += descriptor_count; }
   void RemoveUsage(std::size_t descriptor_count);
 
+  void SetCapacity(std::size_t capacity) {
+    capacity_ = capacity;
+    RemoveUsage(0);
+  }
+
   bool HasWaiters() const { return !waiting_permits_.empty(); }
   bool IsExceeded() const { return used_count_ > capacity_; }
 

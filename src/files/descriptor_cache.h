@@ -41,6 +41,11 @@ class DescriptorCache {
         resumption_(environment.scheduler),
         eviction_timer_(environment.scheduler) {}
 
+  void SetMaxIdleCount(std::size_t max_idle_count) {
+    max_idle_count_ = max_idle_count;
+    EvictIdleDescriptors();
+  }
+
   // Takes `location.descriptor`, unless the handle has a descriptor.
   Pin AddDescriptor(Handle& handle, Location& location);
   // Requires: the handle's descriptor, if any, is not pinned.

@@ -127,6 +127,11 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenAndCache(const Tree& tre
   co_return descriptor;
 }
 
+void DirectoryDescriptors::SetCapacity(std::size_t capacity) {
+  capacity_ = capacity;
+  while (entries_.size() > capacity_) entries_.erase(entries_.find(*use_order_.front().path));
+}
+
 // A volume cannot be unmounted while one of its directories is open.
 void DirectoryDescriptors::DiscardUnusedDescriptors() {
   const Time limit = scheduler_.GetTime() - kMaxIdleTime;

@@ -32,6 +32,7 @@ class DirectoryDescriptors {
   // Returns kRetry in that case too, whatever is cached.
   Task<Status> VerifyPath(const Tree& tree, const Directory& directory);
 
+  void SetCapacity(std::size_t capacity);
   void DiscardDescriptor(const std::string& path) { entries_.erase(path); }
   void DiscardAllDescriptors() { entries_.clear(); }
 

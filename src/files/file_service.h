@@ -36,6 +36,9 @@ struct FileServiceOptions {
   // For operations in progress, which also use what idle handles do not. At least 6.
   std::size_t operation_descriptor_count = 1024;
   std::size_t max_directory_descriptor_count = 2048;
+  // Returns how many descriptors are reserved for connections and unused; see DescriptorLoan. Can
+  // be empty.
+  std::function<std::size_t()> get_spare_descriptor_count;
   std::size_t max_cached_directory_count = 65536;  // See PathCache.
   MountGuard admit_mount;
   ShareLister list_shares;  // Can be empty.

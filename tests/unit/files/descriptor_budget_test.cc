@@ -50,6 +50,27 @@ TEST_F(DescriptorLimitTest, ConcurrentOperationsShareOneBudget) {
   EXPECT_THAT(second.ListNames("directory"), ElementsAre());
 }
 
+TEST(DescriptorLoanTest, CachesBorrowSpareDescriptorsAndReturnThem) {
+  std::size_t spare_count = 600;
+  FileCluster cluster({.max_idle_descriptor_count = kIdleCount,
+                       .max_directory_descriptor_count = 2,
+                       .get_spare_descriptor_count = [&] { return spare_count; }});
+  Client client = cluster.Connect(0);
+  cluster.RunUntilIdle();
+  for (int index = 0; index < 50; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_EQ(
+        client.TryOpen(name, {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory}),
+        Status::kSuccess);
+    client.Open(name + "/file", MakeOptions("rw", "rw", Disposition::kCreate));
+  }
+  cluster.RunUntilIdle();
+  EXPECT_EQ(client.process.GetDescriptorCount(), 1 + 50 + 50);  // The first is the share's root.
+  spare_count = 0;
+  cluster.simulation.RunFor(1s);
+  EXPECT_EQ(client.process.GetDescriptorCount(), 1 + kIdleCount + 2);
+}
+
 TEST_F(DescriptorLimitTest, OperationsThatWaitForASilentNodeDoNotBlockOtherFiles) {
   first.Open("local", MakeOptions("rw", "rw", Disposition::kCreate));
   Client third = Connect(2);

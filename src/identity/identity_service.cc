@@ -116,4 +116,10 @@ Task<bool> IdentityService::IsAdministrator(const User& user) {
   co_return record.has_value() && record->is_administrator();
 }
 
+Task<bool> IdentityService::IsInGroup(const User& user, std::string group_name) {
+  const auto group = (co_await principals_.FindPrincipals({std::move(group_name)})).front();
+  if (!group || group->type != PrincipalType::kGroup) co_return false;
+  co_return authorizer_.IsInGroup(co_await registry_.ReadRecords(), user, group->sid);
+}
+
 }  // namespace godwit::identity

@@ -47,6 +47,8 @@ class IdentityService {
   Task<std::vector<std::string>> ListReadableShares(const User& user);
 
   Task<bool> IsAdministrator(const User& user);
+  // For a domain's group, it can wait for a domain controller.
+  Task<bool> IsInGroup(const User& user, std::string group_name);
 
   // Requires: IsIdentityRequest(request), and the caller has authorized the user.
   Task<AdminResult> ExecuteRequest(proto::AdminRequest request);

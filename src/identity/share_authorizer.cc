@@ -49,6 +49,10 @@ TokenOptions BuildTokenOptions(const Records& records, const proto::UserRecord& 
   return options;
 }
 
+std::string GetTokenRevision(const Records& records) {
+  return records.FindRecord(kSettings, "").value_or(proto::IdentitySettings()).token_revision();
+}
+
 }  // namespace
 
 std::optional<proto::UserRecord> FindActiveUser(const Records& records, const User& user) {
@@ -72,8 +76,7 @@ Access ShareAuthorizer::CachedShare::GetAccess(const std::string& user_name,
 
 Result<ShareGrant> ShareAuthorizer::AuthorizeUser(const Records& records, const User& user,
                                                   const std::string& share_name) {
-  const std::string token_revision =
-      records.FindRecord(kSettings, "").value_or(proto::IdentitySettings()).token_revision();
+  const std::string token_revision = GetTokenRevision(records);
   const CachedShare* cached = FindShare(records, share_name, token_revision);
   if (cached == nullptr) return Fail(Status::kBadNetworkName);
   const proto::ShareEntry& share = *cached->share;
@@ -139,6 +142,14 @@ access::TokenPointer ShareAuthorizer::FindToken(const Records& records, const Us
   auto token = std::make_shared<const access::Token>(std::move(options));
   cached = {*encoded_user, token_revision, token};
   return token;
+}
+
+bool ShareAuthorizer::IsInGroup(const Records& records, const User& user,
+                                const access::Sid& group) {
+  if (user.IsGuest()) return false;
+  const access::TokenPointer token =
+      FindToken(records, user, kAnonymousId, GetTokenRevision(records));
+  return token && token->HasSid(group);
 }
 
 }  // namespace godwit::identity

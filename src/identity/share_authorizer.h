@@ -32,6 +32,9 @@ class ShareAuthorizer {
   Result<ShareGrant> AuthorizeUser(const Records& records, const User& user,
                                    const std::string& share_name);
 
+  // Returns false also if `user` is not active.
+  bool IsInGroup(const Records& records, const User& user, const access::Sid& group);
+
  private:
   struct CachedShare {
     Access GetAccess(const std::string& user_name, const access::Token& token) const;

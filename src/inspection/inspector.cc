@@ -6,6 +6,7 @@
 #include "inspection/force_close.h"
 #include "inspection/node_report.h"
 #include "inspection/report_merge.h"
+#include "inspection/session_report.h"
 
 namespace godwit::inspection {
 namespace {
@@ -101,24 +102,27 @@ Task<RequestResult<Message::Query>> Inspector::PrepareQuery(InspectRequest reque
   if (const auto checked = CheckRequest(request); !checked) co_return Fail(checked.error());
   Message::Query query;
   if (request.has_file()) {
-    const auto key = co_await FindFileKey(request.file());
-    if (!key) co_return Fail(sessions::AdminError{key.error()});
-    query.set_file_system_id(key->file_system_id);
-    query.set_inode(key->inode);
+    auto located = co_await LocateFile(request.file());
+    if (!located) co_return Fail(sessions::AdminError{located.error()});
+    query = std::move(*located);
   }
   *query.mutable_request() = std::move(request);
   co_return query;
 }
 
 // Uses the daemon's credentials: an administrator need not be on the share's access lists.
-Task<Result<records::RecordKey>> Inspector::FindFileKey(const InspectRequest::File& file) {
+Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& file) {
   const auto share = co_await context_.identities.FindShare(file.share());
   if (!share) co_return Fail(Status::kBadNetworkName);
   const auto tree = co_await context_.files.ConnectTree(GetDaemonTreeOptions(*share));
   if (!tree) co_return Fail(tree.error());
   const auto info = co_await context_.files.StatPath(**tree, file.path());
   if (!info) co_return Fail(info.error());
-  co_return records::MakeFileKey(share->file_system_id(), info->inode);
+  Message::Query query;
+  query.set_file_system_id(share->file_system_id());
+  query.set_inode(info->inode);
+  if (info->is_directory) query.set_tree_path(GetFoldedPath(share->path(), file.path()));
+  co_return query;
 }
 
 Task<Report> Inspector::CollectReports(Message::Query query) {

@@ -32,7 +32,7 @@ class Inspector {
 
  private:
   Task<persistent::RequestResult<Message::Query>> PrepareQuery(proto::InspectRequest request);
-  Task<Result<records::RecordKey>> FindFileKey(const proto::InspectRequest::File& file);
+  Task<Result<Message::Query>> LocateFile(const proto::InspectRequest::File& file);
   Task<Report> CollectReports(Message::Query query);
   Task<> ServeRequest(NodeId sender, Message message);
 

@@ -110,8 +110,7 @@ Task<Report> BuildNodeReport(Context& context, const Message::Query& query) {
   switch (request.subject()) {
     case Request::SESSIONS:
     case Request::HANDLES:
-      co_return co_await ReportSessions(context, request,
-                                        request.has_file() ? std::optional(key) : std::nullopt);
+      co_return co_await ReportSessions(context, query);
     case Request::ADDRESSES:
       co_return ReportAddresses(context);
     case Request::HOT_FILES:

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "files/handle.h"
+#include "files/names.h"
 #include "identity/names.h"
 
 namespace godwit::inspection {
@@ -17,11 +18,19 @@ constexpr std::size_t kSliceSize = 4096;
 
 class SessionSearch {
  public:
-  SessionSearch(Context& context, const proto::InspectRequest& request,
-                std::optional<records::RecordKey> key)
-      : context_(context), request_(request), key_(key) {}
+  SessionSearch(Context& context, const Message::Query& query)
+      : context_(context), request_(query.request()), tree_path_(query.tree_path()) {
+    if (request_.has_file() && tree_path_.empty())
+      key_ = records::MakeFileKey(query.file_system_id(), query.inode());
+  }
 
   Task<Report> BuildPage() {
+    if (key_ && context_.records.GetClaims().Find(*key_) == nullptr) co_return {};
+    if (!tree_path_.empty()) {
+      for (const proto::ShareEntry& share : co_await context_.identities.ListShares()) {
+        share_paths_[identity::FoldName(share.name())] = share.path();
+      }
+    }
     Report report;
     std::size_t byte_count = 0;
     for (const sessions::SessionPointer& session : context_.sessions.ListSessions()) {
@@ -33,7 +42,8 @@ class SessionSearch {
       Report::Session entry;
       if (request_.subject() == proto::InspectRequest::HANDLES) {
         co_await AddHandles(*session, entry);
-        if (key_ && entry.handles().empty()) continue;
+        if ((request_.has_file() || request_.selects_waiters()) && entry.handles().empty())
+          continue;
       }
       DescribeSession(*session, entry);
       byte_count += entry.ByteSizeLong();
@@ -51,6 +61,15 @@ class SessionSearch {
            (!request_.has_session_id() || id == request_.session_id()) &&
            (!request_.has_user() ||
             identity::FoldName(session.GetUser().name) == identity::FoldName(request_.user()));
+  }
+
+  bool IsSelected(const Session& session, HandleId handle_id, const files::Handle& handle) {
+    if (request_.selects_waiters() && handle.claim->pending_request_count == 0) return false;
+    if (tree_path_.empty()) return !key_ || GetFileKey(handle) == *key_;
+    const std::string& share_path =
+        share_paths_[identity::FoldName(session.GetShareName(handle_id))];
+    return files::IsAtOrBelow(GetFoldedPath(share_path, session.GetHandleInfo(handle_id)->path),
+                              tree_path_);
   }
 
   void DescribeSession(const Session& session, Report::Session& entry) const {
@@ -74,7 +93,7 @@ class SessionSearch {
         waiters_.reset();
       }
       const files::Handle* handle = session.FindHandle(handle_id);
-      if (handle == nullptr || (key_ && GetFileKey(*handle) != *key_)) continue;
+      if (handle == nullptr || !IsSelected(session, handle_id, *handle)) continue;
       if (IsSessionFull() || !DescribeHandle(session, handle_id, *entry.add_handles())) {
         entry.set_is_truncated(true);
         break;
@@ -142,18 +161,22 @@ class SessionSearch {
 
   Context& context_;
   const proto::InspectRequest& request_;
+  const std::string& tree_path_;
   std::optional<records::RecordKey> key_;
-  std::optional<Waiters> waiters_;  // Valid during one slice.
+  std::map<std::string, std::string> share_paths_;  // By folded name.
+  std::optional<Waiters> waiters_;                  // Valid during one slice.
   std::size_t examined_count_ = 0;
   std::size_t session_byte_count_ = 0;
 };
 
 }  // namespace
 
-Task<Report> ReportSessions(Context& context, const proto::InspectRequest& request,
-                            std::optional<records::RecordKey> key) {
-  if (key && context.records.GetClaims().Find(*key) == nullptr) co_return {};
-  co_return co_await SessionSearch(context, request, key).BuildPage();
+Task<Report> ReportSessions(Context& context, const Message::Query& query) {
+  co_return co_await SessionSearch(context, query).BuildPage();
+}
+
+std::string GetFoldedPath(const std::string& share_path, const std::string& path) {
+  return identity::FoldName(path.empty() ? share_path : share_path + "/" + path);
 }
 
 std::string GetHandlePath(const Session& session, HandleId handle_id) {

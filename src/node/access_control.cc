@@ -1,6 +1,16 @@
 #include "node/access_control.h"
 
 namespace godwit::node {
+namespace {
+
+bool IsHelpDeskRequest(const proto::AdminRequest& request) {
+  if (!request.has_inspect()) return request.has_cluster_status() || request.has_force_close();
+  const proto::InspectRequest::Subject subject = request.inspect().subject();
+  return subject == proto::InspectRequest::SESSIONS || subject == proto::InspectRequest::HANDLES ||
+         subject == proto::InspectRequest::HOT_FILES;
+}
+
+}  // namespace
 
 Task<Result<sessions::User>> AccessControl::Authenticate(sessions::LogonAttempt attempt,
                                                          std::string password) {
@@ -25,7 +35,7 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,
                                                       const proto::AdminRequest& request) {
-  if (!co_await identities_.IsAdministrator(user)) {
+  if (!co_await MayAdminister(user, request)) {
     co_return persistent::FailRequest(Status::kAccessDenied, "user={:?} is not an administrator",
                                       user.name);
   }
@@ -52,6 +62,14 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
     co_return co_await inspector_->ForceClose(user, request.force_close());
   }
   co_return co_await databases_.ExecuteRequest(request);
+}
+
+Task<bool> AccessControl::MayAdminister(const sessions::User& user,
+                                        const proto::AdminRequest& request) {
+  if (co_await identities_.IsAdministrator(user)) co_return true;
+  if (!IsHelpDeskRequest(request)) co_return false;
+  std::string group_name = co_await settings_.GetHelpDeskGroup();
+  co_return !group_name.empty() && co_await identities_.IsInGroup(user, std::move(group_name));
 }
 
 }  // namespace godwit::node

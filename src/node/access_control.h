@@ -47,6 +47,8 @@ class AccessControl final : public sessions::AccessPolicy {
   std::uint64_t GetVersion() const override { return identities_.GetVersion(); }
 
  private:
+  Task<bool> MayAdminister(const sessions::User& user, const proto::AdminRequest& request);
+
   identity::IdentityService& identities_;
   persistent::Administration& databases_;
   ClusterAdministration& cluster_;

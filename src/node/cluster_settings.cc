@@ -21,6 +21,12 @@ void ClusterSettings::HandleReservedChange() {
   daemon_->ApplySettings(applied_values_);
 }
 
+Task<std::string> ClusterSettings::GetHelpDeskGroup() {
+  if (daemon_ == nullptr) co_return "";
+  co_await databases_.WaitUntilReadable(persistent::kReservedDatabase, kSettingPrefix);
+  co_return daemon_->GetEffectiveSettings()["help_desk_group"];
+}
+
 Task<sessions::AdminResult> ClusterSettings::ListSettings() {
   if (daemon_ == nullptr) co_return FailWithoutDaemon();
   co_await databases_.WaitUntilReadable(persistent::kReservedDatabase, kSettingPrefix);

@@ -24,6 +24,9 @@ class ClusterSettings {
   // every member when its command returns.
   void HandleReservedChange();
 
+  // Returns an empty name if there is none.
+  Task<std::string> GetHelpDeskGroup();
+
   Task<sessions::AdminResult> ListSettings();
   Task<sessions::AdminResult> SetSetting(const proto::SettingSetRequest& request);
 

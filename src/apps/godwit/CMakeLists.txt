@@ -5,6 +5,7 @@ godwit_add_executable(godwit
     acl_text.cc
     backup_commands.cc
     certificate_commands.cc
+    client_names.cc
     cluster/certificate_store.cc
     cluster/generator.cc
     cluster/host_names.cc

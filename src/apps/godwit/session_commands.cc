@@ -94,8 +94,9 @@ CommandTask CloseHandle(Context& context, const std::string& text) {
 
 void AddSessionCommands(Command root) {
   Command who = root.AddCommand("who", "Show who has a file open or locked, and who waits",
-                                "godwit who data/cad/frame.asm");
-  who.AddRequired("PATH", who.SetAction(ShowFileHandles), "SHARE/PATH");
+                                "godwit who data/cad/frame.asm\ngodwit who data/cad");
+  who.AddRequired("PATH", who.SetAction(ShowFileHandles),
+                  "SHARE/PATH; a directory includes everything below it");
 
   Command session = root.AddCommand("session", "Show or close client sessions");
   Command list = session.AddCommand("list", "List the sessions of all nodes",

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "apps/godwit/client_names.h"
 #include "apps/godwit/output.h"
 
 namespace godwit::cli {
@@ -14,6 +15,7 @@ namespace {
 struct Row {
   const Report::Session* session = nullptr;
   const Report::Handle* handle = nullptr;
+  std::string client_name;  // Empty if unknown.
   const Report::Lock* lock = nullptr;
 };
 
@@ -24,13 +26,17 @@ struct Listing {
 };
 
 Listing BuildListing(const Report& report) {
+  std::set<std::string> addresses;
+  for (const Report::Session& session : report.sessions())
+    addresses.insert(session.client_address());
+  std::map<std::string, std::string> client_names = FindClientNames(addresses);
   Listing listing;
   for (const Report::Session& session : report.sessions()) {
     for (const Report::Handle& handle : session.handles()) {
-      listing.handles.push_back({&session, &handle});
+      listing.handles.push_back({&session, &handle, client_names[session.client_address()]});
       for (const Report::Lock& lock : handle.locks()) {
         auto& rows = lock.ticket().empty() ? listing.locks : listing.waiters;
-        rows.push_back({&session, &handle, &lock});
+        rows.push_back({&session, &handle, listing.handles.back().client_name, &lock});
       }
     }
   }
@@ -74,7 +80,8 @@ boost::json::array ConvertToJson(const std::vector<Row>& rows) {
     boost::json::object entry{
         {"handle", FormatHandleId(row)},  {"session", FormatSessionId(*row.session)},
         {"user", row.session->user()},    {"client_address", row.session->client_address()},
-        {"node", row.session->node_id()}, {"path", row.handle->path()}};
+        {"node", row.session->node_id()}, {"path", row.handle->path()},
+        {"client_name", row.client_name}};
     if (row.lock == nullptr) {
       entry.insert({{"access", FormatAccess(row.handle->access(), "")},
                     {"share_mode", FormatAccess(row.handle->share_mode(), "")},
@@ -116,6 +123,18 @@ void PrintLockTable(std::string_view title, const std::vector<Row>& rows) {
   if (rows.empty()) return;
   fmt::print("\n{}:\n", title);
   PrintRows({"HANDLE", "USER", "CLIENT", "NODE", "MODE", "OFFSET", "LENGTH", "AGE"}, rows);
+}
+
+void PrintClientNames(const std::vector<Row>& rows) {
+  std::set<std::vector<std::string>> clients;
+  for (const Row& row : rows) {
+    if (!row.client_name.empty()) clients.insert({row.session->client_address(), row.client_name});
+  }
+  if (clients.empty()) return;
+  fmt::print("\nClients:\n");
+  Table table(1, {"CLIENT", "NAME"});
+  table.insert(table.end(), clients.begin(), clients.end());
+  PrintTable(std::move(table));
 }
 
 void PrintSessionJson(const Report& report) {
@@ -163,6 +182,7 @@ void PrintHandles(const Report& report, bool is_json) {
   if (listing.handles.empty()) return fmt::print("No open handle was found.\n");
   PrintRows({"HANDLE", "USER", "CLIENT", "NODE", "ACCESS", "SHARE MODE", "AGE", "PATH"},
             listing.handles);
+  PrintClientNames(listing.handles);
   PrintLockTable("Locks", listing.locks);
   PrintLockTable("Waiters, in queue order", listing.waiters);
 }

@@ -76,6 +76,8 @@ std::string_view GetStatusName(Status status) {
       return "INVALID_LOCK_RANGE";
     case Status::kSessionLost:
       return "USER_SESSION_DELETED";
+    case Status::kDuplicateObjectId:
+      return "DUPLICATE_OBJECTID";
     case Status::kRetry:
       return "FILE_NOT_AVAILABLE";
     case Status::kCompareFailed:

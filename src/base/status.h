@@ -45,7 +45,8 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kCannotDelete = 0xC0000121,
   kFileClosed = 0xC0000128,
   kInvalidLockRange = 0xC00001A1,
-  kSessionLost = 0xC0000203,    // USER_SESSION_DELETED: the outcome is unknown.
+  kSessionLost = 0xC0000203,  // USER_SESSION_DELETED: the outcome is unknown.
+  kDuplicateObjectId = 0xC000022A,
   kRetry = 0xC0000467,          // FILE_NOT_AVAILABLE: not applied; the request can be repeated.
   kCompareFailed = 0xE0000001,  // A transaction's comparison; customer-defined code.
   // Never sent to clients: a share mode conflicts only with opens through other names of the file.

@@ -9,7 +9,7 @@ namespace godwit::files {
 inline records::LeaseOptions MakeLeaseOptions(const OpenOptions& options, bool is_directory) {
   using enum AccessMask;
   using records::OpenIntent;
-  if (is_directory) return {};
+  if (is_directory || (options.lease != nullptr && options.lease->is_reconnection)) return {};
   const AccessMask access = options.access & ~(kReadAttributes | kWriteAttributes | kSynchronize);
   OpenIntent intent = access == kNone ? OpenIntent::kAttributes : OpenIntent::kData;
   if (access == kReadPermissions) intent = OpenIntent::kPermissions;

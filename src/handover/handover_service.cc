@@ -213,7 +213,8 @@ Task<> HandoverService::CloseSession(SessionPointer session) {
                        session->GetUser().name, session->GetAttachment().client_address);
   context_.counters.Increment("handover.closed_sessions");
   ++closing_session_count_;
-  std::ignore = co_await dependencies_.sessions.ForceCloseSession(session->GetId());
+  std::ignore = co_await dependencies_.sessions.ForceCloseSession(session->GetId(),
+                                                                  sessions::DurableHandles::kKeep);
   --closing_session_count_;
 }
 

@@ -33,7 +33,7 @@ Task<std::optional<Status>> ForceCloseLocally(Context& context,
   WriteAuditLine(
       context.environment, message, *session,
       fmt::format("handle={} path={:?}", request.handle_id(), GetHandlePath(*session, handle_id)));
-  co_return co_await session->Close(handle_id);
+  co_return co_await session->ForceClose(handle_id);
 }
 
 }  // namespace godwit::inspection

@@ -74,6 +74,20 @@ class MemberPoll {
     co_return (co_await AskMembers([&request](NodeId) { return request; }, std::nullopt)).responses;
   }
 
+  // Returns nullopt if the node is declared dead before it has responded.
+  Task<std::optional<Response>> AskMember(NodeId node, Message request) {
+    const auto member = std::ranges::find(live_members_, node, &Member::id);
+    if (member == live_members_.end()) co_return std::nullopt;
+    request.set_request_id(++last_request_id_);
+    const auto poll = polls_.try_emplace(last_request_id_, scheduler_).first;
+    poll->second.outcome.silent_members = {*member};
+    send_(node, std::move(request));
+    co_await poll->second.completion.Wait();
+    Responses responses = std::move(polls_.extract(poll).mapped().outcome.responses);
+    if (responses.empty()) co_return std::nullopt;
+    co_return std::move(responses.begin()->second);
+  }
+
   void SendMessage(NodeId recipient, Message message) { send_(recipient, std::move(message)); }
 
   void SendResponse(NodeId recipient, std::uint64_t request_id, Response response) {

@@ -4,6 +4,7 @@
 
 #include "effects/work_quota.h"
 #include "records/leases/lease_breaker.h"
+#include "sessions/durable/durable_service.h"
 
 namespace godwit::sessions {
 namespace {
@@ -24,14 +25,24 @@ std::ptrdiff_t EstimateGroupBytes(const User& user) {
   return user.domain_groups ? kGroupBytes * std::ssize(user.domain_groups->sids) : 0;
 }
 
+struct ClosingHandle {
+  files::Handle* handle = nullptr;
+  DurableHandlePointer durable;
+};
+
 // Returns the first error.
-Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles) {
+Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles) {
   Status first_error = Status::kSuccess;
   std::size_t running_count = 0;
   WaitQueue completion(context.environment.scheduler);
-  const auto close_handle = [&](files::Handle* handle) -> Task<> {
+  const auto close_handle = [&](ClosingHandle closing) -> Task<> {
     ++running_count;
-    const Status status = co_await context.files.Close(*handle);
+    if (closing.durable) {
+      DurableTable& table = context.durable_service->GetTable();
+      co_await table.GetBackups().Withdraw(closing.durable);
+      table.Remove(*closing.durable);
+    }
+    const Status status = co_await context.files.Close(*closing.handle);
     if (first_error == Status::kSuccess) first_error = status;
     --running_count;
     completion.NotifyAll();
@@ -39,7 +50,7 @@ Task<Status> CloseHandles(Context& context, std::vector<files::Handle*> handles)
 
   TaskScope closes;
   WorkQuota quota(context.environment.scheduler, kCloseBatchSize);
-  for (files::Handle* handle : handles) {
+  for (const ClosingHandle& handle : handles) {
     if (quota.Consume()) co_await quota.Yield();
     while (running_count >= kCloseBatchSize) co_await completion.Wait();
     closes.Spawn(close_handle(handle));
@@ -117,7 +128,8 @@ Task<Status> Session::DisconnectTree(TreeId tree_id) {
   const auto& handle_ids = handle_ids_by_tree_[tree_id];
   std::vector<HandleId> orphaned_ids(handle_ids.begin(), handle_ids.end());
   handle_ids_by_tree_.erase(tree_id);
-  co_return co_await CloseOrphanedHandles(std::move(orphaned_ids), CloseMode::kDurable);
+  co_return co_await CloseOrphanedHandles(std::move(orphaned_ids), CloseMode::kDurable,
+                                          DurableHandles::kClose);
 }
 
 bool Session::IsTreeWritable(TreeId tree_id) const {
@@ -160,6 +172,8 @@ Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
 Task<Status> Session::Close(HandleId handle_id) {
   while (is_quiesced_) co_await state_change_.Wait();  // An administrator can call at any time.
   if (!handles_.contains(handle_id)) co_return Status::kFileClosed;
+  if (const DurableHandlePointer durable = handles_.at(handle_id).durable)
+    GetDurableTable().Remove(*durable);
   files::Handle& handle = RemoveHandle(handle_id);
   const OperationTracker::Scope close(closes_);
   const Status status = co_await context_.files.Close(handle);
@@ -194,9 +208,13 @@ Task<Status> Session::CallOnHandle(HandleId handle_id, AddNameMethod method,
                                    std::string_view new_path, bool can_replace) {
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) co_return Status::kFileClosed;
+  const DurableHandlePointer durable = entry->second.durable;
   const auto tree = co_await FindTree(entry->second.tree_id);
   if (!tree) co_return tree.error();
-  co_return co_await CallOnHandle<Status>(handle_id, method, new_path, can_replace, tree->get());
+  const Status status =
+      co_await CallOnHandle<Status>(handle_id, method, new_path, can_replace, tree->get());
+  if (durable) GetDurableTable().GetBackups().Store(*durable);  // With the new path.
+  co_return status;
 }
 
 Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
@@ -241,27 +259,42 @@ Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
   co_return result;
 }
 
-Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode) {
+Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode,
+                                           DurableHandles durable_handles) {
   std::optional<OperationTracker::Scope> close(std::in_place, closes_);
-  std::vector<files::Handle*> handles;
+  std::vector<DurableHandlePointer> kept_handles;
+  std::vector<ClosingHandle> handles;
   handles.reserve(handle_ids.size());
   WorkQuota quota(context_.environment.scheduler, kRemovalBatchSize);
   for (const HandleId handle_id : handle_ids) {
     if (quota.Consume()) co_await quota.Yield();
     // During a yield, a request can close one of the remaining handles.
-    if (handles_.contains(handle_id)) handles.push_back(&RemoveHandle(handle_id));
+    const auto entry = handles_.find(handle_id);
+    if (entry == handles_.end()) continue;
+    DurableHandlePointer durable = entry->second.durable;
+    if (durable && durable_handles == DurableHandles::kKeep && SuspendHandle(entry->second)) {
+      RemoveHandle(handle_id);
+      kept_handles.push_back(std::move(durable));
+    } else {
+      if (durable) durable->is_discarded = true;
+      handles.push_back({&RemoveHandle(handle_id), std::move(durable)});
+    }
   }
   // A lock on one file can protect others, as a database's lock protects its journal. If it were
   // released first, a change in progress could land after the next holder has read the journal.
   // An open can wait for an abandoned handle, so AbandonHandle follows the wait for path_changes_.
   co_await path_changes_.WaitForEarlierOperations();
-  for (files::Handle* handle : handles) {
+  for (const ClosingHandle& closing : handles) {
     if (quota.Consume()) co_await quota.Yield();
-    if (mode == CloseMode::kUnconfirmed) context_.files.AbandonHandle(*handle);
+    if (mode == CloseMode::kUnconfirmed) context_.files.AbandonHandle(*closing.handle);
   }
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await CancelOrphanedWaiters();
   co_await handle_changes_.WaitForEarlierOperations();
+  for (const DurableHandlePointer& handle : kept_handles) {
+    if (quota.Consume()) co_await quota.Yield();
+    GetDurableTable().Settle(handle);
+  }
   const Status status = co_await CloseHandles(context_, std::move(handles));
   close.reset();
   co_await closes_.WaitForEarlierOperations();
@@ -269,14 +302,14 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
   co_return status;
 }
 
-Task<Status> Session::ReleaseAll(CloseMode mode) {
+Task<Status> Session::ReleaseAll(CloseMode mode, DurableHandles durable_handles) {
   has_ended_ = true;
   trees_.clear();
   handle_ids_by_tree_.clear();
   // The release follows the requests in progress, which must therefore wait for no other client.
   records::LeaseBreaker& breaker = context_.files.GetLockService().GetLeaseBreaker();
   breaker.SetSessionEnding(id_, true);
-  const Status status = co_await CloseOrphanedHandles(ListHandleIds(), mode);
+  const Status status = co_await CloseOrphanedHandles(ListHandleIds(), mode, durable_handles);
   breaker.SetSessionEnding(id_, false);
   co_return status;
 }

@@ -23,15 +23,28 @@
 #include "membership/node_lease.h"
 #include "sessions/access_policy.h"
 #include "sessions/attachment.h"
+#include "sessions/durable/durable_request.h"
+#include "sessions/handle_extension.h"
 #include "sessions/ids.h"
 #include "sessions/limits.h"
 #include "sessions/replay_log.h"
 #include "sessions/request_window.h"
 
+namespace godwit::proto::durable {
+class Handle;
+}  // namespace godwit::proto::durable
+
 namespace godwit::sessions {
+
+struct DurableHandle;
+class DurableService;
+class DurableTable;
 
 // kUnconfirmed is for closes whose status no client receives; see FileService::AbandonHandle.
 enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
+
+// What the end of a session does with its durable handles.
+enum class DurableHandles : std::uint8_t { kKeep, kClose };
 
 // What the sessions of one node share.
 struct Context {
@@ -43,6 +56,7 @@ struct Context {
   std::shared_ptr<NodeBudget> budget = std::make_shared<NodeBudget>(environment, limits);
   std::shared_ptr<SlowRequestMonitor> slow_request_monitor =
       std::make_shared<SlowRequestMonitor>(environment.scheduler);
+  DurableService* durable_service = nullptr;  // Set by the SessionManager.
 };
 
 struct OpenedFile {
@@ -52,11 +66,7 @@ struct OpenedFile {
   files::FileInfo info;
   files::AccessMask maximal_access{};
   std::optional<records::LeaseState> lease;  // If OpenOptions requests one, and it is a file.
-};
-
-// What a front end adds to a handle. It is destroyed when the handle is closed.
-struct HandleExtension {
-  virtual ~HandleExtension() = default;
+  std::optional<Duration> durable_timeout;   // If the open has made the handle durable.
 };
 
 // Lets a lock request wait; see records::LockWait.
@@ -128,13 +138,29 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
 
   Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options);
   Task<Status> Close(HandleId handle_id);
+  // For an administrator. It also ends the client's caching.
+  Task<Status> ForceClose(HandleId handle_id);
+
+  // A replay returns the handle of the first execution, on whichever node that is, and kRetry while
+  // that runs. Any other use of its create ID fails with kDuplicateObjectId.
+  Task<Result<OpenedFile>> OpenDurable(TreeId tree_id, std::string_view path,
+                                       files::OpenOptions options, DurableRequest request);
+  // Restores a disconnected handle with its ID, lease and locks, or fails.
+  Task<Result<OpenedFile>> Reconnect(TreeId tree_id, std::string_view path,
+                                     ReconnectRequest request);
+  // Makes an open handle durable. Fails with kNotSupported unless it has handle caching.
+  Task<Status> MakeResilient(HandleId handle_id, Duration timeout);
+  // For each use of a handle, which proves that its client has the answer to the create.
+  void EndReplay(HandleId handle_id);
+
   // See records::LeaseTable::Acknowledge. The second is for an oplock.
   Result<records::Caching> AcknowledgeBreak(const records::LeaseKey& key,
                                             records::Caching retained);
   Result<records::Caching> AcknowledgeBreak(HandleId handle_id, records::Caching retained);
   Task<Result<Version>> ChangeLocks(HandleId handle_id,
                                     std::span<const files::LockElement> elements,
-                                    std::optional<WaitOptions> wait_options = std::nullopt);
+                                    std::optional<WaitOptions> wait_options = std::nullopt,
+                                    LockSequence sequence = {});
   // Does nothing unless `request_id` is a waiting lock request.
   void CancelLock(RequestId request_id);
   // Returns the lock requests in progress whose `on_queued` has run.
@@ -153,8 +179,15 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     const auto entry = handles_.find(handle_id);
     if (entry == handles_.end()) co_return MakeFailure<Value>(Status::kFileClosed);
     std::optional<OperationTracker::Scope> change;
-    if constexpr (kIsChange<Value>) change.emplace(handle_changes_);
-    Value result = co_await (context_.files.*method)(*entry->second.handle, arguments...);
+    const auto start_call = [&] {
+      Task<Value> call = (context_.files.*method)(*entry->second.handle, arguments...);
+      if constexpr (kIsChange<Value>) {
+        change.emplace(handle_changes_);
+        if (entry->second.durable) return RunDurableChange(entry->second.durable, std::move(call));
+      }
+      return call;
+    };
+    Value result = co_await start_call();
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
   }
@@ -229,6 +262,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     std::uint32_t lock_count = 0;  // Held and requested.
     std::uint32_t byte_count = 0;  // Charged for the handle itself.
     std::unique_ptr<HandleExtension> extension;
+    std::shared_ptr<DurableHandle> durable;
   };
 
   struct PendingOpen : boost::intrusive::list_base_hook<
@@ -269,6 +303,22 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Returns false if the handle is closing, or the session has no connection.
   bool SendLeaseBreak(HandleId handle_id, const records::LeaseBreak& notification) const;
   records::LeaseTable& GetLeases() const;
+
+  // These are in session_durability.cc.
+  DurableTable& GetDurableTable() const;
+  void AddDurableHandle(HandleId handle_id, proto::durable::Handle state);
+  Task<Result<OpenedFile>> ReplayCreate(TreeId tree_id, const files::OpenOptions& options,
+                                        const std::string& create_id);
+  // Takes a busy handle. Gives it back, and fails, unless `status` is kSuccess.
+  Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, std::shared_ptr<DurableHandle> handle,
+                                         Status status);
+  // Makes the entry's durable handle busy, or returns false if it must be closed.
+  bool SuspendHandle(HandleEntry& entry);
+  // Both update the handle's backup before they return.
+  Task<Result<Version>> ChangeDurableLocks(std::shared_ptr<DurableHandle> handle,
+                                           Task<Result<Version>> change, LockSequence sequence);
+  Task<Status> RunDurableChange(std::shared_ptr<DurableHandle> handle, Task<Status> change);
+
   // Only these two change `handles_`.
   void AddHandle(HandleId handle_id, files::Handle& handle, TreeId tree_id, std::size_t path_size);
   files::Handle& RemoveHandle(HandleId handle_id);
@@ -284,8 +334,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<> CancelOrphanedWaiters();
   // Closes the handles of trees that are no longer in `trees_`, and waits until concurrent
   // operations have released theirs.
-  Task<Status> CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode);
-  Task<Status> ReleaseAll(CloseMode mode);
+  Task<Status> CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode,
+                                    DurableHandles durable_handles);
+  Task<Status> ReleaseAll(CloseMode mode, DurableHandles durable_handles);
 
   Context& context_;
   SessionId id_;

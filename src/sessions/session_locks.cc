@@ -16,14 +16,18 @@ constexpr std::size_t kBatchSize = 256;     // Of unlocks and cancellations.
 
 Task<Result<Version>> Session::ChangeLocks(HandleId handle_id,
                                            std::span<const files::LockElement> elements,
-                                           std::optional<WaitOptions> wait_options) {
+                                           std::optional<WaitOptions> wait_options,
+                                           LockSequence sequence) {
   if (wait_options && HasImportedRequest(wait_options->request_id)) {
     return TakeOutcome(wait_options->request_id);
   }
   const bool is_unlock =
       !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
-  return is_unlock ? Unlock(handle_id, elements)
-                   : Lock(handle_id, elements, std::move(wait_options));
+  Task<Result<Version>> change =
+      is_unlock ? Unlock(handle_id, elements) : Lock(handle_id, elements, std::move(wait_options));
+  const auto entry = handles_.find(handle_id);
+  if (entry == handles_.end() || !entry->second.durable) return change;
+  return ChangeDurableLocks(entry->second.durable, std::move(change), sequence);
 }
 
 Task<Result<Version>> Session::Lock(HandleId handle_id,

@@ -4,6 +4,7 @@
 
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
+#include "sessions/durable/durable_service.h"
 
 namespace godwit::sessions {
 namespace {
@@ -18,13 +19,33 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
     : context_(context),
       dependencies_(std::move(dependencies)),
       serving_clock_timer_(context.environment.scheduler) {
+  durable_service_ = std::make_unique<DurableService>(
+      context_.environment, context_.files,
+      [this](NodeId recipient, DurableService::Message content) {
+        SessionMessenger::Message message;
+        *message.mutable_durable() = std::move(content);
+        messenger_.SendMessage(recipient, std::move(message));
+      },
+      [this](SessionId id) { return sessions_.contains(id); });
+  context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
-      {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this)});
+      {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
+       .withdraw_backup = [this](const records::LeaseHandle& handle) {
+         durable_service_->GetTable().StartWithdrawal(HandleId{handle.id});
+       }});
+}
+
+SessionManager::~SessionManager() = default;
+
+void SessionManager::HandleMessage(NodeId sender, const SessionMessenger::Message& message) {
+  if (message.has_durable()) return durable_service_->HandleMessage(sender, message.durable());
+  messenger_.HandleMessage(sender, message);
 }
 
 void SessionManager::HandleView(const cluster_log::View& view) {
   view_ = view;
   messenger_.HandleView(view);
+  durable_service_->HandleView(view);
 }
 
 void SessionManager::HandleIdentityChange() {
@@ -262,24 +283,25 @@ void SessionManager::AbandonSession(Session& session) {
   tasks_.Spawn(EndUnattendedSession(&session, CloseMode::kUnconfirmed));
 }
 
-Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode) {
+Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
+                                        DurableHandles durable_handles) {
   while (session->is_quiesced_) co_await session->state_change_.Wait();
   if (session->has_ended_) co_return Status::kSessionLost;
   sessions_.erase(session->GetId());
   context_.environment.counters.Increment("sessions.ended");
-  const Status status = co_await session->ReleaseAll(mode);
+  const Status status = co_await session->ReleaseAll(mode, durable_handles);
   if (ClientLink* const link = std::exchange(session->attachment_.link, nullptr))
     link->HandleEnded();
   co_return status;
 }
 
-Task<Status> SessionManager::ForceCloseSession(SessionId id) {
+Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles durable_handles) {
   const auto entry = sessions_.find(id);
   if (entry == sessions_.end()) co_return Status::kSessionLost;
   SessionPointer session = entry->second;
   ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
   if (link != nullptr) link->HandleDetached();
-  co_return co_await EndSession(std::move(session));
+  co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
 }
 
 std::vector<SessionPointer> SessionManager::ListSessions() const {
@@ -331,6 +353,9 @@ Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mo
 // If no handle can deliver it, all are being closed, which ends the break too.
 void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handles,
                                     const records::LeaseBreak& notification) {
+  for (const records::LeaseHandle& handle : handles) {
+    durable_service_->GetTable().Discard(HandleId{handle.id});
+  }
   for (const records::LeaseHandle& handle : handles) {
     const SessionPointer session = FindSession(handle.claim->session);
     if (session && session->SendLeaseBreak(HandleId{handle.id}, notification)) return;

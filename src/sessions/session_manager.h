@@ -34,6 +34,7 @@ class SessionManager {
   using ClientProbe = Function<Task<bool>(std::string host, std::uint16_t port)>;
 
   SessionManager(const Context& context, Dependencies dependencies);
+  ~SessionManager();
 
   // Required by a front end that sets Attachment::probe_port.
   void SetClientProbe(ClientProbe probe) { client_probe_ = std::move(probe); }
@@ -48,9 +49,7 @@ class SessionManager {
   // Is called after the recovery has seen `view`, so that a client which is told that its session
   // is lost cannot conflict with that session's handles.
   void HandleView(const cluster_log::View& view);
-  void HandleMessage(NodeId sender, const SessionMessenger::Message& message) {
-    messenger_.HandleMessage(sender, message);
-  }
+  void HandleMessage(NodeId sender, const SessionMessenger::Message& message);
   // Ends the sessions of users who were removed or disabled.
   void HandleIdentityChange();
   void HandleThaw() { thaw_.NotifyAll(); }
@@ -100,10 +99,12 @@ class SessionManager {
 
   // Releases everything that `session` holds, waiters first, and returns the first error of closing
   // a handle. The connection stays attached until then, to receive the waiters' responses.
-  Task<Status> EndSession(SessionPointer session, CloseMode mode = CloseMode::kDurable);
+  Task<Status> EndSession(SessionPointer session, CloseMode mode = CloseMode::kDurable,
+                          DurableHandles durable_handles = DurableHandles::kKeep);
 
   // Closes the session's connection too. Fails with kSessionLost if this node does not have it.
-  Task<Status> ForceCloseSession(SessionId id);
+  Task<Status> ForceCloseSession(SessionId id,
+                                 DurableHandles durable_handles = DurableHandles::kClose);
 
   // Returns the sessions that have not ended, in ID order.
   std::vector<SessionPointer> ListSessions() const;
@@ -159,6 +160,7 @@ class SessionManager {
   std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};
+  std::unique_ptr<DurableService> durable_service_;
   TaskScope tasks_;
 };
 

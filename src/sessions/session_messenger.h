@@ -24,6 +24,9 @@ class SessionMessenger {
 
   void HandleView(cluster_log::View view);
   void HandleMessage(NodeId sender, const Message& message);
+  void SendMessage(NodeId recipient, Message message) {
+    poll_.SendMessage(recipient, std::move(message));
+  }
 
   // Ends the session `id`, on any node, if it belongs to `user`. Returns when its handles are
   // released. A silent member or blocked storage delays the return by a bounded time, and the

@@ -3,6 +3,7 @@
 #include "files/handle.h"
 #include "files/open_rules.h"
 #include "records/leases/lease_table.h"
+#include "sessions/durable/durable_table.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -25,6 +26,10 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   if (!co_await WouldCreateFileForUsedKey(**tree, path, options)) {
     opened = co_await context_.files.Open(**tree, path, options);
   }
+  if (opened && options.lease != nullptr &&
+      GetLeases().MayGainWriteCaching(*opened->handle->claim, *options.lease)) {
+    co_await GetDurableTable().WithdrawBackups(*GetLeases().FindHandle(*options.lease->key));
+  }
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
 
   const bool is_connected = trees_.contains(tree_id);
@@ -44,6 +49,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   if (options.lease != nullptr) {
     file.lease =
         GetLeases().Grant({opened->handle->claim, ToInteger(file.handle_id)}, *options.lease);
+    GetDurableTable().StoreBackups(*opened->handle->claim);
   }
   co_return file;
 }
@@ -67,7 +73,9 @@ void Session::CancelBreakWaits(TreeId tree_id) {
 
 Result<records::Caching> Session::AcknowledgeBreak(const records::LeaseKey& key,
                                                    records::Caching retained) {
-  return GetLeases().Acknowledge(key, retained);
+  const auto caching = GetLeases().Acknowledge(key, retained);
+  if (caching) GetDurableTable().StoreBackups(*GetLeases().FindHandle(key));
+  return caching;
 }
 
 Result<records::Caching> Session::AcknowledgeBreak(HandleId handle_id, records::Caching retained) {

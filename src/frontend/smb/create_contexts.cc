@@ -28,7 +28,8 @@ Status AddContext(std::string_view name, std::string_view data, CreateContexts& 
     contexts.attributes = *std::move(attributes);
   }
   if (name == "QFid") contexts.queries_file_id = true;
-  if (name == "TWrp" || name == "DHnC" || name == "DH2C") return Status::kObjectNameNotFound;
+  contexts.durability.AddContext(name, data);
+  if (name == "TWrp") return Status::kObjectNameNotFound;
   if (name == "MxAc") contexts.queries_maximal_access = true;
   if (name == "RqLs") {
     if (!IsValidLeaseContext(data)) return Status::kInvalidParameter;

@@ -10,6 +10,7 @@
 #include "access/security_descriptor.h"
 #include "base/status.h"
 #include "files/types.h"
+#include "frontend/smb/durable_contexts.h"
 
 namespace godwit::frontend::smb {
 
@@ -19,6 +20,7 @@ struct CreateContexts {
   bool queries_file_id = false;
   std::vector<files::ClientAttribute> attributes;  // For a file that it creates or truncates.
   std::string_view lease;                          // The data of RqLs.
+  DurableContexts durability;
 };
 
 // Refuses the unsupported contexts that would change the open's result. Omitting the response to

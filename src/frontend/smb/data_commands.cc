@@ -5,6 +5,19 @@
 #include "frontend/smb/commands.h"
 
 namespace godwit::frontend::smb {
+namespace {
+
+// MS-SMB2 3.3.5.14.
+sessions::LockSequence ParseLockSequence(const Exchange& exchange, const LockRequest& request) {
+  constexpr std::uint32_t kMaxIndex = 64;
+  const std::uint32_t index = request.sequence >> 4;
+  if (exchange.connection.GetNegotiation().GetDialect() == Dialect::kSmb202 || index > kMaxIndex) {
+    return {};
+  }
+  return {index, request.sequence & 0xF};
+}
+
+}  // namespace
 
 using files::FileService;
 
@@ -58,7 +71,8 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
                     .on_queued = exchange.send_interim_response};
   }
   const auto version = co_await exchange.GetCoreSession().ChangeLocks(
-      *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options));
+      *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
+      ParseLockSequence(exchange, request));
   if (!version) co_return version.error();
   AppendStructure(exchange.output, EmptyBody{});
   co_return Status::kSuccess;

@@ -35,6 +35,8 @@ struct Exchange {
     }
     if (!chain.handle_id) return chain.handle_id.error();
     if (chain.snapshot) return Status::kSuccess;
+    // The requests of the create's own compound are replayed with it.
+    if (!is_inherited) GetCoreSession().EndReplay(*chain.handle_id);
     return chain.session->FindTreeId(*chain.handle_id) == chain.tree_id ? Status::kSuccess
                                                                         : Status::kFileClosed;
   }

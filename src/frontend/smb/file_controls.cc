@@ -20,6 +20,7 @@ enum class ControlCode : std::uint32_t {
   kSetZeroData = 0x000980C8,
   kSetCompression = 0x0009C040,
   kRequestResumeKey = 0x00140078,
+  kRequestResiliency = 0x001401D4,
   kCopyChunks = 0x001440F2,
   kCopyChunksToWritable = 0x001480F2,
 };
@@ -94,6 +95,14 @@ Task<Status> SetZeroData(FileControl& control) {
       locking::ByteRange{range->offset, range->end_offset - range->offset});
 }
 
+Task<Status> RequestResiliency(const FileControl& control) {
+  const auto request = ReadStructure<std::array<Le32, 2>>(control.input);
+  if (!request) co_return Status::kInvalidParameter;
+  const Exchange& exchange = control.exchange;
+  co_return co_await exchange.GetCoreSession().MakeResilient(
+      *exchange.chain.handle_id, std::chrono::milliseconds(request->front().value()));
+}
+
 Status SetCompression(const FileControl& control) {
   const auto format = ReadStructure<Le16>(control.input);
   if (!format) return Status::kInvalidParameter;
@@ -120,6 +129,8 @@ Task<Status> ExecuteFileControl(std::uint32_t control_code, FileControl& control
       co_return co_await QueryAllocatedRanges(control);
     case kSetZeroData:
       co_return co_await SetZeroData(control);
+    case kRequestResiliency:
+      co_return co_await RequestResiliency(control);
     case kRequestResumeKey:
       co_return RequestResumeKey(control);
     case kCopyChunks:

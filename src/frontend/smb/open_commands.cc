@@ -52,34 +52,68 @@ Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
   return options;
 }
 
-// Adds the request's lease, and lets a CANCEL end its wait for the break of another.
-Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const CreateRequest& request,
-                                              const CreateContexts& contexts, std::string_view path,
-                                              files::OpenOptions options) {
+// What a CREATE asks for beside its OpenOptions.
+struct OpenExtras {
+  CreateContexts contexts;
+  std::optional<records::LeaseRequest> lease;
+  Durability durability;
+};
+
+Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenExtras& extras) {
+  const auto encoded_contexts = request.contexts.ReadFrom(exchange.message);
+  if (!encoded_contexts) return Status::kInvalidParameter;
+  const Status status = ParseCreateContexts(*encoded_contexts, extras.contexts);
+  if (status != Status::kSuccess) return status;
+  const Negotiation& negotiation = exchange.connection.GetNegotiation();
+  auto durability = ParseDurability(extras.contexts.durability, exchange.header,
+                                    negotiation.GetDialect(), negotiation.GetClientGuid());
+  if (!durability) return durability.error();
+  extras.durability = *std::move(durability);
+  auto* const reconnect = std::get_if<sessions::ReconnectRequest>(&extras.durability);
+  extras.lease = ParseLeaseRequest(
+      reconnect != nullptr ? OplockLevel::kLease : OplockLevel{request.oplock_level},
+      extras.contexts.lease, negotiation.GetDialect(), negotiation.GetClientGuid());
+  if (reconnect != nullptr && extras.lease) reconnect->lease_key = extras.lease->key;
+  return Status::kSuccess;
+}
+
+// Lets a CANCEL end the open's wait for a lease break.
+Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtras& extras,
+                                              std::string_view path, files::OpenOptions options) {
   ClientConnection& connection = exchange.connection;
-  const Negotiation& negotiation = connection.GetNegotiation();
-  const std::optional<records::LeaseRequest> lease =
-      ParseLeaseRequest(OplockLevel{request.oplock_level}, contexts.lease, negotiation.GetDialect(),
-                        negotiation.GetClientGuid());
-  if (lease && connection.GetServer().options.has_leases) options.lease = &*lease;
+  // A break could overtake the response while SetInitialAttributes runs.
+  if (extras.lease && connection.GetServer().options.has_leases &&
+      extras.contexts.attributes.empty()) {
+    options.lease = &*extras.lease;
+  }
   sessions::Session& session = exchange.GetCoreSession();
   std::optional<ClientConnection::CancelScope> cancel_scope;
   records::BreakWait break_wait(session.GetId(), [&] {
     cancel_scope.emplace(connection, exchange.header.message_id, [&] { break_wait.Cancel(); });
   });
   options.break_wait = &break_wait;
-  co_return co_await session.Open(exchange.chain.tree_id, path, options);
+  const sessions::TreeId tree_id = exchange.chain.tree_id;
+  if (const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability)) {
+    co_return co_await session.OpenDurable(tree_id, path, options, *durable);
+  }
+  co_return co_await session.Open(tree_id, path, options);
 }
 
 Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request,
-                                            CreateContexts& contexts) {
+                                            OpenExtras& extras) {
   const auto encoded_path = request.path.ReadFrom(exchange.message);
-  const auto encoded_contexts = request.contexts.ReadFrom(exchange.message);
-  if (!encoded_path || !encoded_contexts) co_return Fail(Status::kInvalidParameter);
+  if (!encoded_path) co_return Fail(Status::kInvalidParameter);
+  const Status status = ParseExtras(exchange, request, extras);
+  // A reconnection ignores the request's other fields.
+  if (const auto* reconnect = std::get_if<sessions::ReconnectRequest>(&extras.durability)) {
+    const std::string name = DecodeUtf16(*encoded_path).value_or("");
+    co_return co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, name,
+                                                           *reconnect);
+  }
   auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
-  const Status status = ParseCreateContexts(*encoded_contexts, contexts);
   if (status != Status::kSuccess) co_return Fail(status);
+  const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
   options->needs_maximal_access = contexts.queries_maximal_access;
   const auto path = DecodeUtf16(*encoded_path);
@@ -107,7 +141,17 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     }
     if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
   }
-  co_return co_await OpenHandle(exchange, request, contexts, file_path, *options);
+  co_return co_await OpenHandle(exchange, extras, file_path, *options);
+}
+
+// A replay that asks for less than its first execution is told no more than it asks for.
+void LimitReplayedGrant(const std::optional<records::LeaseRequest>& request,
+                        sessions::OpenedFile& file) {
+  if (!file.lease || (request && request->key)) return;
+  file.lease->key.reset();
+  file.lease->caching =
+      file.lease->caching & (request ? request->caching : records::Caching::kNone);
+  if (!HasAny(file.lease->caching, records::Caching::kHandle)) file.durable_timeout.reset();
 }
 
 void AppendDiskId(const Exchange& exchange, CreateContextWriter& writer) {
@@ -131,8 +175,9 @@ Task<Status> SetInitialAttributes(Exchange& exchange, const CreateContexts& cont
 }  // namespace
 
 Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
-  CreateContexts contexts;
-  const auto opened = co_await OpenFile(exchange, request, contexts);
+  OpenExtras extras;
+  auto opened = co_await OpenFile(exchange, request, extras);
+  const CreateContexts& contexts = extras.contexts;
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();
@@ -140,6 +185,8 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
     const Status status = co_await SetInitialAttributes(exchange, contexts);
     if (status != Status::kSuccess) co_return status;
   }
+  const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
+  if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
   exchange.has_granted_caching = opened->lease.has_value();
   CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
                           .action = ToInteger(opened->action),
@@ -150,6 +197,9 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   if (contexts.queries_file_id) AppendDiskId(exchange, writer);
   if (opened->lease && opened->lease->key) {
     writer.AppendContext("RqLs", EncodeLeaseContext(*opened->lease, contexts.lease));
+  }
+  if (durable != nullptr && opened->durable_timeout) {
+    AppendDurableContext(*durable, *opened->durable_timeout, writer);
   }
   const std::string& encoded_contexts = writer.GetBytes();
   if (!encoded_contexts.empty())

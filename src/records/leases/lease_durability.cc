@@ -84,9 +84,8 @@ bool LeaseTable::WithdrawBackups(const RecordKey& key, const Revocation& revocat
   for (const LeaseEntry& entry : file->leases) {
     if (!MustRevoke(entry, revocation)) continue;
     for (const LeaseHandle& handle : entry.handles) {
-      if (!handle.is_backed_up) continue;
-      has_backup = true;
-      handlers_.withdraw_backup(handle);
+      if (handle.is_backed_up) handlers_.withdraw_backup(handle);
+      has_backup |= handle.is_backed_up;  // A withdrawal from a dead node ends at once.
     }
   }
   return has_backup;

@@ -53,15 +53,14 @@ void LeaseTable::PrepareGrant(HandleClaim& handle, const LeaseRequest& request, 
   ++file.request_count;
   const Time now = environment_.scheduler.GetTime();
   if (is_delegated) RetainClaim(file);
-  // Other nodes use a file whose opens are delegated.
-  const Caching requested = is_delegated ? request.caching - kWrite : request.caching;
+  const Caching requested = request.caching;
   if (!HasAny(requested, kRead) || HasAll(file.claim.GetAvailable(), requested) ||
       file.claim.IsRequestPending() || history_.IsContended(key, now) ||
       (is_delegated && now < file.next_request_time)) {
     return;
   }
-  file.claim.Request(requested, [this, &file](const wire::OperationResult& /*result*/) {
-    if (file.claim.GetAvailable() == kNone) {
+  file.claim.Request(requested, [this, &file, requested](const wire::OperationResult& result) {
+    if (result.caching() != ToInteger(requested)) {
       file.next_request_time = environment_.scheduler.GetTime() + kRefusedRequestInterval;
     }
     UpdateFile(file);

@@ -31,6 +31,8 @@ struct LeaseRequest {
   std::optional<LeaseKey> key;  // Absent for an oplock.
   Caching caching = Caching::kNone;
   std::optional<std::uint16_t> epoch;  // Present if the client counts the lease's changes.
+  // The open replaces a placeholder of a lease that exists, so it breaks and requests nothing.
+  bool is_reconnection = false;
 };
 
 struct LeaseState {

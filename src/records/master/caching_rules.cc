@@ -27,21 +27,25 @@ bool MayHaveSoleWriter(const Record& record) {
 }
 
 // Returns true if a range or a delegation lets the file's data change without a further operation.
-bool HasWritableRange(Record& record) {
+// `ignored_node` knows what it has granted under its own delegations.
+bool HasWritableRange(Record& record, std::optional<NodeId> ignored_node) {
   std::vector<locking::EntryId> delegations;
   if (record.delegations) record.delegations->scopes.AppendConflicts({&kWholeFile, 1}, delegations);
-  if (!delegations.empty()) return true;
+  const auto is_foreign = [&](locking::EntryId id) {
+    return record.delegations->scopes.GetHolder(id) != ignored_node;
+  };
+  if (std::ranges::any_of(delegations, is_foreign)) return true;
   const bool has_ranges = record.table.GetSize() > record.table.GetOpens().GetSize();
   return has_ranges && !record.table.GetRanges().IsUncontended(kWholeFile);
 }
 
 bool ConflictsWithReadCaching(Record& record, NodeId node) {
   return HasOtherCaching(record, node, Caching::kResize) ||
-         (MayHaveSoleWriter(record) && HasOtherOpener(record, node)) || HasWritableRange(record);
+         (MayHaveSoleWriter(record) && HasOtherOpener(record, node)) ||
+         HasWritableRange(record, node);
 }
 
-bool MayHaveOtherOpener(const Record& record, NodeId node) {
-  if (HasOtherOpener(record, node)) return true;
+bool HasOtherDelegate(const Record& record, NodeId node) {
   if (!record.delegations) return false;
   const locking::DelegationSet& scopes = record.delegations->scopes;
   return scopes.FindHeldBy(node).size() < scopes.GetSize();
@@ -84,8 +88,10 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
   if (granted != Caching::kResize && ConflictsWithReadCaching(record, node)) return Caching::kNone;
   if (granted != Caching::kResize && !request.is_adoption()) {
     if (HasOtherCaching(record, node, Caching::kWrite)) return Caching::kNone;
-    if (MayHaveOtherOpener(record, node)) granted = granted - Caching::kWrite;
+    if (HasOtherOpener(record, node)) granted = granted - Caching::kWrite;
   }
+  // This holds for an adoption too: the previous holder's later opens would bypass the record.
+  if (HasOtherDelegate(record, node)) granted = granted - Caching::kWrite;
   record.table.GetOpens().AddCaching(id, granted);
   return granted;
 }
@@ -95,7 +101,7 @@ bool ConflictsWithOrphanedLease(Record& record, Caching caching) {
   const auto is_changing = [](const locking::CachingEntry& entry) {
     return HasAny(entry.caching, Caching::kResize);
   };
-  if (MayHaveSoleWriter(record) || HasWritableRange(record) ||
+  if (MayHaveSoleWriter(record) || HasWritableRange(record, std::nullopt) ||
       std::ranges::any_of(opens.GetCachingEntries(), is_changing) ||
       std::ranges::any_of(opens.GetLinkStates(), &locking::LinkState::NeedsUnlink)) {
     return true;

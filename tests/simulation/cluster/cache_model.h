@@ -14,7 +14,7 @@ struct ClientCache {
   // False once its client has lost the connection, or has let a break time out.
   bool IsProtected(Duration now) const;
 
-  Daemon* daemon = nullptr;  // Null while the client has no connection.
+  Daemon* daemon = nullptr;  // Null while its handle has no connection.
   locking::Caching caching = locking::Caching::kNone;
   Duration grant_time{};
   Duration break_time = kNever;      // Of an unacknowledged notification.

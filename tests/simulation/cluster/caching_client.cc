@@ -9,6 +9,10 @@ using records::Caching;
 constexpr sessions::TreeId kTreeId{1};
 constexpr Duration kLossPollInterval = 100ms;
 constexpr std::size_t kValueSize = 8;
+constexpr std::uint64_t kLockSpacing = 1024;
+constexpr std::uint32_t kLock =
+    files::LockElement::kExclusive | files::LockElement::kFailImmediately;
+constexpr std::uint32_t kUnlock = files::LockElement::kUnlock;
 
 }  // namespace
 
@@ -27,14 +31,16 @@ CachingClient::CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel&
 
 Task<> CachingClient::Run() {
   if (co_await Connect() == Status::kSuccess && co_await Open() == Status::kSuccess) {
-    while (IsConnected() && random_.DrawBool(0.9)) {
+    while (random_.DrawBool(0.9)) {
+      if (random_.DrawBool(0.1)) co_await Disconnect();
+      if (!IsConnected() && !co_await Reconnect()) break;
       Timer timer(scheduler_);
       timer.Start(random_.DrawDuration({}, random_.DrawOneOf<Duration>({1ms, 50ms, 1s})),
                   [this] { change_.NotifyAll(); });
       if (!unanswered_break_) co_await change_.Wait();
       if (IsConnected()) co_await (unanswered_break_ ? AnswerBreak() : RunOperation());
     }
-    if (random_.DrawBool(0.9)) {
+    if (cache_.daemon != nullptr && random_.DrawBool(0.9)) {
       co_await Flush();
       StoreCaching(Caching::kNone);
       std::ignore = co_await CallOnNode([this] { return session_->Close(handle_id_); });
@@ -42,6 +48,14 @@ Task<> CachingClient::Run() {
   }
   co_await Disconnect();
   DiscardCachedWrite();
+}
+
+void CachingClient::LoseConnection() {
+  daemon_ = nullptr;
+  Daemon* const host = std::exchange(cache_.daemon, nullptr);
+  if (host == nullptr) return;
+  const DaemonHistory& history = host->GetHistory();
+  loss_time_ = std::min({simulation_.GetTime(), history.stop_time, history.death_time});
 }
 
 void CachingClient::SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId /*handle_id*/,
@@ -57,7 +71,7 @@ void CachingClient::SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId 
 
 Task<Status> CachingClient::CallOnNode(Call call) {
   if (!IsConnected()) co_return Status::kSessionLost;
-  Process& process = cache_.daemon->GetProcess();
+  Process& process = daemon_->GetProcess();
   const auto status = std::make_shared<std::optional<Status>>();
   const auto run = [](Call body, auto result, WaitQueue& completion) -> Task<> {
     *result = co_await body();
@@ -71,16 +85,16 @@ Task<Status> CachingClient::CallOnNode(Call call) {
     timer.Start(kLossPollInterval, [this] { change_.NotifyAll(); });
     co_await change_.Wait();
   }
-  if (!process.IsRunning()) cache_.daemon = nullptr;
+  if (!process.IsRunning()) LoseConnection();
   co_return status->value_or(Status::kSessionLost);
 }
 
 Task<Status> CachingClient::Connect() {
   const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
   if (daemons.empty()) co_return Status::kRetry;
-  cache_.daemon = random_.DrawElement(daemons);
+  daemon_ = random_.DrawElement(daemons);
   session_ = nullptr;
-  sessions::SessionManager& manager = cache_.daemon->GetNode().GetSessionManager();
+  sessions::SessionManager& manager = daemon_->GetNode().GetSessionManager();
   co_return co_await CallOnNode([this, &manager]() -> Task<Status> {
     const auto user = co_await manager.Authenticate({kUserName}, kPassword);
     if (!user) co_return user.error();
@@ -93,7 +107,8 @@ Task<Status> CachingClient::Connect() {
 
 Task<> CachingClient::Disconnect() {
   std::ignore = co_await CallOnNode([this]() -> Task<Status> {
-    Daemon* const daemon = std::exchange(cache_.daemon, nullptr);
+    Daemon* const daemon = daemon_;
+    LoseConnection();
     if (daemon != nullptr && session_)
       daemon->GetNode().GetSessionManager().AbandonSession(*session_);
     co_return Status::kSuccess;
@@ -112,8 +127,10 @@ Task<Status> CachingClient::Open() {
       .lease = &request_};
   return CallOnNode([=, this]() -> Task<Status> {
     const std::size_t truncation = is_truncating ? model_.StartWrite(&cache_, false) : 0;
-    const auto opened = co_await session_->Open(kTreeId, model_.GetPath(), options);
+    const auto opened = co_await session_->OpenDurable(kTreeId, model_.GetPath(), options, {});
     if (!opened) co_return opened.error();
+    cache_.daemon = daemon_;
+    is_durable_ = opened->durable_timeout.has_value();
     handle_id_ = opened->handle_id;
     cache_.grant_time = simulation_.GetTime();
     StoreCaching(opened->lease ? opened->lease->caching : Caching::kNone);
@@ -127,7 +144,56 @@ Task<Status> CachingClient::Open() {
   });
 }
 
+Task<bool> CachingClient::Reconnect() {
+  if (!is_durable_) co_return false;
+  co_await SleepFor(scheduler_, random_.DrawOneOf<Duration>({0ms, 1ms, 100ms}));
+  if (co_await Connect() != Status::kSuccess) co_return false;
+  const Status status = co_await CallOnNode([this]() -> Task<Status> {
+    const auto opened = co_await session_->Reconnect(
+        kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
+    if (!opened) co_return opened.error();
+    if (!IsConnected()) co_return Status::kSessionLost;
+    if (opened->lease->caching != cache_.caching || cache_.break_time != kNever) {
+      cluster_.ReportViolation(fmt::format("a reconnection changed a lease: client={}", index_));
+    }
+    cache_.daemon = daemon_;
+    model_.CheckRestoredCache(cache_, loss_time_);
+    co_return Status::kSuccess;
+  });
+  if (status != Status::kSuccess) co_return false;
+  if (!is_lock_request_answered_) {
+    --lock_request_count_;
+    has_lock_ = !has_lock_;
+    co_await ToggleLock();
+  }
+  co_return true;
+}
+
+Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags) {
+  const sessions::LockSequence sequence{offset == 0 ? 0U : 1U, lock_request_count_ % 16};
+  return CallOnNode([=, this]() -> Task<Status> {
+    const files::LockElement element{{offset, kValueSize}, flags};
+    const auto version = co_await session_->ChangeLocks(handle_id_, {&element, 1}, {}, sequence);
+    co_return version ? Status::kSuccess : version.error();
+  });
+}
+
+// No other client locks this range, so only a lost or repeated request can fail.
+Task<> CachingClient::ToggleLock() {
+  ++lock_request_count_;
+  has_lock_ = !has_lock_;
+  const Status status =
+      co_await ChangeLock((index_ + 1) * kLockSpacing, has_lock_ ? kLock : kUnlock);
+  is_lock_request_answered_ = IsConnected();
+  if (is_lock_request_answered_ && status != Status::kSuccess) {
+    cluster_.ReportViolation(
+        fmt::format("a handle has other locks than its client: client={} status={}", index_,
+                    GetStatusName(status)));
+  }
+}
+
 Task<> CachingClient::RunOperation() {
+  if (random_.DrawBool(0.1)) return ToggleLock();
   if (!can_write_ || random_.DrawBool(0.5)) return Read();
   if (random_.DrawBool(0.8)) return Write();
   return random_.DrawBool(0.5) ? Truncate() : WriteUnderLock();
@@ -135,7 +201,7 @@ Task<> CachingClient::RunOperation() {
 
 Task<> CachingClient::Read() {
   if (cache_.value) {
-    cluster_.RecordEvent("client.cached_read", cache_.daemon->GetId());
+    cluster_.RecordEvent("client.cached_read", daemon_->GetId());
     co_return model_.CheckCache(cache_);
   }
   std::ignore = co_await CallOnNode([this]() -> Task<Status> {
@@ -155,7 +221,7 @@ Task<> CachingClient::Write() {
     std::ignore = co_await SendWrite(model_.StartWrite(&cache_, /*is_cached=*/false));
     co_return;
   }
-  cluster_.RecordEvent("client.cached_write", cache_.daemon->GetId());
+  cluster_.RecordEvent("client.cached_write", daemon_->GetId());
   DiscardCachedWrite();
   cache_.value = cached_write_ = model_.StartWrite(&cache_, /*is_cached=*/true);
 }
@@ -173,21 +239,11 @@ Task<> CachingClient::Truncate() {
 
 // The lock replaces the write's reservation.
 Task<> CachingClient::WriteUnderLock() {
-  using files::LockElement;
-  const auto change_lock = [this](std::uint32_t flags) {
-    return CallOnNode([this, flags]() -> Task<Status> {
-      const LockElement element{{0, kValueSize}, flags};
-      const auto version = co_await session_->ChangeLocks(handle_id_, {&element, 1});
-      co_return version ? Status::kSuccess : version.error();
-    });
-  };
   co_await Flush();
-  if (co_await change_lock(LockElement::kExclusive | LockElement::kFailImmediately) !=
-      Status::kSuccess) {
-    co_return;
+  if (co_await ChangeLock(0, kLock) == Status::kSuccess) {
+    std::ignore = co_await SendWrite(model_.StartWrite(&cache_, /*is_cached=*/false));
+    std::ignore = co_await ChangeLock(0, kUnlock);
   }
-  std::ignore = co_await SendWrite(model_.StartWrite(&cache_, /*is_cached=*/false));
-  std::ignore = co_await change_lock(LockElement::kUnlock);
 }
 
 Task<Status> CachingClient::SendWrite(std::size_t index) {

@@ -5,8 +5,9 @@
 
 namespace godwit::simulation {
 
-// A client that opens one file with a lease or an oplock, and caches what that allows. It replaces
-// the SMB front end, so it has a session of its own.
+// A client that opens one file with a lease or an oplock, and caches what that allows. It keeps its
+// cache and its lock if it can reconnect a durable handle. It replaces the SMB front end, so it has
+// sessions of its own.
 class CachingClient final : sessions::ClientLink {
  public:
   CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel& model, std::size_t index);
@@ -19,14 +20,18 @@ class CachingClient final : sessions::ClientLink {
   void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
                       const records::LeaseBreak& notification) override;
-  void HandleDetached() override { cache_.daemon = nullptr; }
+  void HandleDetached() override { LoseConnection(); }
 
-  bool IsConnected() const { return cache_.daemon != nullptr; }
+  bool IsConnected() const { return daemon_ != nullptr; }
+  void LoseConnection();
   // Runs `call` on the record loop. Fails with kSessionLost, and disconnects, if the node stops.
   Task<Status> CallOnNode(Call call);
   Task<Status> Connect();
   Task<> Disconnect();
   Task<Status> Open();
+  Task<bool> Reconnect();
+  Task<Status> ChangeLock(std::uint64_t offset, std::uint32_t flags);
+  Task<> ToggleLock();
   Task<> RunOperation();
   Task<> Read();
   Task<> Write();
@@ -46,9 +51,15 @@ class CachingClient final : sessions::ClientLink {
   ClientCache& cache_ = model_.AddCache();
   std::size_t index_;
   records::LeaseRequest request_;
+  bool is_durable_ = false;
+  Daemon* daemon_ = nullptr;
+  Duration loss_time_{};  // Of the handle's connection.
   sessions::SessionPointer session_;
   sessions::HandleId handle_id_{};
   bool can_write_ = false;
+  std::uint32_t lock_request_count_ = 0;
+  bool has_lock_ = false;  // Beyond the data, and as its latest request has asked.
+  bool is_lock_request_answered_ = true;
   std::optional<records::Caching> unanswered_break_;
   std::optional<std::size_t> cached_write_;
   WaitQueue change_{scheduler_};

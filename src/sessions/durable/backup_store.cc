@@ -1,0 +1,65 @@
+#include "sessions/durable/backup_store.h"
+
+#include "records/leases/lease_adopter.h"
+
+namespace godwit::sessions {
+
+void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch) {
+  Backups& backups = backups_[origin];
+  for (const auto& change : batch.changes()) {
+    const HandleId id{change.id()};
+    if (const auto previous = backups.extract(id)) CountCreate(previous.mapped(), -1);
+    if (!change.has_lease()) continue;
+    backups.emplace(id, change.lease());
+    CountCreate(change.lease(), 1);
+  }
+}
+
+bool BackupStore::HasBackup(const proto::durable::Message::Locate& query) const {
+  if (query.id() == 0) return create_counts_.contains(query.create_id());
+  return std::ranges::any_of(
+      backups_, [&](const auto& entry) { return entry.second.contains(HandleId{query.id()}); });
+}
+
+void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
+  for (const NodeId node : dead_nodes) {
+    const auto backups = backups_.extract(node);
+    if (!backups) continue;
+    std::map<std::string, proto::durable::Lease> shared_leases;  // By key.
+    for (auto& [id, lease] : backups.mapped()) {
+      CountCreate(lease, -1);
+      if (lease.key().empty()) {
+        tasks_.Spawn(RestoreLease(std::move(lease)));
+      } else if (const auto [entry, is_new] = shared_leases.try_emplace(lease.key(), lease);
+                 !is_new) {
+        // A key can have passed to another file while the removal of this backup was under way.
+        if (entry->second.file().SerializeAsString() != lease.file().SerializeAsString()) continue;
+        *entry->second.add_handles() = lease.handles(0);
+      }
+    }
+    for (auto& [key, lease] : shared_leases) tasks_.Spawn(RestoreLease(std::move(lease)));
+  }
+}
+
+void BackupStore::CountCreate(const proto::durable::Lease& backup, int amount) {
+  const proto::durable::Handle& handle = backup.handles(0);
+  if (handle.has_replay_action() && (create_counts_[handle.create_id()] += amount) == 0) {
+    create_counts_.erase(handle.create_id());
+  }
+}
+
+Task<> BackupStore::RestoreLease(proto::durable::Lease lease) {
+  const std::vector<DurableHandlePointer> handles = table_.AddPlaceholders(lease);
+  if (handles.empty()) co_return;
+  records::HandleClaim& placeholder = *handles.front()->claim;
+  const bool is_adopted =
+      co_await files_.GetLockService().GetLeaseAdopter().AdoptFromDeadNode(placeholder);
+  if (is_adopted) records::LeaseTable::ConfirmAdoption(placeholder);
+  environment_.counters.Increment(is_adopted ? "durable.restored" : "durable.not_restored");
+  for (const DurableHandlePointer& handle : handles) {
+    handle->is_discarded |= !is_adopted;
+    table_.Settle(handle);
+  }
+}
+
+}  // namespace godwit::sessions

@@ -1,0 +1,67 @@
+#include "sessions/durable/durable_handle.h"
+
+#include "base/wire_structure.h"
+#include "files/handle.h"
+#include "files/share_roots.h"
+#include "records/codec.h"
+
+namespace godwit::sessions {
+
+using records::Caching;
+
+bool DurableHandle::IsRestorable() const {
+  const std::optional<records::LeaseState> lease = GetLease();
+  if (is_discarded || state.timeout() == 0 || !lease || lease->is_breaking ||
+      !HasAny(lease->caching, Caching::kHandle)) {
+    return false;
+  }
+  if (handle == nullptr) return true;
+  const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
+  const bool has_locks = claim->ranges && claim->ranges->HasLocks();
+  return !handle->is_delete_on_close && handle->sync_status == Status::kSuccess &&
+         (link == nullptr || !link->state.NeedsUnlink()) &&
+         (!has_locks || HasAny(lease->caching, Caching::kWrite));
+}
+
+void DurableHandle::UpdateState(const files::FileService& files) {
+  if (handle == nullptr) return;
+  files::HandleInfo info = files.GetHandleInfo(*handle);
+  state.set_path(std::move(info.path));
+  state.set_access(ToInteger(info.access));
+  state.set_share_access(ToInteger(info.share));
+  state.set_is_write_through(info.is_write_through);
+  state.set_birth_time(handle->identity.birth_time.time_since_epoch().count());
+  state.clear_locks();
+  if (!claim->ranges) return;
+  std::vector<locking::RangeEntry> ranges;
+  claim->ranges->AppendEntries(ranges);
+  // A handle's shared lock may overlap its exclusive one only if it is taken later.
+  for (const auto mode : {locking::RangeMode::kExclusive, locking::RangeMode::kShared}) {
+    for (const locking::RangeEntry& range : ranges) {
+      if (range.lock.mode == mode) records::Encode({.lock = range.lock}, *state.add_locks());
+    }
+  }
+}
+
+void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message) {
+  const records::LeaseState lease = *handle.GetLease();
+  records::Encode(handle.claim->file->key, *message.mutable_file());
+  if (lease.key) message.set_key(std::string(GetBytes(*lease.key)));
+  message.set_caching(ToInteger(lease.caching));
+  if (lease.epoch) message.set_epoch(*lease.epoch);
+}
+
+records::LeaseState DecodeLease(const proto::durable::Lease& message) {
+  records::LeaseState lease{ReadStructure<records::LeaseKey>(message.key()),
+                            static_cast<Caching>(message.caching())};
+  if (message.has_epoch()) lease.epoch = static_cast<std::uint16_t>(message.epoch());
+  return lease;
+}
+
+// See docs/storage.md: every other write is on the storage before it is acknowledged.
+bool CanLoseWrites(const files::Handle& handle) {
+  return !handle.tree->root->mount.info.is_local && !handle.is_write_through &&
+         HasAccess(handle, locking::Access::kWrite) && !HasAny(handle.share, locking::kDataAccess);
+}
+
+}  // namespace godwit::sessions

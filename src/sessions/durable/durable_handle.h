@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "files/file_service.h"
+#include "godwit/proto/durable.pb.h"
+#include "records/leases/lease_table.h"
+#include "sessions/handle_extension.h"
+#include "sessions/ids.h"
+#include "sessions/node_budget.h"
+
+namespace godwit::sessions {
+
+// A handle that outlives its connection, or whose create can be replayed.
+//
+// Without a connection it delays nobody: it has handle caching, so every conflicting request breaks
+// its lease, and that closes it. Only write caching protects its locks in this way.
+struct DurableHandle {
+  enum class Phase : std::uint8_t {
+    kConnected,
+    kBusy,  // One task owns it, and ends with DurableTable::Settle or Connect.
+    kDisconnected,
+  };
+
+  HandleId GetId() const { return HandleId{state.id()}; }
+  std::optional<records::LeaseState> GetLease() const {
+    return records::LeaseTable::GetState(*claim);
+  }
+  // Returns true if it would be kept, were its connection lost now.
+  bool IsRestorable() const;
+  // Copies what has changed in `handle` to `state`.
+  void UpdateState(const files::FileService& files);
+
+  proto::durable::Handle state;
+  files::Handle* handle = nullptr;  // Null unless it is open on this node.
+  records::HandleClaim* claim =
+      nullptr;  // The handle's, or a placeholder. Null once it is removed.
+  Phase phase = Phase::kConnected;
+  bool is_discarded = false;
+  // This host's cache may have acknowledged writes, so no backup may restore the handle.
+  bool has_volatile_writes = false;
+
+  std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
+  int withdrawal_count = 0;          // In progress.
+
+  // These exist while it has no connection.
+  std::unique_ptr<Timer> timeout;
+  std::unique_ptr<HandleExtension> extension;
+  std::unique_ptr<ResourceCharge> charge;
+};
+
+using DurableHandlePointer = std::shared_ptr<DurableHandle>;
+
+// Sets all but `message.handles`. Requires: the handle has a lease.
+void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message);
+records::LeaseState DecodeLease(const proto::durable::Lease& message);
+
+// Returns true if the death of this host can lose the writes that `handle` has acknowledged.
+bool CanLoseWrites(const files::Handle& handle);
+
+}  // namespace godwit::sessions

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "records/leases/lease_types.h"
+#include "sessions/ids.h"
+
+namespace godwit::sessions {
+
+inline constexpr Duration kDefaultDurableTimeout = 60s;
+inline constexpr Duration kMaxDurableTimeout = 300s;
+
+// Asks that a handle outlive its connection. It gets that only with handle caching.
+struct DurableRequest {
+  // Unique to one create of one client, so that it can be replayed. Can be empty.
+  std::string create_id;
+  Duration timeout{};  // Zero selects the default.
+  bool is_replay = false;
+};
+
+struct ReconnectRequest {
+  HandleId handle_id{};
+  // Only the GUID that ends the create ID. If present, it must be the handle's.
+  std::optional<std::string> create_guid;
+  std::optional<records::LeaseKey> lease_key;
+};
+
+// Identifies a lock request of a durable handle, so that its repetition has no effect.
+struct LockSequence {
+  std::uint32_t index = 0;  // Zero if the request has no sequence.
+  std::uint32_t number = 0;
+};
+
+}  // namespace godwit::sessions

@@ -1,0 +1,193 @@
+#include "sessions/durable/durable_service.h"
+
+#include "records/leases/lease_adopter.h"
+
+namespace godwit::sessions {
+namespace {
+
+using Phase = DurableHandle::Phase;
+
+// After this time, a silent member no longer delays the holder's answer.
+constexpr Duration kLocateTimeout = 100ms;
+constexpr Duration kMaxRetryInterval = 100ms;
+// Twice the time within which a failed node is declared dead.
+constexpr Duration kAcquisitionTimeout = 30s;
+
+Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) {
+  if (handle.phase == Phase::kConnected) return kHandleConnected;
+  if (handle.is_discarded) return Status::kObjectNameNotFound;
+  if (handle.state.user_sid() != user_sid) return Status::kAccessDenied;
+  return handle.phase == Phase::kBusy ? Status::kPending : Status::kSuccess;
+}
+
+}  // namespace
+
+DurableService::DurableService(Environment environment, files::FileService& files,
+                               PeerSender<Message> send, SessionFilter is_session_open)
+    : environment_(environment),
+      files_(files),
+      is_session_open_(std::move(is_session_open)),
+      poll_(environment.scheduler, std::move(send)) {
+  files.GetLockService().GetLeaseAdopter().SetDeathHandler(
+      [this](std::span<const NodeId> dead_nodes) {
+        table_.HandleDeadNodes(dead_nodes);
+        store_.HandleDeadNodes(dead_nodes);
+      });
+}
+
+Task<Result<DurableHandlePointer>> DurableService::AcquireHandle(Message::Locate query) {
+  const Time deadline = environment_.scheduler.GetTime() + kAcquisitionTimeout;
+  for (Duration interval = 250us; environment_.scheduler.GetTime() < deadline;) {
+    const DurableHandlePointer handle = FindHandle(query);
+    // A placeholder whose adoption has failed says nothing about the holder's.
+    const bool is_leaving = handle && handle->is_discarded && handle->handle == nullptr;
+    const Status status = is_leaving ? Status::kPending
+                          : handle   ? CheckAvailable(*handle, query.user_sid())
+                                     : co_await FetchHandle(query);
+    if (status == Status::kPending) {
+      co_await SleepFor(environment_.scheduler, interval);
+      interval = std::min(2 * interval, kMaxRetryInterval);
+    } else if (status != Status::kSuccess) {
+      co_return Fail(status);
+    } else if (handle) {
+      handle->phase = Phase::kBusy;
+      co_return handle;
+    }
+  }
+  co_return Fail(Status::kObjectNameNotFound);
+}
+
+void DurableService::HandleView(const cluster_log::View& view) {
+  poll_.HandleView(view);
+  table_.HandleView();
+}
+
+void DurableService::HandleMessage(NodeId sender, const Message& message) {
+  if (message.has_response()) return poll_.HandleResponse(sender, message);
+  if (message.has_commit()) return tasks_.Spawn(ServeCommit(sender, message));
+  if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
+  poll_.SendResponse(
+      sender, message.request_id(),
+      message.has_locate() ? ServeLocate(sender, message.locate()) : Message::Response());
+}
+
+DurableHandlePointer DurableService::FindHandle(const Message::Locate& query) const {
+  return table_.Find(query.id() != 0 ? HandleId{query.id()}
+                                     : table_.FindCreate(query.create_id()).value_or(HandleId{}));
+}
+
+Task<Status> DurableService::FetchHandle(const Message::Locate& query) {
+  Message request;
+  *request.mutable_locate() = query;
+  DurablePoll::Outcome outcome =
+      co_await poll_.AskMembers([&request](NodeId) { return request; }, kLocateTimeout);
+  if (FindHandle(query)) co_return Status::kSuccess;
+  bool is_pending = !outcome.silent_members.empty();
+  for (auto& [node, response] : outcome.responses) {
+    if (response.has_lease())
+      co_return co_await AdoptLease(node, std::move(*response.mutable_lease()));
+  }
+  for (const auto& [node, response] : outcome.responses) {
+    const Status refusal{response.refusal()};
+    if (refusal != Status::kSuccess && refusal != Status::kPending) co_return refusal;
+    is_pending |= refusal == Status::kPending;
+  }
+  co_return is_pending ? Status::kPending : Status::kObjectNameNotFound;
+}
+
+Task<Status> DurableService::AdoptLease(NodeId holder, proto::durable::Lease lease) {
+  // A concurrent reconnection of another handle of the lease is adopting all of them.
+  const auto is_here = [this](const auto& state) {
+    return table_.Find(HandleId{state.id()}) != nullptr;
+  };
+  if (std::ranges::any_of(lease.handles(), is_here)) co_return Status::kPending;
+  const std::vector<DurableHandlePointer> handles = table_.AddPlaceholders(lease);
+  if (handles.empty()) co_return Status::kObjectNameNotFound;
+  records::HandleClaim& placeholder = *handles.front()->claim;
+  const bool is_granted =
+      co_await files_.GetLockService().GetLeaseAdopter().AdoptFromLiveNode(placeholder);
+  Message::Response response;
+  if (is_granted) {
+    Message request;
+    *request.mutable_commit() = std::move(lease);
+    response = (co_await poll_.AskMember(holder, std::move(request))).value_or(response);
+  }
+  const auto& committed_ids = response.committed_ids();
+  if (!committed_ids.empty()) {
+    records::LeaseTable::ConfirmAdoption(placeholder);
+    environment_.counters.Increment("durable.adopted");
+  }
+  for (const DurableHandlePointer& handle : handles) {
+    handle->is_discarded |= std::ranges::count(committed_ids, handle->state.id()) == 0;
+    table_.Settle(handle);
+  }
+  // If the holder has died before the commit, its backup may still restore the handle.
+  co_return !is_granted   ? Status::kObjectNameNotFound
+  : committed_ids.empty() ? Status::kPending
+                          : Status::kSuccess;
+}
+
+DurableService::Message::Response DurableService::ServeLocate(NodeId sender,
+                                                              const Message::Locate& query) {
+  Message::Response response;
+  const DurableHandlePointer handle = FindHandle(query);
+  std::vector<DurableHandlePointer> handles;
+  Status status = Status::kPending;
+  if (!handle) {
+    if (!store_.HasBackup(query)) return response;
+  } else if (sender != environment_.self.id && !handle->is_discarded) {
+    status = CheckAvailable(*handle, query.user_sid());
+    if (status == Status::kSuccess) status = PrepareTransfer(*handle, handles);
+  }
+  response.set_refusal(ToInteger(status));
+  if (status != Status::kSuccess) return response;
+  EncodeLease(*handle, *response.mutable_lease());
+  for (const DurableHandlePointer& member : handles) {
+    *response.mutable_lease()->add_handles() = member->state;
+  }
+  return response;
+}
+
+Status DurableService::PrepareTransfer(const DurableHandle& handle,
+                                       std::vector<DurableHandlePointer>& handles) {
+  bool is_ready = true;
+  for (const records::LeaseHandle& member : records::LeaseTable::GetHandles(*handle.claim)) {
+    const DurableHandlePointer sibling = table_.Find(HandleId{member.id});
+    if (sibling && sibling->phase == Phase::kDisconnected) {
+      handles.push_back(sibling);
+    } else if (is_session_open_(member.claim->session)) {
+      return Status::kObjectNameNotFound;  // A lease cannot be on two nodes.
+    } else {
+      is_ready = false;
+    }
+  }
+  for (const DurableHandlePointer& sibling : handles) {
+    if (sibling->handle == nullptr) continue;
+    is_ready = false;
+    sibling->phase = Phase::kBusy;
+    tasks_.Spawn(table_.ReplaceWithPlaceholder(sibling));
+  }
+  return is_ready ? Status::kSuccess : Status::kPending;
+}
+
+Task<> DurableService::ServeCommit(NodeId sender, Message request) {
+  std::vector<DurableHandlePointer> handles;
+  for (const proto::durable::Handle& state : request.commit().handles()) {
+    const DurableHandlePointer handle = table_.Find(HandleId{state.id()});
+    if (!handle || handle->phase != Phase::kDisconnected || handle->handle != nullptr ||
+        handle->state.connection_count() != state.connection_count()) {
+      continue;
+    }
+    handle->phase = Phase::kBusy;
+    handles.push_back(handle);
+  }
+  for (const DurableHandlePointer& handle : handles) co_await table_.GetBackups().Withdraw(handle);
+  Message::Response response;
+  for (const DurableHandlePointer& handle : handles) {
+    if (handle->IsRestorable()) response.add_committed_ids(handle->state.id());
+    table_.RemovePlaceholder(*handle);
+  }
+  poll_.SendResponse(sender, request.request_id(), std::move(response));
+}
+
+}  // namespace godwit::sessions

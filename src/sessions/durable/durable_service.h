@@ -1,0 +1,54 @@
+#pragma once
+
+#include "sessions/durable/backup_store.h"
+
+namespace godwit::sessions {
+
+// Durable handles across the cluster. A disconnected handle stays on one node, its *holder*, until
+// its client reconnects through any:
+//
+// 1. Locate: the holder closes the handle, which syncs its writes, and keeps only its lease.
+// 2. The new node adds that lease to its caching entry; see records::LeaseAdopter.
+// 3. Commit: the holder gives the lease up if it is still unbroken. It does so only once.
+//
+// The new node then opens the file and takes the locks again, which no client can notice.
+class DurableService {
+ public:
+  using Message = proto::durable::Message;
+  using SessionFilter = Function<bool(SessionId)>;
+
+  DurableService(Environment environment, files::FileService& files, PeerSender<Message> send,
+                 SessionFilter is_session_open);
+
+  DurableTable& GetTable() { return table_; }
+
+  // Returns the handle, busy and on this node. Fails with kObjectNameNotFound, with kAccessDenied
+  // if it is another user's, and with kHandleConnected.
+  Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query);
+
+  void HandleView(const cluster_log::View& view);
+  void HandleMessage(NodeId sender, const Message& message);
+
+ private:
+  DurableHandlePointer FindHandle(const Message::Locate& query) const;
+  // Returns kSuccess if the handle may be here now, and kPending if the attempt must be repeated.
+  Task<Status> FetchHandle(const Message::Locate& query);
+  Task<Status> AdoptLease(NodeId holder, proto::durable::Lease lease);
+  Message::Response ServeLocate(NodeId sender, const Message::Locate& query);
+  // Returns kSuccess once all handles of the lease are disconnected placeholders.
+  Status PrepareTransfer(const DurableHandle& handle, std::vector<DurableHandlePointer>& handles);
+  Task<> ServeCommit(NodeId sender, Message request);
+
+  Environment environment_;
+  files::FileService& files_;
+  SessionFilter is_session_open_;
+  DurablePoll poll_;
+  DurableTable table_{environment_, files_, poll_};
+  BackupStore store_{environment_, files_, table_};
+  TaskScope tasks_;
+};
+
+// Never sent to clients.
+inline constexpr Status kHandleConnected{0xE0000102};
+
+}  // namespace godwit::sessions

@@ -1,0 +1,240 @@
+#include "sessions/durable/durable_table.h"
+
+#include <algorithm>
+
+#include "effects/work_quota.h"
+#include "files/handle.h"
+#include "records/codec.h"
+
+namespace godwit::sessions {
+namespace {
+
+using records::LeaseTable;
+using Phase = DurableHandle::Phase;
+
+constexpr Duration kIdlePollInterval = 1ms;
+constexpr std::size_t kRelocationBatchSize = 1024;
+
+}  // namespace
+
+DurableHandlePointer DurableTable::Find(HandleId id) const {
+  const auto entry = handles_.find(id);
+  return entry == handles_.end() ? nullptr : entry->second;
+}
+
+std::optional<HandleId> DurableTable::FindCreate(const std::string& create_id) const {
+  const auto entry = creates_.find(create_id);
+  return entry == creates_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void DurableTable::EndReplay(DurableHandle& handle) {
+  if (!handle.state.has_replay_action()) return;
+  handle.state.clear_replay_action();
+  if (FindCreate(handle.state.create_id()) == handle.GetId())
+    creates_.erase(handle.state.create_id());
+}
+
+DurableHandlePointer DurableTable::AddHandle(proto::durable::Handle state, files::Handle& handle) {
+  DurableHandlePointer durable = Insert(std::move(state), *handle.claim);
+  durable->handle = &handle;
+  durable->has_volatile_writes = handle.is_modified && CanLoseWrites(handle);
+  backups_.Store(*durable);
+  return durable;
+}
+
+void DurableTable::StoreBackups(const records::HandleClaim& claim) {
+  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
+    const DurableHandlePointer handle = Find(HandleId{member.id});
+    if (handle && !member.is_backed_up) backups_.Store(*handle);
+  }
+}
+
+Task<> DurableTable::WithdrawBackups(const records::HandleClaim& claim) {
+  std::vector<DurableHandlePointer> handles;
+  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
+    if (member.is_backed_up) handles.push_back(Find(HandleId{member.id}));
+  }
+  for (const DurableHandlePointer& handle : handles) co_await backups_.Withdraw(handle);
+}
+
+void DurableTable::Remove(DurableHandle& handle) {
+  backups_.Abandon(handle);
+  EndReplay(handle);
+  handle.claim = nullptr;
+  handle.timeout.reset();
+  handles_.erase(handle.GetId());
+  change_.NotifyAll();
+}
+
+void DurableTable::Settle(const DurableHandlePointer& handle) {
+  tasks_.Spawn(SettleHandle(handle));
+}
+
+void DurableTable::Connect(DurableHandle& handle, SessionId session) {
+  handle.phase = Phase::kConnected;
+  handle.claim->session = session;
+  handle.timeout.reset();
+  handle.charge.reset();
+  handle.state.set_connection_count(handle.state.connection_count() + 1);
+  backups_.Store(handle);
+  change_.NotifyAll();
+}
+
+std::vector<DurableHandlePointer> DurableTable::AddPlaceholders(
+    const proto::durable::Lease& lease) {
+  std::vector<DurableHandlePointer> handles;
+  for (const proto::durable::Handle& state : lease.handles()) {
+    if (handles_.contains(HandleId{state.id()})) continue;
+    records::HandleClaim* placeholder =
+        handles.empty() ? GetLeases().CreatePlaceholder(records::Decode(lease.file()),
+                                                        DecodeLease(lease), state.id())
+                        : &GetLeases().AddPlaceholder(*handles.front()->claim, state.id());
+    if (placeholder == nullptr) break;
+    handles.push_back(Insert(state, *placeholder));
+    handles.back()->phase = Phase::kBusy;
+  }
+  return handles;
+}
+
+Task<> DurableTable::ReplaceWithPlaceholder(DurableHandlePointer handle) {
+  handle->UpdateState(files_);
+  files::Handle& open = *std::exchange(handle->handle, nullptr);
+  handle->claim = &GetLeases().AddPlaceholder(*open.claim, handle->state.id());
+  LeaseTable::SetBackedUp(*handle->claim, !handle->backup_nodes.empty());
+  LeaseTable::SetBackedUp(*open.claim, false);
+  handle->extension.reset();
+  // The close syncs the writes. Its error could reach no client, so the reconnection fails instead.
+  if (co_await files_.Close(open) != Status::kSuccess) handle->is_discarded = true;
+  handle->has_volatile_writes = false;
+  Settle(handle);
+}
+
+Task<> DurableTable::Reopen(DurableHandle& handle, const files::Tree& tree, SessionId session) {
+  const proto::durable::Handle& state = handle.state;
+  const records::LeaseRequest lease{.is_reconnection = true};
+  const auto opened =
+      co_await files_.Open(tree, state.path(),
+                           {.access = files::AccessMask{state.access()},
+                            .share = static_cast<locking::Access>(state.share_access()),
+                            .kind = files::FileKind::kRegular,
+                            .is_write_through = state.is_write_through(),
+                            .session = session,
+                            .lease = &lease});
+  if (!opened) {
+    handle.is_discarded = true;
+    co_return;
+  }
+  files::Handle& open = *opened->handle;
+  if (GetFileKey(open) != handle.claim->file->key ||
+      open.identity.birth_time.time_since_epoch().count() != state.birth_time()) {
+    handle.is_discarded = true;
+    std::ignore = co_await files_.Close(open);
+    co_return;
+  }
+  GetLeases().ReplacePlaceholder(*handle.claim, *open.claim);
+  handle.claim = open.claim;
+  handle.handle = &open;
+  // After a crash, the writes of the previous node can still be unsynced.
+  if (!co_await RestoreLocks(handle) || (HasAccess(open, locking::Access::kWrite) &&
+                                         co_await files_.Flush(open) != Status::kSuccess)) {
+    handle.is_discarded = true;
+  }
+}
+
+void DurableTable::RemovePlaceholder(DurableHandle& handle) {
+  records::HandleClaim& placeholder = *handle.claim;
+  Remove(handle);
+  GetLeases().RemovePlaceholder(placeholder);
+}
+
+void DurableTable::Discard(HandleId id) {
+  const DurableHandlePointer handle = Find(id);
+  if (!handle || handle->phase == Phase::kConnected) return;
+  handle->is_discarded = true;
+  if (std::exchange(handle->phase, Phase::kBusy) == Phase::kBusy) return;
+  environment_.scheduler.Post([this, handle] { Settle(handle); });
+}
+
+void DurableTable::StartWithdrawal(HandleId id) {
+  const DurableHandlePointer handle = Find(id);
+  if (handle->withdrawal_count == 0) tasks_.Spawn(backups_.Withdraw(handle));
+}
+
+// The successor of a dead node has its ID, but not its backups.
+void DurableTable::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
+  const auto is_dead = [&](NodeId node) { return std::ranges::count(dead_nodes, node) > 0; };
+  for (const auto& [id, handle] : handles_) {
+    if (std::erase_if(handle->backup_nodes, is_dead) > 0) backups_.Store(*handle);
+  }
+}
+
+DurableHandlePointer DurableTable::Insert(proto::durable::Handle state,
+                                          records::HandleClaim& claim) {
+  auto handle = std::make_shared<DurableHandle>();
+  handle->state = std::move(state);
+  handle->claim = &claim;
+  handles_.emplace(handle->GetId(), handle);
+  if (handle->state.has_replay_action()) creates_[handle->state.create_id()] = handle->GetId();
+  return handle;
+}
+
+// The requests of the lost connection can still take a lock.
+Task<> DurableTable::WaitUntilIdle(const DurableHandle& handle) {
+  while (handle.handle != nullptr && handle.IsRestorable() &&
+         (handle.handle->call_count > 0 || handle.claim->pending_request_count > 0)) {
+    co_await SleepFor(environment_.scheduler, kIdlePollInterval);
+  }
+}
+
+Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
+  co_await WaitUntilIdle(*handle);
+  if (!handle->IsRestorable()) co_return co_await CloseHandle(handle);
+  handle->phase = Phase::kDisconnected;
+  if (!handle->timeout) {
+    handle->timeout = std::make_unique<Timer>(environment_.scheduler);
+    handle->timeout->Start(Duration(handle->state.timeout()),
+                           [this, id = handle->GetId()] { Discard(id); });
+  }
+  backups_.Relocate(*handle);
+  change_.NotifyAll();
+}
+
+Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
+  environment_.counters.Increment("durable.discarded");
+  handle->is_discarded = true;
+  co_await backups_.Withdraw(handle);
+  if (handle->handle == nullptr) co_return RemovePlaceholder(*handle);
+  files::Handle& open = *handle->handle;
+  Remove(*handle);
+  handle->extension.reset();
+  files_.AbandonHandle(open);
+  if (const Status status = co_await files_.Close(open); status != Status::kSuccess) {
+    environment_.logger.warn("cannot close a disconnected durable handle: {}",
+                             GetStatusName(status));
+  }
+}
+
+Task<bool> DurableTable::RestoreLocks(DurableHandle& handle) {
+  using files::LockElement;
+  for (const auto& message : handle.state.locks()) {
+    const locking::RangeLock lock = records::Decode(message).lock;
+    const bool is_shared = lock.mode == locking::RangeMode::kShared;
+    const LockElement element{lock.range,
+                              (is_shared ? LockElement::kShared : LockElement::kExclusive) |
+                                  LockElement::kFailImmediately};
+    if (!co_await files_.ChangeLocks(*handle.handle, {&element, 1})) co_return false;
+  }
+  co_return true;
+}
+
+Task<> DurableTable::RelocateBackups() {
+  WorkQuota quota(environment_.scheduler, kRelocationBatchSize);
+  for (auto entry = handles_.begin(); entry != handles_.end();) {
+    const HandleId id = entry->first;
+    backups_.Relocate(*entry->second);
+    if (quota.Consume()) co_await quota.Yield();
+    entry = handles_.upper_bound(id);
+  }
+}
+
+}  // namespace godwit::sessions

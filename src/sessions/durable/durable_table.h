@@ -1,0 +1,77 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include <absl/container/btree_map.h>
+
+#include "sessions/durable/backup_sender.h"
+
+namespace godwit::sessions {
+
+// The durable handles of this node, with or without a connection.
+class DurableTable {
+ public:
+  DurableTable(Environment environment, files::FileService& files, DurablePoll& poll)
+      : environment_(environment), files_(files), backups_(environment, files, poll) {}
+
+  BackupSender& GetBackups() { return backups_; }
+  DurableHandlePointer Find(HandleId id) const;
+
+  // A create ID names its handle until the client uses that, and zero while the create runs.
+  std::optional<HandleId> FindCreate(const std::string& create_id) const;
+  void BeginCreate(const std::string& create_id) { creates_[create_id] = {}; }
+  void CancelCreate(const std::string& create_id) { creates_.erase(create_id); }
+  void EndReplay(DurableHandle& handle);
+
+  // The methods for a handle that has a connection.
+
+  DurableHandlePointer AddHandle(proto::durable::Handle state, files::Handle& handle);
+  // Stores the backups of the lease's handles, after a change of the lease.
+  void StoreBackups(const records::HandleClaim& claim);
+  Task<> WithdrawBackups(const records::HandleClaim& claim);
+  // For a close that the client has requested. Any other follows BackupSender::Withdraw.
+  void Remove(DurableHandle& handle);
+
+  // The methods for a busy handle.
+
+  // Keeps it as disconnected if it is restorable, and closes it otherwise.
+  void Settle(const DurableHandlePointer& handle);
+  void Connect(DurableHandle& handle, SessionId session);
+  // Returns busy placeholders for the handles, or none if they conflict with this node's.
+  std::vector<DurableHandlePointer> AddPlaceholders(const proto::durable::Lease& lease);
+  // Closes the handle and keeps its lease, so that another node can open it.
+  Task<> ReplaceWithPlaceholder(DurableHandlePointer handle);
+  // The reverse, with its locks. Discards the handle if that fails.
+  Task<> Reopen(DurableHandle& handle, const files::Tree& tree, SessionId session);
+  // Requires: it has a placeholder, and no backup.
+  void RemovePlaceholder(DurableHandle& handle);
+
+  // Closes the handle unless it has a connection. Calls no other module before it returns.
+  void Discard(HandleId id);
+  void StartWithdrawal(HandleId id);
+  void HandleDeadNodes(std::span<const NodeId> dead_nodes);
+  void HandleView() { tasks_.Spawn(RelocateBackups()); }
+
+  // Resumes when a handle is no longer busy.
+  WaitQueue::Awaiter WaitForChange() { return change_.Wait(); }
+
+ private:
+  records::LeaseTable& GetLeases() const { return files_.GetLockService().GetLeases(); }
+  DurableHandlePointer Insert(proto::durable::Handle state, records::HandleClaim& claim);
+  Task<> WaitUntilIdle(const DurableHandle& handle);
+  Task<> SettleHandle(DurableHandlePointer handle);
+  Task<> CloseHandle(DurableHandlePointer handle);
+  Task<bool> RestoreLocks(DurableHandle& handle);
+  Task<> RelocateBackups();
+
+  Environment environment_;
+  files::FileService& files_;
+  BackupSender backups_;
+  absl::btree_map<HandleId, DurableHandlePointer> handles_;
+  absl::btree_map<std::string, HandleId> creates_;
+  WaitQueue change_{environment_.scheduler};
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::sessions

@@ -1,0 +1,274 @@
+// The methods of Session for durable handles.
+
+#include "files/handle.h"
+#include "files/names.h"
+#include "sessions/durable/durable_service.h"
+#include "sessions/session.h"
+
+namespace godwit::sessions {
+namespace {
+
+using records::Caching;
+
+Duration SelectTimeout(Duration requested) {
+  return requested == Duration{} ? kDefaultDurableTimeout : std::min(requested, kMaxDurableTimeout);
+}
+
+bool HasHandleCaching(const std::optional<records::LeaseState>& lease) {
+  return lease && HasAny(lease->caching, Caching::kHandle);
+}
+
+std::optional<records::LeaseKey> GetLeaseKey(const DurableHandle& handle) {
+  const std::optional<records::LeaseState> lease = handle.GetLease();
+  return lease ? lease->key : std::nullopt;
+}
+
+// MS-SMB2 3.3.5.9.7 and 3.3.5.9.12. Only a lease makes the name count.
+Status CheckReconnection(const DurableHandle& handle, std::string_view path,
+                         const ReconnectRequest& request) {
+  const std::string& create_id = handle.state.create_id();
+  if (GetLeaseKey(handle) != request.lease_key ||
+      (request.create_guid && !create_id.ends_with(*request.create_guid))) {
+    return Status::kObjectNameNotFound;
+  }
+  const auto normalized_path = files::NormalizePath(path);
+  const auto current_path = files::NormalizePath(handle.state.path());
+  const bool is_same_path = normalized_path && current_path &&
+                            files::FoldName(*normalized_path) == files::FoldName(*current_path);
+  return !request.lease_key || is_same_path ? Status::kSuccess : Status::kInvalidParameter;
+}
+
+}  // namespace
+
+Task<Result<OpenedFile>> Session::OpenDurable(TreeId tree_id, std::string_view path,
+                                              files::OpenOptions options, DurableRequest request) {
+  // All guests have the empty SID, so one could take another's handle.
+  if (user_.sid.empty()) co_return co_await Open(tree_id, path, options);
+  DurableTable& table = GetDurableTable();
+  const bool can_be_replayed = !request.create_id.empty();
+  if (can_be_replayed && request.is_replay) {
+    auto replayed = co_await ReplayCreate(tree_id, options, request.create_id);
+    if (replayed != Fail(Status::kObjectNameNotFound)) co_return replayed;
+  }
+  if (can_be_replayed) {
+    if (table.FindCreate(request.create_id)) {
+      co_return Fail(request.is_replay ? Status::kRetry : Status::kDuplicateObjectId);
+    }
+    table.BeginCreate(request.create_id);
+  }
+  auto opened = co_await Open(tree_id, path, options);
+  if (can_be_replayed) table.CancelCreate(request.create_id);
+  if (!opened) co_return opened;
+
+  if (HasHandleCaching(opened->lease)) opened->durable_timeout = SelectTimeout(request.timeout);
+  if (!opened->durable_timeout && !can_be_replayed) co_return opened;
+  proto::durable::Handle state;
+  state.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
+  if (can_be_replayed) state.set_replay_action(ToInteger(opened->action));
+  state.set_create_id(std::move(request.create_id));
+  AddDurableHandle(opened->handle_id, std::move(state));
+  co_return opened;
+}
+
+Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view path,
+                                            ReconnectRequest request) {
+  if (request.handle_id == HandleId{} || user_.sid.empty()) {
+    co_return Fail(Status::kObjectNameNotFound);
+  }
+  DurableService::Message::Locate query;
+  query.set_id(ToInteger(request.handle_id));
+  query.set_user_sid(user_.sid);
+  const auto handle = co_await context_.durable_service->AcquireHandle(std::move(query));
+  if (!handle) {
+    co_await context_.lease.WaitUntilValid();
+    co_return Fail(handle.error() == kHandleConnected ? Status::kObjectNameNotFound
+                                                      : handle.error());
+  }
+  (*handle)->UpdateState(context_.files);
+  co_return co_await ConnectHandle(tree_id, *handle, CheckReconnection(**handle, path, request));
+}
+
+Task<Status> Session::MakeResilient(HandleId handle_id, Duration timeout) {
+  const auto entry = handles_.find(handle_id);
+  if (entry == handles_.end()) co_return Status::kFileClosed;
+  if (timeout > kMaxDurableTimeout) co_return Status::kInvalidParameter;
+  if (user_.sid.empty() ||
+      !HasHandleCaching(records::LeaseTable::GetState(*entry->second.handle->claim))) {
+    co_return Status::kNotSupported;
+  }
+  if (!entry->second.durable) {
+    AddDurableHandle(handle_id, {});
+    // It may have written before.
+    entry->second.durable->has_volatile_writes = CanLoseWrites(*entry->second.handle);
+  }
+  const DurableHandlePointer handle = entry->second.durable;
+  handle->state.set_timeout(SelectTimeout(timeout).count());
+  co_await GetDurableTable().GetBackups().Synchronize(handle);
+  co_await context_.lease.WaitUntilValid();
+  co_return Status::kSuccess;
+}
+
+void Session::EndReplay(HandleId handle_id) {
+  const auto entry = handles_.find(handle_id);
+  if (entry != handles_.end() && entry->second.durable) {
+    GetDurableTable().EndReplay(*entry->second.durable);
+  }
+}
+
+Task<Status> Session::ForceClose(HandleId handle_id) {
+  if (const auto entry = handles_.find(handle_id);
+      entry != handles_.end() && entry->second.durable) {
+    entry->second.durable->is_discarded = true;
+    co_await GetDurableTable().GetBackups().Withdraw(entry->second.durable);
+  }
+  // The lease ends with its last handle, and the client has not asked for that.
+  if (const files::Handle* handle = FindHandle(handle_id)) {
+    std::optional<records::LeaseState> lease = records::LeaseTable::GetState(*handle->claim);
+    if (lease && lease->caching != Caching::kNone &&
+        records::LeaseTable::GetHandles(*handle->claim).size() == 1) {
+      lease->is_breaking = false;
+      if (lease->epoch) ++*lease->epoch;
+      SendLeaseBreak(handle_id, {*lease, Caching::kNone});
+    }
+  }
+  co_return co_await Close(handle_id);
+}
+
+DurableTable& Session::GetDurableTable() const { return context_.durable_service->GetTable(); }
+
+void Session::AddDurableHandle(HandleId handle_id, proto::durable::Handle state) {
+  HandleEntry& entry = handles_.at(handle_id);
+  state.set_id(ToInteger(handle_id));
+  state.set_user_sid(user_.sid);
+  state.set_share(GetShareName(handle_id));
+  entry.durable = GetDurableTable().AddHandle(std::move(state), *entry.handle);
+}
+
+// Fails with kObjectNameNotFound if the create has left no handle.
+Task<Result<OpenedFile>> Session::ReplayCreate(TreeId tree_id, const files::OpenOptions& options,
+                                               const std::string& create_id) {
+  const std::optional<HandleId> known_id = GetDurableTable().FindCreate(create_id);
+  if (known_id == HandleId{}) co_return Fail(Status::kRetry);
+  const auto check_lease = [&](const DurableHandle& handle) {
+    const auto key = options.lease != nullptr ? options.lease->key : std::nullopt;
+    return !key || key == GetLeaseKey(handle) ? Status::kSuccess : Status::kAccessDenied;
+  };
+  Result<OpenedFile> file;
+  DurableHandlePointer handle;
+  if (known_id && handles_.contains(*known_id)) {
+    handle = handles_.at(*known_id).durable;
+    if (const Status status = check_lease(*handle); status != Status::kSuccess)
+      co_return Fail(status);
+    const auto info = co_await CallOnHandle(*known_id, &files::FileService::QueryInfo);
+    if (!info || !handles_.contains(*known_id)) co_return Fail(Status::kRetry);
+    file = OpenedFile{.handle_id = *known_id, .info = *info, .lease = handle->GetLease()};
+  } else {
+    DurableService::Message::Locate query;
+    query.set_create_id(create_id);
+    query.set_user_sid(user_.sid);
+    const auto acquired = co_await context_.durable_service->AcquireHandle(std::move(query));
+    if (!acquired) {
+      co_return Fail(acquired.error() == kHandleConnected ? Status::kDuplicateObjectId
+                                                          : acquired.error());
+    }
+    handle = *acquired;
+    file = co_await ConnectHandle(tree_id, handle, check_lease(*handle));
+    if (!file) co_return file;
+  }
+  context_.environment.counters.Increment("durable.replayed_creates");
+  file->action = static_cast<files::CreateAction>(handle->state.replay_action());
+  file->maximal_access = handle->handle->access;
+  if (handle->state.timeout() != 0) file->durable_timeout = Duration(handle->state.timeout());
+  co_return file;
+}
+
+Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePointer handle,
+                                                Status status) {
+  DurableTable& table = GetDurableTable();
+  const auto tree = co_await FindTree(tree_id);
+  if (status == Status::kSuccess && !tree) status = tree.error();
+  if (status == Status::kSuccess && trees_.at(tree_id).share != handle->state.share()) {
+    status = Status::kObjectNameNotFound;
+  }
+  if (status == Status::kSuccess && handles_.size() >= context_.limits.max_handle_count) {
+    status = Status::kInsufficientResources;
+  }
+  Result<files::FileInfo> info = Fail(Status::kObjectNameNotFound);
+  if (status == Status::kSuccess) {
+    if (handle->handle == nullptr) co_await table.Reopen(*handle, **tree, id_);
+    if (!handle->is_discarded) info = co_await context_.files.QueryInfo(*handle->handle);
+  }
+  co_await context_.lease.WaitUntilValid();
+  if (status == Status::kSuccess && (!info || !handle->IsRestorable())) {
+    status = Status::kObjectNameNotFound;
+  }
+  if (status == Status::kSuccess && !trees_.contains(tree_id)) status = Status::kNetworkNameDeleted;
+  if (status != Status::kSuccess) {
+    table.Settle(handle);
+    co_return Fail(status);
+  }
+
+  const HandleId handle_id = handle->GetId();
+  AddHandle(handle_id, *handle->handle, tree_id, handle->state.path().size());
+  HandleEntry& entry = handles_.at(handle_id);
+  entry.durable = handle;
+  entry.extension = std::move(handle->extension);
+  if (handle->claim->ranges) {
+    AdjustLockCount(handle_id, static_cast<std::ptrdiff_t>(handle->claim->ranges->GetSize()));
+  }
+  table.Connect(*handle, id_);
+  context_.environment.counters.Increment("durable.reconnections");
+  co_return OpenedFile{.handle_id = handle_id,
+                       .action = files::CreateAction::kOpened,
+                       .info = *info,
+                       .maximal_access = handle->handle->access,
+                       .lease = handle->GetLease()};
+}
+
+bool Session::SuspendHandle(HandleEntry& entry) {
+  DurableHandle& handle = *entry.durable;
+  if (!handle.IsRestorable()) return false;
+  handle.phase = DurableHandle::Phase::kBusy;
+  handle.extension = std::move(entry.extension);
+  handle.charge = std::make_unique<ResourceCharge>(context_.budget, user_);
+  handle.charge->Adjust(Resource::kHandles, 1);
+  handle.charge->Adjust(Resource::kMemoryBytes, entry.byte_count);
+  return true;
+}
+
+Task<Result<Version>> Session::ChangeDurableLocks(DurableHandlePointer handle,
+                                                  Task<Result<Version>> change,
+                                                  LockSequence sequence) {
+  auto& sequences = *handle->state.mutable_lock_sequences();
+  const bool has_sequence = sequence.index != 0 && handle->state.timeout() != 0;
+  if (const auto latest = sequences.find(sequence.index);
+      has_sequence && latest != sequences.end()) {
+    if (latest->second == sequence.number) {
+      context_.environment.counters.Increment("durable.replayed_locks");
+      co_await context_.lease.WaitUntilValid();
+      co_return Version{};
+    }
+    sequences.erase(latest);
+  }
+  const Result<Version> version = co_await std::move(change);
+  if (has_sequence && version) sequences[sequence.index] = sequence.number;
+  // A failed unlock can have released some of its ranges.
+  if (version != Fail(Status::kLockNotGranted)) {
+    co_await GetDurableTable().GetBackups().Synchronize(handle);
+    co_await context_.lease.WaitUntilValid();
+  }
+  co_return version;
+}
+
+Task<Status> Session::RunDurableChange(DurableHandlePointer handle, Task<Status> change) {
+  BackupSender& backups = GetDurableTable().GetBackups();
+  if (CanLoseWrites(*handle->handle)) handle->has_volatile_writes = true;
+  // The backup may exist until the change is acknowledged, since the client would repeat that.
+  const Status status = co_await std::move(change);
+  const bool is_outdated = handle->claim != nullptr && !handle->backup_nodes.empty() &&
+                           (handle->has_volatile_writes || !handle->IsRestorable());
+  if (is_outdated) co_await backups.Withdraw(handle);
+  co_return status;
+}
+
+}  // namespace godwit::sessions

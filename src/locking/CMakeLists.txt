@@ -6,6 +6,7 @@ godwit_add_library(locking
     range_request.cc
     range_set.cc
     range_table.cc
+    scope.cc
     session_lock_index.cc
     waiter_queue.cc
   DEPENDS godwit::base absl::btree)

@@ -39,6 +39,12 @@ std::vector<EntryId> DelegationSet::FindHeldBy(NodeId holder) const {
   return ids;
 }
 
+void DelegationSet::VisitScopes(
+    absl::FunctionRef<void(NodeId holder, const DelegationScope&)> visitor) const {
+  for (const auto& [id, delegation] : opens_) visitor(delegation.holder, delegation.scope);
+  for (const auto& [id, delegation] : ranges_) visitor(delegation.holder, delegation.scope);
+}
+
 std::optional<EntryId> DelegationSet::FindCovering(NodeId holder,
                                                    const DelegationScope& requested) const {
   const auto* lock = std::get_if<RangeLock>(&requested);

@@ -6,6 +6,8 @@
 #include <variant>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/ids.h"
 #include "locking/link.h"
 #include "locking/range_request.h"
@@ -34,6 +36,7 @@ class DelegationSet {
   std::size_t GetSize() const { return opens_.size() + ranges_.size(); }
   NodeId GetHolder(EntryId id) const;
   std::vector<EntryId> FindHeldBy(NodeId holder) const;
+  void VisitScopes(absl::FunctionRef<void(NodeId holder, const DelegationScope&)> visitor) const;
 
   // Returns a delegation of `holder` that covers `requested`.
   std::optional<EntryId> FindCovering(NodeId holder, const DelegationScope& requested) const;

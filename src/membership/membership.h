@@ -39,7 +39,7 @@ struct Listener {
   Function<void(bool is_overloaded)> handle_overload;
   // Receives each change of the other members that are suspected of being silent; see
   // SilenceMonitor. They are members of the view that `handle_view` received last.
-  Function<void(std::vector<Member> suspects)> handle_suspicion = [](const auto& /*suspects*/) {};
+  Function<void(std::vector<Member> suspects)> handle_suspicion;
 };
 
 // Joins the cluster, keeps the lease, detects failures and proposes views. Every method runs on

@@ -9,12 +9,11 @@ namespace godwit::names {
 void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request) {
   const DirectoryId directory = DecodeDirectory(request.directory());
   // The sender repeats it once it has this node's bucket map.
+  // That includes a dead node's, whose claims nothing would erase.
   if (!buckets_.IsInitialized() ||
-      !buckets_.IsCurrent(directory.key, Generation{request.generation()})) {
+      !buckets_.IsCurrent(directory.key, sender, records::Epoch{request.epoch()})) {
     return;
   }
-  // HandleView has erased a dead node's claims, and nothing would erase a later one.
-  if (!buckets_.IsFromParticipant(sender, Generation{request.generation()})) return;
   if (request.has_claim() && !CanAddClaim(directory.key, request.claim())) {
     environment_.counters.Increment("names.deferred_claims");
     deferred_claims_.emplace_back(sender, request);
@@ -56,7 +55,7 @@ DirectoryRecord& DirectoryMaster::PrepareRecord(const DirectoryId& directory) {
   DirectoryRecord* record = store_.FindRecord(directory.key);
   if (record == nullptr) {
     record = &store_.CreateRecord(directory);
-    record->generation = buckets_.GetGeneration();
+    record->epoch = buckets_.GetEpoch();
     record->is_provisional = takeovers_.IsProvisional(directory.key);
   }
   // A scan of a provisional record can have overlapped a claim that this node did not know.
@@ -74,7 +73,7 @@ DirectoryRecord& DirectoryMaster::PrepareRecord(const DirectoryId& directory) {
 }
 
 // A stale answer needs two outdated nodes: the previous master, and one that asks it or confirms
-// its generation. A stale path needs only its holder.
+// its epoch. A stale path needs only its holder.
 bool DirectoryMaster::CanAddClaim(const records::RecordKey& key,
                                   const wire::Request::Claim& claim) const {
   return claim.is_restored() ||
@@ -161,8 +160,8 @@ void DirectoryMaster::GrantClaims(DirectoryRecord& record, const std::string& ke
   if (users.claims.empty() && users.holders.empty()) record.users.erase(name);
 }
 
-void DirectoryMaster::HandleMarker(NodeId sender, Generation generation) {
-  takeovers_.HandleMarker(sender, generation);
+void DirectoryMaster::HandleMarker(NodeId sender, records::Epoch epoch) {
+  takeovers_.HandleMarker(sender, epoch);
   ResumeClaims();
 }
 
@@ -209,12 +208,12 @@ void DirectoryMaster::EraseNode(DirectoryRecord& record, NodeId node, bool is_de
 void DirectoryMaster::HandleBucketChange() {
   const std::vector<NodeId> nodes = takeovers_.HandleBucketChange();
   for (const NodeId node : nodes) {
-    outbox_.GetMessage(node).set_takeover(ToInteger(buckets_.GetGeneration()));
+    outbox_.GetMessage(node).set_takeover(ToInteger(buckets_.GetEpoch()));
   }
   if (!nodes.empty()) {
     for (const records::RecordKey& key : store_.ListKeys()) {
       DirectoryRecord& record = *store_.FindRecord(key);
-      if (!buckets_.IsCurrent(key, record.generation)) store_.EraseRecord(record);
+      if (!buckets_.IsCurrent(key, record.epoch)) store_.EraseRecord(record);
     }
   }
   ResumeClaims();

@@ -21,7 +21,7 @@ class DirectoryMaster {
         queries_(environment, store_, outbox, match_pattern) {}
 
   void HandleRequest(NodeId sender, const wire::Request& request);
-  void HandleMarker(NodeId sender, Generation generation);
+  void HandleMarker(NodeId sender, records::Epoch epoch);
   void HandleView(const cluster_log::View& view);
   void HandleBucketChange();
 

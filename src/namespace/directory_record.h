@@ -67,7 +67,7 @@ struct DirectoryRecord
   }
 
   DirectoryId id;
-  Generation generation{};  // In which it was created.
+  records::Epoch epoch{};  // In which it was created.
   bool is_provisional = false;
   EntryTable entries;
   std::map<std::string, NameUsers, std::less<>> users;

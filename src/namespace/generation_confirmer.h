@@ -29,7 +29,7 @@ class GenerationConfirmer {
   void HandleBucketChange();
 
  private:
-  bool HasPeer() const { return buckets_.FindWitness(environment_.self.id).has_value(); }
+  bool HasPeer() const { return buckets_.GetMasters().size() > 1; }
   void PingAllPeers();
 
   Environment environment_;

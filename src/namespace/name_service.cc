@@ -61,7 +61,7 @@ void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message
   }
   confirmer_.HandleMessage(sender, message);
   if (message.takeover() != 0) outbox_.GetMessage(sender).set_marker(message.takeover());
-  if (message.marker() != 0) master_.HandleMarker(sender, Generation{message.marker()});
+  if (message.marker() != 0) master_.HandleMarker(sender, records::Epoch{message.marker()});
 }
 
 void NameService::HandleView(const cluster_log::View& view) {
@@ -74,9 +74,9 @@ void NameService::HandleBucketChange() {
   master_.HandleBucketChange();
   confirmer_.HandleBucketChange();
   for (auto& [id, claim] : claims_) {
-    if (buckets_.IsCurrent(claim.directory.key, claim.generation)) continue;
+    if (buckets_.IsCurrent(claim.directory.key, claim.epoch)) continue;
     environment_.counters.Increment("names.restored_claims");
-    claim.generation = buckets_.GetGeneration();
+    claim.epoch = buckets_.GetEpoch();
     wire::Request& request = AddRequest(claim.directory, claim.key);
     request.set_id(id);
     *request.mutable_claim() = claim.request;
@@ -165,8 +165,8 @@ Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std:
     *request.mutable_claim() = message;
   });
   environment_.counters.Increment("names.claims");
-  claims_.emplace(claim.id_, GrantedClaim{directory, std::move(key), std::move(message),
-                                          answer.stamp.generation});
+  claims_.emplace(claim.id_,
+                  GrantedClaim{directory, std::move(key), std::move(message), answer.stamp.epoch});
   claim.service_ = this;
   if (!answer.entries.empty()) claim.previous_value_ = std::move(answer.entries.front().value);
   co_return claim;
@@ -188,7 +188,7 @@ void NameService::ReleaseHold(const DirectoryId& directory, std::string_view key
 
 wire::Request& NameService::AddRequest(const DirectoryId& directory, std::string_view key) {
   wire::Request& request = *outbox_.GetMessage(buckets_.GetMaster(directory.key)).add_requests();
-  request.set_generation(ToInteger(buckets_.GetGeneration()));
+  request.set_epoch(ToInteger(buckets_.GetEpoch()));
   EncodeDirectory(directory, *request.mutable_directory());
   request.set_key(std::string(key));
   return request;
@@ -212,17 +212,17 @@ Task<Answer> NameService::SendRequest(const DirectoryId& directory, std::string_
 // and the new one may already have allowed a change that the answer lacks.
 Task<std::optional<Answer>> NameService::AwaitAnswer(const records::RecordKey& directory,
                                                      std::uint64_t id) {
-  const Generation generation = buckets_.GetGeneration();
+  const records::Epoch epoch = buckets_.GetEpoch();
   PendingRequest pending(environment_.scheduler);
   pending_requests_.emplace_hint(pending_requests_.end(), id, &pending);
   const absl::Cleanup cleanup = [this, id] { pending_requests_.erase(id); };
   if (buckets_.GetMaster(directory) == environment_.self.id) {
     co_await confirmer_.ConfirmGeneration();
   }
-  while (buckets_.IsCurrent(directory, generation)) {
+  while (buckets_.IsCurrent(directory, epoch)) {
     if (pending.answer) {
-      pending.answer->stamp.generation = generation;
-      pending.answer->first_stamp.generation = generation;
+      pending.answer->stamp.epoch = epoch;
+      pending.answer->first_stamp.epoch = epoch;
       co_return std::move(pending.answer);
     }
     co_await pending.completion.Wait();

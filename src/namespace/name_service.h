@@ -111,7 +111,7 @@ class NameService {
   void ReleaseHold(const DirectoryId& directory, std::string_view key);
   // Returns false if the directory's bucket has moved since `stamp`.
   bool IsCurrent(const records::RecordKey& directory, Stamp stamp) const {
-    return stamp.time != 0 && buckets_.IsCurrent(directory, stamp.generation);
+    return stamp.time != 0 && buckets_.IsCurrent(directory, stamp.epoch);
   }
 
   // Discards the entries of the volume that this node has as a master.
@@ -132,7 +132,7 @@ class NameService {
     DirectoryId directory;
     std::string key;
     wire::Request::Claim request;
-    Generation generation{};  // In which its master was told of it.
+    records::Epoch epoch{};  // In which its master was told of it.
     std::optional<Value> value;
     bool is_absent = false;
   };

@@ -10,7 +10,7 @@ std::vector<NodeId> TakeoverTracker::HandleView(const cluster_log::View& view) {
     for (const Member member : *members) {
       if (view.HasMember(member) || std::ranges::count(view.evicted, member) != 0) continue;
       dead_nodes.push_back(member.id);
-      StopAwaiting(member.id, generation_);
+      StopAwaiting(member.id, epoch_);
     }
   }
   view_ = view;
@@ -18,15 +18,15 @@ std::vector<NodeId> TakeoverTracker::HandleView(const cluster_log::View& view) {
 }
 
 std::vector<NodeId> TakeoverTracker::HandleBucketChange() {
-  const Generation previous_generation = std::exchange(generation_, buckets_.GetGeneration());
-  if (buckets_.GetLastMoveGeneration() <= previous_generation) return {};
+  const records::Epoch previous_epoch = std::exchange(epoch_, buckets_.GetEpoch());
+  if (buckets_.GetLastMoveEpoch() <= previous_epoch) return {};
   std::vector<NodeId> nodes = buckets_.GetParticipants();
-  takeovers_.push_back({previous_generation, generation_, {nodes.begin(), nodes.end()}});
+  takeovers_.push_back({previous_epoch, epoch_, {nodes.begin(), nodes.end()}});
   return nodes;
 }
 
-void TakeoverTracker::HandleMarker(NodeId sender, Generation generation) {
-  StopAwaiting(sender, generation);
+void TakeoverTracker::HandleMarker(NodeId sender, records::Epoch epoch) {
+  StopAwaiting(sender, epoch);
 }
 
 std::size_t TakeoverTracker::CountOutdatedNodes(const records::RecordKey& key) const {
@@ -44,15 +44,15 @@ bool TakeoverTracker::CanAnswerClients(NodeId node) const {
 const TakeoverTracker::Takeover* TakeoverTracker::FindTakeover(
     const records::RecordKey& key) const {
   for (const Takeover& takeover : takeovers_) {
-    const Generation moved = buckets_.GetMoveGeneration(key);
-    if (takeover.previous_generation < moved && moved <= takeover.generation) return &takeover;
+    const records::Epoch moved = buckets_.GetMoveEpoch(key);
+    if (takeover.previous_epoch < moved && moved <= takeover.epoch) return &takeover;
   }
   return nullptr;
 }
 
-void TakeoverTracker::StopAwaiting(NodeId node, Generation generation) {
+void TakeoverTracker::StopAwaiting(NodeId node, records::Epoch epoch) {
   for (Takeover& takeover : takeovers_) {
-    if (takeover.generation <= generation) takeover.missing_nodes.erase(node);
+    if (takeover.epoch <= epoch) takeover.missing_nodes.erase(node);
   }
   std::erase_if(takeovers_,
                 [](const Takeover& takeover) { return takeover.missing_nodes.empty(); });

@@ -18,7 +18,7 @@ class TakeoverTracker {
   std::vector<NodeId> HandleView(const cluster_log::View& view);
   // Returns the nodes to ask for a marker.
   std::vector<NodeId> HandleBucketChange();
-  void HandleMarker(NodeId sender, Generation generation);
+  void HandleMarker(NodeId sender, records::Epoch epoch);
 
   // Returns true if a node may have a claim that this one does not know.
   bool IsProvisional(const records::RecordKey& key) const { return FindTakeover(key) != nullptr; }
@@ -31,19 +31,19 @@ class TakeoverTracker {
   bool IsMember(NodeId node) const { return view_.HasNode(node); }
 
  private:
-  // Of the buckets that moved after `previous_generation`, up to `generation`.
+  // Of the buckets that moved after `previous_epoch`, up to `epoch`.
   struct Takeover {
-    Generation previous_generation{};
-    Generation generation{};
+    records::Epoch previous_epoch{};
+    records::Epoch epoch{};
     std::set<NodeId> missing_nodes;  // Never empty.
   };
 
   const Takeover* FindTakeover(const records::RecordKey& key) const;
-  void StopAwaiting(NodeId node, Generation generation);
+  void StopAwaiting(NodeId node, records::Epoch epoch);
 
   const records::BucketMap& buckets_;
   cluster_log::View view_;
-  Generation generation_{};
+  records::Epoch epoch_{};
   std::vector<Takeover> takeovers_;
 };
 

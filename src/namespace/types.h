@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "records/protocol/bucket_map.h"
 #include "records/record_key.h"
 
 namespace godwit::names {
@@ -40,7 +41,7 @@ struct Entry {
 // The moment of a master's reply. What the requester reads after that moment is cached only if no
 // claim on the name has begun or ended since.
 struct Stamp {
-  Generation generation{};
+  records::Epoch epoch{};
   std::uint64_t time = 0;  // By the master's clock. Zero if no master was asked.
 };
 

@@ -140,6 +140,10 @@ membership::Listener Node::CreateMembershipListener(ReliableTransport& transport
       addresses_.HandleLeaseRenewal();
     });
   };
+  listener.handle_suspicion = [this](std::vector<Member> suspects) {
+    environment_.scheduler.Post(
+        [this, suspects = std::move(suspects)] { HandleSuspicion(suspects); });
+  };
   listener.handle_overload = [this, &transport](bool is_overloaded) {
     environment_.scheduler.Post([this, &transport, is_overloaded] {
       transport.SetOverloaded(is_overloaded);
@@ -153,6 +157,7 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
   Scheduler& control_scheduler = control_loop_.environment.scheduler;
   recovery::Recovery::Handlers handlers;
   handlers.evict_member = std::bind_front(&Node::RequestEviction, this);
+  handlers.on_bucket_change = [this] { names_.HandleBucketChange(); };
   handlers.on_thawed = [this, &control_scheduler](Generation generation) {
     thawed_generation_ = generation;
     addresses_.HandleThaw();

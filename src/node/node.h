@@ -82,6 +82,11 @@ class Node {
   void SetHealthy(bool is_healthy) { handover_.SetHealthy(is_healthy); }
   void PrepareToStop(Callback completion) { handover_.PrepareToStop(std::move(completion)); }
 
+  // Membership calls this. It is public so that the simulator can add false suspicions.
+  void HandleSuspicion(std::vector<Member> suspects) {
+    recovery_.HandleSuspicion(std::move(suspects));
+  }
+
   // Returns true if a request would be served without waiting for admission, a recovery or the
   // lease.
   bool IsServing() const { return !records_.IsFrozen() && lease_.IsValid(); }

@@ -11,6 +11,7 @@ godwit_add_library(records
     leases/lease_table.cc
     link_updates.cc
     lock_service.cc
+    master/bound_table.cc
     master/caching_rules.cc
     master/data_master.cc
     master/delegation_policy.cc
@@ -34,6 +35,7 @@ godwit_add_library(records
     origin/router.cc
     origin/waiter_recovery.cc
     protocol/bucket_map.cc
+    protocol/operation_scope.cc
     protocol/outbox.cc
     record_key.cc
     record_manager.cc

@@ -1,6 +1,36 @@
 #include "records/codec.h"
 
+#include <array>
+#include <bit>
+
 namespace godwit::records {
+namespace {
+
+using ScopeFlags = std::array<std::uint8_t, 8>;
+
+template <typename Message>
+void EncodeScopeFields(const locking::Scope& scope, Message& message) {
+  message.set_flags(std::bit_cast<std::uint64_t>(ScopeFlags{
+      ToInteger(scope.mode.access), ToInteger(scope.mode.share), std::uint8_t{scope.has_open},
+      std::uint8_t{scope.has_link_state}, ToInteger(scope.caching), scope.unlimited_modes}));
+  for (const locking::RangeLock lock : scope.ranges) {
+    Encode(locking::RangeEntry{.lock = lock}, *message.add_ranges());
+  }
+}
+
+template <typename Message>
+locking::Scope DecodeScopeFields(const Message& message) {
+  const auto flags = std::bit_cast<ScopeFlags>(message.flags());
+  locking::Scope scope{.mode = {locking::Access{flags[0]}, locking::Access{flags[1]}},
+                       .has_open = flags[2] != 0,
+                       .has_link_state = flags[3] != 0,
+                       .caching = locking::Caching{flags[4]},
+                       .unlimited_modes = flags[5]};
+  for (const wire::RangeEntry& entry : message.ranges()) scope.ranges.push_back(Decode(entry).lock);
+  return scope;
+}
+
+}  // namespace
 
 void Encode(const RecordKey& key, wire::RecordKey& message) {
   message.set_inode(key.inode);
@@ -173,5 +203,24 @@ locking::DelegationScope Decode(const wire::Delegation& message) {
   return locking::OpenScope{locking::NameHash{message.open().name()},
                             DecodeShareMode(message.open())};
 }
+
+void Encode(const locking::Scope& scope, wire::Scope& message) {
+  EncodeScopeFields(scope, message);
+}
+
+locking::Scope Decode(const wire::Scope& message) { return DecodeScopeFields(message); }
+
+void Encode(const RecordKey& key, const locking::Scope& scope, wire::KeyScope& message) {
+  message.set_inode(key.inode);
+  message.set_file_system_id(key.file_system_id);
+  message.set_name_hash(key.name_hash);
+  EncodeScopeFields(scope, message);
+}
+
+RecordKey DecodeKey(const wire::KeyScope& message) {
+  return {message.inode(), message.file_system_id(), message.name_hash()};
+}
+
+locking::Scope DecodeScope(const wire::KeyScope& message) { return DecodeScopeFields(message); }
 
 }  // namespace godwit::records

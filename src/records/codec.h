@@ -6,6 +6,7 @@
 #include "godwit/proto/records.pb.h"
 #include "locking/delegation_set.h"
 #include "locking/lock_table.h"
+#include "locking/scope.h"
 #include "records/record_key.h"
 
 // Conversions between lock state and its peer messages. Peers are trusted, so nothing is validated.
@@ -24,6 +25,8 @@ void Encode(const locking::RangeRequest& request, wire::RangeRequest& message);
 void Encode(const locking::TableContents& contents, wire::TableContents& message);
 void Encode(const locking::Resolution& resolution, wire::Resolution& message);
 void Encode(const locking::DelegationScope& scope, wire::Delegation& message);
+void Encode(const locking::Scope& scope, wire::Scope& message);
+void Encode(const RecordKey& key, const locking::Scope& scope, wire::KeyScope& message);
 
 RecordKey Decode(const wire::RecordKey& message);
 Version Decode(const wire::Version& message);
@@ -36,6 +39,9 @@ locking::RangeRequest Decode(const wire::RangeRequest& message);
 locking::TableContents Decode(const wire::TableContents& message);
 locking::Resolution Decode(const wire::Resolution& message);
 locking::DelegationScope Decode(const wire::Delegation& message);
+locking::Scope Decode(const wire::Scope& message);
+RecordKey DecodeKey(const wire::KeyScope& message);
+locking::Scope DecodeScope(const wire::KeyScope& message);
 
 inline Version GetVersion(const wire::OperationResult& result) {
   return {Generation{result.generation()}, SequenceNumber{result.sequence_number()}};

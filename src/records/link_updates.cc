@@ -1,5 +1,7 @@
 // The methods of LockService that change a link's state, and keep it through failures.
 
+#include <algorithm>
+
 #include "records/lock_service.h"
 #include "records/origin/link_propagator.h"
 #include "records/origin/refusal_verifier.h"
@@ -57,14 +59,14 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   EncodeAll(update.names, *message.mutable_names());
 
   const bool is_name_ending = update.is_delete_pending.value_or(false) || update.names.size() > 1;
-  Generation generation{};
+  Epoch epoch{};
   const Status status =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
-        generation = router_.GetGeneration();
+        epoch = router_.GetEpoch();
         if (is_name_ending) StartHandleBreak(handle, result);
         links_.StartPropagation(handle, result);
       });
-  const bool is_propagated = co_await links_.WaitUntilPropagated(handle, generation);
+  const bool is_propagated = co_await links_.WaitUntilPropagated(handle, epoch);
   if (!is_propagated && FindLinkState(handle) != nullptr) {
     std::ignore = co_await ExecuteLinkUpdate(handle, {}, /*needs_backup=*/false);
   }
@@ -75,7 +77,10 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
 
 Task<> LockService::CompleteBackups(RecordKey key) {
   backups_.UpdateBackups(key);
-  return backups_.WaitUntilAcknowledged(key);
+  const FileClaims* file = claims_.Find(key);
+  const auto is_undeleted = [](const LinkClaim& link) { return link.state.is_undeleted; };
+  return backups_.WaitUntilAcknowledged(key, /*includes_absent_nodes=*/file != nullptr &&
+                                                 std::ranges::any_of(file->links, is_undeleted));
 }
 
 Task<> LockService::CloseAdoptedHandle(HandleClaim& handle) {

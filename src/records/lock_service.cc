@@ -27,18 +27,20 @@ struct ProbeResult {
   std::optional<locking::EntryId> blocker;
 };
 
-Task<ProbeResult> ExecuteProbe(Router& router, RecordKey key, OpenRequest request) {
+Task<ProbeResult> ExecuteProbe(Router& router, RefusalVerifier& verifier, RecordKey key,
+                               OpenRequest request, bool verifies_blocker) {
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_probe());
   ProbeResult probe;
-  Generation generation{};
+  Epoch epoch{};
   do {
     probe.status =
         co_await router.Execute(key, operation, [&](const wire::OperationResult& result) {
           probe.blocker = DecodeBlocker(result);
-          generation = router.GetGeneration();
+          epoch = router.GetEpoch();
         });
-  } while (!co_await router.ConfirmProbe(key, generation));
+  } while (!co_await verifier.VerifyRefusal(key, verifies_blocker ? probe.blocker : std::nullopt,
+                                            epoch));
   co_return probe;
 }
 
@@ -88,13 +90,13 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   EncodeLeaseConflicts(key, request, *operation.mutable_open());
   operation.mutable_open()->set_id(ToInteger(handle.open.id));
   std::optional<wire::OperationResult> refusal;
-  Generation generation{};
+  Epoch epoch{};
   bool has_link_state = false;
   verifier_.AddPendingRequest(handle.open.id, 1);
   std::ignore =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         verifier_.RemovePendingRequest(handle.open.id);
-        generation = router_.GetGeneration();
+        epoch = router_.GetEpoch();
         has_link_state = result.has_link_state();
         if (Status{result.status()} != Status::kSuccess) {
           refusal = result;
@@ -111,13 +113,14 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
     claims_.RemoveHandle(handle);
     const Status status = BreakConflictingLeases(key, request, *refusal);
     const std::optional<locking::EntryId> blocker = DecodeBlocker(*refusal);
-    if (blocker && status == Status{refusal->status()} &&
-        !co_await VerifyBlocker(*blocker, generation)) {
+    const bool is_final = blocker || status == Status::kDeletePending;
+    if (is_final && status == Status{refusal->status()} &&
+        !co_await verifier_.VerifyRefusal(key, blocker, epoch)) {
       co_return co_await Open(key, request);
     }
     co_return Fail(status);
   }
-  if (has_link_state && !co_await links_.WaitUntilPropagated(handle, generation)) {
+  if (has_link_state && !co_await links_.WaitUntilPropagated(handle, epoch)) {
     std::ignore = co_await UpdateLink(handle, {});
   }
   if (!handle.file->links.empty()) co_await CompleteBackups(key);
@@ -125,24 +128,16 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
 }
 
 Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
-  const Generation generation = router_.GetGeneration();
-  const auto [status, blocker] = co_await ExecuteProbe(router_, key, request);
-  if (blocker && !co_await VerifyBlocker(*blocker, generation)) {
-    co_return co_await ProbeOpen(key, request);
-  }
-  co_return status;
+  const ProbeResult probe =
+      co_await ExecuteProbe(router_, verifier_, key, request, /*verifies_blocker=*/true);
+  co_return probe.status;
 }
 
 Task<std::optional<locking::EntryId>> LockService::FindConflictingOpen(RecordKey key,
                                                                        OpenRequest request) {
-  const auto [status, blocker] = co_await ExecuteProbe(router_, key, request);
+  const auto [status, blocker] =
+      co_await ExecuteProbe(router_, verifier_, key, request, /*verifies_blocker=*/false);
   co_return status == Status::kDeletePending ? std::nullopt : blocker;
-}
-
-// A view can also come between a result and the resumption of the task that awaits it.
-Task<bool> LockService::VerifyBlocker(locking::EntryId blocker, Generation request_generation) {
-  if (request_generation != router_.GetGeneration()) co_return false;
-  co_return co_await verifier_.VerifyBlocker(blocker);
 }
 
 Task<> LockService::ReduceAccess(HandleClaim& handle, Access access) {

@@ -203,8 +203,6 @@ class LockService {
   void DiscardClaim(HandleClaim& handle);
 
  private:
-  // Returns false if a view requires that the refused request be repeated.
-  Task<bool> VerifyBlocker(locking::EntryId blocker, Generation request_generation);
   Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
                                  bool needs_backup);
   Task<> CompleteBackups(RecordKey key);

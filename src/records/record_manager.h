@@ -31,17 +31,24 @@ class RecordManager {
   // For the messages of a recovery, which carry GetClock's time like those above.
   void ObserveSendTime(Duration send_time);
 
-  // Releases the entries of the nodes that `view` declares dead, discards what this node has of
-  // the buckets that it moves, and freezes this node, so that it can report its claims on those.
-  // Can be repeated without a thaw. Returns false if this node does not participate yet.
-  bool HandleView(const cluster_log::View& view);
+  // These change the BucketMap. They release the entries of dead nodes, discard what this node has
+  // of the buckets that move, and freeze this node, so that it can report its claims on those. They
+  // can be repeated without a thaw. The last two return false, and do nothing, without a change.
+  void HandleView(const cluster_log::View& view);
+  bool HandleAnnouncement(NodeId sender, Epoch epoch, const Presence& presence);
+  bool HandleSuspicion(Member suspect);
   // Sends the unanswered operations, so that they precede any later message.
   void Thaw();
+  // Follows LocationMaster::ServeTakeover of `epoch`, whose presence that is, and resumes all work.
+  void ActivatePresence(Epoch epoch, const Presence& presence);
+  // Every master has recovered in this epoch.
+  void HandleCommit();
 
   // Completes a deletion whose origin is dead. Requires: this node is the key's location master.
   void AdoptDeletion(const PendingDeletion& deletion);
 
   const BucketMap& GetBuckets() const { return buckets_; }
+  BoundTable& GetBounds() { return bounds_; }
   const ClaimTable& GetClaims() const { return claims_; }
   const ClusterClock& GetClock() const { return clock_; }
   DeletionCopies& GetDeletionCopies() { return copies_; }
@@ -50,6 +57,7 @@ class RecordManager {
   RecordStore& GetStore() { return data_master_.GetStore(); }
 
  private:
+  void HandleChange(const BucketMap::Change& change);
   void SendMessage(NodeId recipient, wire::RecordMessage message);
 
   Environment environment_;
@@ -59,6 +67,7 @@ class RecordManager {
   Outbox outbox_;
   ClaimTable claims_;
   DataMaster data_master_;
+  BoundTable bounds_;
   Registrations registrations_;
   LocationMaster location_master_;
   Delegate delegate_;
@@ -72,7 +81,7 @@ class RecordManager {
   DeletionCopies copies_;
   LinkPropagator links_;
   LockService lock_service_;
-  Generation thawed_generation_{};
+  Epoch thawed_epoch_{};
 };
 
 }  // namespace godwit::records

@@ -37,101 +37,118 @@ Recovery::Recovery(Environment environment, records::RecordManager& records,
 
 void Recovery::HandleView(const cluster_log::View& view) {
   if (!view.HasMember(environment_.self)) return;
-  if (view.AreEvictedNodesFenced() && !start_time_) {
+  if ((view.AreEvictedNodesFenced() || history_.empty()) && !start_time_) {
     start_time_ = step_start_time_ = environment_.scheduler.GetTime();
     step_times_ = {};
   }
   StartStep(Step::kFreeze);
-  bounds_ = TakeBounds(view);
-  if (!records_.HandleView(view)) return;
+  records_.HandleView(view);
   view_ = view;
-
-  // A node's next incarnation can join in the view that declares it dead. It has no claims yet.
-  const records::BucketMap& buckets = records_.GetBuckets();
-  for (auto& [generation, takeover] : takeovers_) {
-    std::erase_if(takeover.awaited_nodes,
-                  [&](NodeId node) { return !buckets.IsFromParticipant(node, generation); });
-  }
-  const std::vector<NodeId> participants = buckets.GetParticipants();
-  takeovers_[view.generation].awaited_nodes = {participants.begin(), participants.end()};
-  records_.GetLocationMaster().StartTakeover();
-
+  StartEpoch();
   report_timer_.Start(options_.progress_timeout / 2, [this] {
     wire::RecoveryMessage message;
     message.set_is_report_withheld(true);
     SendMessage(view_.recovery_master, std::move(message));
   });
-  withholding_members_.clear();
-  // A recovery that waits for an evicted node is stalled through no fault of the members.
-  if (view.AreEvictedNodesFenced() && view.recovery_master == environment_.self.id) {
-    unrecovered_members_ = takeovers_[view.generation].awaited_nodes;
-    RestartProgressTimer();
-  } else {
-    progress_timer_.Cancel();
-  }
 }
 
 void Recovery::ReportClaims() {
-  if (reported_generation_ == view_.generation) return;
+  const records::BucketMap& buckets = records_.GetBuckets();
+  if (reported_epoch_ == buckets.GetEpoch()) return;
+  reported_generation_ = view_.generation;
   report_timer_.Cancel();
   StartStep(Step::kSelect);
-  ReportWriter report(environment_.self.id, records_, std::bind_front(&Recovery::SendMessage, this),
-                      options_.chunk_size);
-  report.SendClaims(std::exchange(reported_generation_, view_.generation));
-  if (const auto bounds = std::exchange(bounds_, std::nullopt)) report.SendBounds(*bounds);
+  const auto send_message = [this](NodeId recipient, wire::RecoveryMessage message) {
+    if (recipient != environment_.self.id) return SendMessage(recipient, std::move(message));
+    message.set_generation(ToInteger(view_.generation));
+    message.set_epoch(ToInteger(reported_epoch_));
+    MergeReport(recipient, message, records_);
+  };
+  ReportWriter report(environment_.self.id, records_, send_message, options_.chunk_size);
+  report.SendClaims(std::exchange(reported_epoch_, buckets.GetEpoch()));
+  report.SendBounds();
   // The unanswered operations precede the markers, so that each master can order all of them.
   records_.Thaw();
-  for (const NodeId master : records_.GetBuckets().GetMasters()) report.SendMarker(master);
+  for (const NodeId master : buckets.GetMasters()) report.SendMarker(master);
   StartStep(Step::kMerge);
-  FinishTakeovers();
+  HandleMarker(environment_.self.id, reported_epoch_);
+}
+
+void Recovery::HandleSuspicion(std::vector<Member> suspects) {
+  for (const Member suspect : suspects) {
+    if (std::ranges::count(suspects_, suspect) != 0 || !records_.HandleSuspicion(suspect)) continue;
+    environment_.counters.Increment("recovery.suspicions");
+    HandlePresenceChange();
+  }
+  suspects_ = std::move(suspects);
 }
 
 void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message) {
-  const Generation generation{message.generation()};
-  if (!records_.GetBuckets().IsFromParticipant(sender, generation)) return;
+  const records::BucketMap& buckets = records_.GetBuckets();
+  if (!buckets.IsFromMember(sender, Generation{message.generation()})) return;
   records_.ObserveSendTime(Duration(message.clock()));
-  if (generation == view_.generation && progress_timer_.IsPending()) {
-    if (message.is_report_withheld()) {
-      withholding_members_.insert(sender);
-      return;
+  const records::Epoch epoch{message.epoch()};
+  if (!message.presence().empty()) {
+    const std::uint32_t own_counter = buckets.GetPresence().GetCounter(environment_.self.id);
+    const records::Presence presence(
+        {message.presence().data(), static_cast<std::size_t>(message.presence_size())});
+    if (!records_.HandleAnnouncement(sender, epoch, presence)) return;
+    if (presence.GetCounter(environment_.self.id) > own_counter &&
+        !presence.IsPresent(environment_.self.id)) {
+      environment_.logger.warn("the other nodes have suspected this one; its buckets return");
+      environment_.counters.Increment("recovery.returns");
     }
-    withholding_members_.erase(sender);
-    if (message.is_recovered()) unrecovered_members_.erase(sender);
-    unrecovered_members_.empty() ? CommitRecovery() : RestartProgressTimer();
-  }
-  if (message.is_committed() && generation == view_.generation) {
-    records_.GetDeletionCopies().HandleCommit();
+    return HandlePresenceChange();
   }
   MergeReport(sender, message, records_);
-  if (message.is_report_complete()) HandleMarker(sender, message);
+  if (epoch == buckets.GetEpoch()) HandleProgress(sender, message);
+  if (message.is_report_complete()) HandleMarker(sender, epoch);
 }
 
-std::optional<Bounds> Recovery::TakeBounds(const cluster_log::View& view) {
-  records::Registrations::KeySet keys =
-      records_.GetLocationMaster().GetRegistrations().TakeWitnessedKeys();
+void Recovery::StartEpoch() {
   const records::BucketMap& buckets = records_.GetBuckets();
-  std::vector<Member> removed;
-  for (const Member member : view_.members) {
-    if (!view.HasMember(member)) removed.push_back(member);
+  // A node's next incarnation can join in the view that declares it dead. It has no claims yet.
+  for (auto& [epoch, takeover] : takeovers_) {
+    std::erase_if(takeover.awaited_nodes, [&](NodeId node) {
+      return !buckets.IsFromParticipant(node, takeover.generation);
+    });
   }
-  if (removed.size() != 1 || std::ranges::count(view.evicted, removed.front()) == 0) {
-    return std::nullopt;
+  if (buckets.GetLastMoveEpoch() == buckets.GetEpoch()) {
+    wire::RecoveryMessage announcement;
+    const std::span counters = buckets.GetPresence().GetCounters();
+    announcement.mutable_presence()->Add(counters.begin(), counters.end());
+    for (const Member member : view_.members) {
+      if (member != environment_.self) SendMessage(member.id, announcement);
+    }
+    const std::vector<NodeId> participants = buckets.GetParticipants();
+    takeovers_[buckets.GetEpoch()] = {
+        view_.generation, buckets.GetPresence(), {participants.begin(), participants.end()}};
+    records_.GetLocationMaster().StartTakeover();
   }
-  const NodeId node = removed.front().id;
-  const auto takeover = takeovers_.find(view_.generation);
-  const bool has_marker =
-      takeover == takeovers_.end() || !takeover->second.awaited_nodes.contains(node);
-  if (!buckets.IsParticipant(node) || buckets.FindWitness(node) != environment_.self.id ||
-      !has_marker) {
-    return std::nullopt;
-  }
-  return Bounds{node, std::move(keys)};
+  awaited_masters_ = {buckets.GetMasters().begin(), buckets.GetMasters().end()};
+  unrecovered_masters_ = awaited_masters_;
+  withholding_members_.clear();
+  view_.recovery_master == environment_.self.id ? RestartProgressTimer() : progress_timer_.Cancel();
+}
+
+void Recovery::HandlePresenceChange() {
+  StartStep(Step::kFreeze);
+  StartEpoch();
+  handlers_.on_bucket_change();
+  if (reported_generation_ == view_.generation) ReportClaims();
 }
 
 void Recovery::SendMessage(NodeId recipient, wire::RecoveryMessage message) {
   message.set_generation(ToInteger(view_.generation));
+  message.set_epoch(ToInteger(records_.GetBuckets().GetEpoch()));
   message.set_clock(records_.GetClock().GetTime().count());
   sender_(recipient, std::move(message));
+}
+
+NodeId Recovery::GetCommitter() const {
+  const records::BucketMap& buckets = records_.GetBuckets();
+  return buckets.IsPresent(view_.recovery_master) ? view_.recovery_master
+                                                  : buckets.GetMasters().front();
 }
 
 void Recovery::StartStep(Step step) {
@@ -140,39 +157,63 @@ void Recovery::StartStep(Step step) {
   environment_.counters.Increment(kStepCounters[ToInteger(step)]);
 }
 
-void Recovery::HandleMarker(NodeId sender, const wire::RecoveryMessage& message) {
-  const Generation marker_generation{message.generation()};
-  for (auto& [generation, takeover] : takeovers_) {
-    if (generation <= marker_generation) takeover.awaited_nodes.erase(sender);
-    if (generation == marker_generation && message.has_bounded_node()) {
-      takeover.bounded_node = static_cast<NodeId>(message.bounded_node());
-    }
+void Recovery::HandleProgress(NodeId sender, const wire::RecoveryMessage& message) {
+  if (message.is_committed()) return records_.HandleCommit();
+  if (message.is_report_withheld()) {
+    withholding_members_.insert(sender);
+    return;
   }
-  FinishTakeovers();
+  withholding_members_.erase(sender);
+  if (progress_timer_.IsPending()) RestartProgressTimer();
+  if (!message.is_recovered() || unrecovered_masters_.erase(sender) == 0) return;
+  if (!unrecovered_masters_.empty()) return;
+  wire::RecoveryMessage commit;
+  commit.set_is_committed(true);
+  for (const NodeId master : records_.GetBuckets().GetMasters()) SendMessage(master, commit);
+  environment_.counters.Increment("recovery.commits");
+  if (records_.GetBuckets().GetMasters().size() == view_.members.size()) progress_timer_.Cancel();
 }
 
-void Recovery::FinishTakeovers() {
-  std::vector<Generation> generations;
-  for (const auto& [generation, takeover] : takeovers_) {
-    const auto is_bounded = [&](NodeId node) { return node == takeover.bounded_node; };
-    if (std::ranges::all_of(takeover.awaited_nodes, is_bounded)) generations.push_back(generation);
-  }
-  if (generations.empty() || records_.IsFrozen()) return;
-  StartStep(Step::kQueue);
-  for (const Generation generation : generations) {
-    if (Takeover& takeover = takeovers_.at(generation); takeover.awaited_nodes.empty()) {
-      takeovers_.erase(generation);
-      records_.GetLocationMaster().FinishTakeover(generation);
-    } else {
-      takeover.bounded_node.reset();
-      records_.GetLocationMaster().ServeUnboundedKeys(generation);
-      environment_.counters.Increment("recovery.served_before_death");
+void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
+  const records::BucketMap& buckets = records_.GetBuckets();
+  for (auto& [takeover_epoch, takeover] : takeovers_) {
+    if (buckets.GetAnnouncedPresence(sender).Includes(takeover.presence)) {
+      takeover.awaited_nodes.erase(sender);
     }
   }
+  if (epoch == buckets.GetEpoch()) awaited_masters_.erase(sender);
+  if (records_.IsFrozen()) return;
+  ServeTakeovers();
+  if (!awaited_masters_.empty() || !buckets.IsActivated()) return;
+  if (std::exchange(recovered_epoch_, buckets.GetEpoch()) == buckets.GetEpoch()) return;
+  wire::RecoveryMessage message;
+  message.set_is_recovered(true);
+  SendMessage(GetCommitter(), std::move(message));
+  if (start_time_ && buckets.GetMasters().size() == view_.members.size()) FinishRecovery();
+}
+
+// Bounds that were complete stay valid for a served takeover when their node returns: that node
+// obtains nothing here before its marker.
+void Recovery::ServeTakeovers() {
+  const auto is_bounded = [this](NodeId node) { return records_.GetBounds().IsComplete(node); };
+  std::optional<std::pair<records::Epoch, records::Presence>> latest;
+  for (auto entry = takeovers_.begin(); entry != takeovers_.end();) {
+    auto& [epoch, takeover] = *entry;
+    const std::set<NodeId>& nodes = takeover.awaited_nodes;
+    if (takeover.omitted_node_count ? nodes.size() < takeover.omitted_node_count
+                                    : std::ranges::all_of(nodes, is_bounded)) {
+      if (!latest) StartStep(Step::kQueue);
+      latest = {epoch, takeover.presence};
+      takeover.omitted_node_count = nodes.size();
+      records_.GetLocationMaster().ServeTakeover(epoch, {nodes.begin(), nodes.end()});
+      if (!nodes.empty()) environment_.counters.Increment("recovery.served_with_bounds");
+    }
+    entry = nodes.empty() ? takeovers_.erase(entry) : std::next(entry);
+  }
+  if (!latest) return;
   StartStep(Step::kThaw);
-  records_.GetLocationMaster().ResumeAllWork();
-  if (!takeovers_.empty()) return StartStep(Step::kMerge);
-  FinishRecovery();
+  records_.ActivatePresence(latest->first, latest->second);
+  if (!awaited_masters_.empty()) StartStep(Step::kMerge);
 }
 
 void Recovery::FinishRecovery() {
@@ -189,24 +230,18 @@ void Recovery::FinishRecovery() {
       "recovery complete: generation={} member_count={} record_count={} frozen_ms={:.1f}",
       view_.generation, view_.members.size(), summary.record_count,
       ToMilliseconds(summary.frozen_time));
-  wire::RecoveryMessage message;
-  message.set_is_recovered(true);
-  SendMessage(view_.recovery_master, std::move(message));
   environment_.counters.Increment("recovery.completed");
   handlers_.on_thawed(view_.generation);
 }
 
-void Recovery::CommitRecovery() {
-  progress_timer_.Cancel();
-  wire::RecoveryMessage message;
-  message.set_is_committed(true);
-  for (const Member member : view_.members) SendMessage(member.id, message);
-}
-
-// A member whose marker this node has, but that does not recover, lacks another member's.
+// A master whose marker this node has, but that does not recover, lacks another one's. That is no
+// master's fault while a node is absent, because its bounds may be incomplete.
 std::set<NodeId> Recovery::FindStalledMembers() const {
-  std::set<NodeId> stalled =
-      takeovers_.empty() ? unrecovered_members_ : takeovers_.rbegin()->second.awaited_nodes;
+  std::set<NodeId> stalled = awaited_masters_;
+  for (const Member member : view_.members) {
+    if (!records_.GetBuckets().IsPresent(member.id)) stalled.insert(member.id);
+  }
+  if (stalled.empty() && view_.AreEvictedNodesFenced()) stalled = unrecovered_masters_;
   // A member that waits for another is suspect only if nobody else explains the stall.
   if (!std::ranges::includes(withholding_members_, stalled)) {
     for (const NodeId node : withholding_members_) stalled.erase(node);

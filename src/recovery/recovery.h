@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "cluster_log/view.h"
 #include "effects/environment.h"
@@ -14,11 +15,11 @@
 
 namespace godwit::recovery {
 
-// What a node does for the buckets that a view moves. It keeps serving all others.
+// What a node does for the buckets that move. It keeps serving all others.
 enum class Step : std::uint8_t {
   kFreeze,  // Discard their records and delegations, and erase the entries of dead nodes.
   kSelect,  // Select its claims on them, and report those to the new masters.
-  kMerge,   // As a new master, merge the reports until every live node has sent its marker.
+  kMerge,   // As a new master, merge the reports until each node has sent its marker or is bounded.
   kQueue,   // Queue the waiters by position.
   kThaw,    // Execute the operations that arrived meanwhile.
 };
@@ -34,15 +35,21 @@ struct RecoverySummary {
   std::size_t record_count = 0;  // Of which this node is the data master.
 };
 
-// Rebuilds the buckets that each view moves to this node, from the claims of all live nodes. Each
-// such *takeover* ends by itself, whatever else fails. A *recovery* lasts from a settled view until
-// no takeover remains. The recovery master evicts the members that keep one from ending.
+// Rebuilds the buckets that each change of the BucketMap moves to this node. Such a *takeover* is
+// served once it has, for each participant, its marker or its complete bounds, whatever else fails.
+//
+// A node has *recovered* in an epoch when it also has every master's marker of that epoch. Once all
+// have, the recovery master *commits* the epoch, and the nodes discard what they have retained. It
+// evicts the members that prevent this. A *recovery* lasts from a settled view until this node has
+// recovered with all members present.
 class Recovery {
  public:
   struct Handlers {
     // Asks membership to evict a member that stalls the recovery of this recovery master.
     Function<void(Generation, NodeId)> evict_member;
     Function<void(Generation)> on_thawed;
+    // Follows each change of the BucketMap that no view causes.
+    Callback on_bucket_change;
   };
 
   Recovery(Environment environment, records::RecordManager& records,
@@ -54,6 +61,9 @@ class Recovery {
   // Reports this node's claims and thaws it; does nothing if it already has. Between HandleView and
   // this call, claims can move between nodes if the view rebuilds all buckets.
   void ReportClaims();
+
+  // Moves the buckets of the nodes that have become suspects since the last call.
+  void HandleSuspicion(std::vector<Member> suspects);
 
   // Requires: HandleView was called for the sender's view or a later one.
   void HandleMessage(NodeId sender, const wire::RecoveryMessage& message);
@@ -69,20 +79,21 @@ class Recovery {
 
  private:
   struct Takeover {
-    std::set<NodeId> awaited_nodes;  // Those whose markers it lacks.
-    // An evicted master that delays only its bounded keys. Reset once the others are served.
-    std::optional<NodeId> bounded_node;
+    Generation generation{};
+    records::Presence presence;
+    std::set<NodeId> awaited_nodes;                 // Those whose markers it lacks.
+    std::optional<std::size_t> omitted_node_count;  // When it was last served.
   };
 
-  // Returns the registrations of the node whose witness this is, if `view` evicts only that master,
-  // and they are complete. Requires: the records have not handled `view`.
-  std::optional<Bounds> TakeBounds(const cluster_log::View& view);
+  void StartEpoch();
+  void HandlePresenceChange();
   void SendMessage(NodeId recipient, wire::RecoveryMessage message);
+  NodeId GetCommitter() const;
   void StartStep(Step step);
-  void HandleMarker(NodeId sender, const wire::RecoveryMessage& message);
-  void FinishTakeovers();
+  void HandleProgress(NodeId sender, const wire::RecoveryMessage& message);
+  void HandleMarker(NodeId sender, records::Epoch epoch);
+  void ServeTakeovers();
   void FinishRecovery();
-  void CommitRecovery();
   // Returns the members to evict when the recovery makes no progress.
   std::set<NodeId> FindStalledMembers() const;
   void RestartProgressTimer(int expiry_number = 1);
@@ -94,10 +105,13 @@ class Recovery {
   Options options_;
 
   cluster_log::View view_;
+  std::vector<Member> suspects_;
   Generation reported_generation_{};
+  records::Epoch reported_epoch_{};
   Timer report_timer_;
-  std::optional<Bounds> bounds_;  // For the report on the latest view.
-  std::map<Generation, Takeover> takeovers_;
+  std::map<records::Epoch, Takeover> takeovers_;
+  std::set<NodeId> awaited_masters_;  // Those whose markers of this epoch are missing.
+  records::Epoch recovered_epoch_{};
 
   std::optional<Time> start_time_;  // Of the current recovery.
   Step step_ = Step::kThaw;
@@ -105,8 +119,8 @@ class Recovery {
   std::array<Duration, kStepCount> step_times_{};
   std::deque<RecoverySummary> history_;
 
-  // As the recovery master.
-  std::set<NodeId> unrecovered_members_;
+  // As the recovery master, or the committer in its absence.
+  std::set<NodeId> unrecovered_masters_;
   std::set<NodeId> withholding_members_;
   Timer progress_timer_;
   bool is_overloaded_ = false;

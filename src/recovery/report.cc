@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <span>
 
+#include "records/protocol/operation_scope.h"
+
 namespace godwit::recovery {
 namespace {
 
+using records::BoundTable;
 using records::Decode;
 using records::Encode;
 using records::RecordKey;
@@ -13,39 +16,81 @@ using records::RecordKey;
 // A file with more is sent in several items, so that no message is large.
 constexpr std::size_t kMaxRangeCountPerItem = 16384;
 
-void AddKey(const RecordKey& key, wire::KeyList& keys) {
-  keys.add_inodes(key.inode);
-  keys.add_file_system_ids(key.file_system_id);
-  keys.add_name_hashes(key.name_hash);
+void EncodeContribution(const BoundTable::Contribution& contribution,
+                        wire::Bounds::Contribution& message) {
+  message.set_needs_eviction(contribution.needs_eviction);
+  if (!contribution.holders) return;
+  wire::Bounds::Holders& holders = *message.mutable_holders();
+  for (const Incarnation holder : *contribution.holders)
+    holders.add_incarnations(ToInteger(holder));
 }
 
-RecordKey GetKey(const wire::KeyList& keys, int index) {
-  return {keys.inodes(index), keys.file_system_ids(index), keys.name_hashes(index)};
+BoundTable::Contribution DecodeContribution(const wire::Bounds::Contribution& message) {
+  BoundTable::Contribution contribution{.needs_eviction = message.needs_eviction()};
+  if (!message.has_holders()) return contribution;
+  contribution.holders.emplace();
+  for (const std::uint64_t holder : message.holders().incarnations()) {
+    contribution.holders->insert(Incarnation{holder});
+  }
+  return contribution;
+}
+
+void MergeBounds(NodeId sender, Generation generation, const wire::Bounds& message,
+                 records::RecordManager& records) {
+  const auto node = static_cast<NodeId>(message.node());
+  const records::BucketMap& buckets = records.GetBuckets();
+  if (!buckets.IsFromParticipant(node, generation) ||
+      buckets.GetPresence().GetCounter(node) != message.counter()) {
+    return;
+  }
+  for (const records::wire::KeyScope& item : message.scopes()) {
+    records.GetBounds().AddScope(node, records::DecodeKey(item), records::DecodeScope(item));
+  }
+  if (!message.has_contribution()) return;
+  records.GetBounds().AddContribution(node, sender, DecodeContribution(message.contribution()));
+}
+
+void MergeDeletionCopy(Generation generation, const wire::DeletionCopy& copy,
+                       records::RecordManager& records) {
+  records::PendingDeletion deletion{Decode(copy.key()), Decode(copy.state())};
+  // The late report of an omitted node. The link may have been undeleted since.
+  if (records.GetLocationMaster().IsServing(deletion.key)) return;
+  const auto origin = static_cast<NodeId>(copy.origin());
+  if (copy.has_origin() && records.GetBuckets().IsFromParticipant(origin, generation)) {
+    records.GetDeletionCopies().AddReportedCopy(origin, std::move(deletion));
+  } else {
+    records.AdoptDeletion(deletion);
+  }
 }
 
 }  // namespace
 
-void ReportWriter::SendClaims(Generation generation) {
+void ReportWriter::SendClaims(records::Epoch epoch) {
   const records::BucketMap& buckets = records_.GetBuckets();
-  if (buckets.GetLastMoveGeneration() <= generation) return;
-  // This loop reads only the hash tables for a retained key: its claims would be a cache miss.
+  if (buckets.GetLastMoveEpoch() <= epoch) return;
   records_.GetClaims().VisitFiles([&](const RecordKey& key, const records::FileClaims& file) {
-    if (buckets.GetMoveGeneration(key) <= generation) return;
+    if (buckets.IsCurrent(key, epoch)) return;
     const NodeId master = buckets.GetMaster(key);
     if (master == self_) {
       records_.GetLocationMaster().MergeOwnClaims(file);
     } else if (records_.GetStore().Contains(key)) {
-      AddKey(key, *AddItems(master, 1).mutable_retained_keys());
+      locking::Scope scope = file.GetScope();  // The record is implied, and will get the same.
+      records::WidenScope(scope);
+      Encode(key, scope, *AddItems(master, 1).add_retained_records());
     } else {
       AddFile(master, file);
     }
   });
   for (const auto& [key, request] : records_.GetRangeRequests().ListWaiters()) {
-    if (buckets.GetMoveGeneration(key) <= generation) continue;
-    AddContents(buckets.GetMaster(key), key, {.waiters = {request}});
+    if (buckets.IsCurrent(key, epoch)) continue;
+    if (buckets.GetMaster(key) == self_) {
+      records_.GetLocationMaster().MergeOwnWaiter(key, request);
+    } else {
+      AddContents(buckets.GetMaster(key), key, {.waiters = {request}});
+    }
   }
   for (const auto& [origin, deletion] : records_.GetDeletionCopies().ListCopies()) {
-    if (buckets.GetMoveGeneration(deletion.key) <= generation) continue;
+    if (buckets.IsCurrent(deletion.key, epoch)) continue;
     wire::DeletionCopy& copy = *AddItems(buckets.GetMaster(deletion.key), 1).add_deletion_copies();
     Encode(deletion.key, *copy.mutable_key());
     Encode(deletion.link, *copy.mutable_state());
@@ -53,17 +98,25 @@ void ReportWriter::SendClaims(Generation generation) {
   }
 }
 
-void ReportWriter::SendBounds(const Bounds& bounds) {
-  bounded_node_ = bounds.node;
-  for (const RecordKey& key : bounds.keys) {
-    AddKey(key, *AddItems(records_.GetBuckets().GetMaster(key), 1).mutable_bounded_keys());
+void ReportWriter::SendBounds() {
+  const records::BucketMap& buckets = records_.GetBuckets();
+  BoundTable& bounds = records_.GetBounds();
+  for (const NodeId node : buckets.GetParticipants()) {
+    if (buckets.IsPresent(node)) continue;
+    for (const NodeId master : buckets.GetMasters()) {
+      const auto contribution = bounds.PrepareContribution(node, master);
+      if (!contribution || master == self_) continue;
+      for (const auto& [key, scope] : bounds.GetScopes(node)) {
+        Encode(key, scope, *AddBoundsItem(master, node).add_scopes());
+      }
+      EncodeContribution(*contribution, *AddBoundsItem(master, node).mutable_contribution());
+    }
   }
 }
 
 void ReportWriter::SendMarker(NodeId recipient) {
   wire::RecoveryMessage& message = chunks_[recipient].message;
   message.set_is_report_complete(true);
-  if (bounded_node_) message.set_bounded_node(ToInteger(*bounded_node_));
   sender_(recipient, std::move(message));
 }
 
@@ -72,6 +125,16 @@ wire::RecoveryMessage& ReportWriter::AddItems(NodeId recipient, std::size_t item
   if (chunk.item_count >= chunk_size_) sender_(recipient, std::exchange(chunk, {}).message);
   chunk.item_count += item_count;
   return chunk.message;
+}
+
+wire::Bounds& ReportWriter::AddBoundsItem(NodeId recipient, NodeId absent_node) {
+  auto& items = *AddItems(recipient, 1).mutable_bounds();
+  if (items.empty() || items.rbegin()->node() != ToInteger(absent_node)) {
+    wire::Bounds& item = *items.Add();
+    item.set_node(ToInteger(absent_node));
+    item.set_counter(records_.GetBuckets().GetPresence().GetCounter(absent_node));
+  }
+  return *items.rbegin();
 }
 
 void ReportWriter::AddFile(NodeId master, const records::FileClaims& file) {
@@ -87,7 +150,6 @@ void ReportWriter::AddFile(NodeId master, const records::FileClaims& file) {
 
 void ReportWriter::AddContents(NodeId master, const RecordKey& key,
                                const locking::TableContents& contents) {
-  if (master == self_) return records_.GetLocationMaster().MergeClaims(key, contents);
   const std::size_t entry_count =
       contents.opens.size() + contents.ranges.size() + contents.waiters.size();
   wire::FileClaims& claims = *AddItems(master, entry_count).add_claims();
@@ -98,31 +160,23 @@ void ReportWriter::AddContents(NodeId master, const RecordKey& key,
 void MergeReport(NodeId sender, const wire::RecoveryMessage& message,
                  records::RecordManager& records) {
   const auto is_current = [&](const RecordKey& key) {
-    return records.GetBuckets().IsCurrent(key, Generation{message.generation()});
+    return records.GetBuckets().IsCurrent(key, sender, records::Epoch{message.epoch()});
   };
+  const Generation generation{message.generation()};
   records::LocationMaster& master = records.GetLocationMaster();
-  for (int index = 0; index < message.retained_keys().inodes_size(); ++index) {
-    const RecordKey key = GetKey(message.retained_keys(), index);
-    if (is_current(key)) master.AddUser(key, sender);
-  }
-  for (int index = 0; index < message.bounded_keys().inodes_size(); ++index) {
-    const RecordKey key = GetKey(message.bounded_keys(), index);
-    if (is_current(key)) master.AddBoundedKey(key);
+  for (const records::wire::KeyScope& item : message.retained_records()) {
+    const RecordKey key = records::DecodeKey(item);
+    if (is_current(key)) master.AddUser(key, sender, records::DecodeScope(item));
   }
   for (const wire::FileClaims& claims : message.claims()) {
     const RecordKey key = Decode(claims.key());
     if (is_current(key)) master.MergeClaims(key, Decode(claims.contents()));
   }
   for (const wire::DeletionCopy& copy : message.deletion_copies()) {
-    records::PendingDeletion deletion{Decode(copy.key()), Decode(copy.state())};
-    if (!is_current(deletion.key)) continue;
-    const auto origin = static_cast<NodeId>(copy.origin());
-    if (copy.has_origin() &&
-        records.GetBuckets().IsFromParticipant(origin, Generation{message.generation()})) {
-      records.GetDeletionCopies().AddReportedCopy(origin, std::move(deletion));
-    } else {
-      records.AdoptDeletion(deletion);
-    }
+    if (is_current(Decode(copy.key()))) MergeDeletionCopy(generation, copy, records);
+  }
+  for (const wire::Bounds& bounds : message.bounds()) {
+    MergeBounds(sender, generation, bounds, records);
   }
 }
 

@@ -1,35 +1,29 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "effects/transport.h"
 #include "godwit/proto/recovery.pb.h"
 #include "records/record_manager.h"
 
-// A *report* is what one node tells the new master of some buckets: its claims and waiters on their
-// keys, and the records that it retains. Its last message is the *marker*.
+// A *report* is what one node tells a master after a change of the BucketMap: its claims, waiters
+// and retained records in the buckets that have moved there, and what it knows of absent nodes. Its
+// last message is the *marker*.
 namespace godwit::recovery {
 
 namespace wire = proto::recovery;
 
-// The keys of its own buckets on which an evicted master may have claims.
-struct Bounds {
-  NodeId node{};
-  records::Registrations::KeySet keys;
-};
-
 class ReportWriter {
  public:
-  // A message is sent once it has `chunk_size` items. The report to `self` takes no message.
+  // A message is sent once it has `chunk_size` items. The claims for `self` take no message.
   ReportWriter(NodeId self, records::RecordManager& records,
                PeerSender<wire::RecoveryMessage> sender, std::size_t chunk_size)
       : self_(self), records_(records), sender_(std::move(sender)), chunk_size_(chunk_size) {}
 
-  // Reports on the buckets that have moved after `generation`. Requires: the records are frozen.
-  void SendClaims(Generation generation);
-  // Requires: the latest view has moved the buckets of `bounds.node`, and no others.
-  void SendBounds(const Bounds& bounds);
+  // Reports on the buckets that have moved after `epoch`. Requires: the records are frozen.
+  void SendClaims(records::Epoch epoch);
+  // Sends each master the contributions that it has not been sent yet.
+  void SendBounds();
   // Sends the rest of the report with its marker.
   void SendMarker(NodeId recipient);
 
@@ -41,6 +35,7 @@ class ReportWriter {
 
   // Returns the message to which the caller adds `item_count` items.
   wire::RecoveryMessage& AddItems(NodeId recipient, std::size_t item_count);
+  wire::Bounds& AddBoundsItem(NodeId recipient, NodeId absent_node);
   void AddFile(NodeId master, const records::FileClaims& file);
   void AddContents(NodeId master, const records::RecordKey& key,
                    const locking::TableContents& contents);
@@ -50,7 +45,6 @@ class ReportWriter {
   PeerSender<wire::RecoveryMessage> sender_;
   std::size_t chunk_size_;
   std::map<NodeId, Chunk> chunks_;
-  std::optional<NodeId> bounded_node_;
   locking::TableContents exported_claims_;  // Reused for every key.
 };
 

@@ -17,11 +17,11 @@ Task<bool> LeaseAdopter::AdoptFromLiveNode(HandleClaim& placeholder) {
 Task<bool> LeaseAdopter::AdoptFromDeadNode(HandleClaim& placeholder) {
   const RecordKey key = placeholder.file->key;
   if (buckets_.GetMaster(key) != self_) co_return false;
-  const auto move_generation = buckets_.GetMoveGeneration(key);
+  const auto move_epoch = buckets_.GetMoveEpoch(key);
   const auto watch = watches_.emplace(key, Watch{LeaseTable::GetState(placeholder)->caching});
   const bool is_granted = co_await table_.AdoptCaching(placeholder);
   const bool has_conflict = watches_.extract(watch).mapped().has_conflict;
-  co_return is_granted && !has_conflict && buckets_.GetMoveGeneration(key) == move_generation;
+  co_return is_granted && !has_conflict && buckets_.GetMoveEpoch(key) == move_epoch;
 }
 
 void LeaseAdopter::HandleDeadNodes(std::span<const NodeId> dead_nodes) {

@@ -31,8 +31,9 @@ wire::OperationResult DataMaster::ExecuteOperation(const RecordKey& key, Record&
                                                    const wire::Operation& operation) {
   handlers_.on_use(key, &record);
   std::vector<locking::Resolution> resolutions;
+  record.IncrementSequenceNumber();
   wire::OperationResult result =
-      ApplyOperation(record, buckets_.GetGeneration(), operation, resolutions);
+      ApplyOperation(record, buckets_.MakeVersion(record.sequence_number), operation, resolutions);
   ContinueWork(key, record, kImmediateStepCount, std::move(resolutions));
   ScheduleVacuum();
   // A later recall would occupy both nodes for as long as the record takes to copy.
@@ -55,7 +56,9 @@ void DataMaster::ScheduleWork(const RecordKey& key) {
 Record& DataMaster::ImportRecord(const wire::Record& message) {
   const RecordKey key = Decode(message.key());
   Record& record = store_.FindOrCreate(key);
-  record.sequence_number = SequenceNumber{message.sequence_number()};
+  record.sequence_number =
+      std::max(record.sequence_number, SequenceNumber{message.sequence_number()});
+  if (message.has_scope()) record.scope = Decode(message.scope());
   record.table.ImportContents(Decode(message.contents()));
   StartWork(key, record);
   ScheduleVacuum();
@@ -82,13 +85,13 @@ void DataMaster::ReturnRecord(const RecordKey& key) {
 void DataMaster::ContinueWork(const RecordKey& key, Record& record, std::size_t step_count,
                               std::vector<locking::Resolution> resolutions) {
   if (record.table.HasWork()) {
-    record.table.GetRanges().ContinueWork(
-        step_count, {buckets_.GetGeneration(), record.sequence_number}, resolutions);
+    record.table.GetRanges().ContinueWork(step_count, buckets_.MakeVersion(record.sequence_number),
+                                          resolutions);
     if (record.table.HasWork()) ScheduleWork(key);
   }
   for (const locking::Resolution& resolution : resolutions) {
     record.IncrementSequenceNumber();
-    SendResolution(resolution, record.sequence_number);
+    SendResolution(resolution, buckets_.MakeVersion(record.sequence_number));
   }
 }
 
@@ -106,16 +109,15 @@ void DataMaster::RunScheduledWork() {
   handlers_.on_completion(key);
 }
 
-void DataMaster::SendResolution(const locking::Resolution& resolution,
-                                SequenceNumber sequence_number) {
+void DataMaster::SendResolution(const locking::Resolution& resolution, Version version) {
   const NodeId origin = GetOrigin(resolution.id);
   if (origin == environment_.self.id) {
-    handlers_.on_resolution(resolution, {buckets_.GetGeneration(), sequence_number});
+    handlers_.on_resolution(resolution, version);
     return;
   }
   wire::Resolution& message = *outbox_.GetMessage(origin).add_resolutions();
   Encode(resolution, message);
-  message.set_sequence_number(ToInteger(sequence_number));
+  message.set_sequence_number(ToInteger(version.sequence_number));
 }
 
 void DataMaster::ScheduleVacuum() {

@@ -38,6 +38,7 @@ class DataMaster {
   // Does all of it later.
   void ScheduleWork(const RecordKey& key);
 
+  // Adds the contents to those that the key already has here.
   Record& ImportRecord(const wire::Record& message);
   // Removes the record.
   void ExportRecord(const RecordKey& key, wire::Record& message);
@@ -52,7 +53,7 @@ class DataMaster {
   void ContinueWork(const RecordKey& key, Record& record, std::size_t step_count,
                     std::vector<locking::Resolution> resolutions = {});
   void RunScheduledWork();
-  void SendResolution(const locking::Resolution& resolution, SequenceNumber sequence_number);
+  void SendResolution(const locking::Resolution& resolution, Version version);
   void ScheduleVacuum();
   void VacuumRecords();
 

@@ -77,11 +77,12 @@ void Delegator::OfferDelegations(const RecordKey& key, Record& record, NodeId re
     if (!CanDelegate(record, requester, scope)) continue;
     record.IncrementSequenceNumber();
     if (!record.delegations) record.delegations = std::make_unique<RecordDelegations>();
-    record.delegations->scopes.Insert(EntryId{ToInteger(record.sequence_number)}, requester, scope);
+    const auto id = ToInteger(buckets_.MakeVersion(record.sequence_number).sequence_number);
+    record.delegations->scopes.Insert(EntryId{id}, requester, scope);
 
     wire::Delegation& message = *outbox_.GetMessage(requester).add_delegations();
     Encode(key, *message.mutable_key());
-    message.set_sequence_number(ToInteger(record.sequence_number));
+    message.set_sequence_number(id);
     Encode(scope, message);
     environment_.counters.Increment("records.delegations");
   }

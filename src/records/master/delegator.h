@@ -4,6 +4,7 @@
 
 #include "effects/environment.h"
 #include "records/master/delegation_policy.h"
+#include "records/protocol/bucket_map.h"
 #include "records/protocol/outbox.h"
 
 namespace godwit::records {
@@ -15,8 +16,9 @@ namespace godwit::records {
 // and returned.
 class Delegator {
  public:
-  Delegator(Environment environment, const Options& options, Outbox& outbox)
-      : environment_(environment), outbox_(outbox), policy_(options) {}
+  Delegator(Environment environment, const Options& options, const BucketMap& buckets,
+            Outbox& outbox)
+      : environment_(environment), buckets_(buckets), outbox_(outbox), policy_(options) {}
 
   // Sends `requester` the delegations that its `operation` suggests, where possible.
   // Requires: the record is shared, and has executed the operation.
@@ -33,6 +35,7 @@ class Delegator {
   void SendRecalls(const RecordKey& key, Record& record, std::span<const locking::EntryId> ids);
 
   Environment environment_;
+  const BucketMap& buckets_;
   Outbox& outbox_;
   DelegationPolicy policy_;
 };

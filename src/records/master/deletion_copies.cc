@@ -54,9 +54,8 @@ std::vector<PendingDeletion> DeletionCopies::HandleDeaths(std::span<const NodeId
 
 void DeletionCopies::HandleCommit() {
   orphaned_copies_.clear();
-  std::erase_if(reported_copies_, [this](const Copy& copy) {
-    return std::ranges::binary_search(buckets_.GetMasters(), *copy.origin);
-  });
+  std::erase_if(reported_copies_,
+                [this](const Copy& copy) { return buckets_.IsPresent(*copy.origin); });
 }
 
 std::vector<DeletionCopies::Copy> DeletionCopies::ListCopies() const {

@@ -3,14 +3,15 @@
 #include <algorithm>
 #include <set>
 
-#include "base/check.h"
 #include "records/master/migration_policy.h"
+#include "records/protocol/operation_scope.h"
 
 namespace godwit::records {
 
 LocationMaster::LocationMaster(Environment environment, const Options& options,
                                const BucketMap& buckets, const ClusterClock& clock, Outbox& outbox,
-                               DataMaster& data_master, Registrations& registrations)
+                               DataMaster& data_master, Registrations& registrations,
+                               BoundTable& bounds)
     : environment_(environment),
       options_(options),
       buckets_(buckets),
@@ -18,17 +19,20 @@ LocationMaster::LocationMaster(Environment environment, const Options& options,
       outbox_(outbox),
       data_master_(data_master),
       registrations_(registrations),
+      bounds_(bounds),
       store_(data_master.GetStore()),
-      delegator_(environment, options, outbox),
+      delegator_(environment, options, buckets, outbox),
       pause_detector_(environment.scheduler, [this] { ResumeAllWork(); }) {}
 
 void LocationMaster::SubmitOperation(const RecordKey& key, PendingOperation pending) {
-  const bool is_registered = pending.operation.has_probe() || registrations_.RegisterKey(key);
   Record* record = PrepareRecord(key, IsWaiter(pending.operation));
-  if (!is_registered) record = nullptr;
-  if (record == nullptr || MustSuspend(key, *record, pending.operation)) {
+  if (record == nullptr || MustSuspend(key, *record, environment_.self.id, pending.operation)) {
     if (pending.arrival_time == Time()) pending.arrival_time = environment_.scheduler.GetTime();
     if (record == nullptr) {
+      // The registration and the recall share one round trip time.
+      if (const locking::Scope scope = GetScope(pending.operation); !scope.IsEmpty()) {
+        registrations_.RegisterScope(key, scope, /*is_only_user=*/false);
+      }
       deferred_work_[key].emplace_back(std::move(pending));
     } else {
       suspended_[key].Append({.origin = environment_.self.id, .pending = std::move(pending)});
@@ -36,8 +40,7 @@ void LocationMaster::SubmitOperation(const RecordKey& key, PendingOperation pend
     return;
   }
   if (record->usage) record->usage->consecutive_batch_count = 0;
-  const wire::OperationResult result =
-      data_master_.ExecuteOperation(key, *record, pending.operation);
+  const wire::OperationResult result = ExecuteOperation(key, *record, pending.operation);
   if (pending.handler) pending.handler(result);
 }
 
@@ -45,7 +48,7 @@ void LocationMaster::HandleMessage(NodeId sender, const wire::RecordMessage& mes
   const auto visit_current_items = [&](const auto& items, const auto& visitor) {
     for (const auto& item : items) {
       const RecordKey key = Decode(item.key());
-      if (buckets_.IsCurrent(key, Generation{message.generation()})) {
+      if (buckets_.IsCurrent(key, sender, Epoch{message.epoch()})) {
         visitor(key, item);
       } else {
         environment_.counters.Increment("records.stale_message_dropped");
@@ -87,6 +90,12 @@ void LocationMaster::ResumeWork(const RecordKey& key) {
 }
 
 void LocationMaster::ResumeAllWork() {
+  inactive_batches_.remove_if([this](auto& item) {
+    auto& [key, batch] = item;
+    if (!buckets_.IsActive(batch.requester)) return false;
+    deferred_work_[key].emplace_back(std::move(batch));
+    return true;
+  });
   std::set<RecordKey> keys;
   for (const auto& [key, items] : deferred_work_) keys.insert(key);
   for (const auto& [key, operations] : suspended_) keys.insert(key);
@@ -105,7 +114,7 @@ Record* LocationMaster::PrepareRecord(const RecordKey& key, bool has_waiter) {
       Encode(key, *outbox_.GetMessage(entry->second.user).add_recalled_records());
       environment_.counters.Increment("records.record_recalls");
     }
-    return nullptr;
+    if (buckets_.IsPresent(entry->second.user)) return nullptr;
   }
   if (has_waiter && pause_detector_.IsInReorderWindow()) {
     environment_.counters.Increment("records.sorted_after_pause");
@@ -118,11 +127,47 @@ Record* LocationMaster::PrepareRecord(const RecordKey& key, bool has_waiter) {
   return nullptr;
 }
 
-bool LocationMaster::MustSuspend(const RecordKey& key, Record& record,
+bool LocationMaster::MustSuspend(const RecordKey& key, Record& record, NodeId origin,
                                  const wire::Operation& operation) {
   const auto entry = suspended_.find(key);
   const bool has_predecessor = entry != suspended_.end() && entry->second.HasPredecessor(operation);
-  return delegator_.RecallConflicts(key, record, operation) || has_predecessor;
+  return MustWait(key, record, origin, operation) || has_predecessor;
+}
+
+bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origin,
+                              const wire::Operation& operation) {
+  const bool is_registered = RegisterOperation(key, record, origin, operation);
+  if (delegator_.RecallConflicts(key, record, operation) || !is_registered) return true;
+  const auto has_conflict = [&](const locking::Scope& bound) {
+    return HasBoundConflict(bound, operation, record.table.GetOpens());
+  };
+  return FindBound(key, has_conflict) || FollowsHeldWaiter(key, operation);
+}
+
+// Another node's operation needs a registration too if it gives this node's handles a link state.
+bool LocationMaster::RegisterOperation(const RecordKey& key, const Record& record, NodeId origin,
+                                       const wire::Operation& operation) {
+  const NodeId self = environment_.self.id;
+  const bool involves_link_state =
+      operation.has_update_link() || operation.open().is_replacing() ||
+      (operation.has_open() && !record.table.GetOpens().GetLinkStates().empty());
+  if (origin != self && !(involves_link_state && HasOpener(record, self))) return true;
+  locking::Scope scope = origin == self ? GetScope(operation) : locking::Scope();
+  scope.has_link_state = involves_link_state;
+  const bool is_only_user = origin == self && !record.usage && !HasOtherOpener(record, self);
+  return scope.IsEmpty() || registrations_.RegisterScope(key, scope, is_only_user);
+}
+
+wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Record& record,
+                                                       const wire::Operation& operation) {
+  const auto caching = static_cast<locking::Caching>(operation.acquire_caching().caching());
+  if (!HasAny(caching, locking::Caching::kAll) || !HasBound(key)) {
+    return data_master_.ExecuteOperation(key, record, operation);
+  }
+  // A lease is optional, so its request gets nothing instead of waiting for the bound's node.
+  wire::Operation reduced = operation;
+  reduced.mutable_acquire_caching()->clear_caching();
+  return data_master_.ExecuteOperation(key, record, reduced);
 }
 
 void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
@@ -132,8 +177,10 @@ void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
   if (!record.table.IsComplete()) return data_master_.ScheduleWork(key);
   operations->second.ExecuteEntries([&](SuspendedOperations::Entry& entry) {
     auto& [operation, handler, arrival_time] = entry.pending;
-    if (delegator_.RecallConflicts(key, record, operation)) return false;
-    wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
+    if (!buckets_.IsActive(entry.origin) || MustWait(key, record, entry.origin, operation)) {
+      return false;
+    }
+    wire::OperationResult result = ExecuteOperation(key, record, operation);
     if (entry.origin != environment_.self.id) {
       wire::BatchReply& reply = *outbox_.GetMessage(entry.origin).add_replies();
       Encode(key, *reply.mutable_key());
@@ -154,33 +201,55 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
     environment_.counters.Increment("records.batch_crossed_record");
     return;
   }
+  if (!buckets_.IsActive(requester)) {
+    inactive_batches_.emplace_back(key, RemoteBatch{requester, request});
+    return;
+  }
   Record* record = PrepareRecord(key, std::ranges::any_of(request.operations(), IsWaiter));
   if (record == nullptr) {
     deferred_work_[key].emplace_back(RemoteBatch{requester, request});
-  } else if (ShouldMigrate(*record, requester, request, options_) && !suspended_.contains(key)) {
-    data_master_.ExportRecord(key, *outbox_.GetMessage(requester).add_replies()->mutable_record());
-    migrations_[key] = {environment_.scheduler.GetTime(), requester};
-    environment_.counters.Increment("records.migrated");
+  } else if (ShouldMigrate(*record, requester, request, options_) && !suspended_.contains(key) &&
+             !HasBound(key)) {
+    MigrateRecord(requester, key, *record, request);
   } else {
     ExecuteBatch(requester, key, *record, request);
   }
 }
 
+void LocationMaster::MigrateRecord(NodeId requester, const RecordKey& key, const Record& record,
+                                   const wire::BatchRequest& request) {
+  locking::Scope scope;
+  if (record.table.GetSize() > 0) scope = SummarizeRecord(record)[requester];
+  if (request.has_previous_scope()) scope.AddScope(Decode(request.previous_scope()));
+  for (const wire::Operation& operation : request.operations()) scope.AddScope(GetScope(operation));
+  WidenScope(scope);
+  wire::Record& message = *outbox_.GetMessage(requester).add_replies()->mutable_record();
+  data_master_.ExportRecord(key, message);
+  Encode(scope, *message.mutable_scope());
+  migrations_[key] = {
+      .time = environment_.scheduler.GetTime(), .user = requester, .scope = std::move(scope)};
+  environment_.counters.Increment("records.migrated");
+}
+
 void LocationMaster::ExecuteBatch(NodeId requester, const RecordKey& key, Record& record,
                                   const wire::BatchRequest& request) {
+  // This node is no longer the only user, so its silence must not block the whole file.
+  if (record.usage && registrations_.IsWidened(key)) {
+    registrations_.ReplaceScope(key, SummarizeRecord(record)[environment_.self.id]);
+  }
   wire::BatchReply reply;
   *reply.mutable_key() = request.key();
   for (const wire::Operation& operation : request.operations()) {
-    if (MustSuspend(key, record, operation)) {
+    if (MustSuspend(key, record, requester, operation)) {
       suspended_[key].Append({requester, ++last_suspension_id_, {operation}});
       reply.add_results()->set_suspension_id(last_suspension_id_);
     } else {
-      *reply.add_results() = data_master_.ExecuteOperation(key, record, operation);
+      *reply.add_results() = ExecuteOperation(key, record, operation);
     }
   }
   *outbox_.GetMessage(requester).add_replies() = std::move(reply);
   environment_.counters.Increment("records.forwarded_operations", request.operations_size());
-  if (!record.usage) return;
+  if (!record.usage || HasBound(key)) return;
   for (const wire::Operation& operation : request.operations()) {
     delegator_.OfferDelegations(key, record, requester, operation);
   }
@@ -190,36 +259,22 @@ void LocationMaster::HandleReturnedRecord(const RecordKey& key, const wire::Reco
   const auto entry = migrations_.find(key);
   // The sender returned it while it withheld its report, which will have the claims instead.
   if (entry == migrations_.end()) return;
-  const Migration migration = entry->second;
+  const bool is_recalled = entry->second.is_recalled;
+  const Time migration_time = entry->second.time;
   migrations_.erase(entry);
-  const std::optional<locking::TableContents> closing_claims = ExtractClosingClaims(key);
-  if (!message.has_contents() && !migration.is_recalled && !closing_claims) {
+  // The key can have a record here too. That has what was granted within the sender's absence, or a
+  // closing handle from a takeover: the previous master had applied node A's close and migrated the
+  // record to the sender, but the takeover overtook its reply, so A reported the handle.
+  if (!message.has_contents() && !is_recalled && !store_.Contains(key)) {
     store_.ObserveSequenceNumber(SequenceNumber{message.sequence_number()});
     return ResumeWork(key);
   }
   Record& record = data_master_.ImportRecord(message);
-  if (closing_claims) record.table.ImportContents(*closing_claims);
-  if (environment_.scheduler.GetTime() < migration.time + options_.min_migration_time) {
+  if (is_recalled && !record.usage &&
+      environment_.scheduler.GetTime() < migration_time + options_.min_migration_time) {
     record.usage = std::make_unique<RecordUsage>();
   }
   ResumeWork(key);
-}
-
-// A takeover can rebuild a record here although its user retains it. The old master has applied
-// node A's close and migrated the record to node B, but the view overtook its reply, so A still
-// reports its closing handle. An adopted deletion is such a handle too.
-std::optional<locking::TableContents> LocationMaster::ExtractClosingClaims(const RecordKey& key) {
-  const Record* record = store_.Find(key);
-  if (record == nullptr) return std::nullopt;
-  locking::TableContents contents = record->table.ExportContents();
-  store_.Erase(key);
-  const auto is_closing = [](const locking::OpenEntry& open) {
-    return open.state == locking::OpenState::kClosing;
-  };
-  GODWIT_CHECK(contents.ranges.empty() && contents.waiters.empty() &&
-                   std::ranges::all_of(contents.opens, is_closing),
-               "a migrated record had a second user: inode={}", key.inode);
-  return contents;
 }
 
 bool LocationMaster::HasWaiter(const DeferredWork& work) {

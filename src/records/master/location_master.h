@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -22,11 +23,15 @@ namespace godwit::records {
 // Serves the keys of this node's buckets. Each record is here, or has migrated to its only user.
 // Another node's operation recalls it first. So this node always knows where a node can have
 // entries, and can release those of a dead node without a message.
+//
+// While a node is absent, an operation waits only if it conflicts with that node's entries, or with
+// its *bound*: the scope of a record that has migrated there, or what the BoundTable has for a
+// bucket whose takeover has omitted it. A bound delays, and never causes a refusal.
 class LocationMaster {
  public:
   LocationMaster(Environment environment, const Options& options, const BucketMap& buckets,
                  const ClusterClock& clock, Outbox& outbox, DataMaster& data_master,
-                 Registrations& registrations);
+                 Registrations& registrations, BoundTable& bounds);
 
   // Operations on one key are applied in submission order. The handler can run inside this call.
   void SubmitOperation(const RecordKey& key, PendingOperation pending);
@@ -43,40 +48,41 @@ class LocationMaster {
     return deferred_work_.contains(key) || suspended_.contains(key);
   }
 
-  Registrations& GetRegistrations() { return registrations_; }
-
   // Returns the node to which the record has migrated.
   std::optional<NodeId> FindUser(const RecordKey& key) const;
 
-  // The methods below follow a view, and are in takeover.cc.
+  // The methods below follow a change of the BucketMap, and are in takeover.cc.
 
   // Returns the deletions in the records that stay here and are about to lose a handle.
   std::vector<PendingDeletion> FindEndangeredDeletions(std::span<const NodeId> dead_nodes);
-  // Discards what this node has of the buckets that have just moved. Returns its own deferred
-  // operations on those, in order.
+  // Discards what this node has of the buckets that have just moved, and retains the other nodes'
+  // entries as bounds. Returns its own unanswered operations on those buckets, in order.
   std::vector<std::pair<RecordKey, PendingOperation>> DiscardMovedBuckets();
+  // Adds the entries that absent nodes have here to their bounds. The entries stay in force.
+  void AddBounds(std::span<const NodeId> absent_nodes);
   // Erases all that a dead node had here. Its waiters' successors are granted in the background.
   void EraseNode(NodeId node);
 
-  // The buckets that have just moved here are not served until the takeover of this generation is
-  // finished. Meanwhile, the other nodes' reports rebuild their records.
-  void StartTakeover() { takeovers_[buckets_.GetGeneration()]; }
-  void AddUser(const RecordKey& key, NodeId user);
+  // The buckets that have just moved here are not served until the takeover of this epoch is.
+  // Meanwhile, the other nodes' reports rebuild their records.
+  void StartTakeover() { takeovers_[buckets_.GetEpoch()]; }
+  void AddUser(const RecordKey& key, NodeId user, locking::Scope scope);
   void MergeClaims(const RecordKey& key, locking::TableContents contents);
   // Cheaper than MergeClaims for this node's granted claims, which it must not also be given.
   void MergeOwnClaims(const FileClaims& file);
-  // The evicted master of the key may have claims on it.
-  void AddBoundedKey(const RecordKey& key);
-  // Serves all but the bounded keys. Requires: only that master's report is missing.
-  void ServeUnboundedKeys(Generation generation);
-  // Queues the waiters by position. The caller then resumes all work.
-  void FinishTakeover(Generation generation);
+  void MergeOwnWaiter(const RecordKey& key, locking::RangeRequest waiter);
+  // Queues the waiters by position, and serves all that does not conflict with the bounds of
+  // `omitted_nodes`, whose reports are missing. Is repeated with fewer, until there are none. The
+  // caller then resumes all work.
+  void ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes);
+  bool IsServing(const RecordKey& key) const;
 
  private:
   struct Migration {
     Time time;
     NodeId user{};
     bool is_recalled = false;
+    locking::Scope scope;
   };
 
   struct RemoteBatch {
@@ -90,24 +96,46 @@ class LocationMaster {
     locking::RangeRequest request;
   };
 
-  struct Takeover {
-    std::vector<RestoredWaiter> waiters;
-    Registrations::KeySet bounded_keys;
-    bool serves_unbounded_keys = false;
+  // Restored waiters that conflict with a bound, or with one another. An omitted node can have an
+  // earlier position.
+  struct HeldWaiters {
+    locking::Scope scope;
+    std::set<locking::EntryId> ids;
   };
 
-  bool IsServing(const RecordKey& key) const;
-  void RestoreWaiters(std::vector<RestoredWaiter> waiters);
+  struct Takeover {
+    std::vector<RestoredWaiter> waiters;               // Those that are not in their records yet.
+    std::optional<std::vector<NodeId>> omitted_nodes;  // Absent until it is served.
+    std::map<RecordKey, HeldWaiters> held_waiters;
+  };
+
+  const Takeover* FindTakeover(const RecordKey& key) const;
+  // Returns a node that may have entries which the record lacks, and whose bound `is_match`
+  // accepts.
+  std::optional<NodeId> FindBound(const RecordKey& key,
+                                  absl::FunctionRef<bool(const locking::Scope&)> is_match) const;
+  bool HasBound(const RecordKey& key) const;
+  bool FollowsHeldWaiter(const RecordKey& key, const wire::Operation& operation) const;
+  void RetainScopes(const RecordKey& key, const Record& record);
+
   // Returns null if work on the record must be deferred, and then starts what it waits for.
   Record* PrepareRecord(const RecordKey& key, bool has_waiter);
-  // Returns true if the operation waits for a recall, and then starts that.
-  bool MustSuspend(const RecordKey& key, Record& record, const wire::Operation& operation);
+  // These return true if the operation waits for another node, and then ask that where possible.
+  bool MustSuspend(const RecordKey& key, Record& record, NodeId origin,
+                   const wire::Operation& operation);
+  bool MustWait(const RecordKey& key, Record& record, NodeId origin,
+                const wire::Operation& operation);
+  bool RegisterOperation(const RecordKey& key, const Record& record, NodeId origin,
+                         const wire::Operation& operation);
+  wire::OperationResult ExecuteOperation(const RecordKey& key, Record& record,
+                                         const wire::Operation& operation);
   void ResumeSuspendedOperations(const RecordKey& key);
   void HandleRequest(NodeId requester, const RecordKey& key, const wire::BatchRequest& request);
+  void MigrateRecord(NodeId requester, const RecordKey& key, const Record& record,
+                     const wire::BatchRequest& request);
   void ExecuteBatch(NodeId requester, const RecordKey& key, Record& record,
                     const wire::BatchRequest& request);
   void HandleReturnedRecord(const RecordKey& key, const wire::Record& message);
-  std::optional<locking::TableContents> ExtractClosingClaims(const RecordKey& key);
   static bool HasWaiter(const DeferredWork& work);
   Duration GetArrivalTime(const DeferredWork& work) const;
 
@@ -118,6 +146,7 @@ class LocationMaster {
   Outbox& outbox_;
   DataMaster& data_master_;
   Registrations& registrations_;
+  BoundTable& bounds_;
   RecordStore& store_;
   Delegator delegator_;
   PauseDetector pause_detector_;
@@ -128,7 +157,8 @@ class LocationMaster {
   std::map<RecordKey, std::list<DeferredWork>> deferred_work_;
   std::map<RecordKey, SuspendedOperations> suspended_;  // These precede the deferred work.
   std::uint64_t last_suspension_id_ = 0;
-  std::map<Generation, Takeover> takeovers_;
+  std::list<std::pair<RecordKey, RemoteBatch>> inactive_batches_;  // See BucketMap::IsActive.
+  std::map<Epoch, Takeover> takeovers_;
 };
 
 }  // namespace godwit::records

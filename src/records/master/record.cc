@@ -9,6 +9,9 @@ namespace {
 
 using locking::EntryId;
 
+// SummarizeRecord reads this many ranges in about 0.1 ms.
+constexpr std::size_t kMaxSummarizedRangeCount = 1024;
+
 std::optional<NodeId> FindNextOpener(const Record& record, unsigned first_node) {
   const auto id =
       record.table.GetOpens().FindNextOpen(MakeEntryId(static_cast<NodeId>(first_node), 0));
@@ -90,11 +93,9 @@ void Record::EraseDelegation(EntryId id) {
   if (delegations->scopes.GetSize() == 0) delegations.reset();
 }
 
-wire::OperationResult ApplyOperation(Record& record, Generation generation,
+wire::OperationResult ApplyOperation(Record& record, Version version,
                                      const wire::Operation& operation,
                                      std::vector<locking::Resolution>& resolutions) {
-  record.IncrementSequenceNumber();
-  const Version version{generation, record.sequence_number};
   locking::OpenTable& opens = record.table.GetOpens();
   wire::OperationResult result;
   Status status = Status::kSuccess;
@@ -150,8 +151,8 @@ wire::OperationResult ApplyOperation(Record& record, Generation generation,
   }
   result.set_status(ToInteger(status));
   DescribeCachingConflicts(record, operation, result);
-  result.set_generation(ToInteger(generation));
-  result.set_sequence_number(ToInteger(record.sequence_number));
+  result.set_generation(ToInteger(version.generation));
+  result.set_sequence_number(ToInteger(version.sequence_number));
   return result;
 }
 
@@ -163,6 +164,41 @@ void EraseOrigin(Record& record, NodeId origin) {
   if (GetOrigin(record.deletion_request) == origin) record.deletion_request = {};
   if (!record.delegations) return;
   for (const EntryId id : record.delegations->scopes.FindHeldBy(origin)) record.EraseDelegation(id);
+}
+
+std::map<NodeId, locking::Scope> SummarizeRecord(const Record& record) {
+  std::map<NodeId, locking::Scope> scopes;
+  const locking::OpenTable& opens = record.table.GetOpens();
+  for (const locking::OpenEntry& open : opens.GetEntries()) {
+    locking::Scope& scope = scopes[GetOrigin(open.id)];
+    scope.AddEntry(open);
+    scope.has_link_state |= scope.has_open && !opens.GetLinkStates().empty();
+  }
+  if (record.delegations) {
+    record.delegations->scopes.VisitScopes([&](NodeId holder, const auto& delegated) {
+      if (const auto* open = std::get_if<locking::OpenScope>(&delegated)) {
+        scopes[holder].AddOpen(open->mode);
+      } else {
+        scopes[holder].AddRange(std::get<locking::RangeLock>(delegated));
+      }
+    });
+  }
+
+  // Only a name lock has ranges without an open or the delegation of one.
+  const std::size_t range_count = record.table.GetSize() - opens.GetSize();
+  if (range_count > kMaxSummarizedRangeCount && !scopes.empty()) {
+    for (auto& [node, scope] : scopes) scope.AddUnlimitedRange(locking::RangeMode::kExclusive);
+  } else if (range_count > 0) {
+    const locking::TableContents contents = record.table.ExportContents();
+    for (const locking::RangeEntry& range : contents.ranges) {
+      scopes[GetOrigin(range.id)].AddRange(range.lock);
+    }
+    for (const locking::RangeRequest& waiter : contents.waiters) {
+      for (const locking::RangeLock lock : waiter.locks)
+        scopes[GetOrigin(waiter.id)].AddRange(lock);
+    }
+  }
+  return scopes;
 }
 
 std::vector<NodeId> GetOpenerNodes(const Record& record) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct Record {
   locking::EntryId deletion_request{};
   std::unique_ptr<RecordUsage> usage;              // Null until the record is shared.
   std::unique_ptr<RecordDelegations> delegations;  // Null while there are none.
+  locking::Scope scope;                            // At its user: what that may add to it.
   bool is_recent = false;                          // Awaits a visit by RecordStore::Vacuum.
 
   bool HasRecalls() const { return delegations && !delegations->recalled_ids.empty(); }
@@ -40,12 +42,16 @@ struct Record {
 };
 
 // Appends the waiters that `operation` resolves to `resolutions`. It can leave work for the table.
-wire::OperationResult ApplyOperation(Record& record, Generation generation,
+// `version` is that of the record after this operation.
+wire::OperationResult ApplyOperation(Record& record, Version version,
                                      const wire::Operation& operation,
                                      std::vector<locking::Resolution>& resolutions);
 
 // Erases the entries and delegations of a node that is declared dead.
 void EraseOrigin(Record& record, NodeId origin);
+
+// Returns each node's scope of entries and delegations. Does not read the ranges of a large record.
+std::map<NodeId, locking::Scope> SummarizeRecord(const Record& record);
 
 // Returns the nodes that have the file open, in ascending order.
 std::vector<NodeId> GetOpenerNodes(const Record& record);

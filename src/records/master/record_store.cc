@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "records/protocol/operation_scope.h"
+
 namespace godwit::records {
 namespace {
 
@@ -78,6 +80,8 @@ std::unique_ptr<Record> RecordStore::BuildFromClaims(const RecordKey& key) {
   if (const FileClaims* file = claims_.Find(key)) {
     file->ExportContents(exported_claims_);
     record->table.ImportContents(exported_claims_);
+    record->scope = file->GetScope();
+    WidenScope(record->scope);
   }
   return record;
 }

@@ -1,74 +1,117 @@
 #include "records/master/registrations.h"
 
+#include "records/protocol/operation_scope.h"
+
 namespace godwit::records {
 
-bool Registrations::RegisterKey(const RecordKey& key) {
-  if (const auto entry = registrations_.find(key); entry != registrations_.end()) {
-    entry->second.is_used = true;
-    return entry->second.is_acknowledged;
+bool Registrations::RegisterScope(const RecordKey& key, const locking::Scope& scope,
+                                  bool is_only_user) {
+  Registration& registration = registrations_[key];
+  registration.is_used = true;
+  if (!registration.scope.Covers(scope)) {
+    registration.scope.AddScope(scope);
+    if (is_only_user) WidenScope(registration.scope);
+    registration.is_widened |= is_only_user;
+    SendRegistration(key, registration.scope);
+    registration.serial_number = RequestAcknowledgement();
+    environment_.counters.Increment("records.registrations");
+    ScheduleIdleCheck();
   }
-  const std::optional<NodeId> witness = FindWitness();
-  if (!witness) return true;
-  registrations_.emplace(key, Registration());
-  Encode(key, *outbox_.GetMessage(*witness).add_registrations());
-  environment_.counters.Increment("records.registrations");
-  ScheduleIdleCheck();
+  if (IsAcknowledged(registration.serial_number)) return true;
+  waiting_keys_.emplace(registration.serial_number, key);
   return false;
 }
 
-Task<bool> Registrations::ConfirmProbe(RecordKey key, Generation generation) {
-  if (generation != buckets_.GetGeneration()) co_return false;
-  const std::optional<NodeId> witness = FindWitness();
-  if (buckets_.GetMaster(key) != environment_.self.id || !witness) co_return true;
+bool Registrations::IsWidened(const RecordKey& key) const {
   const auto entry = registrations_.find(key);
-  if (entry != registrations_.end() && entry->second.is_acknowledged) co_return true;
-
-  const std::uint64_t request_id = ++last_request_id_;
-  outbox_.GetMessage(*witness).set_confirmation_request(request_id);
-  while (confirmed_request_id_ < request_id && generation == buckets_.GetGeneration()) {
-    co_await confirmation_.Wait();
-  }
-  co_return generation == buckets_.GetGeneration();
+  return entry != registrations_.end() && entry->second.is_widened;
 }
 
-// These need no acknowledgement: without the marker that follows them, the witness reports nothing.
+// Coalesced ranges can make `scope` exceed the previous one, so it needs an acknowledgement too.
+void Registrations::ReplaceScope(const RecordKey& key, locking::Scope scope) {
+  SendRegistration(key, scope);
+  registrations_[key] = {std::move(scope), RequestAcknowledgement()};
+}
+
+void Registrations::RestoreScope(const RecordKey& key, const locking::Scope& scope) {
+  Registration& registration = registrations_[key];
+  registration.scope.AddScope(scope);
+  registration.serial_number = last_serial_number_ + 1;  // RepeatRegistrations requests that.
+}
+
+void Registrations::ConfirmMastership(ConfirmationHandler handler) {
+  if (IsSoleMember()) return handler(true);
+  confirmations_.emplace(RequestAcknowledgement(), std::move(handler));
+}
+
+void Registrations::HandleChange() {
+  if (buckets_.GetLastMoveEpoch() == buckets_.GetEpoch()) {
+    witness_.reset();
+    acknowledged_serial_number_ = usable_serial_number_;
+    boost::unordered::erase_if(
+        registrations_, [this](const auto& entry) { return buckets_.HasJustMoved(entry.first); });
+  }
+  for (auto& [number, handler] : std::exchange(confirmations_, {})) handler(false);
+}
+
+// A scope that the previous witness has acknowledged stays usable. That node retains it until the
+// commit, for which the new witness needs the marker that follows these registrations.
 void Registrations::RepeatRegistrations() {
-  confirmation_.NotifyAll();
-  registrations_.clear();
-  const std::optional<NodeId> witness = FindWitness();
-  if (!witness) return;
-  claims_.VisitFiles([&](const RecordKey& key, const FileClaims& /*file*/) {
-    if (buckets_.GetMaster(key) != environment_.self.id) return;
-    registrations_.emplace(key, Registration{.is_acknowledged = true});
-    Encode(key, *outbox_.GetMessage(*witness).add_repeated_registrations());
-  });
+  if (witness_epoch_ >= buckets_.GetLastMoveEpoch()) return;
+  witness_epoch_ = buckets_.GetEpoch();
+  witness_ = buckets_.FindWitness(environment_.self.id);
+  if (witness_) {
+    for (const auto& [key, registration] : registrations_) {
+      SendRegistration(key, registration.scope);
+    }
+  }
+  RequestAcknowledgement();
   ScheduleIdleCheck();
+}
+
+std::vector<RecordKey> Registrations::HandleActivation() {
+  if (IsSoleMember()) acknowledged_serial_number_ = last_serial_number_;
+  if (!IsSoleMember() && !(witness_ && buckets_.IsActive(*witness_))) return {};
+  usable_serial_number_ = acknowledged_serial_number_;
+  while (!confirmations_.empty() && IsAcknowledged(confirmations_.begin()->first)) {
+    confirmations_.extract(confirmations_.begin()).mapped()(true);
+  }
+  std::vector<RecordKey> keys;
+  while (!waiting_keys_.empty() && IsAcknowledged(waiting_keys_.begin()->first)) {
+    const RecordKey key = waiting_keys_.extract(waiting_keys_.begin()).mapped();
+    if (keys.empty() || keys.back() != key) keys.push_back(key);
+  }
+  return keys;
 }
 
 std::vector<RecordKey> Registrations::HandleMessage(NodeId sender,
                                                     const wire::RecordMessage& message) {
-  if (Generation{message.generation()} != buckets_.GetGeneration()) return {};
-  for (const wire::RecordKey& key : message.repeated_registrations()) {
-    witnessed_keys_.insert(Decode(key));
+  const bool has_items = !message.registrations().empty() || message.registration_number() != 0 ||
+                         message.acknowledged_registration_number() != 0;
+  if (!has_items || !buckets_.HasSamePresence(sender, Epoch{message.epoch()})) return {};
+  for (const wire::KeyScope& item : message.registrations()) {
+    bounds_.SetRegistration(sender, DecodeKey(item), DecodeScope(item));
   }
-  // Only an acknowledged registration is withdrawn, so one in the same message is the later.
-  for (const wire::RecordKey& key : message.withdrawn_registrations()) {
-    witnessed_keys_.erase(Decode(key));
+  if (message.registration_number() != 0) {
+    outbox_.GetMessage(sender).set_acknowledged_registration_number(message.registration_number());
   }
-  for (const wire::RecordKey& key : message.registrations()) {
-    witnessed_keys_.insert(Decode(key));
-    *outbox_.GetMessage(sender).add_acknowledged_registrations() = key;
-  }
-  if (message.confirmation_request() != 0) {
-    outbox_.GetMessage(sender).set_confirmation(message.confirmation_request());
-  }
-  if (message.confirmation() != 0) {
-    confirmed_request_id_ = message.confirmation();
-    confirmation_.NotifyAll();
-  }
-  std::vector<RecordKey> keys = DecodeAll(message.acknowledged_registrations());
-  for (const RecordKey& key : keys) registrations_[key].is_acknowledged = true;
-  return keys;
+  if (message.acknowledged_registration_number() == 0) return {};
+  acknowledged_serial_number_ = message.acknowledged_registration_number();
+  return HandleActivation();
+}
+
+bool Registrations::IsSoleMember() const {
+  return buckets_.GetMembers().size() == 1 && buckets_.IsActivated();
+}
+
+std::uint64_t Registrations::RequestAcknowledgement() {
+  ++last_serial_number_;
+  if (witness_) outbox_.GetMessage(*witness_).set_registration_number(last_serial_number_);
+  return last_serial_number_;
+}
+
+void Registrations::SendRegistration(const RecordKey& key, const locking::Scope& scope) {
+  if (witness_) Encode(key, scope, *outbox_.GetMessage(*witness_).add_registrations());
 }
 
 void Registrations::ScheduleIdleCheck() {
@@ -77,15 +120,10 @@ void Registrations::ScheduleIdleCheck() {
 }
 
 void Registrations::WithdrawIdleRegistrations() {
-  const std::optional<NodeId> witness = FindWitness();
-  if (!witness) return;
   boost::unordered::erase_if(registrations_, [&](auto& entry) {
     auto& [key, registration] = entry;
-    if (std::exchange(registration.is_used, false) || !registration.is_acknowledged ||
-        claims_.Find(key) != nullptr) {
-      return false;
-    }
-    Encode(key, *outbox_.GetMessage(*witness).add_withdrawn_registrations());
+    if (std::exchange(registration.is_used, false) || claims_.Find(key) != nullptr) return false;
+    SendRegistration(key, {});
     return true;
   });
   ScheduleIdleCheck();

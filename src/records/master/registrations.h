@@ -1,62 +1,76 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "effects/environment.h"
-#include "effects/wait_queue.h"
+#include "records/master/bound_table.h"
 #include "records/origin/claim_table.h"
-#include "records/protocol/bucket_map.h"
 #include "records/protocol/outbox.h"
 
 namespace godwit::records {
 
-// Tells a location master's *witness*, the next master, which keys of its own buckets it uses.
+// Tells a location master's *witness*, another master, what it may hold in its own buckets.
 //
-// Only a master knows its own clients' entries, so after its eviction any of its keys could have
-// some. It therefore executes its own operations on a key only once that is *registered* with the
-// witness. The new masters then need to wait for its death only on the registered keys.
-//
-// A witness starts anew in each view. It has all registrations once it has the master's marker of
-// that view, which follows them.
+// Only a master knows its own clients' entries. It therefore executes an operation of its own only
+// within a scope that it has *registered* with the witness. Those scopes become its bounds when it
+// is absent. The witness acknowledges only while it has this node's presence counters, so a master
+// whose buckets have moved obtains nothing beyond its bounds.
 class Registrations {
  public:
-  using KeySet = boost::unordered_flat_set<RecordKey>;
+  // `is_confirmed` is false if the BucketMap has changed first.
+  using ConfirmationHandler = Function<void(bool is_confirmed)>;
 
   Registrations(Environment environment, Duration idle_time, const ClaimTable& claims,
-                const BucketMap& buckets, Outbox& outbox)
+                const BucketMap& buckets, Outbox& outbox, BoundTable& bounds)
       : environment_(environment),
         idle_time_(idle_time),
         claims_(claims),
         buckets_(buckets),
         outbox_(outbox),
-        idle_timer_(environment.scheduler),
-        confirmation_(environment.scheduler) {}
+        bounds_(bounds),
+        idle_timer_(environment.scheduler) {}
 
-  // Returns false until the witness has acknowledged `key`.
-  bool RegisterKey(const RecordKey& key);
-  // A probe leaves no entry, so it registers nothing: every create probes its directory, which
-  // would then wait for this node's death. Instead the witness confirms afterwards that it is still
-  // in the probe's `generation`, so no other master has served the key. Returns false after a view.
-  Task<bool> ConfirmProbe(RecordKey key, Generation generation);
-  // Registers all claimed keys of this node's buckets. Must precede its marker of each view.
+  // Returns false until the witness has acknowledged `scope`. For a record without another user,
+  // `is_only_user` registers more at once.
+  bool RegisterScope(const RecordKey& key, const locking::Scope& scope, bool is_only_user);
+  // Returns true if the key has such a wider registration.
+  bool IsWidened(const RecordKey& key) const;
+  // Requires: `scope` covers this node's entries.
+  void ReplaceScope(const RecordKey& key, locking::Scope scope);
+  // Adds a scope of this node's report on a bucket that has moved here.
+  void RestoreScope(const RecordKey& key, const locking::Scope& scope);
+
+  // Has the witness confirm that no bucket has moved up to now. A refusal or a probe needs this,
+  // because it depends on other nodes' entries, which no registration preserves.
+  // `handler` can run inside this call.
+  void ConfirmMastership(ConfirmationHandler handler);
+
+  // Follows each change of the BucketMap.
+  void HandleChange();
+  // Sends all registrations to the witness, if a counter has changed. Precedes the marker.
   void RepeatRegistrations();
-
-  // Returns the keys that the message acknowledges.
+  // These return the keys whose registrations have become usable.
+  std::vector<RecordKey> HandleActivation();
   std::vector<RecordKey> HandleMessage(NodeId sender, const wire::RecordMessage& message);
-
-  // As a witness. Must be called before each view.
-  KeySet TakeWitnessedKeys() { return std::exchange(witnessed_keys_, {}); }
 
  private:
   struct Registration {
-    bool is_acknowledged = false;
+    locking::Scope scope;
+    std::uint64_t serial_number = 0;  // Of its latest change.
+    bool is_widened = false;
     bool is_used = true;  // Since the last idle check.
   };
 
-  std::optional<NodeId> FindWitness() const { return buckets_.FindWitness(environment_.self.id); }
+  // A sole member needs no witness, unless an evicted node may still be taking its buckets over.
+  bool IsSoleMember() const;
+  bool IsAcknowledged(std::uint64_t serial_number) const {
+    return serial_number <= usable_serial_number_ || IsSoleMember();
+  }
+  std::uint64_t RequestAcknowledgement();
+  void SendRegistration(const RecordKey& key, const locking::Scope& scope);
   void ScheduleIdleCheck();
   void WithdrawIdleRegistrations();
 
@@ -65,12 +79,17 @@ class Registrations {
   const ClaimTable& claims_;
   const BucketMap& buckets_;
   Outbox& outbox_;
+  BoundTable& bounds_;
   boost::unordered_flat_map<RecordKey, Registration> registrations_;
   Timer idle_timer_;
-  std::uint64_t last_request_id_ = 0;
-  std::uint64_t confirmed_request_id_ = 0;
-  WaitQueue confirmation_;
-  KeySet witnessed_keys_;
+
+  std::optional<NodeId> witness_;
+  Epoch witness_epoch_{};  // In which it was selected.
+  std::uint64_t last_serial_number_ = 0;
+  std::uint64_t acknowledged_serial_number_ = 0;
+  std::uint64_t usable_serial_number_ = 0;  // The same, but only of an active witness.
+  std::multimap<std::uint64_t, RecordKey> waiting_keys_;
+  std::map<std::uint64_t, ConfirmationHandler> confirmations_;
 };
 
 }  // namespace godwit::records

@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "records/protocol/operation_scope.h"
+
 namespace godwit::records {
 namespace {
 
@@ -35,30 +37,40 @@ std::uint64_t GetHandleId(const wire::Operation& operation) {
   return 0;
 }
 
+void AddWaiter(locking::Scope& waiter_scope, const wire::Operation& operation) {
+  if (IsWaiter(operation)) waiter_scope.AddRange(Decode(operation.acquire().entries(0)).lock);
+}
+
 }  // namespace
 
 bool SuspendedOperations::HasPredecessor(const wire::Operation& operation) const {
   const std::uint64_t handle_id = GetHandleId(operation);
-  return handle_id != 0 && entry_counts_.contains(handle_id);
+  return (handle_id != 0 && entry_counts_.contains(handle_id)) ||
+         IsBehindWaiter(waiter_scope_, operation);
 }
 
 void SuspendedOperations::Append(Entry entry) {
   ++entry_counts_[GetHandleId(entry.pending.operation)];
+  AddWaiter(waiter_scope_, entry.pending.operation);
   entries_.push_back(std::move(entry));
 }
 
 void SuspendedOperations::ExecuteEntries(absl::FunctionRef<bool(Entry&)> try_execute) {
   boost::unordered_flat_set<std::uint64_t> waiting_handle_ids;
+  locking::Scope waiter_scope;
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     const std::uint64_t handle_id = GetHandleId(entry->pending.operation);
-    if (!waiting_handle_ids.contains(handle_id) && try_execute(*entry)) {
+    if (!waiting_handle_ids.contains(handle_id) &&
+        !IsBehindWaiter(waiter_scope, entry->pending.operation) && try_execute(*entry)) {
       CountRemoval(entry->pending.operation);
       entry = entries_.erase(entry);
       continue;
     }
     if (handle_id != 0) waiting_handle_ids.insert(handle_id);
+    AddWaiter(waiter_scope, entry->pending.operation);
     ++entry;
   }
+  waiter_scope_ = std::move(waiter_scope);
 }
 
 std::list<SuspendedOperations::Entry> SuspendedOperations::ExtractEntries(NodeId origin) {

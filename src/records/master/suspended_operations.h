@@ -9,9 +9,10 @@
 
 namespace godwit::records {
 
-// One record's operations that wait for the return of a delegation, in order of arrival. Each also
-// suspends the later operations of its handle. All others proceed, so a silent delegate delays only
-// what conflicts with its delegations.
+// One record's operations that wait for another node, in order of arrival: for the return of a
+// delegation, for the end of a bound, or for a registration. Each also suspends the later
+// operations of its handle, and a blocking lock request the later locks that conflict with it. All
+// others proceed, so a silent node delays only what conflicts with it.
 class SuspendedOperations {
  public:
   struct Entry {
@@ -29,12 +30,14 @@ class SuspendedOperations {
   // returns true. `try_execute` may call Append.
   void ExecuteEntries(absl::FunctionRef<bool(Entry&)> try_execute);
   std::list<Entry> ExtractEntries(NodeId origin);
+  const std::list<Entry>& GetEntries() const { return entries_; }
 
  private:
   void CountRemoval(const wire::Operation& operation);
 
   std::list<Entry> entries_;
   boost::unordered_flat_map<std::uint64_t, std::size_t> entry_counts_;  // By handle.
+  locking::Scope waiter_scope_;  // Covers the blocking lock requests.
 };
 
 }  // namespace godwit::records

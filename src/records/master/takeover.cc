@@ -1,4 +1,4 @@
-// The methods of LocationMaster that follow a view.
+// The methods of LocationMaster that follow a change of the BucketMap.
 
 #include <algorithm>
 #include <tuple>
@@ -6,8 +6,23 @@
 #include "base/check.h"
 #include "records/master/location_master.h"
 #include "records/protocol/entry_origin.h"
+#include "records/protocol/operation_scope.h"
 
 namespace godwit::records {
+namespace {
+
+locking::Scope GetWaiterScope(const locking::RangeRequest& waiter) {
+  locking::Scope scope;
+  scope.AddRange(waiter.locks.front());
+  return scope;
+}
+
+// Returns zero unless the operation can concern a waiter.
+locking::EntryId GetWaiterId(const wire::Operation& operation) {
+  return locking::EntryId{operation.release().id() | operation.cancel() | operation.expire()};
+}
+
+}  // namespace
 
 std::vector<PendingDeletion> LocationMaster::FindEndangeredDeletions(
     std::span<const NodeId> dead_nodes) {
@@ -26,17 +41,27 @@ std::vector<PendingDeletion> LocationMaster::FindEndangeredDeletions(
 
 std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMovedBuckets() {
   const auto has_moved = [this](const RecordKey& key) { return buckets_.HasJustMoved(key); };
-  // A migrated record stays with its user, unless that becomes its location master.
-  store_.DiscardRecords(has_moved, [this](const RecordKey& key) {
-    return buckets_.GetPreviousMaster(key) != environment_.self.id &&
-           buckets_.GetMaster(key) != environment_.self.id;
+  const NodeId self = environment_.self.id;
+  store_.VisitRecords([&](const RecordKey& key, const Record& record) {
+    if (has_moved(key) && buckets_.GetPreviousMaster(key) == self) RetainScopes(key, record);
   });
-  boost::unordered::erase_if(migrations_,
-                             [&](const auto& entry) { return has_moved(entry.first); });
-  for (auto& [generation, takeover] : takeovers_) {
-    std::erase_if(takeover.waiters,
-                  [&](const RestoredWaiter& waiter) { return has_moved(waiter.key); });
+  // A migrated record stays with its user, unless that becomes its location master.
+  store_.DiscardRecords(has_moved, [&](const RecordKey& key) {
+    return buckets_.GetPreviousMaster(key) != self && buckets_.GetMaster(key) != self;
+  });
+  boost::unordered::erase_if(migrations_, [&](const auto& entry) {
+    const auto& [key, migration] = entry;
+    if (has_moved(key)) bounds_.AddScope(migration.user, key, migration.scope);
+    return has_moved(key);
+  });
+  for (auto& [epoch, takeover] : takeovers_) {
+    std::erase_if(takeover.waiters, [&](const RestoredWaiter& waiter) {
+      const auto& [key, request] = waiter;
+      if (has_moved(key)) bounds_.AddScope(GetOrigin(request.id), key, GetWaiterScope(request));
+      return has_moved(key);
+    });
   }
+  inactive_batches_.remove_if([&](const auto& item) { return has_moved(item.first); });
 
   std::vector<std::pair<RecordKey, PendingOperation>> own_operations;
   for (auto& [key, operations] : suspended_) {
@@ -55,13 +80,47 @@ std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMoved
     }
   }
   std::erase_if(deferred_work_, [&](const auto& entry) { return has_moved(entry.first); });
+  // An inactive node's later batches must not overtake these.
+  for (auto& [key, items] : deferred_work_) {
+    items.remove_if([&](DeferredWork& work) {
+      auto* batch = std::get_if<RemoteBatch>(&work);
+      if (batch == nullptr || buckets_.IsActive(batch->requester)) return false;
+      inactive_batches_.emplace_back(key, std::move(*batch));
+      return true;
+    });
+  }
   return own_operations;
+}
+
+void LocationMaster::AddBounds(std::span<const NodeId> absent_nodes) {
+  const auto is_absent = [&](NodeId node) { return std::ranges::count(absent_nodes, node) != 0; };
+  store_.VisitRecords([&](const RecordKey& key, const Record& record) {
+    const auto is_opener = [&](NodeId node) { return HasOpener(record, node); };
+    const bool has_only_opens = record.table.GetSize() == record.table.GetOpens().GetSize();
+    if (has_only_opens && !record.delegations && std::ranges::none_of(absent_nodes, is_opener)) {
+      return;
+    }
+    for (const auto& [node, scope] : SummarizeRecord(record)) {
+      if (is_absent(node)) bounds_.AddScope(node, key, scope);
+    }
+  });
+  for (const auto& [key, migration] : migrations_) {
+    if (is_absent(migration.user)) bounds_.AddScope(migration.user, key, migration.scope);
+  }
+  for (const auto& [epoch, takeover] : takeovers_) {
+    for (const auto& [key, request] : takeover.waiters) {
+      const NodeId origin = GetOrigin(request.id);
+      if (is_absent(origin)) bounds_.AddScope(origin, key, GetWaiterScope(request));
+    }
+  }
 }
 
 void LocationMaster::EraseNode(NodeId node) {
   boost::unordered::erase_if(migrations_,
                              [node](const auto& entry) { return entry.second.user == node; });
-  for (auto& [generation, takeover] : takeovers_) {
+  inactive_batches_.remove_if([node](const auto& item) { return item.second.requester == node; });
+  for (auto& [epoch, takeover] : takeovers_) {
+    if (takeover.omitted_nodes) std::erase(*takeover.omitted_nodes, node);
     std::erase_if(takeover.waiters, [node](const RestoredWaiter& waiter) {
       return GetOrigin(waiter.request.id) == node;
     });
@@ -80,14 +139,15 @@ void LocationMaster::EraseNode(NodeId node) {
   environment_.counters.Increment("records.nodes_released");
 }
 
-void LocationMaster::AddUser(const RecordKey& key, NodeId user) {
-  const auto [entry, is_new] = migrations_.try_emplace(key, Migration{Time::min(), user});
+void LocationMaster::AddUser(const RecordKey& key, NodeId user, locking::Scope scope) {
+  const auto [entry, is_new] = migrations_.try_emplace(
+      key, Migration{.time = Time::min(), .user = user, .scope = std::move(scope)});
   GODWIT_CHECK(is_new, "nodes {} and {} retain one record", user, entry->second.user);
 }
 
 void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents contents) {
   for (locking::RangeRequest& waiter : std::exchange(contents.waiters, {})) {
-    takeovers_.at(buckets_.GetMoveGeneration(key)).waiters.push_back({key, std::move(waiter)});
+    takeovers_.at(buckets_.GetMoveEpoch(key)).waiters.push_back({key, std::move(waiter)});
   }
   if (contents != locking::TableContents()) store_.FindOrCreate(key).table.ImportContents(contents);
 }
@@ -97,6 +157,7 @@ void LocationMaster::MergeOwnClaims(const FileClaims& file) {
     return handle.is_open_granted || handle.ranges;
   });
   if (!has_grant) return;
+  registrations_.RestoreScope(file.key, file.GetScope());
   if (!store_.Contains(file.key) && !migrations_.contains(file.key)) {
     return store_.AddImplied(file.key);
   }
@@ -105,40 +166,79 @@ void LocationMaster::MergeOwnClaims(const FileClaims& file) {
   MergeClaims(file.key, std::move(contents));
 }
 
-void LocationMaster::AddBoundedKey(const RecordKey& key) {
-  takeovers_.at(buckets_.GetMoveGeneration(key)).bounded_keys.insert(key);
+void LocationMaster::MergeOwnWaiter(const RecordKey& key, locking::RangeRequest waiter) {
+  registrations_.RestoreScope(key, GetWaiterScope(waiter));
+  MergeClaims(key, {.waiters = {std::move(waiter)}});
 }
 
-void LocationMaster::ServeUnboundedKeys(Generation generation) {
-  Takeover& takeover = takeovers_.at(generation);
-  takeover.serves_unbounded_keys = true;
-  std::vector<RestoredWaiter> waiters;
-  for (RestoredWaiter& waiter : std::exchange(takeover.waiters, {})) {
-    (IsServing(waiter.key) ? waiters : takeover.waiters).push_back(std::move(waiter));
-  }
-  RestoreWaiters(std::move(waiters));
-}
-
-void LocationMaster::FinishTakeover(Generation generation) {
-  RestoreWaiters(std::move(takeovers_.extract(generation).mapped().waiters));
-}
-
-bool LocationMaster::IsServing(const RecordKey& key) const {
-  if (takeovers_.empty()) return true;
-  const auto entry = takeovers_.find(buckets_.GetMoveGeneration(key));
-  return entry == takeovers_.end() ||
-         (entry->second.serves_unbounded_keys && !entry->second.bounded_keys.contains(key));
-}
-
-void LocationMaster::RestoreWaiters(std::vector<RestoredWaiter> waiters) {
+void LocationMaster::ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes) {
+  Takeover& takeover = takeovers_.at(epoch);
+  takeover.omitted_nodes = std::move(omitted_nodes);
+  takeover.held_waiters.clear();
+  std::vector<RestoredWaiter> waiters = std::exchange(takeover.waiters, {});
   std::ranges::sort(waiters, {}, [](const RestoredWaiter& waiter) {
     return std::tie(waiter.request.version, waiter.request.id);
   });
   for (RestoredWaiter& waiter : waiters) {
+    const locking::RangeLock lock = waiter.request.locks.front();
+    const auto has_conflict = [lock](const auto& scope) { return scope.HasRangeConflict(lock); };
+    const auto held = takeover.held_waiters.find(waiter.key);
+    if ((!takeover.omitted_nodes->empty() && FindBound(waiter.key, has_conflict)) ||
+        (held != takeover.held_waiters.end() && has_conflict(held->second.scope))) {
+      takeover.held_waiters[waiter.key].scope.AddRange(lock);
+      takeover.held_waiters[waiter.key].ids.insert(waiter.request.id);
+      takeover.waiters.push_back(std::move(waiter));
+      continue;
+    }
     Record& record = store_.FindOrCreate(waiter.key);
     record.table.GetRanges().Restore(std::move(waiter.request));
     data_master_.StartWork(waiter.key, record);
   }
+  if (takeover.omitted_nodes->empty()) takeovers_.erase(epoch);
+}
+
+bool LocationMaster::IsServing(const RecordKey& key) const {
+  const Takeover* takeover = FindTakeover(key);
+  return takeover == nullptr || takeover->omitted_nodes;
+}
+
+const LocationMaster::Takeover* LocationMaster::FindTakeover(const RecordKey& key) const {
+  if (takeovers_.empty()) return nullptr;
+  const auto entry = takeovers_.find(buckets_.GetMoveEpoch(key));
+  return entry == takeovers_.end() ? nullptr : &entry->second;
+}
+
+std::optional<NodeId> LocationMaster::FindBound(
+    const RecordKey& key, absl::FunctionRef<bool(const locking::Scope&)> is_match) const {
+  const auto migration = migrations_.find(key);
+  if (migration != migrations_.end() && is_match(migration->second.scope)) {
+    return migration->second.user;
+  }
+  const Takeover* takeover = FindTakeover(key);
+  if (takeover == nullptr) return std::nullopt;
+  for (const NodeId node : takeover->omitted_nodes.value()) {
+    const locking::Scope* bound = bounds_.FindScope(node, key);
+    if (bound != nullptr && is_match(*bound)) return node;
+  }
+  return std::nullopt;
+}
+
+bool LocationMaster::HasBound(const RecordKey& key) const {
+  return FindBound(key, [](const locking::Scope& /*bound*/) { return true; }).has_value();
+}
+
+bool LocationMaster::FollowsHeldWaiter(const RecordKey& key,
+                                       const wire::Operation& operation) const {
+  const Takeover* takeover = FindTakeover(key);
+  if (takeover == nullptr) return false;
+  const auto held = takeover->held_waiters.find(key);
+  return held != takeover->held_waiters.end() &&
+         (held->second.ids.contains(GetWaiterId(operation)) ||
+          IsBehindWaiter(held->second.scope, operation));
+}
+
+void LocationMaster::RetainScopes(const RecordKey& key, const Record& record) {
+  for (const auto& [node, scope] : SummarizeRecord(record)) bounds_.AddScope(node, key, scope);
 }
 
 }  // namespace godwit::records

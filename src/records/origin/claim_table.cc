@@ -38,6 +38,24 @@ void FileClaims::ExportContents(locking::TableContents& contents) const {
   }
 }
 
+locking::Scope FileClaims::GetScope() const {
+  constexpr std::size_t kMaxReadRangeCount = 64;  // Of one handle.
+  locking::Scope scope;
+  std::vector<locking::RangeEntry> entries;
+  for (const HandleClaim& handle : handles) {
+    if (handle.is_open_granted) scope.AddEntry(handle.open);
+    if (!handle.ranges) continue;
+    if (handle.ranges->GetSize() > kMaxReadRangeCount) {
+      scope.AddUnlimitedRange(locking::RangeMode::kExclusive);
+    } else {
+      handle.ranges->AppendEntries(entries);
+    }
+  }
+  for (const locking::RangeEntry& entry : entries) scope.AddRange(entry.lock);
+  scope.has_link_state |= scope.has_open && !links.empty();
+  return scope;
+}
+
 locking::EntryId ClaimTable::AllocateIds(std::size_t count) {
   return MakeEntryId(self_, std::exchange(next_serial_number_, next_serial_number_ + count));
 }

@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "locking/lock_table.h"
+#include "locking/scope.h"
 #include "records/leases/lease_types.h"
 #include "records/record_key.h"
 
@@ -48,6 +49,8 @@ struct FileClaims {
   LinkClaim* FindLink(locking::LinkId id);
   // Replaces `contents` with the granted claims.
   void ExportContents(locking::TableContents& contents) const;
+  // Covers the granted claims.
+  locking::Scope GetScope() const;
 
   RecordKey key;
   // Owns its elements.

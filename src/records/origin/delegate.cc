@@ -67,14 +67,15 @@ bool Delegate::TryRelease(const locking::RangeEntry& entry) {
   return delegation != nullptr && delegation->ranges.Erase(entry).has_value();
 }
 
-void Delegate::HandleMessage(const wire::RecordMessage& message) {
-  const Generation generation{message.generation()};
+void Delegate::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
+  const Epoch epoch{message.epoch()};
   for (const wire::Delegation& delegation : message.delegations()) {
-    StoreDelegation(generation, delegation);
+    if (!buckets_.IsCurrent(Decode(delegation.key()), sender, epoch)) continue;
+    StoreDelegation(Generation{message.generation()}, delegation);
   }
   for (const wire::Recall& recall : message.recalls()) {
     const RecordKey key = Decode(recall.key());
-    if (!buckets_.IsCurrent(key, generation)) continue;
+    if (!buckets_.IsCurrent(key, sender, epoch)) continue;
     if (FindDelegation(key, EntryId{recall.id()}) != nullptr) {
       ReturnDelegation(key, EntryId{recall.id()});
     } else {
@@ -123,7 +124,6 @@ Delegate::Delegation* Delegate::RemoveGrant(EntryId id) {
 
 void Delegate::StoreDelegation(Generation generation, const wire::Delegation& message) {
   const RecordKey key = Decode(message.key());
-  if (!buckets_.IsCurrent(key, generation)) return;
   const EntryId id{message.sequence_number()};
   std::unique_ptr<File>& file = files_[key];
   if (!file) file = std::make_unique<File>();

@@ -38,7 +38,7 @@ class Delegate {
   bool TryClose(locking::EntryId id);
   bool TryRelease(const locking::RangeEntry& entry);
 
-  void HandleMessage(const wire::RecordMessage& message);
+  void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
  private:
   struct Delegation {

@@ -17,8 +17,8 @@ void DeletionBackups::UpdateBackups(const RecordKey& key) {
   for (const LinkId id : ids) UpdateBackups(key, id);
 }
 
-Task<> DeletionBackups::WaitUntilAcknowledged(RecordKey key) {
-  while (!IsAcknowledged(key)) co_await acknowledgement_.Wait();
+Task<> DeletionBackups::WaitUntilAcknowledged(RecordKey key, bool includes_absent_nodes) {
+  while (!IsAcknowledged(key, includes_absent_nodes)) co_await acknowledgement_.Wait();
 }
 
 void DeletionBackups::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
@@ -35,21 +35,21 @@ void DeletionBackups::HandleMessage(NodeId sender, const wire::RecordMessage& me
 }
 
 // An evicted node handles no further view, so it never uses its copy.
-void DeletionBackups::HandleView(std::span<const NodeId> dead_nodes) {
+void DeletionBackups::HandleChange(std::span<const NodeId> dead_nodes) {
   const auto links = std::views::keys(backups_);
   for (const auto& [key, id] : std::vector(links.begin(), links.end())) {
     std::erase_if(backups_.at({key, id}), [&](const Backup& backup) {
-      return !std::ranges::binary_search(buckets_.GetMasters(), backup.node) ||
-             std::ranges::count(dead_nodes, backup.node) > 0;
+      return !buckets_.IsMember(backup.node) || std::ranges::count(dead_nodes, backup.node) > 0;
     });
     UpdateBackups(key, id);
   }
   acknowledgement_.NotifyAll();
 }
 
-bool DeletionBackups::IsAcknowledged(const RecordKey& key) const {
-  const auto is_acknowledged = [](const Backup& backup) {
-    return backup.unacknowledged_count == 0;
+bool DeletionBackups::IsAcknowledged(const RecordKey& key, bool includes_absent_nodes) const {
+  const auto is_acknowledged = [&](const Backup& backup) {
+    return backup.unacknowledged_count == 0 ||
+           !(includes_absent_nodes || buckets_.IsPresent(backup.node));
   };
   return std::ranges::all_of(FindBackups(key), [&](const auto& entry) {
     return std::ranges::all_of(entry.second, is_acknowledged);

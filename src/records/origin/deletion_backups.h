@@ -31,12 +31,14 @@ class DeletionBackups {
 
   // Tells the backup nodes how this node's claims on the links of `key` have changed.
   void UpdateBackups(const RecordKey& key);
-  Task<> WaitUntilAcknowledged(RecordKey key);
+  // Only an undeletion needs the absent nodes. Their stale copies can otherwise restore only a
+  // deletion that is still pending or whose file no longer has the name.
+  Task<> WaitUntilAcknowledged(RecordKey key, bool includes_absent_nodes);
 
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
-  // Replaces the backup nodes that are no longer members.
-  void HandleView(std::span<const NodeId> dead_nodes);
+  // Replaces the backup nodes that are no longer present.
+  void HandleChange(std::span<const NodeId> dead_nodes);
 
  private:
   struct Backup {
@@ -49,7 +51,7 @@ class DeletionBackups {
     return std::ranges::subrange(backups_.lower_bound({key, locking::LinkId{0}}),
                                  backups_.upper_bound({key, locking::LinkId{UINT64_MAX}}));
   }
-  bool IsAcknowledged(const RecordKey& key) const;
+  bool IsAcknowledged(const RecordKey& key, bool includes_absent_nodes) const;
   // Returns null unless the link is delete-pending, and a handle of this node is open through it.
   const locking::LinkState* FindPendingLink(const RecordKey& key, locking::LinkId id) const;
   void UpdateBackups(const RecordKey& key, locking::LinkId id);

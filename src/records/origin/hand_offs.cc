@@ -8,7 +8,7 @@ bool HandOffs::AddLock(const HandleClaim& handle, HeldLock lock) {
   return locks_.insert({handle.open.id, std::move(lock)}).second;
 }
 
-void HandOffs::HandleView() {
+void HandOffs::HandleChange() {
   for (auto& [handle_id, lock] : std::exchange(locks_, {})) ReportHandOff(lock);
 }
 

@@ -28,7 +28,7 @@ class HandOffs {
   void RemoveHandle(const HandleClaim& handle) { locks_.erase(handle.open.id); }
   // Reports the hand-offs, and forgets all successors: one can belong to a node that is now dead,
   // and whose next incarnation uses the same entry IDs.
-  void HandleView();
+  void HandleChange();
 
   // Precedes each range operation of `handle`, which must not overtake its predecessors' releases.
   void ReportHandOff(const HandleClaim& handle);

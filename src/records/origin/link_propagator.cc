@@ -14,7 +14,7 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
     nodes.insert(static_cast<NodeId>(opener));
   if (state.is_undeleted) {
     copies_.DiscardOlderCopies(handle.file->key, state);
-    nodes.insert(buckets_.GetMasters().begin(), buckets_.GetMasters().end());
+    for (const Member member : buckets_.GetMembers()) nodes.insert(member.id);
   }
   for (const NodeId node : nodes) {
     if (node == environment_.self.id || !buckets_.IsParticipant(node)) continue;
@@ -28,11 +28,11 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
   }
 }
 
-Task<bool> LinkPropagator::WaitUntilPropagated(const HandleClaim& handle, Generation generation) {
-  while (generation == buckets_.GetGeneration() && IsPropagating(handle)) {
+Task<bool> LinkPropagator::WaitUntilPropagated(const HandleClaim& handle, Epoch epoch) {
+  while (epoch == buckets_.GetEpoch() && IsPropagating(handle)) {
     co_await completion_.Wait();
   }
-  co_return generation == buckets_.GetGeneration();
+  co_return epoch == buckets_.GetEpoch();
 }
 
 void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
@@ -41,23 +41,24 @@ void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& mes
     const locking::LinkState state = Decode(notice.state());
     if (FileClaims* file = claims_.Find(key)) claims_.StoreLink(*file, state);
     if (state.is_undeleted) copies_.DiscardOlderCopies(key, state);
-    tasks_.Spawn(AcknowledgeNotice(sender, key, notice.notice_id()));
+    tasks_.Spawn(AcknowledgeNotice(sender, key, notice.notice_id(), state.is_undeleted));
   }
   for (const std::uint64_t id : message.acknowledged_notice_ids()) {
     HandleAcknowledgement(locking::EntryId{id});
   }
 }
 
-void LinkPropagator::HandleView() {
+void LinkPropagator::HandleChange() {
   propagations_.clear();
   completion_.NotifyAll();
 }
 
-Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id) {
-  const Generation generation = buckets_.GetGeneration();
+Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id,
+                                         bool is_undeleted) {
+  const Epoch epoch = buckets_.GetEpoch();
   backups_.UpdateBackups(key);
-  co_await backups_.WaitUntilAcknowledged(key);
-  if (generation != buckets_.GetGeneration()) co_return;
+  co_await backups_.WaitUntilAcknowledged(key, /*includes_absent_nodes=*/is_undeleted);
+  if (epoch != buckets_.GetEpoch()) co_return;
   outbox_.GetMessage(sender).add_acknowledged_notice_ids(notice_id);
 }
 

@@ -38,15 +38,15 @@ class LinkPropagator {
   bool IsPropagating(const HandleClaim& handle) const {
     return propagations_.contains(handle.open.id);
   }
-  // Returns false if a view has interrupted the propagation that was started in `generation`. The
-  // caller then starts another, with the record's current state.
-  Task<bool> WaitUntilPropagated(const HandleClaim& handle, Generation generation);
+  // Returns false if a change of the BucketMap has interrupted the propagation that was started in
+  // `epoch`. The caller then starts another, with the record's current state.
+  Task<bool> WaitUntilPropagated(const HandleClaim& handle, Epoch epoch);
 
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
   // Interrupts all propagations. A node that has already reported its claims to a new master drops
   // older notices, because it would acknowledge a state that this master lacks.
-  void HandleView();
+  void HandleChange();
 
  private:
   struct Propagation {
@@ -55,7 +55,8 @@ class LinkPropagator {
     int unacknowledged_count = 0;
   };
 
-  Task<> AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id);
+  Task<> AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id,
+                           bool is_undeleted);
   void HandleAcknowledgement(locking::EntryId handle_id);
 
   Environment environment_;

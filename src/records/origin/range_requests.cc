@@ -144,13 +144,15 @@ void RangeRequests::HandleGrant(Request& request, Version grant_version) {
   Complete(request, Grant{request.ranges.id, handle.needs_versions ? grant_version : Version{}});
 }
 
-void RangeRequests::HandleMessage(const wire::RecordMessage& message) {
+void RangeRequests::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   const Generation generation{message.generation()};
-  const bool may_hand_off = generation == buckets_.GetGeneration();  // See HandOffs::HandleView.
+  const Epoch epoch{message.epoch()};
+  const bool may_hand_off = epoch == buckets_.GetEpoch();  // See HandOffs::HandleChange.
   for (const wire::Resolution& item : message.resolutions()) {
     locking::Resolution resolution = Decode(item);
     const Request* request = FindRequest(resolution.id);
-    if (request != nullptr && !buckets_.IsCurrent(request->handle.file->key, generation)) continue;
+    if (request != nullptr && !buckets_.IsCurrent(request->handle.file->key, sender, epoch))
+      continue;
     if (!may_hand_off) resolution.successors.clear();
     HandleResolution(std::move(resolution), {generation, SequenceNumber{item.sequence_number()}});
   }
@@ -212,12 +214,17 @@ void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result
 void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> blocker) {
   const Status status =
       request.ranges.IsReservation() ? Status::kFileLockConflict : Status::kLockNotGranted;
-  if (!blocker) return Complete(request, Fail(status));
-  verifier_.VerifyBlocker(*blocker, [this, id = request.ranges.id, status](bool is_confirmed) {
+  const auto handle_outcome = [this, id = request.ranges.id, status](bool is_confirmed) {
     Request* refused = FindRequest(id);
     if (refused == nullptr) return;
-    is_confirmed ? Complete(*refused, Fail(status)) : RestartRequest(*refused);
-  });
+    if (is_confirmed) return Complete(*refused, Fail(status));
+    // It has left the queue, so it must not return to its position.
+    if (refused->wait != nullptr && !refused->cancel_status) {
+      return Complete(*refused, Fail(Status::kRetry));
+    }
+    RestartRequest(*refused);
+  };
+  verifier_.VerifyRefusal(request.handle.file->key, blocker, handle_outcome);
 }
 
 // A waiter that has already timed out is reported too: until it is removed, it can cause refusals.

@@ -68,13 +68,13 @@ class RangeRequests {
   Task<> YieldToEventLoop();
 
   void HandleResolution(locking::Resolution resolution, Version version);
-  void HandleMessage(const wire::RecordMessage& message);
+  void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
   // Returns the blocking requests that have a queue position, in any order.
   std::vector<WaiterClaim> ListWaiters() const;
 
   // Requires: the router is frozen.
-  void HandleView();
+  void HandleChange();
   // Returns true for an unanswered operation that must not be repeated on a rebuilt record.
   bool IsObsolete(const wire::Operation& operation) const;
   // Gives the imported waiters their interim answers, once their positions were reported.

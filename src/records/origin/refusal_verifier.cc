@@ -34,10 +34,24 @@ void RefusalVerifier::VerifyBlocker(EntryId blocker, Handler handler) {
   handlers_.emplace(blocker, std::move(handler));
 }
 
-Task<bool> RefusalVerifier::VerifyBlocker(EntryId blocker) {
+void RefusalVerifier::VerifyRefusal(const RecordKey& key, std::optional<EntryId> blocker,
+                                    Handler handler) {
+  const NodeId self = environment_.self.id;
+  auto verify_blocker = [this, blocker, handler = std::move(handler)](bool is_master) mutable {
+    is_master&& blocker ? VerifyBlocker(*blocker, std::move(handler)) : handler(is_master);
+  };
+  if (buckets_.GetMaster(key) != self || (blocker && GetOrigin(*blocker) == self)) {
+    return verify_blocker(/*is_master=*/true);
+  }
+  registrations_.ConfirmMastership(std::move(verify_blocker));
+}
+
+Task<bool> RefusalVerifier::VerifyRefusal(RecordKey key, std::optional<EntryId> blocker,
+                                          Epoch epoch) {
+  if (epoch != buckets_.GetEpoch()) co_return false;
   std::optional<bool> outcome;
   WaitQueue completion(environment_.scheduler);
-  VerifyBlocker(blocker, [&](bool is_confirmed) {
+  VerifyRefusal(key, blocker, [&](bool is_confirmed) {
     outcome = is_confirmed;
     completion.NotifyAll();
   });
@@ -47,7 +61,7 @@ Task<bool> RefusalVerifier::VerifyBlocker(EntryId blocker) {
 
 void RefusalVerifier::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   lowest_pending_ids_[ToInteger(sender)] = EntryId{message.lowest_pending_id()};
-  if (Generation{message.generation()} != buckets_.GetGeneration()) return;
+  if (Epoch{message.epoch()} != buckets_.GetEpoch()) return;
   for (const std::uint64_t blocker : message.unconfirmed_blockers()) {
     VerifyBlocker(EntryId{blocker}, [this, sender, blocker](bool is_confirmed) {
       if (is_confirmed) outbox_.GetMessage(sender).add_confirmed_blockers(blocker);
@@ -56,7 +70,7 @@ void RefusalVerifier::HandleMessage(NodeId sender, const wire::RecordMessage& me
   for (const std::uint64_t blocker : message.confirmed_blockers()) ConfirmBlocker(EntryId{blocker});
 }
 
-void RefusalVerifier::HandleView(std::span<const NodeId> dead_nodes) {
+void RefusalVerifier::HandleChange(std::span<const NodeId> dead_nodes) {
   // A new incarnation starts its IDs again.
   for (const NodeId node : dead_nodes) lowest_pending_ids_[ToInteger(node)] = {};
   for (auto& [blocker, handler] : std::exchange(handlers_, {})) handler(false);

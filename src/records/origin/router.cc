@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "effects/wait_queue.h"
+#include "records/protocol/operation_scope.h"
 
 namespace godwit::records {
 namespace {
@@ -20,9 +21,12 @@ auto FindFirstWaiter(std::span<const PendingOperation> operations) {
 }  // namespace
 
 void Router::Submit(const RecordKey& key, wire::Operation operation, ResultHandler handler) {
-  PendingOperation pending{std::move(operation), std::move(handler)};
+  RouteOperation(key, {std::move(operation), std::move(handler)});
+}
+
+void Router::RouteOperation(const RecordKey& key, PendingOperation pending) {
   if (!is_frozen_ && TrySubmitLocally(key, pending)) return;
-  pending.arrival_time = environment_.scheduler.GetTime();
+  if (pending.arrival_time == Time()) pending.arrival_time = environment_.scheduler.GetTime();
   const bool is_waiter = IsWaiter(pending.operation);
   OperationQueue& queue = queues_[key];
   queue.operations.push_back(std::move(pending));
@@ -44,10 +48,10 @@ Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHan
   co_return *call.status;
 }
 
-void Router::HandleReplies(const wire::RecordMessage& message) {
+void Router::HandleReplies(NodeId sender, const wire::RecordMessage& message) {
   for (const wire::BatchReply& reply : message.replies()) {
     const RecordKey key = Decode(reply.has_record() ? reply.record().key() : reply.key());
-    if (!buckets_.IsCurrent(key, Generation{message.generation()})) {
+    if (!buckets_.IsCurrent(key, sender, Epoch{message.epoch()})) {
       environment_.counters.Increment("records.stale_message_dropped");
     } else if (reply.has_record()) {
       HandleRecord(key, reply.record());
@@ -87,7 +91,8 @@ void Router::Thaw() {
     }
     std::vector<PendingOperation> operations = std::move(queues_.at(key).operations);
     queues_.erase(key);
-    for (PendingOperation& pending : operations) TrySubmitLocally(key, pending);
+    for (PendingOperation& pending : operations) RouteOperation(key, std::move(pending));
+    SendBatches(key);
   }
 }
 
@@ -113,6 +118,12 @@ bool Router::TrySubmitLocally(const RecordKey& key, PendingOperation& pending) {
   }
   Record* record = data_master_.GetStore().Find(key);
   if (record == nullptr) return false;
+  if (!record->scope.Covers(GetScope(pending.operation))) {
+    queues_[key].previous_scope = std::make_unique<locking::Scope>(record->scope);
+    data_master_.ReturnRecord(key);
+    environment_.counters.Increment("records.scope_exceeded");
+    return false;
+  }
   const wire::OperationResult result =
       data_master_.ExecuteOperation(key, *record, pending.operation);
   if (pending.handler) pending.handler(result);
@@ -136,6 +147,9 @@ void Router::SendBatches(const RecordKey& key) {
     wire::BatchRequest& request = *outbox_.GetMessage(buckets_.GetMaster(key)).add_requests();
     Encode(key, *request.mutable_key());
     for (const PendingOperation& pending : batch) *request.add_operations() = pending.operation;
+    if (const auto scope = std::move(queue.previous_scope)) {
+      Encode(*scope, *request.mutable_previous_scope());
+    }
     const auto waiter = FindFirstWaiter(batch);
     const Time arrival_time = (waiter != batch.end() ? *waiter : batch.back()).arrival_time;
     request.set_arrival_time(clock_.ConvertTime(arrival_time).count());
@@ -197,7 +211,7 @@ void Router::HandleRecord(const RecordKey& key, const wire::Record& message) {
   // with the record's return, which the master handles first, it would be executed twice.
   if (queue.batch_count > 1) outbox_.Flush();
   data_master_.ImportRecord(message);
-  for (PendingOperation& pending : queue.operations) TrySubmitLocally(key, pending);
+  for (PendingOperation& pending : queue.operations) RouteOperation(key, std::move(pending));
 }
 
 }  // namespace godwit::records

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -33,12 +34,7 @@ class Router {
   // Submits `operation` and returns its status, after `handler` has run.
   Task<Status> Execute(RecordKey key, wire::Operation operation, ResultHandler handler = nullptr);
 
-  // Returns false if a probe that was answered in `generation` must be repeated.
-  Task<bool> ConfirmProbe(const RecordKey& key, Generation generation) {
-    return location_master_.GetRegistrations().ConfirmProbe(key, generation);
-  }
-
-  void HandleReplies(const wire::RecordMessage& message);
+  void HandleReplies(NodeId sender, const wire::RecordMessage& message);
 
   // A frozen router only collects operations, so that no claim is granted. It starts frozen.
   void Freeze() { is_frozen_ = true; }
@@ -56,7 +52,7 @@ class Router {
   // Returns false only if the data master has applied every release by the handle `owner`.
   bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
 
-  Generation GetGeneration() const { return buckets_.GetGeneration(); }
+  Epoch GetEpoch() const { return buckets_.GetEpoch(); }
 
  private:
   // This node's unanswered operations on a record that is elsewhere.
@@ -68,8 +64,10 @@ class Router {
     std::size_t batch_count = 0;
     // Those of earlier batches that wait for a recall, by their suspension IDs, which ascend.
     std::map<std::uint64_t, PendingOperation> suspended;
+    std::unique_ptr<locking::Scope> previous_scope;  // For the next batch; see BatchRequest.
   };
 
+  void RouteOperation(const RecordKey& key, PendingOperation pending);
   // Returns false, and leaves `pending` unchanged, if the operation needs another node.
   bool TrySubmitLocally(const RecordKey& key, PendingOperation& pending);
   void ScheduleBatches(const RecordKey& key);

@@ -16,8 +16,8 @@ std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
   return waiters;
 }
 
-void RangeRequests::HandleView() {
-  hand_offs_.HandleView();
+void RangeRequests::HandleChange() {
+  hand_offs_.HandleChange();
   for (const EntryId id : GetSortedIds()) {
     Request& request = *FindRequest(id);
     if (request.is_queued && buckets_.HasJustMoved(request.handle.file->key)) {

@@ -1,12 +1,22 @@
 #include "records/protocol/bucket_map.h"
 
 #include <algorithm>
+#include <ranges>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
 namespace godwit::records {
 namespace {
+
+// A version's sequence number has the sum of the counters above this bit, and the record's own
+// number below. So a new master's versions exceed those of a silent one, which it cannot know.
+constexpr int kCounterSumShift = 42;
+// Suspicions end here, which leaves room for the joins and evictions of any cluster's lifetime.
+constexpr std::uint64_t kMaxSuspicionCounterSum = std::uint64_t{1} << (63 - kCounterSumShift);
+
+// With two, each could hold the other absent and know its bounds.
+constexpr std::size_t kMinSuspectingMasterCount = 3;
 
 using Rank = std::pair<std::uint64_t, NodeId>;
 
@@ -29,28 +39,75 @@ bool IsRebuildRequest(const cluster_log::View& previous_view, const cluster_log:
   return view.AreEvictedNodesFenced() && view == repeated;
 }
 
-std::vector<NodeId> BucketMap::ApplyView(const cluster_log::View& view) {
-  if (!IsInitialized() && !view.AreEvictedNodesFenced()) return {};
-  const bool rebuilds_all = !IsInitialized() || IsRebuildRequest(view_, view);
-  std::vector<NodeId> dead_nodes = UpdateParticipants(view);
-  view_ = view;
-
-  const std::vector<NodeId> previous_masters = std::exchange(masters_, {});
+BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view) {
+  Change change{.is_rebuild = IsRebuildRequest(view_, view)};
+  Presence presence = presence_;
   for (const auto& [node, participant] : participants_) {
-    if (view.HasMember({node, participant.incarnation})) masters_.push_back(node);
+    const Member member{node, participant.incarnation};
+    if (change.is_rebuild) presence.RaiseCounter(node, presence.GetCounter(node) + 2);
+    if (view.HasMember(member) || std::ranges::count(view.evicted, member) != 0) continue;
+    change.dead_nodes.push_back(node);
+    presence.SetPresent(node, false);
   }
-  if (!rebuilds_all && masters_ == previous_masters && dead_nodes.empty()) return {};
+  for (const NodeId node : change.dead_nodes) participants_.erase(node);
 
-  buckets_.resize(kBucketCount);
-  for (std::size_t index = 0; index < kBucketCount; ++index) {
-    Bucket& bucket = buckets_[index];
-    const NodeId master = SelectMaster(index, masters_);
-    if (rebuilds_all || master != bucket.master || std::ranges::binary_search(dead_nodes, master)) {
-      bucket = {view.generation, master, bucket.master};
-      last_move_generation_ = view.generation;
+  const Generation first_generation = IsInitialized() ? view.generation : Generation{};
+  for (const auto* members : {&view.members, &view.evicted}) {
+    for (const auto& [node, incarnation] : *members) {
+      if (participants_.try_emplace(node, Participant{incarnation, first_generation}).second) {
+        presence.SetPresent(node, true);
+      }
     }
   }
-  return dead_nodes;
+  view_ = view;
+  change.nodes = ApplyPresence(std::move(presence));
+  return change;
+}
+
+std::optional<BucketMap::Change> BucketMap::ApplyAnnouncement(NodeId sender, Epoch epoch,
+                                                              const Presence& presence) {
+  Participant& peer = participants_.at(sender);
+  peer.change_epochs.resize(presence.GetCounters().size());
+  for (const NodeId node : presence.ListAdvancedNodes(peer.presence)) {
+    peer.change_epochs[ToInteger(node)] = epoch;
+  }
+  peer.presence = presence;
+
+  if (presence_.Includes(presence)) return std::nullopt;
+  Presence merged = presence_;
+  for (const NodeId node : presence.ListAdvancedNodes(presence_)) {
+    merged.RaiseCounter(node, presence.GetCounter(node));
+  }
+  return Change{ApplyPresence(std::move(merged))};
+}
+
+std::optional<BucketMap::Change> BucketMap::ApplySuspicion(Member suspect) {
+  if (!view_.HasMember(suspect) || !IsPresent(suspect.id) || suspect.id == self_ ||
+      masters_.size() < kMinSuspectingMasterCount || counter_sum_ >= kMaxSuspicionCounterSum) {
+    return std::nullopt;
+  }
+  Presence presence = presence_;
+  presence.SetPresent(suspect.id, false);
+  return Change{ApplyPresence(std::move(presence))};
+}
+
+const Presence& BucketMap::GetAnnouncedPresence(NodeId node) const {
+  return node == self_ ? presence_ : participants_.at(node).presence;
+}
+
+Version BucketMap::MakeVersion(SequenceNumber sequence_number) const {
+  return {view_.generation,
+          SequenceNumber{(counter_sum_ << kCounterSumShift) + ToInteger(sequence_number)}};
+}
+
+bool BucketMap::IsCurrent(const RecordKey& key, NodeId sender, Epoch epoch) const {
+  if (sender == self_) return IsCurrent(key, epoch);
+  if (!IsPresent(sender) && !IsMember(sender)) return false;
+  return epoch == GetEpoch() || !IsMovedBy(GetIndex(key), ListChangedNodes(sender, epoch));
+}
+
+bool BucketMap::HasSamePresence(NodeId sender, Epoch epoch) const {
+  return epoch == GetEpoch() || ListChangedNodes(sender, epoch).empty();
 }
 
 std::vector<NodeId> BucketMap::GetParticipants() const {
@@ -59,45 +116,68 @@ std::vector<NodeId> BucketMap::GetParticipants() const {
   return nodes;
 }
 
-bool BucketMap::IsFromParticipant(NodeId sender, Generation generation) const {
-  const auto entry = participants_.find(sender);
+bool BucketMap::IsFromParticipant(NodeId node, Generation generation) const {
+  const auto entry = participants_.find(node);
   return entry != participants_.end() && generation >= entry->second.first_generation;
 }
 
 std::optional<NodeId> BucketMap::FindWitness(NodeId node) const {
-  if (masters_.size() < 2) return std::nullopt;
-  const auto next = std::ranges::upper_bound(masters_, node);
-  return next != masters_.end() ? *next : masters_.front();
+  std::vector<NodeId> others(masters_.size());
+  std::ranges::rotate_copy(masters_, std::ranges::upper_bound(masters_, node), others.begin());
+  std::erase(others, node);
+  if (others.empty()) return std::nullopt;
+  const auto active = std::ranges::find_if(others, [this](NodeId peer) { return IsActive(peer); });
+  return active != others.end() ? *active : others.front();
 }
 
 std::vector<NodeId> BucketMap::ListSuccessors(const RecordKey& key, NodeId excluded_node,
                                               std::size_t max_count) const {
-  const std::size_t index = hash_value(key) % kBucketCount;
+  const std::size_t index = GetIndex(key);
   std::vector<NodeId> nodes = masters_;
   std::erase(nodes, excluded_node);
-  const auto end = nodes.begin() + std::min<std::ptrdiff_t>(std::ssize(nodes), max_count);
+  const auto end = nodes.begin() + std::ssize(nodes | std::views::take(max_count));
   std::ranges::partial_sort(nodes, end, std::greater(),
                             [index](NodeId node) { return GetRank(index, node); });
   nodes.erase(end, nodes.end());
   return nodes;
 }
 
-std::vector<NodeId> BucketMap::UpdateParticipants(const cluster_log::View& view) {
-  std::vector<NodeId> dead_nodes;
-  for (const auto& [node, participant] : participants_) {
-    const Member member{node, participant.incarnation};
-    if (!view.HasMember(member) && std::ranges::count(view.evicted, member) == 0) {
-      dead_nodes.push_back(node);
-    }
+std::vector<NodeId> BucketMap::ListChangedNodes(NodeId sender, Epoch epoch) const {
+  const Participant& peer = participants_.at(sender);
+  std::vector<NodeId> nodes = presence_.ListAdvancedNodes(peer.presence);
+  for (std::size_t index = 0; index < peer.change_epochs.size(); ++index) {
+    if (peer.change_epochs[index] > epoch) nodes.push_back(static_cast<NodeId>(index));
   }
-  for (const NodeId node : dead_nodes) participants_.erase(node);
-  if (view.AreEvictedNodesFenced()) {
-    const Generation first_generation = IsInitialized() ? view.generation : Generation{};
-    for (const auto& [node, incarnation] : view.members) {
-      participants_.try_emplace(node, Participant{incarnation, first_generation});
-    }
+  return nodes;
+}
+
+bool BucketMap::IsMovedBy(std::size_t index, std::span<const NodeId> changed_nodes) const {
+  const Rank master_rank = GetRank(index, buckets_[index].master);
+  return std::ranges::any_of(changed_nodes,
+                             [&](NodeId node) { return GetRank(index, node) >= master_rank; });
+}
+
+std::vector<NodeId> BucketMap::ApplyPresence(Presence presence) {
+  presence.SetPresent(self_, true);
+  masters_.clear();
+  for (std::size_t index = 0; index < presence.GetCounters().size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    if (!IsMember(node)) presence.SetPresent(node, false);
+    if (presence.IsPresent(node)) masters_.push_back(node);
   }
-  return dead_nodes;
+  std::vector<NodeId> changed_nodes = presence.ListAdvancedNodes(presence_);
+  if (changed_nodes.empty()) return {};
+  presence_ = std::move(presence);
+  counter_sum_ = presence_.GetSum();
+  last_move_epoch_ = GetEpoch();
+
+  const bool is_first_map = !IsInitialized();
+  buckets_.resize(kBucketCount);
+  for (std::size_t index = 0; index < kBucketCount; ++index) {
+    if (!is_first_map && !IsMovedBy(index, changed_nodes)) continue;
+    buckets_[index] = {GetEpoch(), SelectMaster(index, masters_), buckets_[index].master};
+  }
+  return changed_nodes;
 }
 
 }  // namespace godwit::records

@@ -19,7 +19,8 @@ Clone::Clone(Simulation& simulation, NodeId host, NodeId original,
                   process_.GetStorage(), *this, *this, process_.GetEventLoop(),
                   {.handle_view = [](const cluster_log::View&) {},
                    .handle_lease = [](Time) {},
-                   .handle_overload = [](bool) {}}) {
+                   .handle_overload = [](bool) {},
+                   .handle_suspicion = [](const auto&) {}}) {
   PostCallback([this] { membership_.Start(); });
 }
 

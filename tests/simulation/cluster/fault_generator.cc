@@ -14,6 +14,7 @@ constexpr std::array kRecoveryTriggers = {
     "membership.proposal",  "membership.proposal_won", "membership.fence_agent_success",
     "recovery.freeze",      "recovery.select",         "recovery.merge",
     "recovery.queue",       "recovery.thaw",           "recovery.completed",
+    "recovery.suspicions",  "recovery.returns",        "recovery.served_with_bounds",
     "addresses.assignment", "addresses.release"};
 constexpr std::array kRequestTriggers = {
     "records.migrated",          "records.vacuumed",
@@ -64,7 +65,8 @@ FaultGenerator::FaultGenerator(Cluster& cluster)
       &FaultGenerator::ReplaceLocalDisk,   &FaultGenerator::FillLocalDisk,
       &FaultGenerator::ArmCounterTrigger,  &FaultGenerator::ArmCounterTrigger,
       &FaultGenerator::DrainNode,          &FaultGenerator::StopGracefully,
-      &FaultGenerator::ArmHandoverTrigger, &FaultGenerator::ArmHandoverTrigger};
+      &FaultGenerator::ArmHandoverTrigger, &FaultGenerator::ArmHandoverTrigger,
+      &FaultGenerator::SuspectNodes,       &FaultGenerator::SuspectNodes};
   if (!cluster_.GetScenario().is_fence_agent_inert) {
     injectors.insert(injectors.end(),
                      {&FaultGenerator::StallNodeStorage, &FaultGenerator::StallAllStorage,
@@ -173,6 +175,24 @@ void FaultGenerator::KillProcess(Daemon& target) {
   AddFault("fault.kill", kFailure, target, {});
   target.Kill();
   if (random_.DrawBool(0.5)) cluster_.DelayRestart(target.GetId(), DrawOutageDuration());
+}
+
+// This is no Fault: a false suspicion excuses no delay, eviction or lost session.
+void FaultGenerator::SuspectNodes(Daemon& /*target*/) {
+  const Duration duration = random_.DrawOneOf({10ms, 300ms, 3000ms});
+  for (auto count = random_.DrawBetween(1, 8); count > 0; --count) {
+    simulation_.Schedule(random_.DrawDuration({}, duration), [this] {
+      const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+      if (daemons.empty()) return;
+      Daemon& observer = *random_.DrawElement(daemons);
+      const Member suspect = random_.DrawElement(daemons)->GetProcess().GetMember();
+      cluster_.RecordEvent("fault.false_suspicion", suspect.id);
+      observer.GetProcess().GetEnvironment().scheduler.Post([&observer, suspect] {
+        observer.GetNode().HandleSuspicion({suspect});
+        observer.GetNode().HandleSuspicion({});
+      });
+    });
+  }
 }
 
 void FaultGenerator::KillAllOthers(Daemon& survivor) {

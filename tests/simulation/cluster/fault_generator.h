@@ -32,6 +32,7 @@ class FaultGenerator {
   std::optional<FileFault> DrawFileFault(const FileCall& call);
 
   void KillProcess(Daemon& target);
+  void SuspectNodes(Daemon& target);
   void KillAllOthers(Daemon& survivor);
   void PowerOffHost(Daemon& target);
   void PowerOffAll(Daemon& target);

@@ -98,7 +98,7 @@ TEST_F(DescriptorLimitTest, RevokedOpenDoesNotPrecedeTheCreatorOfAFileWithTheSam
   volume.DisableBirthTimes();
   Client third = Connect(2);
   // The first node's open is held on its way to the file's master, which the third does not need.
-  records::BucketMap buckets;
+  records::BucketMap buckets(NodeId{0});
   buckets.ApplyView({.members = {{NodeId{0}}, {NodeId{1}}, {NodeId{2}}}});
   for (int index = 0;; ++index) {
     OpenFile file = third.Open("name", MakeOptions("rd", "rwd", Disposition::kCreate));

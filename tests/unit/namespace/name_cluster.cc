@@ -11,18 +11,24 @@ bool HasPrefix(std::string_view pattern, std::string_view spelling) {
 
 NameClusterTest::Node::Node(NameClusterTest& cluster, NodeId id, const Options& options)
     : process(cluster.simulation, id),
+      buckets(id),
       lease(process.GetEnvironment().scheduler),
       names(
           process.GetEnvironment(), process.GetStorage(), buckets, lease,
           [this, send = cluster.bus.CreateSender(process)](NodeId recipient,
                                                            wire::NamesMessage message) mutable {
-            send(recipient, {view, std::move(message)});
+            send(recipient,
+                 {view, buckets.GetLastMoveEpoch(), buckets.GetPresence(), std::move(message)});
           },
           HasPrefix, options) {
   lease.ExtendTo(Time::max());
   names.SetRecallHandler([this](const auto&, const auto&) { ++recall_count; });
   cluster.bus.SetHandler(process, [this](NodeId sender, const Envelope& envelope) {
     ApplyView(envelope.view);
+    if (buckets.IsMember(sender) &&
+        buckets.ApplyAnnouncement(sender, envelope.presence_epoch, envelope.presence)) {
+      names.HandleBucketChange();
+    }
     if (buckets.IsParticipant(sender)) names.HandleMessage(sender, envelope.message);
   });
 }
@@ -52,6 +58,15 @@ void NameClusterTest::EvictNode(int node, bool has_lease_ended) {
   if (std::erase(view.members, member) != 0) view.evicted.push_back(member);
   view.have_evicted_leases_ended = has_lease_ended;
   PublishView();
+}
+
+void NameClusterTest::SuspectNode(int node) {
+  for (Node& observer : nodes) {
+    if (observer.buckets.ApplySuspicion(nodes[node].process.GetMember())) {
+      observer.names.HandleBucketChange();
+    }
+  }
+  RunUntilIdle();
 }
 
 void NameClusterTest::DeclareNodeDead(int node) {

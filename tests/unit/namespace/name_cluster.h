@@ -24,6 +24,8 @@ class NameClusterTest : public testing::Test {
   // Like the PeerDispatcher, a node handles a message only with its sender's view.
   struct Envelope {
     cluster_log::View view;
+    records::Epoch presence_epoch;
+    records::Presence presence;
     wire::NamesMessage message;
   };
 
@@ -44,6 +46,7 @@ class NameClusterTest : public testing::Test {
 
   // Gives the other nodes a view in which `node` is evicted, or declared dead.
   void EvictNode(int node, bool has_lease_ended = false);
+  void SuspectNode(int node);
   void DeclareNodeDead(int node);
   void PublishView();
   // Delays, or resumes, all messages from and to `node`.

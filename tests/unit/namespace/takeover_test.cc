@@ -37,7 +37,7 @@ TEST_F(TakeoverTest, CachesNothingWhileASilentNodeMayHaveClaims) {
 TEST_F(TakeoverTest, KeepsAnOutdatedMasterFromAnsweringItsOwnClient) {
   CacheValue(1, "a", "old");
   IsolateNode(0);
-  EvictNode(0);
+  SuspectNode(0);
   std::ignore = ClaimEntry(1, "a");
   Future lookup(StartLookUp(0, "a"));
   simulation.RunFor(1s);

@@ -21,7 +21,7 @@ class BucketMapTest : public testing::Test {
 
   std::vector<NodeId> ApplyView() {
     view.generation = Generation{ToInteger(view.generation) + 1};
-    return map.ApplyView(view);
+    return map.ApplyView(view).dead_nodes;
   }
 
   std::vector<NodeId> EvictLastNode() {
@@ -39,7 +39,7 @@ class BucketMapTest : public testing::Test {
   }
 
   cluster_log::View view;
-  BucketMap map;
+  BucketMap map{NodeId{0}};
 };
 
 TEST_F(BucketMapTest, SpreadsKeysEvenlyAndMovesOnlyThoseOfAnEvictedNode) {
@@ -51,7 +51,7 @@ TEST_F(BucketMapTest, SpreadsKeysEvenlyAndMovesOnlyThoseOfAnEvictedNode) {
     const NodeId master = before.GetMaster(key);
     ++key_counts[ToInteger(master)];
     ASSERT_EQ(map.GetMaster(key) == master, master != kLastNode);
-    ASSERT_EQ(map.IsCurrent(key, before.GetGeneration()), master != kLastNode);
+    ASSERT_EQ(map.IsCurrent(key, before.GetEpoch()), master != kLastNode);
   }
   for (const int key_count : key_counts) EXPECT_NEAR(key_count, 10'000, 2'000);
 }
@@ -70,15 +70,53 @@ TEST_F(BucketMapTest, NewIncarnationRebuildsTheBucketsOfItsPredecessor) {
   EXPECT_FALSE(map.IsFromParticipant(kLastNode, Generation{1}));
 }
 
-TEST_F(BucketMapTest, JoinerParticipatesFromItsFirstSettledView) {
+TEST_F(BucketMapTest, JoinerGetsBucketsWhileANodeIsUnfenced) {
   EvictLastNode();
   constexpr NodeId kJoiner{kNodeCount};
   view.members.push_back({kJoiner});
   ApplyView();
-  EXPECT_FALSE(map.IsParticipant(kJoiner));
-  view.evicted.clear();
+  EXPECT_TRUE(map.IsPresent(kJoiner));
+  EXPECT_NEAR(CountMovedKeys(), 10'000, 2'000);
+}
+
+TEST_F(BucketMapTest, EvictionOfASuspectMovesNothing) {
+  ASSERT_TRUE(map.ApplySuspicion(view.members.back()));
+  EXPECT_NEAR(CountMovedKeys(), 10'000, 2'000);
+  EvictLastNode();
+  EXPECT_EQ(CountMovedKeys(), 0);
+}
+
+TEST_F(BucketMapTest, ConcurrentSuspicionsConvergeAndTheSuspectReturns) {
+  constexpr NodeId kPeer{1};
+  BucketMap peer(kPeer);
+  peer.ApplyView(view);
+  ASSERT_TRUE(map.ApplySuspicion(view.members.back()));
+  ASSERT_TRUE(peer.ApplySuspicion(view.members.front()));
+  const Epoch peer_epoch = peer.GetEpoch();
+  ASSERT_TRUE(map.ApplyAnnouncement(kPeer, peer_epoch, peer.GetPresence()));
+  ASSERT_TRUE(peer.ApplyAnnouncement(NodeId{0}, map.GetEpoch(), map.GetPresence()));
+  EXPECT_TRUE(peer.IsPresent(NodeId{0}));
+  EXPECT_FALSE(peer.IsPresent(kLastNode));
+  EXPECT_EQ(peer.GetEpoch(), map.GetEpoch());
+
+  // A message is stale exactly if its sender will repeat it.
+  for (int index = 0; index < kKeyCount; ++index) {
+    const RecordKey key = MakeKey(index);
+    ASSERT_EQ(map.GetMaster(key), peer.GetMaster(key));
+    ASSERT_EQ(map.IsCurrent(key, kPeer, peer_epoch), peer.IsCurrent(key, peer_epoch));
+  }
+}
+
+TEST_F(BucketMapTest, SuspicionRaisesTheVersions) {
+  const Version version = map.MakeVersion(SequenceNumber{1'000'000'000});
+  ASSERT_TRUE(map.ApplySuspicion(view.members.back()));
+  EXPECT_GT(map.MakeVersion(SequenceNumber{}), version);
+}
+
+TEST_F(BucketMapTest, TwoMastersSuspectNobody) {
+  view.members.resize(2);
   ApplyView();
-  EXPECT_TRUE(map.IsParticipant(kJoiner));
+  EXPECT_FALSE(map.ApplySuspicion(view.members.back()));
 }
 
 TEST_F(BucketMapTest, OnlyARepeatedViewRebuildsAllBuckets) {

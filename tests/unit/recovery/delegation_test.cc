@@ -133,9 +133,9 @@ TEST_F(DelegationTest, SilentDelegateDelaysOnlyConflictingOperationsAndThoseOfTh
     SCOPED_TRACE(node);
     const Handle delayed = Open(node);
     const Handle unrelated = Open(node);
-    const Handle holder = LockDelegated(1);
+    const Handle holder = LockDelegated(4);  // Node 1 is the master's witness.
     Unlock(holder);
-    HoldLink(1, 0);
+    HoldLink(4, 0);
     Waiter& waiter = StartWaiter(delayed);
     Future later(delayed.service.Lock(delayed.claim, {&kOtherLock, 1}));
     RunUntilIdle();
@@ -143,7 +143,7 @@ TEST_F(DelegationTest, SilentDelegateDelaysOnlyConflictingOperationsAndThoseOfTh
     EXPECT_TRUE(simulation.RunTask(unrelated.service.Lock(unrelated.claim, {&kOtherLock, 1})));
     Close(Open(3));
     EXPECT_FALSE(later.IsReady());
-    ReleaseLink(1, 0);
+    ReleaseLink(4, 0);
     RunUntilIdle();
     EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
     EXPECT_EQ(later.GetResult().error(), Status::kLockNotGranted);
@@ -161,10 +161,10 @@ TEST_F(DelegationTest, FullDelegationIsReplaced) {
 }
 
 TEST_F(DelegationTest, IdleDelegationIsReturnedWithItsGrants) {
-  LockDelegated(1);
+  LockDelegated(2);
   simulation.RunFor(2 * kIdleTime);
   EXPECT_FALSE(HasDelegations());
-  HoldLink(1, 0);
+  HoldLink(2, 0);
   EXPECT_FALSE(TryLock(Open(0)));
 }
 

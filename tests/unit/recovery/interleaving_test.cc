@@ -9,9 +9,9 @@ using locking::Access;
 using locking::RangeLock;
 using locking::RangeMode;
 
-// Random pipelined requests on one file. Held links, crashes and freezes begin between any two
-// events, which godwit-sim seldom achieves. The claims must never conflict, every request must end,
-// and no entry may remain.
+// Random pipelined requests on one file. Held links, crashes, evictions and suspicions, true or
+// false, begin between any two events, which godwit-sim seldom achieves. The claims must never
+// conflict, every request must end, and no entry may remain.
 class RandomRun : public RecordCluster {
  public:
   explicit RandomRun(std::uint64_t seed) : random_(seed) {
@@ -64,14 +64,40 @@ class RandomRun : public RecordCluster {
       held_links_.emplace_back(node, DrawNode());
       return HoldLink(node, held_links_.back().second);
     }
+    if (random_.DrawBool(0.1)) return IsolateNode(node);
+    if (random_.DrawBool(suspicion_probability_)) {
+      if (IsRunning(node)) SuspectNode(node, DrawNode());
+      return;
+    }
     if (random_.DrawBool(0.8)) return ReleaseLinks();
     if (!IsRunning(node)) {
       StartNode(node);
+    } else if (node != 0 && (IsEvicted(node) || random_.DrawBool(0.2))) {
+      KillNode(node);
     } else if (node != 0 && random_.DrawBool(0.2)) {
-      CrashNode(node);
-      clients_[node] = std::vector<Client>(kClientCount);
+      // It keeps running in its view. The test's bus does not hold later views' messages for it.
+      for (int peer = 0; peer < kNodeCount; ++peer) HoldLink(peer, node);
+      EvictNode(node);
+      ResumeNode(node);
     }
     StartRecovery();
+  }
+
+  void KillNode(int node) {
+    const bool is_evicted = IsEvicted(node);
+    CrashNode(node);
+    clients_[node] = std::vector<Client>(kClientCount);
+    for (int peer = 0; is_evicted && peer < kNodeCount; ++peer) ReleaseLink(peer, node);
+  }
+
+  void IsolateNode(int node) {
+    for (int peer = 0; peer < kNodeCount; ++peer) {
+      for (const auto& [sender, recipient] : {std::pair(peer, node), std::pair(node, peer)}) {
+        HoldLink(sender, recipient);
+        held_links_.emplace_back(sender, recipient);
+      }
+      if (IsRunning(peer)) SuspectNode(peer, node);
+    }
   }
 
   void ReleaseLinks() {
@@ -146,6 +172,11 @@ class RandomRun : public RecordCluster {
   }
 
   void CloseAllHandles() {
+    for (int node = 0; node < kNodeCount; ++node) {
+      if (!IsRunning(node) || !IsEvicted(node)) continue;
+      KillNode(node);
+      StartRecovery();
+    }
     ReleaseLinks();
     simulation.RunFor(2s);
     for (int node = 0; node < kNodeCount; ++node) {
@@ -163,6 +194,7 @@ class RandomRun : public RecordCluster {
   std::vector<std::pair<int, int>> held_links_;
   double same_lock_probability_ = random_.DrawOneOf({0.1, 0.6, 0.95});
   double fault_probability_ = random_.DrawOneOf({0.01, 0.05, 0.2});
+  double suspicion_probability_ = random_.DrawOneOf({0.0, 0.1, 0.5});
   int user_count_ = random_.DrawOneOf({2, 3, kNodeCount});  // With few, the record migrates often.
   std::uint64_t max_event_count_ = random_.DrawOneOf({4U, 8U, 24U});  // Between two steps.
   std::array<std::vector<Client>, kNodeCount> clients_;

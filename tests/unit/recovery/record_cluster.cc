@@ -10,7 +10,8 @@ RecordCluster::Node::Node(RecordCluster& cluster, NodeId id)
           process.GetEnvironment(), records, cluster.recovery_bus_.CreateSender(process),
           {.evict_member = [&cluster](Generation,
                                       NodeId node) { cluster.eviction_requests.push_back(node); },
-           .on_thawed = [](Generation) {}},
+           .on_thawed = [](Generation) {},
+           .on_bucket_change = [] {}},
           cluster.recovery_options) {
   records.GetLockService().SetOrphanRemover(
       [&cluster](records::RecordKey, const locking::LinkState&) { return cluster.CountUnlink(); },
@@ -37,6 +38,19 @@ void RecordCluster::SelectKeyOf(int node) {
 void RecordCluster::EvictNode(int node) {
   nodes_[node]->process.Pause();
   nodes_[node]->is_evicted = true;
+}
+
+void RecordCluster::SuspectNode(int observer, int suspect) {
+  GetRecovery(observer).HandleSuspicion({nodes_[suspect]->process.GetMember()});
+  GetRecovery(observer).HandleSuspicion({});
+}
+
+void RecordCluster::SilenceNode(int node) {
+  nodes_[node]->process.Pause();
+  for (int observer = 0; observer < kNodeCount; ++observer) {
+    if (IsRunning(observer) && !nodes_[observer]->process.IsPaused()) SuspectNode(observer, node);
+  }
+  RunUntilIdle();
 }
 
 void RecordCluster::StartNode(int node) {

@@ -52,6 +52,10 @@ class RecordCluster : public testing::Test {
   bool IsRunning(int node) { return nodes_[node]->process.IsRunning(); }
   // Makes a node silent. Later views list it as evicted, until CrashNode declares it dead.
   void EvictNode(int node);
+  bool IsEvicted(int node) { return nodes_[node]->is_evicted; }
+  void SuspectNode(int observer, int suspect);
+  // Pauses a node, and has the others take its buckets over.
+  void SilenceNode(int node);
   void ResumeNode(int node) { nodes_[node]->process.Resume(); }
   // Gives all running nodes a view of themselves, with the lowest as recovery master.
   void StartRecovery();

@@ -41,7 +41,7 @@ TEST_F(SessionManagerTest, PauseDoesNotShortenTimeout) {
   simulation.RunFor(2s);
   first.process.Resume();
   simulation.RunFor(98ms);
-  EXPECT_TRUE(IsFileOpen());
+  EXPECT_FALSE(session->HasEnded());
 }
 
 TEST_F(SessionManagerTest, StopsTimeoutWhileFrozen) {

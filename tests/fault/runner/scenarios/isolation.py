@@ -21,7 +21,7 @@ def start_unrelated_clients(experiment):
 
 
 @register_isolation_scenario(
-    "isolation-silent-node", fencing="kill", unmet_rule="unrelated_request_delayed"
+    "isolation-silent-node", fencing="kill"
 )
 def silence_node(experiment):
     """A node is silent until it is declared dead; clients of unrelated files continue."""
@@ -35,7 +35,6 @@ def silence_node(experiment):
     "isolation-agent-fails",
     fencing="fail",
     settings=NO_KILL_TIMER,
-    unmet_rule="unrelated_request_delayed",
 )
 def silence_node_without_agent(experiment):
     """A node is silent, and cannot be fenced for 8 s; clients of unrelated files continue."""

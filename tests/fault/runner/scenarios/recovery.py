@@ -98,7 +98,7 @@ def kill_node_in_migration(experiment):
 
 
 @register_scenario(
-    "pinned-data-master-killed",
+    "shared-record-master-killed",
     is_quick=True,
     node_count=4,
     load_size=QUEUING_LOAD,

@@ -1,0 +1,100 @@
+#include "records/protocol/operation_scope.h"
+
+#include <algorithm>
+
+namespace godwit::records {
+namespace {
+
+using locking::Access;
+using locking::Caching;
+using locking::RangeMode;
+using locking::Scope;
+
+bool HasOpenConflict(const Scope& bound, const wire::Operation::Open& open,
+                     const locking::OpenTable& opens) {
+  const locking::ShareMode mode = DecodeShareMode(open);
+  // A handle that shares nothing writes without a reservation, so its open breaks read caching.
+  const bool is_sole_writer =
+      HasAny(mode.access, Access::kWrite) && !HasAny(mode.share, locking::kDataAccess);
+  const bool involves_all_openers = open.is_replacing() || !opens.GetLinkStates().empty();
+  return HasModeConflict(mode, bound.mode) || bound.has_link_state ||
+         (involves_all_openers && bound.has_open) ||
+         HasAny(bound.caching, static_cast<Caching>(open.conflicting_caching())) ||
+         (is_sole_writer && HasAny(bound.caching, Caching::kRead));
+}
+
+bool HasRangeConflict(const Scope& bound, const wire::RangeRequest& request) {
+  return std::ranges::any_of(request.entries(), [&](const wire::RangeEntry& entry) {
+    const locking::RangeLock lock = Decode(entry).lock;
+    return bound.HasRangeConflict(lock) ||
+           (lock.mode != RangeMode::kRead && HasAny(bound.caching, Caching::kRead));
+  });
+}
+
+}  // namespace
+
+Scope GetScope(const wire::Operation& operation) {
+  Scope scope;
+  if (operation.has_open()) scope.AddOpen(DecodeShareMode(operation.open()));
+  scope.has_link_state = operation.has_update_link() || operation.open().is_replacing();
+  scope.caching = static_cast<Caching>(operation.acquire_caching().caching());
+  for (const wire::RangeEntry& entry : operation.acquire().entries()) {
+    scope.AddRange(Decode(entry).lock);
+  }
+  return scope;
+}
+
+void WidenScope(Scope& scope) {
+  for (const locking::RangeLock lock : std::exchange(scope.ranges, {})) {
+    scope.AddUnlimitedRange(lock.mode);
+  }
+  if (HasAny(scope.mode.access, Access::kRead)) scope.AddUnlimitedRange(RangeMode::kRead);
+  if (HasAny(scope.mode.access, Access::kWrite)) {
+    scope.AddUnlimitedRange(RangeMode::kExclusive);
+    scope.caching = scope.caching | Caching::kResize;
+  }
+  scope.has_link_state |= HasAny(scope.mode.access, Access::kDelete);
+}
+
+bool HasBoundConflict(const Scope& bound, const wire::Operation& operation,
+                      const locking::OpenTable& opens) {
+  switch (operation.kind_case()) {
+    case wire::Operation::kOpen:
+      return HasOpenConflict(bound, operation.open(), opens);
+    case wire::Operation::kProbe:
+      // With an ID, it asks only about caching, or only follows its handle's operations.
+      return operation.probe().id() == 0
+                 ? HasOpenConflict(bound, operation.probe(), opens)
+                 : HasAny(bound.caching,
+                          static_cast<Caching>(operation.probe().conflicting_caching()));
+    case wire::Operation::kUpdateLink:
+      return bound.has_open || bound.has_link_state || HasAny(bound.caching, Caching::kHandle);
+    case wire::Operation::kClose:  // It must know whether it is the last.
+      return bound.has_open &&
+             std::ranges::any_of(opens.GetLinkStates(), &locking::LinkState::NeedsUnlink);
+    case wire::Operation::kAcquire:
+      return HasRangeConflict(bound, operation.acquire());
+    case wire::Operation::kAcquireCaching:  // Any other request gets nothing instead of waiting.
+      return operation.acquire_caching().caching() == ToInteger(Caching::kResize) &&
+             HasAny(bound.caching, Caching::kRead);
+    case wire::Operation::kReduceAccess:
+    case wire::Operation::kReduceCaching:
+    case wire::Operation::kRelease:
+    case wire::Operation::kRemove:
+    case wire::Operation::kCancel:
+    case wire::Operation::kExpire:
+    case wire::Operation::kHandOff:
+    case wire::Operation::KIND_NOT_SET:
+      break;
+  }
+  return false;
+}
+
+bool IsBehindWaiter(const Scope& waiter_scope, const wire::Operation& operation) {
+  return std::ranges::any_of(operation.acquire().entries(), [&](const wire::RangeEntry& entry) {
+    const locking::RangeLock lock = Decode(entry).lock;
+    return !IsReservation(lock.mode) && waiter_scope.HasRangeConflict(lock);
+  });
+}
+
+}  // namespace godwit::records

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "locking/scope.h"
+#include "records/codec.h"
+
+// Relates operations to scopes, which bound what a silent node may hold.
+namespace godwit::records {
+
+// Returns what `operation` can add to its origin's entries.
+locking::Scope GetScope(const wire::Operation& operation);
+
+// Adds what the only user of a file is likely to need next, which saves it round trips. A reader's
+// scope still conflicts with no other reader.
+void WidenScope(locking::Scope& scope);
+
+// Returns true if the result of `operation` can depend on another node's entries within `bound`.
+// `opens` are those that the record has.
+bool HasBoundConflict(const locking::Scope& bound, const wire::Operation& operation,
+                      const locking::OpenTable& opens);
+
+// Returns true if `operation` asks for a lock that would overtake a waiter within `waiter_scope`.
+bool IsBehindWaiter(const locking::Scope& waiter_scope, const wire::Operation& operation);
+
+}  // namespace godwit::records

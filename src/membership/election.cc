@@ -11,6 +11,13 @@ namespace godwit::membership {
 using cluster_log::NodeMode;
 using cluster_log::View;
 
+namespace {
+
+// A working fence agent has usually succeeded by then, so a join does not overlap the failover.
+constexpr Duration kUnfencedAdmissionDelay = 1500ms;
+
+}  // namespace
+
 Election::Election(const Context& context, const FailureDetector& detector,
                    const DeathMonitor& deaths, const LeaseMonitor& leases, Fencer& fencer,
                    const Admission& admission, LogFollower& log_follower)
@@ -93,23 +100,28 @@ std::optional<View> Election::PlanSuccessor() {
   if (!evicted_ids->empty()) return BuildView(*evicted_ids, {});
   if (!context_.IsMaster()) return std::nullopt;
 
-  if (!context_.GetView().AreEvictedNodesFenced()) {
-    View view = BuildView({}, {});
-    // Persistent commits resume, and public addresses move, in a view that states the end of those
-    // leases.
-    const bool has_lease_ended =
-        context_.GetView().CanEvictedNodeAnswer() && !view.CanEvictedNodeAnswer();
-    if (view.evicted == context_.GetView().evicted && !has_lease_ended && !round_.mode_change)
-      return std::nullopt;
-    return view;
-  }
+  const View& current_view = context_.GetView();
   const Joiners joiners = SelectJoiners();
-  if (joiners.empty() && !round_.is_new_view_requested) return std::nullopt;
-  return BuildView({}, joiners);
+  if (current_view.AreEvictedNodesFenced()) {
+    if (joiners.empty() && !round_.is_new_view_requested) return std::nullopt;
+    return BuildView({}, joiners);
+  }
+  View view = BuildView({}, joiners);
+  // Persistent commits resume, and public addresses move, in a view that states the end of those
+  // leases.
+  const bool has_lease_ended = current_view.CanEvictedNodeAnswer() && !view.CanEvictedNodeAnswer();
+  if (view.evicted == current_view.evicted && !has_lease_ended && joiners.empty() &&
+      !round_.mode_change)
+    return std::nullopt;
+  return view;
 }
 
 Joiners Election::SelectJoiners() const {
-  if (!round_.is_recovered) return {};
+  const bool is_due = context_.GetView().AreEvictedNodesFenced()
+                          ? round_.is_recovered
+                          : context_.GetView().have_evicted_leases_ended &&
+                                context_.GetTime() >= round_.start_time + kUnfencedAdmissionDelay;
+  if (!is_due) return {};
   return admission_.SelectJoiners([this](NodeId id) {
     return std::ranges::count(context_.GetView().evicted, id, &Member::id) > 0 ||
            fencer_.GetAgentTargets().contains(id) || detector_.IsAnyPeerRunningAgent(id);

@@ -149,6 +149,25 @@ TEST(FencingTest, ViewStatesTheLeaseEndWithoutDelayAndModesChangeBeforeTheFence)
   EXPECT_TRUE(cluster.latest_view.have_evicted_leases_ended);
 }
 
+TEST(FencingTest, OnlyItsOwnSuccessorWaitsForAnUnfencedNode) {
+  TestCluster cluster(4, kCommand);
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) {
+    completion(Fail("failed"));
+  };
+  for (const int index : {0, 1, 2}) cluster.StartNode(index);
+  ASSERT_TRUE(cluster.WaitForMembers({0, 1, 2}, 2s));
+  const Member unfenced = cluster.GetDaemon(2).process.GetMember();
+  cluster.CrashNode(2);
+  cluster.RunFor(6s);
+  cluster.StartNode(2);
+  cluster.StartNode(3);
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.GetDaemon(3).HasLease(); }, 1s));
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.latest_view.evicted, std::vector{unfenced});
+  EXPECT_FALSE(cluster.latest_view.HasNode(NodeId{2}));
+  EXPECT_FALSE(cluster.latest_view.CanEvictedNodeAnswer());
+}
+
 TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   TestCluster cluster(5, kCommand);
   std::map<int, Host::FenceCompletion> agents;

@@ -44,8 +44,12 @@ std::string ResolveSymbolicLinks(const std::filesystem::path& path) {
 }
 
 node::Options GetNodeOptions(const Configuration& configuration, const NodeCredentials& credentials,
-                             DescriptorBudget budget) {
+                             DescriptorBudget budget,
+                             const platform::ConnectionRegistry& connections) {
   node::Options options = configuration.node;
+  options.files.get_spare_descriptor_count = [&connections, limit = budget.connection_count] {
+    return limit - std::min(limit, connections.GetConnectionCount());
+  };
   options.files.max_directory_descriptor_count = budget.idle_file_count / 4;
   options.files.max_idle_descriptor_count =
       budget.idle_file_count - options.files.max_directory_descriptor_count;
@@ -122,7 +126,7 @@ class Daemon {
                .diagnose_host = [this] { return DiagnoseHost(); },
                .handle_recovery = [this] { HandleRecovery(); },
                .daemon = &reconfigurator_},
-              GetNodeOptions(configuration, credentials, budget)),
+              GetNodeOptions(configuration, credentials, budget, connection_registry_)),
         monitoring_({configuration, budget, control_.environment, record_.environment,
                      record_.events, record_.storage, cryptography_, connection_registry_, node_}),
         native_server_(record_.events, io_threads_, credentials.server_tls,

@@ -70,7 +70,10 @@ Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoReque
   const auto response = DecodeNtlmResponse(request.token);
   if (!response) co_return Fail(Status::kInvalidParameter);
   if (response->IsAnonymous()) {
-    co_return AuthenticationStep{EncodeToken({}), identity::User{}, "", /*is_anonymous=*/true};
+    const std::string base_key(16, '\0');  // MS-NLMP 3.3.2
+    co_return AuthenticationStep{EncodeToken({}), identity::User{},
+                                 DeriveNtlmSessionKey(*challenge_, *response, base_key).value(),
+                                 /*is_anonymous=*/true};
   }
   if (auto key = VerifyGuestLogon(*challenge_, *response)) {
     co_return AuthenticationStep{EncodeToken({}), identity::User{}, *std::move(key)};

@@ -64,6 +64,7 @@ class ClientConnection final
   CreditWindow& GetCreditWindow() { return credit_window_; }
   sessions::RequestWindow& GetRequestWindow() { return request_window_; }
   const sessions::Attachment& GetAttachment() const { return attachment_; }
+  bool HasAuthenticated() const { return has_authenticated_; }
   bool IsOpen() const { return transport_ != nullptr; }
 
   // Returns null at the limit.

@@ -227,7 +227,8 @@ class Compound {
         index_, status, session != nullptr ? session->id : request.session_id.value());
     const bool is_signing_required =
         session != nullptr && session->has_keys &&
-        (session->requires_signing || request.GetCommand() == Command::kSessionSetup);
+        (session->requires_signing ||
+         (request.GetCommand() == Command::kSessionSetup && !session->core->GetUser().IsGuest()));
     if (!encrypting_session_ && (is_signing_required || request.HasFlag(Header::kSigned))) {
       header.flags |= Header::kSigned;
       // For a session without keys, clients expect the request's signature to be repeated.

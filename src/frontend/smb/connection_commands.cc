@@ -74,9 +74,8 @@ Task<Status> ExecuteIoctl(Exchange& exchange, IoctlRequest request) {
       co_return ValidateNegotiation(exchange, request, *input);
     case ControlCode::kGetDfsReferrals:
     case ControlCode::kGetDfsReferralsEx:
-      co_return kFsDriverRequired;
     case ControlCode::kQueryNetworkInterfaces:
-      co_return Status::kNotSupported;
+      co_return kFsDriverRequired;
     case ControlCode::kWaitForPipe:
       co_return Status::kObjectNameNotFound;
     case ControlCode::kTransceivePipe:

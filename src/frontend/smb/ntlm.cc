@@ -134,6 +134,17 @@ bool IsNtlmV2Response(const NtlmResponse& response) {
   return response.nt_response.size() >= kDigestSize + kClientChallengeHeaderSize;
 }
 
+// Returns true if an attribute of an NTLMv2 response extends beyond its end.
+bool HasTruncatedAttribute(std::string_view nt_response) {
+  std::size_t offset = kDigestSize + kClientChallengeHeaderSize;
+  while (const auto attribute = ReadStructure<AttributeHeader>(nt_response, offset)) {
+    if (attribute->id == ToInteger(AttributeId::kEnd)) break;
+    offset += sizeof(AttributeHeader) + attribute->size;
+    if (offset > nt_response.size()) return true;
+  }
+  return false;
+}
+
 bool HasMic(std::string_view client_challenge) {
   constexpr std::uint32_t kMicFlag = 0x2;
   std::size_t offset = kClientChallengeHeaderSize;
@@ -228,6 +239,7 @@ std::optional<NtlmResponse> DecodeNtlmResponse(std::string_view message) {
                        ? fields->encrypted_session_key.ReadFrom(message)
                        : std::string_view();
   if (!encoded_user_name || !domain_name || !nt_response || !key) return std::nullopt;
+  if (HasTruncatedAttribute(*nt_response)) return std::nullopt;
   auto user_name = DecodeUtf16(*encoded_user_name);
   if (!user_name || (!key->empty() && key->size() != kDigestSize)) return std::nullopt;
   return NtlmResponse{
@@ -262,12 +274,12 @@ std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,
 std::optional<std::string> DeriveNtlmSessionKey(const NtlmChallenge& challenge,
                                                 const NtlmResponse& response,
                                                 std::string_view base_key) {
-  if (!IsNtlmV2Response(response)) return std::nullopt;
+  if (!IsNtlmV2Response(response) && !response.IsAnonymous()) return std::nullopt;
   std::string session_key(base_key);
   if (!response.encrypted_session_key.empty()) {
     session_key = ApplyRc4(session_key, response.encrypted_session_key);
   }
-  if (HasMic(response.nt_response.substr(kDigestSize)) &&
+  if (!response.IsAnonymous() && HasMic(response.nt_response.substr(kDigestSize)) &&
       !VerifyMic(challenge, response.message, session_key)) {
     return std::nullopt;
   }

@@ -33,6 +33,23 @@ def test_name_guest_without_a_password_is_the_guest(start_cluster):
     assert "ACCESS_DENIED" in run_smbclient(cluster, "mkdir new", credentials=("GUEST", ""))
 
 
+def test_truncated_ntlm_attribute_is_refused(cluster, connect_socket):
+    client = connect_socket(cluster)
+    client.negotiate_dialect()
+    client.request_challenge()
+    token = encode_ntlm_response("admin", bytes(44) + struct.pack("<HH", 2, 100))
+    assert client.send_token(token).status == Status.INVALID_PARAMETER
+
+
+def test_anonymous_session_can_sign_with_its_zero_key(cluster, connect_socket):
+    client = connect_socket(cluster)
+    assert client.log_on() == Status.SUCCESS
+    client.session_key = bytes(16)
+    assert client.connect_tree("IPC$") == Status.SUCCESS
+    client.session_key = b"\1" * 16
+    assert client.connect_tree("IPC$") == Status.ACCESS_DENIED
+
+
 def test_ntlmv1_is_refused(cluster):
     assert "LOGON_FAILURE" in run_smbclient(cluster, "ls", "--option=client ntlmv2 auth=no")
 

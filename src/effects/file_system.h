@@ -130,6 +130,7 @@ class FileSystem {
   virtual SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) = 0;
   // Never blocks on a FIFO. Waits while the kernel breaks another program's lease on the file
   // (F_SETLEASE, or an NFS server's delegation). A directory can be opened with kPath or kRead.
+  // An empty `path` opens the file of `directory` itself, which can have any type.
   virtual SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path,
                                             OpenMode mode, IoMode io_mode = IoMode::kBuffered) = 0;
   // Creates a regular file and opens it for reading and writing, or fails with file_exists.

@@ -67,8 +67,8 @@ struct Context {
   TransferMonitor transfers{environment};
   DirectoryDescriptors directory_descriptors{environment.scheduler, storage, closer,
                                              options.max_directory_descriptor_count};
-  EntryReader reader{environment.scheduler, storage, directory_descriptors};
-  NameLookup lookup{environment.scheduler, storage, names, claims, decoder,
+  EntryReader reader{environment.scheduler, storage, closer, directory_descriptors};
+  NameLookup lookup{environment.scheduler, storage, locks, names, claims, decoder,
                     directory_descriptors, reader};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
   PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths};

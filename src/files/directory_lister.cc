@@ -94,8 +94,8 @@ Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::Complet
 }
 
 Task<Result<DirectoryLister::Equivalents>> DirectoryLister::LookUpName(const std::string& name) {
-  auto found = co_await context_.lookup.LookUpName(tree_, directory_, name,
-                                                   {.max_age = tree_.options.max_cache_age});
+  auto found = co_await context_.lookup.LookUpName(
+      tree_, directory_, name, {.max_age = tree_.options.max_cache_age, .can_lock_name = true});
   if (!found) co_return Fail(found.error());
   Equivalents entries;
   if (found->entry) entries.push_back(*std::move(found->entry));

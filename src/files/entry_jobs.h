@@ -31,6 +31,12 @@ inline bool RenamesOpenFiles(const MountInfo& mount) {
   return !mount.is_local && mount.type.find("ceph") == std::string::npos;
 }
 
+// After a rename over a file, ceph-fuse reports that file's other links as absent on this host.
+// Such a target is unlinked first, so a lookup that misses a known name waits for its name lock.
+inline bool HidesOtherLinksOfReplacedFiles(const MountInfo& mount) {
+  return mount.type == "fuse.ceph-fuse";
+}
+
 // Returns false if `entry` is absent or refers to another file.
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry, FileIdentity file);
 

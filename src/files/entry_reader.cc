@@ -75,6 +75,8 @@ struct ReadJob {
             return CompleteValue(attributes, name);
           });
     });
+    if (value && opened && kept_file != nullptr && value->metadata.type == FileType::kRegular)
+      *kept_file = opened->Release();
     return !value && IsRemovalError(value.error()) ? Fail(kStaleFileError) : value;
   }
 
@@ -106,6 +108,7 @@ struct ReadJob {
   Descriptor directory{};
   bool needs_permissions = false;
   Time time;
+  std::optional<Descriptor>* kept_file = nullptr;  // Requires: one spelling.
 };
 
 JobKey GetJobKey(const Directory& directory) {
@@ -134,14 +137,18 @@ SystemResult<std::vector<names::ScannedName>> ReadNames(FileSystem& file_system,
 
 Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
                                                               const Directory& directory,
-                                                              const names::Spellings& spellings) {
+                                                              const names::Spellings& spellings,
+                                                              OwnedDescriptor* file) {
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
-  const ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/true, scheduler_.GetTime()};
+  ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/true, scheduler_.GetTime()};
+  std::optional<Descriptor> kept_file;
+  if (file != nullptr && spellings.size() == 1) job.kept_file = &kept_file;
   auto entries = co_await storage_.Run(
       MakePathJobKey(directory.file_system_id, JoinPath(directory.path, spellings.front())),
       JobLength::kShort,
       [&](FileSystem& file_system) { return job.ReadSpellings(file_system, spellings); });
+  if (kept_file) *file = OwnedDescriptor(closer_, *kept_file);
   if (!entries) co_return Fail(ToDirectoryStatus(directory, entries.error()));
   co_return *std::move(entries);
 }

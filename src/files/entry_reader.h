@@ -19,12 +19,15 @@ struct StoredEntry {
 // method fails with kRetry if the directory has been renamed or removed.
 class EntryReader {
  public:
-  EntryReader(Scheduler& scheduler, Storage& storage, DirectoryDescriptors& descriptors)
-      : scheduler_(scheduler), storage_(storage), descriptors_(descriptors) {}
+  EntryReader(Scheduler& scheduler, Storage& storage, DescriptorCloser& closer,
+              DirectoryDescriptors& descriptors)
+      : scheduler_(scheduler), storage_(storage), closer_(closer), descriptors_(descriptors) {}
 
-  // Returns those of `spellings` that exist, with their permissions.
+  // Returns those of `spellings` that exist, with their permissions. If it opens the only one,
+  // which it does on FUSE, and that is a regular file, the empty `*file` gets that descriptor.
   Task<Result<std::vector<StoredEntry>>> ReadEntry(const Tree& tree, const Directory& directory,
-                                                   const names::Spellings& spellings);
+                                                   const names::Spellings& spellings,
+                                                   OwnedDescriptor* file = nullptr);
 
   // Does the same for each of `entries`, concurrently and without their permissions.
   Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
@@ -41,6 +44,7 @@ class EntryReader {
 
   Scheduler& scheduler_;
   Storage& storage_;
+  DescriptorCloser& closer_;
   DirectoryDescriptors& descriptors_;
 };
 

@@ -1,8 +1,8 @@
 // OpenExistingFile.
 //
 // The access check and the record's grant rest on a lookup that locks nothing, so the open then
-// verifies that lookup. A handle with data access does so by opening its descriptor; any other asks
-// the directory's record.
+// verifies that lookup. A handle with data access does so by opening its descriptor by name, unless
+// the lookup has left one; any other asks the directory's record.
 
 #include "files/access_rules.h"
 #include "files/end_of_file.h"
@@ -15,6 +15,10 @@ namespace godwit::files {
 namespace {
 
 using locking::Access;
+
+// Between hosts. Beyond it, a direct change of only an ACL can go unnoticed until its value
+// expires.
+constexpr Duration kMaxClockDifference = 30s;
 
 class FileOpener {
  public:
@@ -160,11 +164,12 @@ class FileOpener {
                               : GetOpenMode(GetInitialAccess(attempt_.options));
     if (mode == OpenMode::kPath && co_await context_.resolver.IsUnchanged(location_))
       co_return Status::kSuccess;
+    if (co_await TryOpenLookupDescriptor(mode)) co_return Status::kSuccess;
 
     const FileMetadata expected = *location_.metadata;
     bool has_read_permissions = false;
-    const auto read_file = [&, is_cached = !attempt_.HasReadStorage()](FileSystem& file_system) {
-      return RefreshLocation(file_system, context_.closer, tree_, mode, is_cached, location_)
+    const auto read_file = [&, rereads = CanChangeTimeHideChange()](FileSystem& file_system) {
+      return RefreshLocation(file_system, context_.closer, tree_, mode, rereads, location_)
           .map([&](bool has_read) { has_read_permissions = has_read; });
     };
     Status status = co_await attempt_.OpenParent();
@@ -179,6 +184,31 @@ class FileOpener {
       status = GetStatus(co_await context_.storage.Run(GetJobKey(), JobLength::kShort, read_file));
     if (status != Status::kSuccess || !has_read_permissions) co_return status;
     co_return CheckAccess() == attempt_.options.access ? Status::kSuccess : Status::kRetry;
+  }
+
+  // On CephFS, a host whose clock is behind the file's change time leaves that time as it is.
+  bool CanChangeTimeHideChange() const {
+    if (attempt_.HasReadStorage()) return false;
+    const Scheduler& scheduler = context_.environment.scheduler;
+    const WallTime read_time =
+        scheduler.GetWallTime() - (scheduler.GetTime() - location_.read_time);
+    return location_.metadata->change_time > read_time - kMaxClockDifference;
+  }
+
+  // The lookup has read the storage during this request, so only the cluster can have outdated it.
+  Task<bool> TryOpenLookupDescriptor(OpenMode mode) {
+    const bool is_current =
+        location_.lookup_descriptor.IsOpen() && co_await context_.resolver.IsUnchanged(location_);
+    if (is_current) co_await attempt_.permit.Acquire();
+    // The permit may have been revoked meanwhile.
+    const OwnedDescriptor file = std::exchange(location_.lookup_descriptor, {});
+    if (!is_current || !file.IsOpen()) co_return false;
+    const auto opened =
+        co_await context_.storage.Run(GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
+          return OpenAsUser(file_system, tree_, mode, location_, *file, "");
+        });
+    if (opened) location_.descriptor = OwnedDescriptor(context_.closer, *opened);
+    co_return opened.has_value();
   }
 
   // The storage contradicts the lookup. Unless a claim explains that, the change was a direct one.

@@ -30,6 +30,11 @@ struct Directory {
   records::RecordKey GetKey() const { return records::MakeFileKey(file_system_id, metadata.inode); }
   names::DirectoryId GetId() const { return {GetKey(), metadata.birth_time}; }
 
+  records::RecordKey GetNameKey(std::string_view name) const {
+    return records::MakeNameKey(file_system_id, metadata.inode,
+                                locking::NameHash{HashName(name, metadata.inode)});
+  }
+
   // Returns the parts that say which directory this is.
   Directory CopyAddress() const {
     return {.file_system_id = file_system_id, .metadata = metadata, .path = path};
@@ -54,6 +59,7 @@ struct Location {
   void CloseDescriptors() {
     parent.descriptor = {};
     descriptor = {};
+    lookup_descriptor = {};
   }
 
   bool IsReadOnly() const {
@@ -71,9 +77,7 @@ struct Location {
     return IsDirectory(file) ? kDirectoryLinkHash : GetNameHash();
   }
 
-  records::RecordKey GetNameKey() const {
-    return records::MakeNameKey(parent.file_system_id, parent.metadata.inode, GetNameHash());
-  }
+  records::RecordKey GetNameKey() const { return parent.GetNameKey(GetLastName(path)); }
 
   // Requires: the entry exists.
   records::RecordKey GetFileKey() const {
@@ -94,6 +98,7 @@ struct Location {
   names::Stamp stamp;  // Of the lookup in the parent's record, if there was one.
   Time read_time;      // See EntryValue.
   bool is_undeleted = false;
+  OwnedDescriptor lookup_descriptor;  // See ResolveOptions::keeps_descriptor.
 };
 
 }  // namespace godwit::files

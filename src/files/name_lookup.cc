@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/entry_jobs.h"
 #include "files/mount_session.h"
 
 namespace godwit::files {
@@ -37,6 +38,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
                                                  const std::string& name, LookupOptions options) {
   names::Query query{GetRecordId(directory.GetId(), name), FoldName(name), options.max_age};
   names::Stamp absence_stamp;
+  records::ScopedLock name_lock;
   for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
     names::Answer answer =
         co_await names_.LookUpName(query, name, absence_stamp, options.requests_hold);
@@ -58,11 +60,18 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
       co_return result;
     }
 
-    auto found = co_await reader_.ReadEntry(tree, directory, entry.spellings);
+    auto found = co_await reader_.ReadEntry(
+        tree, directory, entry.spellings, options.keeps_descriptor ? &result.descriptor : nullptr);
     if (!found) co_return Fail(found.error());
     if (found->empty()) {
       const Status status = co_await ConfirmMountSession(storage_, *tree.root);
       if (status != Status::kSuccess) co_return Fail(status);
+      if (HidesOtherLinksOfReplacedFiles(tree.root->mount.info) &&
+          std::exchange(options.can_lock_name, false)) {
+        name_lock =
+            co_await locks_.LockName(directory.GetNameKey(name), locking::RangeMode::kShared);
+        continue;
+      }
       absence_stamp = answer.stamp;
       continue;
     }

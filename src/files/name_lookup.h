@@ -5,6 +5,7 @@
 
 #include "files/entry_claims.h"
 #include "files/entry_reader.h"
+#include "records/lock_service.h"
 
 namespace godwit::files {
 
@@ -13,8 +14,10 @@ inline constexpr int kMaxLookupRaceCount = 64;
 
 struct LookupOptions {
   Duration max_age{};
-  bool bypasses_cache = false;  // The storage is read, and the record corrected.
-  bool requests_hold = false;   // See names::NameService::LookUpName.
+  bool bypasses_cache = false;    // The storage is read, and the record corrected.
+  bool requests_hold = false;     // See names::NameService::LookUpName.
+  bool can_lock_name = false;     // Requires: the caller holds no name lock.
+  bool keeps_descriptor = false;  // See EntryReader::ReadEntry.
 };
 
 struct LookupResult {
@@ -23,16 +26,19 @@ struct LookupResult {
   bool is_held = false;       // Also: the entry has been unchanged since the hold began.
   bool is_ambiguous = false;  // Another stored name is equivalent.
   bool is_directory_empty = false;
+  OwnedDescriptor descriptor;
 };
 
 // Finds a name in a directory, ignoring case: in the directory's record, or on the storage if the
 // record lacks it. What it reads there, it stores in the record.
 class NameLookup {
  public:
-  NameLookup(Scheduler& scheduler, Storage& storage, names::NameService& names, EntryClaims& claims,
-             EntryDecoder& decoder, DirectoryDescriptors& descriptors, EntryReader& reader)
+  NameLookup(Scheduler& scheduler, Storage& storage, records::LockService& locks,
+             names::NameService& names, EntryClaims& claims, EntryDecoder& decoder,
+             DirectoryDescriptors& descriptors, EntryReader& reader)
       : scheduler_(scheduler),
         storage_(storage),
+        locks_(locks),
         names_(names),
         claims_(claims),
         decoder_(decoder),
@@ -61,6 +67,7 @@ class NameLookup {
 
   Scheduler& scheduler_;
   Storage& storage_;
+  records::LockService& locks_;
   names::NameService& names_;
   EntryClaims& claims_;
   EntryDecoder& decoder_;

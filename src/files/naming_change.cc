@@ -61,6 +61,8 @@ std::optional<EntryValue> GetMovedValue(const EntryClaim& source_claim, const Na
 
 Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   job.creation_time = PlanCreationTime(context.tunnels, job);
+  job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
+                             HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
   records::ScopedLock attribute_lock;
   if (job.creation_time || job.source_permissions)
     attribute_lock = co_await context.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));

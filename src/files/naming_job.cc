@@ -59,6 +59,26 @@ SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
   return result || write_permissions(*previous) ? result : Fail(errc::io_error);
 }
 
+// A hidden link lets a failed replacement restore the target.
+SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, const NamingJob& job) {
+  const EntryName target = GetEntryName(job.tree, job.target);
+  const FileIdentity file = GetIdentity(*job.target.metadata);
+  const std::string path = GetHiddenLinkPath(
+      job.tree, file, fmt::format("old-{:x}", ToInteger(job.target.GetNameHash())));
+  const auto directory = CreateHiddenLink(file_system, target, file, path);
+  if (!directory) return Fail(directory.error());
+  SystemResult<> result =
+      RemoveEntry(file_system, target, file, /*is_directory=*/false).and_then([&](bool) {
+        return ReplaceTarget(file_system, job);
+      });
+  // Any error but io_error tells the client that nothing has changed.
+  if (!result &&
+      !LinkEntry(file_system, {**directory, std::string(GetLastName(path))}, target, file))
+    result = Fail(errc::io_error);
+  std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
+  return result;
+}
+
 bool IsUnsupportedLinkError(errc error) {
   return error == errc::cross_device_link || error == errc::too_many_links ||
          error == errc::operation_not_supported || error == errc::function_not_supported ||
@@ -137,7 +157,8 @@ SystemResult<> NamingJob::Run(FileSystem& file_system) {
       return Fail(linked.error());
     }
   }
-  if (const auto replaced = ReplaceTarget(file_system, *this); !replaced) {
+  const auto replace_target = unlinks_target_first ? UnlinkAndReplaceTarget : ReplaceTarget;
+  if (const auto replaced = replace_target(file_system, *this); !replaced) {
     if (hidden_path && RefersToFile(file_system, old_entry, old_file) == true) {
       std::ignore = RemoveHiddenLink(file_system, *hidden_path, old_file);  // Or the last close.
     }

@@ -29,6 +29,7 @@ struct NamingJob {
   bool is_replacing = false;
   // Also an entry that appears after the lookup. That rename is one atomic call on any storage.
   bool can_replace = false;
+  bool unlinks_target_first = false;  // See HidesOtherLinksOfReplacedFiles.
   // Where the target's handles will find its content, if it has any.
   std::optional<std::string> hidden_path;
   std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.

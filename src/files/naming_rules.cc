@@ -4,16 +4,6 @@
 #include "files/context.h"
 
 namespace godwit::files {
-namespace {
-
-// After a rename over a file, ceph-fuse reports that file's other links as absent on this host.
-bool WouldHideOtherLinks(const Tree& tree, const FileMetadata& target) {
-  return !IsDirectory(target) && target.link_count > 1 &&
-         tree.root->mount.info.type == "fuse.ceph-fuse";
-}
-
-}  // namespace
-
 // The storage can have ACLs of its own kind, as NFS has, or be read-only. FUSE would need a request
 // to tell, and the file systems behind it have only the permissions that this daemon reads.
 Task<Status> CheckStorageWriteAccess(Context& context, const Tree& tree, Directory& directory) {
@@ -45,8 +35,6 @@ Result<std::optional<FilePermissions>> AuthorizeNaming(const Tree& tree, const L
       (is_replacing && !GrantAccess(tree, target, AccessMask::kDelete))) {
     return Fail(Status::kAccessDenied);
   }
-  if (is_replacing && WouldHideOtherLinks(tree, target.metadata.value()))
-    return Fail(Status::kNotSupported);
   const FilePermissions& permissions = source.permissions.value();
   if (is_hard_link) {
     // As in Windows. A link would keep a file, and its quota, after its owner has deleted it.

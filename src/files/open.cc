@@ -13,30 +13,37 @@ class NameStep {
   NameStep(OpenAttempt& attempt, const std::string& path) : attempt_(attempt), path_(path) {}
 
   Task<Status> Run() {
-    Status status = co_await ResolvePath();
+    // Such an open expects an absent name, which it would look up again under the lock.
+    const bool skips_last_name =
+        attempt_.options.disposition == Disposition::kCreate && attempt_.attempts.IsFirstAttempt();
+    Status status = co_await ResolvePath({.skips_last_name = skips_last_name});
     if (status == Status::kSuccess && NeedsNameLock()) status = co_await LockAndResolveName();
     // A direct change that allows the open counts at once. That costs only denied opens a call.
     if (status != Status::kSuccess || !IsDeniedByCachedValue()) co_return status;
-    co_return co_await ResolvePath(/*bypasses_cache=*/true);
+    co_return co_await ResolvePath({.bypasses_cache = true});
   }
 
  private:
-  Task<Status> ResolvePath(bool bypasses_cache = false) {
-    const OpenOptions& options = attempt_.options;
+  Task<Status> ResolvePath(ResolveOptions options = {}) {
     const records::RecordKey locked_key =
         attempt_.name_lock ? attempt_.location.GetNameKey() : records::RecordKey();
-    auto location = co_await attempt_.context.resolver.ResolvePath(
-        attempt_.tree, path_,
-        {.mode = GetMode(),
-         .follows_last_link = !OpensLinkItself(options),
-         .bypasses_cache = bypasses_cache,
-         .can_lock_names = !attempt_.name_lock});
+    options.mode = GetMode();
+    options.follows_last_link = !OpensLinkItself(attempt_.options);
+    options.can_lock_names = !attempt_.name_lock;
+    options.keeps_descriptor = AccessesData(options.mode);
+    auto location = co_await attempt_.context.resolver.ResolvePath(attempt_.tree, path_, options);
     if (!location) co_return location.error();
+    if (attempt_.context.budget.HasWaiters()) location->lookup_descriptor = {};
     attempt_.location = std::move(*location);
+    if (attempt_.location.lookup_descriptor.IsOpen()) {
+      co_await attempt_.permit.Acquire();
+      attempt_.permit.AllowRevocation();
+    }
     if (attempt_.name_lock) {
       co_return attempt_.location.GetNameKey() == locked_key ? Status::kSuccess : Status::kRetry;
     }
-    co_return bypasses_cache&& NeedsNameLock() ? Status::kRetry : Status::kSuccess;
+    if (options.bypasses_cache && NeedsNameLock()) co_return Status::kRetry;
+    co_return Status::kSuccess;
   }
 
   OpenMode GetMode() const {

@@ -21,24 +21,6 @@ Status ToLookupStatus(errc error) {
   return is_race ? Status::kRetry : ToStatus(error);
 }
 
-// The kernel applies the user's quota and the storage's own ACLs. Its POSIX permissions can be
-// narrower than a stored descriptor, and it does not know who owns root's files.
-SystemResult<Descriptor> OpenAsUser(FileSystem& file_system, const Tree& tree, OpenMode mode,
-                                    const Location& location) {
-  const auto open_entry = [&] {
-    return file_system.OpenFile(*location.parent.descriptor, GetNameInParent(location), mode,
-                                tree.root->io_mode);
-  };
-  const bool is_stored = location.permissions.value().is_stored;
-  if (mode == OpenMode::kPath || (mode == OpenMode::kRead && is_stored)) return open_entry();
-  file_system.SetCredentials(tree.options.credentials);
-  const auto opened = open_entry();
-  file_system.SetCredentials(std::nullopt);
-  const bool may_have_other_right =
-      is_stored || location.parent.permissions.value().is_stored || OwnsFilesOfRoot(tree);
-  return opened == Fail(errc::permission_denied) && may_have_other_right ? open_entry() : opened;
-}
-
 bool IsSameKind(const FileMetadata& current, const FileMetadata& earlier) {
   return IsSameFile(current, earlier) && current.type == earlier.type;
 }
@@ -52,6 +34,24 @@ bool HasSameAttributes(const FileMetadata& current, const FileMetadata& earlier)
 
 }  // namespace
 
+// The kernel applies the user's quota and the storage's own ACLs. Its POSIX permissions can be
+// narrower than a stored descriptor, and it does not know who owns root's files.
+SystemResult<Descriptor> OpenAsUser(FileSystem& file_system, const Tree& tree, OpenMode mode,
+                                    const Location& location, Descriptor base,
+                                    const std::string& name) {
+  const auto open_entry = [&] {
+    return file_system.OpenFile(base, name, mode, tree.root->io_mode);
+  };
+  const bool is_stored = location.permissions.value().is_stored;
+  if (mode == OpenMode::kPath || (mode == OpenMode::kRead && is_stored)) return open_entry();
+  file_system.SetCredentials(tree.options.credentials);
+  const auto opened = open_entry();
+  file_system.SetCredentials(std::nullopt);
+  const bool may_have_other_right =
+      is_stored || location.parent.permissions.value().is_stored || OwnsFilesOfRoot(tree);
+  return opened == Fail(errc::permission_denied) && may_have_other_right ? open_entry() : opened;
+}
+
 Status VerifyName(FileSystem& file_system, const Tree& tree, const Location& location) {
   const auto current = file_system.GetMetadataAt(
       *location.parent.descriptor, GetNameInParent(location), tree.root->lookup_coherence);
@@ -60,13 +60,14 @@ Status VerifyName(FileSystem& file_system, const Tree& tree, const Location& loc
 }
 
 Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                             OpenMode mode, bool is_cached, Location& location) {
+                             OpenMode mode, bool rereads_descriptor, Location& location) {
   // Neither an earlier descriptor nor the root's comes from a lookup in this job.
   const Coherence coherence = location.descriptor.IsOpen() || location.is_root
                                   ? Coherence::kEnforced
                                   : tree.root->lookup_coherence.load();
   if (!location.descriptor.IsOpen()) {
-    const auto opened = OpenAsUser(file_system, tree, mode, location);
+    const auto opened = OpenAsUser(file_system, tree, mode, location, *location.parent.descriptor,
+                                   GetNameInParent(location));
     // A refusal can concern a file that has taken the name.
     if (!opened && VerifyName(file_system, tree, location) == Status::kRetry)
       return Fail(Status::kRetry);
@@ -79,7 +80,8 @@ Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, 
   if (!IsSameKind(*metadata, *location.metadata)) return Fail(Status::kRetry);
   const bool is_unchanged =
       HasSameAttributes(*metadata, *location.metadata) &&
-      (!is_cached || HasSameDescriptor(file_system, file, *metadata, location.permissions.value()));
+      (!rereads_descriptor ||
+       HasSameDescriptor(file_system, file, *metadata, location.permissions.value()));
   location.metadata = *metadata;
   if (is_unchanged) return false;
 

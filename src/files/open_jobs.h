@@ -9,15 +9,20 @@
 
 namespace godwit::files {
 
+// Opens the file of `location`, which is `name` in `base`, or `base` itself if `name` is empty.
+SystemResult<Descriptor> OpenAsUser(FileSystem& file_system, const Tree& tree, OpenMode mode,
+                                    const Location& location, Descriptor base,
+                                    const std::string& name);
+
 // Returns kRetry if the name no longer refers to the file of `location`.
 Status VerifyName(FileSystem& file_system, const Tree& tree, const Location& location);
 
 // Opens the entry as the tree's user, unless `location` has a descriptor, and reads its current
 // state. Fails with kRetry if the name has another file. Returns true if it has replaced the
-// permissions, which the caller must then check again. `is_cached` states that they were not read
-// from the storage during this request.
+// permissions, which the caller must then check again. With `rereads_descriptor`, it does not rely
+// on the change time for the security descriptor.
 Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                             OpenMode mode, bool is_cached, Location& location);
+                             OpenMode mode, bool rereads_descriptor, Location& location);
 
 // These two change the open file of `location`, and update its metadata and attributes.
 Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOptions& options,

@@ -135,9 +135,7 @@ class PathResolver::Walk {
   }
 
   Task<records::ScopedLock> LockName(std::string_view name) const {
-    const Location location{.path = JoinPath(directory_.path, name),
-                            .parent = directory_.CopyAddress()};
-    return resolver_.locks_.LockName(location.GetNameKey(), locking::RangeMode::kShared);
+    return resolver_.locks_.LockName(directory_.GetNameKey(name), locking::RangeMode::kShared);
   }
 
   // `entry` is in `directory_`. Its creator holds its name lock until it has its permissions.
@@ -165,11 +163,18 @@ class PathResolver::Walk {
     const std::string name(is_root ? kOwnEntryName : GetLastName(path_));
     // Renames that keep changing the name's case would otherwise defeat every attempt.
     records::ScopedLock name_lock;
-    if (race_count_ >= kMaxUnlockedRaceCount && options_.can_lock_names && !is_root)
-      name_lock = co_await LockName(name);
-    auto found = co_await resolver_.lookup_.LookUpName(
-        tree_, directory_, name,
-        {tree_.options.max_cache_age, options_.bypasses_cache || is_path_suspect_});
+    const bool is_locking =
+        race_count_ >= kMaxUnlockedRaceCount && options_.can_lock_names && !is_root;
+    if (is_locking) name_lock = co_await LockName(name);
+    Result<LookupResult> found;
+    if (!options_.skips_last_name || is_root) {
+      found = co_await resolver_.lookup_.LookUpName(
+          tree_, directory_, name,
+          {.max_age = tree_.options.max_cache_age,
+           .bypasses_cache = options_.bypasses_cache || is_path_suspect_,
+           .can_lock_name = options_.can_lock_names && !is_locking,
+           .keeps_descriptor = options_.keeps_descriptor});
+    }
     if (!found) co_return found.error();
     if (!found->entry && is_root) co_return Status::kUnexpectedIoError;
     if (found->entry) {
@@ -188,7 +193,8 @@ class PathResolver::Walk {
                    .attributes = value.attributes,
                    .stamp = found->stamp,
                    .read_time = value.read_time,
-                   .is_undeleted = value.is_undeleted};
+                   .is_undeleted = value.is_undeleted,
+                   .lookup_descriptor = std::move(found->descriptor)};
     }
     location_.path = is_root ? directory_.path
                              : JoinPath(directory_.path, found->entry ? found->entry->name : name);

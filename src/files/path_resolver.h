@@ -23,6 +23,11 @@ struct ResolveOptions {
   // refused by its temporary permissions, and for that of a name whose races it keeps losing.
   // Requires: the caller holds no name lock.
   bool can_lock_names = false;
+  // If the lookup opens a regular file with OpenMode::kPath, the result keeps that descriptor, so
+  // that the file's open needs no second lookup. The caller accounts for it in the budget.
+  bool keeps_descriptor = false;
+  // The last name is not looked up, and the result states that it is absent.
+  bool skips_last_name = false;
 };
 
 // The directory at which a path enters another volume.
@@ -37,7 +42,7 @@ bool IsUnreachable(const Result<Location>& location);
 
 // Finds the directory entry that a client's path names, if it may traverse each directory. It
 // ignores case, and follows symbolic links that stay inside the share. A path in use takes one
-// round trip and no storage call, at any depth. No result has an open descriptor.
+// round trip and no storage call, at any depth.
 class PathResolver {
  public:
   PathResolver(Storage& storage, records::LockService& locks, names::NameService& names,

@@ -94,22 +94,21 @@ SystemResult<Descriptor> SimulatedFileSystem::OpenRoot(const std::string& absolu
 SystemResult<Descriptor> SimulatedFileSystem::OpenFile(Descriptor directory,
                                                        const std::string& path, OpenMode mode,
                                                        IoMode io_mode) {
-  return RunCall(FileOperation::kOpen, directory, path,
-                 [&](File& base) -> SystemResult<Descriptor> {
-                   std::vector<InodePointer> ancestors{base.inode};
-                   if (auto result = ResolvePath(ancestors, path); !result) {
-                     return Fail(result.error());
-                   }
-                   const InodePointer& inode = ancestors.back();
-                   if (inode->metadata.type == FileType::kSymbolicLink && mode != OpenMode::kPath) {
-                     return Fail(errc::too_many_symbolic_link_levels);
-                   }
-                   if (IsDirectory(*inode) && IsWritable(mode)) return Fail(errc::is_a_directory);
-                   if (auto result = CheckPermission(*inode, GetPermissionBits(mode)); !result) {
-                     return Fail(result.error());
-                   }
-                   return AddFile(inode, JoinPath(base.path, path), mode, io_mode);
-                 });
+  return RunCall(
+      FileOperation::kOpen, directory, path, [&](File& base) -> SystemResult<Descriptor> {
+        std::vector<InodePointer> ancestors{base.inode};
+        const auto found = path.empty() ? SystemResult<>() : ResolvePath(ancestors, path);
+        if (!found) return Fail(found.error());
+        const InodePointer& inode = ancestors.back();
+        if (inode->metadata.type == FileType::kSymbolicLink && mode != OpenMode::kPath) {
+          return Fail(errc::too_many_symbolic_link_levels);
+        }
+        if (IsDirectory(*inode) && IsWritable(mode)) return Fail(errc::is_a_directory);
+        if (auto result = CheckPermission(*inode, GetPermissionBits(mode)); !result) {
+          return Fail(result.error());
+        }
+        return AddFile(inode, path.empty() ? base.path : JoinPath(base.path, path), mode, io_mode);
+      });
 }
 
 SystemResult<Descriptor> SimulatedFileSystem::CreateFile(Descriptor directory,

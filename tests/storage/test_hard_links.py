@@ -1,24 +1,37 @@
 """Renames over hard-linked files on ceph-fuse."""
 
-import pytest
-
-import godwit
+from concurrent.futures import ThreadPoolExecutor
 
 
-def test_only_a_file_without_other_links_is_replaced(start_ceph_cluster, connect):
-    session = connect(start_ceph_cluster(1))
-
-    def save_document():
-        session.open("data", "draft", access="w", disposition="create").close()
-        session.rename("data", "draft", "temporary")  # A link and an unlink on this storage.
-        session.rename("data", "temporary", "document", replace=True)
-
-    for _ in range(20):
-        save_document()
-    session.link("data", "document", "link")
-    with pytest.raises(godwit.Error) as error:
-        save_document()
-    assert error.value.status == godwit.Status.NOT_SUPPORTED
-    assert session.listdir("data") == ["document", "link", "temporary"]
-    session.delete("data", "link")
+def save_document(session, content):
+    with session.open("data", "draft", access="w", disposition="create") as draft:
+        draft.write(0, content)
+    session.rename("data", "draft", "temporary")  # A link and an unlink on this storage.
     session.rename("data", "temporary", "document", replace=True)
+
+
+def read_file(session, path):
+    with session.open("data", path, share_mode="rwd") as file:
+        return file.read(0, 100)
+
+
+def test_a_replacement_keeps_the_other_links(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(2)
+    saver, reader = connect(cluster, 0), connect(cluster, 1)
+    saver.mkdir("data", "links")
+    save_document(saver, b"0")
+
+    def save_documents():
+        for index in range(20):
+            saver.link("data", "document", f"links/{index}")
+            save_document(saver, b"%d" % (index + 1))
+            assert read_file(saver, f"links/{index}") == b"%d" % index
+
+    with ThreadPoolExecutor(1) as executor:
+        saves = executor.submit(save_documents)
+        while not saves.done():
+            assert reader.stat("data", "document").size > 0
+            assert "document" in reader.listdir("data")
+        saves.result()
+    assert read_file(reader, "document") == b"20"
+    assert [reader.stat("data", f"links/{index}").link_count for index in range(20)] == [1] * 20

@@ -172,6 +172,8 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path, OpenMode mode,
                                     IoMode io_mode) override {
+    if (path.empty() && mode != OpenMode::kPath) return OpenAgain(directory, mode, io_mode);
+    if (path.empty()) return CheckDescriptor(fcntl(ToInteger(directory), F_DUPFD_CLOEXEC, 0));
     const open_how how{.flags = static_cast<std::uint64_t>(ToOpenFlags(mode, io_mode)),
                        .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
     // EAGAIN: a rename anywhere on the host raced with the resolution of "..". EXDEV: unless the

@@ -132,6 +132,7 @@ void Cluster::ConfigureVolume() {
   if (!scenario_.has_birth_times) volume.DisableBirthTimes();
   if (!scenario_.has_no_replace_rename) volume.DisableNoReplaceRename();
   if (!scenario_.has_network_storage) return;
+  if (scenario_.is_on_fuse) volume.SetMountInfo({.type = "fuse.simulated"});
   volume.EnableCloseToOpen();
   volume.EnableStaleHandles();
   volume.EnableLateWrites(kMaxLateWriteDelay);

@@ -71,6 +71,7 @@ Scenario DrawScenario(Random& random) {
   scenario.max_think_time = random.DrawOneOf({100ms, 400ms, 1000ms});
   scenario.max_fault_interval = random.DrawOneOf({2s, 8s, 25s});
   scenario.fault_phase_duration = random.DrawDuration(10s, 40s);
+  scenario.is_on_fuse = scenario.has_network_storage && random.DrawBool(0.5);
   return scenario;
 }
 

@@ -32,6 +32,7 @@ struct Scenario {
   // Hosts cache file data until they reopen it, descriptors of a deleted file fail, and a killed
   // process's write can land until its host is fenced.
   bool has_network_storage = false;
+  bool is_on_fuse = false;  // Lookups open descriptors.
   Duration max_network_latency{};
   Duration max_storage_latency{};
   std::size_t client_count = 0;

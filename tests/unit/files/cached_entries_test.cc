@@ -127,6 +127,38 @@ TEST_F(CachedEntriesTest, OpenForDataSeesDirectChangesAtOnce) {
   }
 }
 
+TEST_F(CachedEntriesTest, OpenOfAnOldFileDoesNotReadItsDescriptorAgain) {
+  const auto count_open_calls = [&] {
+    EXPECT_EQ(first.Stat("directory/file"), kSuccess);
+    call_count = 0;
+    EXPECT_EQ(first.TryOpen("directory/file", MakeOptions("r")), kSuccess);
+    return call_count;
+  };
+  count_open_calls();
+  const int call_count_of_new_file = count_open_calls();
+  ExpireCaches();
+  EXPECT_EQ(count_open_calls(), call_count_of_new_file - 1);
+}
+
+TEST_F(CachedEntriesTest, OpenThatReadTheStorageSeesAWriteBeforeItsGrant) {
+  OpenFile writer = second.Open("directory/file", "w");
+  RefreshVolume();
+  // The open reads the size, and stalls in its next call.
+  const auto stall = simulation.StallStorage([read_count = 0](const FileCall& call) mutable {
+    return call.caller.id == NodeId{0} && call.path == "/share/directory/file" &&
+           call.operation == FileOperation::kGetMetadata && ++read_count > 1;
+  });
+  Future open(first.StartOpen("directory/file", MakeOptions("r", "r")));
+  RunUntilIdle();
+  EXPECT_FALSE(open.IsReady());
+  EXPECT_EQ(writer.Write("longer"), kSuccess);
+  EXPECT_EQ(writer.Close(), kSuccess);
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(open.GetResult().value().info.size, 6);
+  EXPECT_EQ(simulation.RunTask(first.service.Close(*open.GetResult()->handle)), kSuccess);
+}
+
 // On CephFS a change from a host whose clock is behind leaves the change time as it is.
 TEST_F(CachedEntriesTest, OpenForDataSeesADirectChangeOfOnlyTheDescriptor) {
   const auto set_dacl = [&](std::string_view path, const access::Sid& sid) {

@@ -20,7 +20,9 @@ class NameRace {
                  seed) {
     cluster_.volume.SetTimestampResolution(random_.DrawOneOf<Duration>({1us, 4ms, 1s}));
     if (random_.DrawBool(0.5)) cluster_.volume.DisableBirthTimes();
-    if (random_.DrawBool(0.5)) cluster_.volume.SetMountInfo({.type = "fuse.simulated"});
+    if (random_.DrawBool(0.5))
+      cluster_.volume.SetMountInfo(
+          {.type = random_.DrawBool(0.5) ? "fuse.simulated" : "fuse.ceph-fuse"});
   }
 
   void Run() {

@@ -99,6 +99,43 @@ TEST_P(SemanticsTest, FailedReplacementLeavesTheTargetAsItWas) {
   EXPECT_EQ(volume.ReadFile("/share/moved"), "old");
 }
 
+class CephFuseReplacementTest : public FileClusterTest {
+ protected:
+  CephFuseReplacementTest() : FileClusterTest({}, MountInfo{.type = "fuse.ceph-fuse"}) {
+    volume.WriteFile("/share/temporary", "new");
+    EXPECT_EQ(first.Link("file", "link"), kSuccess);
+  }
+};
+
+TEST_F(CephFuseReplacementTest, NoClientSeesTheUnlinkedTargetAsAbsent) {
+  const auto stall = StallCalls(0, FileOperation::kRename);
+  Future save(first.StartRename("temporary", "file", /*can_replace=*/true));
+  RunUntilIdle();
+  EXPECT_FALSE(volume.FindInode("/share/file"));
+  Future stat(second.service.StatPath(*second.tree, "file"));
+  Future listing(second.service.ListPath(*second.tree, "", {}));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(save.GetResult(), kSuccess);
+  EXPECT_EQ(stat.GetResult().value().link_count, 1);
+  EXPECT_THAT(listing.GetResult().value().entries,
+              testing::Contains(testing::Field(&ListEntry::name, "file")));
+  EXPECT_EQ(volume.ReadFile("/share/link"), "old");
+  EXPECT_FALSE(volume.FindInode(kHiddenDirectory));
+}
+
+TEST_F(CephFuseReplacementTest, FailedRenameRestoresTheUnlinkedTarget) {
+  volume.SetFaultInjector([](const FileCall& call) -> std::optional<simulation::FileFault> {
+    if (call.operation != FileOperation::kRename) return std::nullopt;
+    return simulation::FileFault{.error = std::errc::no_space_on_device};
+  });
+  EXPECT_EQ(first.Rename("temporary", "file", /*can_replace=*/true), kDiskFull);
+  EXPECT_EQ(second.Open("file", "r").Read(), "old");
+  EXPECT_EQ(volume.FindInode("/share/file"), volume.FindInode("/share/link"));
+  EXPECT_FALSE(volume.FindInode(kHiddenDirectory));
+}
+
 // Crashes the saving node after `event_count` events. Returns true if the save had completed.
 bool InterruptReplacement(bool is_hard_link, int event_count) {
   FileCluster cluster({.max_idle_descriptor_count = 0});

@@ -141,7 +141,6 @@ TEST_P(FileSystemTest, ResolvesPathsBeneathTheDirectoryAndFollowsNoSymbolicLink)
   const std::pair<std::string, errc> test_cases[] = {
       {"directory/../file", errc()},
       {".", errc()},
-      {"", errc::no_such_file_or_directory},
       {"FILE", errc::no_such_file_or_directory},
       {"missing/file", errc::no_such_file_or_directory},
       {"file/child", errc::not_a_directory},
@@ -157,6 +156,16 @@ TEST_P(FileSystemTest, ResolvesPathsBeneathTheDirectoryAndFollowsNoSymbolicLink)
     EXPECT_EQ(GetOpenError(path, OpenMode::kRead), expected) << path;
   }
   EXPECT_EQ(GetOpenError("directory", OpenMode::kReadWrite), errc::is_a_directory);
+}
+
+TEST_P(FileSystemTest, EmptyPathOpensTheDescriptorsOwnFile) {
+  const FileMetadata original = GetMetadata(CreateFile("file"));
+  const Descriptor path = Open("file", OpenMode::kPath);
+  for (const OpenMode mode : {OpenMode::kPath, OpenMode::kReadWrite}) {
+    const ScopedDescriptor file(file_system, file_system.OpenFile(path, "", mode).value());
+    EXPECT_EQ(GetMetadata(*file).inode, original.inode);
+    EXPECT_EQ(file_system.TruncateFile(*file, 1).has_value(), mode != OpenMode::kPath);
+  }
 }
 
 TEST_P(FileSystemTest, TreatsASymbolicLinkAsAName) {

@@ -1,5 +1,7 @@
 # Proving that a name is absent
 
+[Directory records](directory-records.md) have since replaced the mechanism that this entry describes.
+
 ## Problem
 
 The storage is case-sensitive, so `ENOENT` does not show that a name is absent: it may exist in

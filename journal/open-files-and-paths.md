@@ -12,11 +12,11 @@ unprivileged daemon lacks.
 kernel reports a writeback error once per descriptor, so the cache would have to track which handles
 wrote through it. At office peak a node has 5,000 handles, which fit without sharing.
 
-**The first storage job opens the file.** A lookup by `stat` would hold no descriptor during the
-record operation, but the permission check would then follow the grant, and a user without access
-could cause others' sharing violations. The descriptor also keeps the inode number from being reused.
-The price is a limit on opens in progress. Descriptors are closed in batches, so an open takes two
-jobs and a close none.
+**The permission check precedes the grant, and the storage's open follows it.** Otherwise a user without
+access could cause others' sharing violations. At first the lookup opened the file, to read its permissions;
+now those usually come from the [directory's record](directory-records.md). If the lookup did read them, on
+FUSE, the open reuses its path descriptor after one message has shown the entry unchanged, which saves one
+of five serial calls. Descriptors are closed in batches, so a close takes no job.
 
 **A marker bit protects the creator's open.** The record's key is the inode, which is unknown until
 the name exists, so another node could open the new file first. Taking the name lock in every open
@@ -50,8 +50,23 @@ A check before the barrier refuses most renames that would fail. Without it, a r
 back every open below its directory while any node had one slow operation, such as a scan of a million
 names elsewhere.
 
-The check visits all of a node's handles. An index by directory would cost memory per handle, and
-would have to follow renames made by other nodes; directory renames are rare.
+At first the check visited all of a node's handles, and the first round waited for all of its operations.
+Handles are now grouped by the directory in which they were opened, so the check reads one range of that
+index, and the links that have been renamed since, which the claims list. An operation states its path, and
+a barrier waits only for those below it.
+
+## Syncs that a save does not need
+
+A rename synced its file's data and a close synced its name, whatever had been written. Now a rename syncs
+only if the file has a writer or is in a list, kept on every node, of files whose writer left without a sync.
+After a node's failure that list is "all files" for two minutes.
+
+A file that is being deleted needs no sync at all, we assumed. The simulator then found a read that returned
+old data, because the storage had lost a write and only the skipped sync would have reported that. The data's
+sync is therefore skipped only if no handle can have read it.
+
+To avoid a deadlock, an unlink was changed to poll for its name lock. Opens that wait for the unlink hold that
+lock shared, and kept it taken for good. The unlink queues again.
 
 ## Opens that race with a rename
 

@@ -62,12 +62,16 @@ ceph-fuse 16.2.15 loses sight of a file's other links when a rename replaces it.
 | Two links | Absent in 79 of 80 |
 
 An exclusive create, `mkdir` or `link` of that name fails with `EEXIST` and repairs nothing, nor does
-`chmod` of its directory. So the search for a hidden name is repeated for 0.5 s, descriptors stay open on
-CephFS, and the last row is refused.
+`chmod` of its directory. So the search for a hidden name is repeated for 0.5 s, and descriptors stay open on
+CephFS.
 
-At first that row was only documented. The recorder on four machines then found existing names reported
-as absent. Unlinking the target before the rename avoids the fault, but a crash between the two
-would leave the name absent, and a replacement is promised to be atomic.
+At first the last row was only documented. The recorder on four machines then found existing names reported
+as absent, so it was refused, and a document with a second link could not be saved. The client's debug log
+showed the cause: at the reply to a rename, `_try_to_trim_inode` turns every cached entry of the replaced
+inode into a negative one, which stays valid while the host has the directory's shared capability. An unlink
+does not do that. So such a target is now unlinked first. A lookup that misses a name which the directory's record
+has then waits for the name lock, and so no client sees the gap. A crash in the gap leaves the name absent,
+but loses neither version, because the old one has another link. That is less harmful than a save that always fails.
 
 **Renames without `RENAME_NOREPLACE`.** A link and an unlink protect a file that a program creates
 directly on the storage during the request, but a crash between them leaves both names. They are used only

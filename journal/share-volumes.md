@@ -41,3 +41,17 @@ the ID in the other's empty directory, and the right one was then refused. It no
 A volume that is mounted over a share lacks the ID. Adopting it at the first connection is wrong with several
 nodes: a mount on one host would take the share from all others, whose open handles would no longer conflict with
 the new ones. With one configured node nobody can disagree, so there it is adopted.
+
+## Volumes inside a share
+
+They were refused, because records are keyed by the share's file system ID and an inode number.
+
+| Option | Objection |
+|---|---|
+| Put the device number into the key | It differs between hosts |
+| Carry an ID in each location and handle | The mount's kind, its coherence probe and its hidden links would each need the same treatment |
+| Continue in a tree whose root is the mount point | Chosen. All of those already belong to a tree |
+
+The nested tree gets the ID of a share on the same device, or else a hash of its path. The first version
+chose that once per session, and a test that then added a share for the volume got independent locks. Each
+request now compares the list of shares.

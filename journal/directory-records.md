@@ -53,6 +53,16 @@ crosses the network, in parts of 2,048 names, and that a dead node's values must
   node. The holder verifies its read instead.
 - In the Spin model, granting claims before the markers was harmless with three nodes: the new master's own
   confirmation updates the second one. It takes four.
+- The simulator found a page that listed one name twice, when a scan overlapped a change of case.
+- `share refresh` needs two rounds: after one, a node can have cached a path again from a master that had
+  not yet discarded it.
 - On a local file system a `statx` costs less than a message, so a lookup tries the storage first. Direct
   changes then also stay visible to opens at once.
 
+## Expiry
+
+With 10 s for names, most of `office-peak`'s directories expire between two uses: the median one is used
+every 8 s in the whole cluster. Refreshing at a use shortly before the expiry therefore helps only directories that are hot
+anyway. Refreshing everything that was used in the last minute would make a backup that walks 2,000
+directories per second cause about 17,000 scans per second. So an item is refreshed only once it is used at
+over half of its age.

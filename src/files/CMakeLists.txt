@@ -52,6 +52,7 @@ godwit_add_library(files
     path_snapshot.cc
     permissions.cc
     range_locks.cc
+    record_filler.cc
     rename.cc
     rename_barriers.cc
     share_directory.cc

@@ -68,8 +68,9 @@ struct Context {
   DirectoryDescriptors directory_descriptors{environment.scheduler, storage, closer,
                                              options.max_directory_descriptor_count};
   EntryReader reader{environment.scheduler, storage, closer, directory_descriptors};
+  RecordFiller filler{environment, names, reader};
   NameLookup lookup{environment.scheduler, storage, locks, names, claims, decoder,
-                    directory_descriptors, reader};
+                    directory_descriptors, reader,  filler};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
   PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths};
   NestedVolumes volumes{storage, resolver, options.list_shares};

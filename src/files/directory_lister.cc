@@ -38,9 +38,10 @@ Task<Status> DirectoryLister::ListMatchingNames() {
     names::Answer answer = co_await context_.names.ListNames(
         query, options_.pattern, options_.max_entry_count - page_.entries.size(), is_continuation);
     query.first_stamp = answer.first_stamp;
-    const Status status = co_await context_.lookup.HandleScanRequest(tree_, directory_, answer);
+    const Status status =
+        co_await context_.filler.HandleAnswer(tree_, directory_, query.directory, answer);
     if (status != Status::kSuccess) co_return status;
-    if (answer.scan == names::Answer::Scan::kRequired) {
+    if (answer.needs_scan) {
       ++scan_count;
       continue;
     }
@@ -82,7 +83,7 @@ Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::Complet
     if (!groups[index].empty()) continue;
     groups[index] = std::move(*found++);
     if (!groups[index].empty()) {
-      context_.lookup.StoreEntries(directory_, answer.stamp, groups[index]);
+      context_.filler.StoreEntries(directory_, answer.stamp, groups[index]);
       continue;
     }
     // It may only have changed its case, or have been replaced.

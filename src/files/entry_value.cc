@@ -118,7 +118,8 @@ std::shared_ptr<const FilePermissions> EntryDecoder::InternPermissions(
   if (const auto entry = permissions_.find(encoding); entry != permissions_.end()) {
     return entry->second;
   }
-  if ((byte_count_ += encoding.size()) > kMaxInternedByteCount) {
+  byte_count_ += encoding.size();
+  if (byte_count_ > kMaxInternedByteCount) {
     permissions_.clear();
     byte_count_ = encoding.size();
   }

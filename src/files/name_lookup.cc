@@ -43,10 +43,10 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     names::Answer answer =
         co_await names_.LookUpName(query, name, absence_stamp, options.requests_hold);
     query.first_stamp = answer.first_stamp;
-    if (answer.scan != names::Answer::Scan::kNone) {
-      const Status status = co_await HandleScanRequest(tree, directory, answer);
+    if (answer.needs_scan || answer.is_refresher) {
+      const Status status = co_await filler_.HandleAnswer(tree, directory, query.directory, answer);
       if (status != Status::kSuccess) co_return Fail(status);
-      if (answer.scan == names::Answer::Scan::kRequired) continue;
+      if (answer.needs_scan) continue;
     }
     LookupResult result{.stamp = answer.stamp,
                         .is_held = answer.is_held,
@@ -75,7 +75,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
       absence_stamp = answer.stamp;
       continue;
     }
-    StoreEntries(directory, answer.stamp, *found);
+    filler_.StoreEntries(directory, answer.stamp, *found);
     // Only a change that needs no recall can have begun since the hold: the directory's creation.
     result.is_held =
         result.is_held && co_await names_.VerifyEntry(query.directory, query.key, answer.stamp);
@@ -97,44 +97,6 @@ std::optional<EntryValue> NameLookup::DecodeValue(const names::Entry& entry, Dur
   const bool is_expired =
       IsDirectory(value.metadata) && scheduler_.GetTime() - value.read_time >= max_age;
   return is_expired ? std::nullopt : std::optional(std::move(value));
-}
-
-void NameLookup::StoreEntries(const Directory& directory, names::Stamp stamp,
-                              std::span<const StoredEntry> entries) {
-  const StoredEntry& first = entries.front();
-  names::Entry stored;
-  for (const StoredEntry& entry : entries) stored.spellings.push_back(entry.name);
-  if (entries.size() == 1 && IsCacheable(first.value.metadata)) {
-    stored.value = EncodeEntryValue(first.value);
-  }
-  names_.StoreEntry(GetRecordId(directory.GetId(), first.name), FoldName(first.name), stamp,
-                    std::move(stored));
-}
-
-Task<Status> NameLookup::HandleScanRequest(const Tree& tree, const Directory& directory,
-                                           const names::Answer& answer) {
-  if (answer.scan == names::Answer::Scan::kRefresh) {
-    refreshes_.Spawn(RefreshNames(&tree, directory.CopyAddress(), answer.stamp));
-  } else if (answer.scan == names::Answer::Scan::kRequired) {
-    co_return co_await ScanDirectory(tree, directory, answer.stamp, answer.is_provisional);
-  }
-  co_return Status::kSuccess;
-}
-
-// A provisional record lacks the claims of one node. That node can complete one rename per name,
-// which can hide the name from only one of two scans.
-Task<Status> NameLookup::ScanDirectory(const Tree& tree, const Directory& directory,
-                                       names::Stamp stamp, bool is_provisional) {
-  auto scanned = co_await reader_.ScanDirectory(tree, directory, is_provisional ? 2 : 1);
-  const Status status = scanned ? Status::kSuccess : scanned.error();
-  co_await names_.StoreNames(directory.GetId(), stamp,
-                             scanned ? std::optional(*std::move(scanned)) : std::nullopt);
-  co_return status;
-}
-
-// After a failure the names expire, and the request that needs them gets the error.
-Task<> NameLookup::RefreshNames(TreePointer tree, Directory directory, names::Stamp stamp) {
-  std::ignore = co_await ScanDirectory(*tree, directory, stamp, /*is_provisional=*/false);
 }
 
 }  // namespace godwit::files

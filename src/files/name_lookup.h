@@ -5,6 +5,7 @@
 
 #include "files/entry_claims.h"
 #include "files/entry_reader.h"
+#include "files/record_filler.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
@@ -35,7 +36,7 @@ class NameLookup {
  public:
   NameLookup(Scheduler& scheduler, Storage& storage, records::LockService& locks,
              names::NameService& names, EntryClaims& claims, EntryDecoder& decoder,
-             DirectoryDescriptors& descriptors, EntryReader& reader)
+             DirectoryDescriptors& descriptors, EntryReader& reader, RecordFiller& filler)
       : scheduler_(scheduler),
         storage_(storage),
         locks_(locks),
@@ -43,27 +44,19 @@ class NameLookup {
         claims_(claims),
         decoder_(decoder),
         descriptors_(descriptors),
-        reader_(reader) {}
+        reader_(reader),
+        filler_(filler) {}
 
   // Fails with kRetry if the directory has been renamed or removed.
   Task<Result<LookupResult>> LookUpName(const Tree& tree, const Directory& directory,
                                         const std::string& name, LookupOptions options);
 
-  // Makes the scan that `answer` asks for, and awaits it if the answer depends on it.
-  Task<Status> HandleScanRequest(const Tree& tree, const Directory& directory,
-                                 const names::Answer& answer);
-
   // Returns the entry's cached value, unless it is too old for a stat or listing.
   std::optional<EntryValue> DecodeValue(const names::Entry& entry, Duration max_age);
-  void StoreEntries(const Directory& directory, names::Stamp stamp,
-                    std::span<const StoredEntry> entries);
 
  private:
   Task<Result<LookupResult>> AskMaster(const Tree& tree, const Directory& directory,
                                        const std::string& name, LookupOptions options);
-  Task<Status> ScanDirectory(const Tree& tree, const Directory& directory, names::Stamp stamp,
-                             bool is_provisional);
-  Task<> RefreshNames(TreePointer tree, Directory directory, names::Stamp stamp);
 
   Scheduler& scheduler_;
   Storage& storage_;
@@ -73,7 +66,7 @@ class NameLookup {
   EntryDecoder& decoder_;
   DirectoryDescriptors& descriptors_;
   EntryReader& reader_;
-  TaskScope refreshes_;
+  RecordFiller& filler_;
 };
 
 }  // namespace godwit::files

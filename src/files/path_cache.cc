@@ -27,13 +27,8 @@ PathEntryPointer PathCache::FindEntry(const Tree& tree, const Directory& parent,
   const auto position = slots_.find(MakeKey(parent, name));
   const Duration max_age = tree.options.max_cache_age;
   if (position == slots_.end() || !IsUsable(position->second, name, max_age)) return nullptr;
-  Slot& slot = position->second;
-  MarkUsed(slot);
-  PathEntryPointer entry = slot.entry;
-  if (!slot.is_loading && slot.use_time - entry->value.read_time > max_age * 2 / 3) {
-    refreshes_.Spawn(RefreshSlot(slot, &tree, parent.CopyAddress()));
-  }
-  return entry;
+  MarkUsed(position->second);
+  return position->second.entry;
 }
 
 Task<Result<PathEntryPointer>> PathCache::LoadEntry(const Tree& tree, const Directory& parent,
@@ -91,15 +86,6 @@ Task<Result<PathEntryPointer>> PathCache::RunLoad(Slot& slot, const Tree& tree,
   slot.load_completion.NotifyAll();
   while (slots_.size() > capacity_ && !use_order_.empty()) DiscardEntry(use_order_.front());
   co_return *load->result;
-}
-
-// With half the age, the first node that refreshes reads the storage, and the others use that.
-Task<> PathCache::RefreshSlot(Slot& slot, TreePointer tree, Directory parent) {
-  ++slot.task_count;
-  std::ignore = co_await RunLoad(slot, *tree, parent, slot.requested_name,
-                                 {.max_age = tree->options.max_cache_age / 2});
-  --slot.task_count;
-  ReleaseSlot(slot);
 }
 
 void PathCache::DiscardVolume(std::uint32_t file_system_id) {

@@ -70,7 +70,6 @@ class PathCache {
   void MarkUsed(Slot& slot);
   Task<Result<PathEntryPointer>> RunLoad(Slot& slot, const Tree& tree, const Directory& parent,
                                          std::string name, LookupOptions options);
-  Task<> RefreshSlot(Slot& slot, TreePointer tree, Directory parent);
   void DiscardEntry(Slot& slot);
   // Erases the slot unless it has an entry or a task.
   void ReleaseSlot(Slot& slot);
@@ -84,7 +83,6 @@ class PathCache {
   // The slots with an entry, the least recently used first.
   boost::intrusive::list<Slot, boost::intrusive::constant_time_size<false>> use_order_;
   Timer idle_timer_;
-  TaskScope refreshes_;
 };
 
 }  // namespace godwit::files

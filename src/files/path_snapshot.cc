@@ -31,7 +31,7 @@ Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, b
          .permissions = std::make_shared<FilePermissions>(location.permissions.value()),
          .read_time = location.read_time,
          .is_undeleted = true}};
-    context.lookup.StoreEntries(location.parent, location.stamp, {&entry, 1});
+    context.filler.StoreEntries(location.parent, location.stamp, {&entry, 1});
     co_return true;
   }
   if (co_await context.resolver.OpenDirectory(tree, location.parent) != Status::kSuccess)

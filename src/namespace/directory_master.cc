@@ -26,6 +26,9 @@ void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request)
     case wire::Request::kList:
       queries_.HandleQuery(record, sender, request);
       break;
+    case wire::Request::kRefresh:
+      queries_.PlanRefresh(record, sender, request);
+      break;
     case wire::Request::kVerify:
       queries_.VerifyEntry(record, sender, request);
       break;

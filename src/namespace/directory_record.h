@@ -9,6 +9,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "namespace/entry_table.h"
+#include "namespace/refresh_state.h"
 
 namespace godwit::names {
 
@@ -73,6 +74,7 @@ struct DirectoryRecord
   std::map<std::string, NameUsers, std::less<>> users;
   ScanState scan;
   Timer scan_timer;
+  RefreshState refresh;
   Time use_time;
   std::size_t counted_byte_count = 0;
 };

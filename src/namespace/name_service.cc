@@ -8,11 +8,6 @@ namespace {
 // A master merges so many names in about 1 ms.
 constexpr std::size_t kNamesPerRequest = 2048;
 
-Answer::Scan DecodeScan(wire::Reply::Scan scan) {
-  if (scan == wire::Reply::SCAN_NONE) return Answer::Scan::kNone;
-  return scan == wire::Reply::SCAN_REQUIRED ? Answer::Scan::kRequired : Answer::Scan::kRefresh;
-}
-
 std::uint64_t ToNanoseconds(Duration duration) {
   return static_cast<std::uint64_t>(duration.count());
 }
@@ -108,6 +103,12 @@ Task<Answer> NameService::ListNames(const Query& query, std::string_view pattern
     list.set_max_age(ToNanoseconds(query.max_age));
     list.set_first_stamp(GetCurrentTime(query.directory, query.first_stamp));
     list.set_is_continuation(is_continuation);
+  });
+}
+
+Task<Answer> NameService::GetRefreshWork(const Query& query) {
+  co_return co_await SendRequest(query.directory, query.key, [&](wire::Request& request) {
+    request.set_refresh(ToNanoseconds(query.max_age));
   });
 }
 
@@ -237,7 +238,8 @@ void NameService::HandleReply(const wire::Reply& reply) {
   Answer& answer =
       entry->second->answer.emplace(Answer{.stamp = {.time = reply.stamp()},
                                            .first_stamp = {.time = reply.first_stamp()},
-                                           .scan = DecodeScan(reply.scan()),
+                                           .needs_scan = reply.needs_scan(),
+                                           .is_refresher = reply.is_refresher(),
                                            .is_provisional = reply.is_provisional(),
                                            .is_held = reply.is_held(),
                                            .is_unchanged = reply.is_unchanged(),

@@ -23,16 +23,12 @@ struct Query {
 };
 
 struct Answer {
-  enum class Scan : std::uint8_t {
-    kNone,
-    kRequired,  // The other fields are empty. The caller scans, calls StoreNames, and asks again.
-    kRefresh,   // The caller does the same in the background.
-  };
-
   Stamp stamp;
   Stamp first_stamp;
   std::vector<Entry> entries;  // A lookup has one, unless the name is absent.
-  Scan scan = Scan::kNone;
+  // The caller scans and calls StoreNames. A lookup or listing has no result, and is then repeated.
+  bool needs_scan = false;
+  bool is_refresher = false;  // The caller calls GetRefreshWork periodically.
   // A node's claims are unknown, so a change of case can hide a name from one scan.
   bool is_provisional = false;
   bool is_held = false;
@@ -93,6 +89,8 @@ class NameService {
                           bool requests_hold);
   Task<Answer> ListNames(const Query& query, std::string_view pattern, std::size_t max_entry_count,
                          bool is_continuation);
+  // Returns the scan and the entries that are due; see RefreshState.
+  Task<Answer> GetRefreshWork(const Query& query);
   // Returns true if the entry has had no claim since `stamp`.
   Task<bool> VerifyEntry(DirectoryId directory, std::string key, Stamp stamp);
 

@@ -5,7 +5,7 @@
 namespace godwit::names {
 namespace {
 
-constexpr std::size_t kMaxExaminedEntryCount = 2048;  // Per reply to a listing.
+constexpr std::size_t kMaxExaminedEntryCount = 2048;  // Per reply.
 
 // A scan of a large directory can outlast its names, which then stay valid until it ends.
 constexpr std::size_t kLargeDirectoryEntryCount = 4096;
@@ -16,6 +16,10 @@ constexpr Duration kScanTimeoutPerEntry = 20us;
 
 Duration GetAge(std::uint64_t stamp, std::uint64_t now) { return Duration(now - stamp); }
 Time ToTime(std::uint64_t stamp) { return Time(Duration(stamp)); }
+
+Duration GetScanTimeout(const EntryTable& entries) {
+  return kFirstScanTimeout + std::ssize(entries.GetCandidates()) * kScanTimeoutPerEntry;
+}
 
 void CopySpellings(const EntryTable::Candidate& candidate, wire::Entry& entry) {
   for (const std::string& spelling : candidate.spellings) entry.add_spellings(spelling);
@@ -53,6 +57,12 @@ void QueryServer::LookUpName(const Query& query) {
   const bool are_names_valid = AreNamesValid(query);
   const bool is_spelled =
       candidate != nullptr && std::ranges::count(candidate->spellings, lookup.spelling()) != 0;
+  if (!is_spelled) RecordNamesUse(query);
+  const EntryTable::CachedValue* cached = lookup.requests_hold() ? entries.FindValue(key) : nullptr;
+  if (cached != nullptr && query.max_age != Duration()) {
+    record.refresh.RecordValueUse(key, ToTime(query.stamp), GetAge(cached->read_stamp, query.stamp),
+                                  query.max_age);
+  }
   if (!are_names_valid && !is_spelled) {
     // A directory is scanned only once a name is not found as it is spelled.
     if (candidate != nullptr || lookup.absence_stamp() != 0 || entries.GetScanEndStamp() != 0) {
@@ -63,7 +73,6 @@ void QueryServer::LookUpName(const Query& query) {
   }
 
   wire::Reply& reply = AddReply(query);
-  if (are_names_valid) RequestRefresh(query, reply);
   if (candidate == nullptr) {
     reply.set_may_be_empty(!entries.HasSeenEntry());
     environment_.counters.Increment("names.absences");
@@ -88,12 +97,12 @@ void QueryServer::ListNames(const Query& query) {
   const wire::Request::List& list = query.request.list();
   const EntryTable& entries = query.record.entries;
   const bool are_names_valid = AreNamesValid(query);
+  if (!list.is_continuation()) RecordNamesUse(query);
   if (!are_names_valid && !(list.is_continuation() && entries.GetScanEndStamp() != 0)) {
     return AwaitScan(query);
   }
 
   wire::Reply& reply = AddReply(query);
-  if (are_names_valid) RequestRefresh(query, reply);
   const auto is_match = [&](const std::string& spelling) {
     return match_pattern_(list.pattern(), spelling);
   };
@@ -111,6 +120,35 @@ void QueryServer::ListNames(const Query& query) {
     CopySpellings(candidate->second, entry);
     CopyValue(query.record, candidate->first, kValueAgeFactor * query.max_age,
               /*needs_permissions=*/false, query.stamp, entry);
+  }
+}
+
+void QueryServer::PlanRefresh(DirectoryRecord& record, NodeId sender,
+                              const wire::Request& request) {
+  const std::uint64_t stamp = store_.TakeStamp();
+  const Time now = ToTime(stamp);
+  const Duration max_age(request.refresh());
+  const EntryTable& entries = record.entries;
+  const auto is_due = [&](std::uint64_t read_stamp) {
+    return RefreshState::IsDue(GetAge(read_stamp, stamp), max_age);
+  };
+  wire::Reply& reply = *outbox_.GetMessage(sender).add_replies();
+  reply.set_id(request.id());
+  reply.set_stamp(stamp);
+  if (!record.refresh.ContinueRefresh(sender, now, max_age + GetScanTimeout(entries))) return;
+  reply.set_is_refresher(true);
+
+  if (record.refresh.NeedsNames(now) && entries.GetScanEndStamp() != 0 &&
+      is_due(entries.GetScanEndStamp()) && now >= record.scan.deadline) {
+    StartScan(record, stamp);
+    record.scan.is_refresh = GetAge(entries.GetScanEndStamp(), stamp) < max_age;
+    reply.set_needs_scan(true);
+  }
+  for (const auto& [key, deadline] : record.refresh.GetValueKeys()) {
+    const EntryTable::CachedValue* cached = entries.FindValue(key);
+    if (cached == nullptr || !is_due(cached->read_stamp)) continue;
+    CopySpellings(*entries.FindCandidate(key), *reply.add_entries());
+    if (std::cmp_equal(reply.entries_size(), kMaxExaminedEntryCount)) break;
   }
 }
 
@@ -177,25 +215,24 @@ wire::Reply& QueryServer::AddReply(const Query& query) {
   reply.set_stamp(query.stamp);
   reply.set_first_stamp(query.first_stamp);
   reply.set_is_provisional(query.record.is_provisional);
+  reply.set_is_refresher(
+      query.max_age != Duration() &&
+      query.record.refresh.TryAppoint(query.sender, ToTime(query.stamp), query.max_age));
   return reply;
 }
 
-void QueryServer::RequestRefresh(const Query& query, wire::Reply& reply) {
-  DirectoryRecord& record = query.record;
-  if (query.max_age == Duration() || ToTime(query.stamp) < record.scan.deadline ||
-      GetAge(record.entries.GetScanEndStamp(), query.stamp) < query.max_age * 2 / 3) {
-    return;
-  }
-  StartScan(record, query.stamp);
-  record.scan.is_refresh = true;
-  reply.set_scan(wire::Reply::SCAN_REFRESH);
+void QueryServer::RecordNamesUse(const Query& query) {
+  const std::uint64_t scan_stamp = query.record.entries.GetScanEndStamp();
+  if (scan_stamp == 0 || query.max_age == Duration()) return;
+  query.record.refresh.RecordNamesUse(ToTime(query.stamp), GetAge(scan_stamp, query.stamp),
+                                      query.max_age);
 }
 
 void QueryServer::AwaitScan(const Query& query) {
   DirectoryRecord& record = query.record;
   if (ToTime(query.stamp) >= record.scan.deadline) {
     StartScan(record, query.stamp);
-    return AddReply(query).set_scan(wire::Reply::SCAN_REQUIRED);
+    return AddReply(query).set_needs_scan(true);
   }
   wire::Request& request = record.scan.waiters.emplace_back(query.sender, query.request).request;
   if (request.has_look_up()) {
@@ -213,9 +250,8 @@ void QueryServer::AwaitScan(const Query& query) {
 
 void QueryServer::StartScan(DirectoryRecord& record, std::uint64_t stamp) {
   environment_.counters.Increment("names.scans");
-  const auto entry_count = static_cast<std::int64_t>(record.entries.GetCandidates().size());
   ScanState& scan = record.scan;
-  scan.timeout = std::max(2 * scan.timeout, kFirstScanTimeout + entry_count * kScanTimeoutPerEntry);
+  scan.timeout = std::max(2 * scan.timeout, GetScanTimeout(record.entries));
   scan.deadline = ToTime(stamp) + scan.timeout;
 }
 

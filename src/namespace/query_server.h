@@ -18,6 +18,7 @@ class QueryServer {
 
   // For a LookUp or a List.
   void HandleQuery(DirectoryRecord& record, NodeId sender, const wire::Request& request);
+  void PlanRefresh(DirectoryRecord& record, NodeId sender, const wire::Request& request);
   void VerifyEntry(const DirectoryRecord& record, NodeId sender, const wire::Request& request);
   void StoreEntry(DirectoryRecord& record, NodeId sender, const wire::Request& request);
   void StoreNames(DirectoryRecord& record, NodeId sender, const wire::Request& request);
@@ -46,7 +47,7 @@ class QueryServer {
   void ListNames(const Query& query);
   static bool AreNamesValid(const Query& query);
   wire::Reply& AddReply(const Query& query);
-  void RequestRefresh(const Query& query, wire::Reply& reply);
+  static void RecordNamesUse(const Query& query);
   void AwaitScan(const Query& query);
   void StartScan(DirectoryRecord& record, std::uint64_t stamp);
   void ResumeWaiters(DirectoryRecord& record);

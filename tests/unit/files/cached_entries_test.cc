@@ -50,6 +50,29 @@ TEST_F(CachedEntriesTest, RequestsWithoutDataAccessMakeNoStorageCall) {
   EXPECT_EQ(call_count, 0);
 }
 
+TEST_F(CachedEntriesTest, DirectoryInUseIsReadAgainInTheBackground) {
+  simulation.RunFor(6s);
+  EXPECT_EQ(second.Stat("directory/other"), kObjectNameNotFound);
+  simulation.RunFor(6s);
+  EXPECT_EQ(second.Stat("directory/other"), kObjectNameNotFound);
+  volume.WriteFile("/share/directory/added", "direct");
+  simulation.RunFor(60s);
+
+  const auto stall = simulation.StallStorage();
+  EXPECT_EQ(first.Stat("directory/other"), kObjectNameNotFound);
+  simulation.EndStall(stall);
+  EXPECT_THAT(first.ListNames("directory"), ElementsAre("added", "file"));
+  simulation.RunFor(130s);
+  call_count = 0;
+  simulation.RunFor(60s);
+  EXPECT_EQ(call_count, 0);
+}
+
+TEST_F(CachedEntriesTest, DirectoryThatWasUsedOnceIsNotReadAgain) {
+  simulation.RunFor(60s);
+  EXPECT_EQ(call_count, 0);
+}
+
 TEST_F(CachedEntriesTest, SaveLeavesItsEntriesCached) {
   OpenFile file = first.Open("directory/new.tmp", MakeOptions("w", "", Disposition::kCreate));
   EXPECT_EQ(file.Write("newer"), kSuccess);

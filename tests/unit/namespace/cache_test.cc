@@ -98,18 +98,45 @@ TEST_F(CacheTest, AsksOneNodeToScanUntilItsTimeout) {
 TEST_F(CacheTest, ExpiresNamesAndKeepsConfirmedValuesLonger) {
   CacheNames(1, {"a"});
   CacheValue(1, "a", "old");
-  for (int round = 0; round < 8; ++round) {
-    simulation.RunFor(7s);
-    const Answer answer = LookUp(2, "a");
-    EXPECT_EQ(DescribeAnswer(answer), "old");
-    ASSERT_EQ(answer.scan, Answer::Scan::kRefresh);
-    StoreNames(2, answer.stamp, {"a"});
+  for (int round = 0; round < 5; ++round) {
+    simulation.RunFor(kMaxAge);
+    EXPECT_EQ(GetState(2, "a"), "unknown");
+    CacheNames(2, {"a"});
+    EXPECT_EQ(GetState(2, "a"), "old");
+    EXPECT_EQ(GetState(2, "b"), "absent");
   }
-  simulation.RunFor(5s);
+  simulation.RunFor(kMaxAge);
+  CacheNames(2, {"a"});
   EXPECT_EQ(GetState(2, "a"), "unknown");
-  EXPECT_EQ(GetState(2, "b"), "absent");
-  simulation.RunFor(5s);
-  EXPECT_EQ(GetState(2, "b"), "scan");
+}
+
+TEST_F(CacheTest, HasOneNodeRefreshWhatStaysInUse) {
+  const Query query{directory, "", kMaxAge};
+  const auto get_work = [&](int node) {
+    return simulation.RunTask(nodes[node].names.GetRefreshWork(query));
+  };
+  CacheNames(1, {"a", "directory"});
+  CacheValue(1, "a", "file");
+  CacheValue(1, "directory", "old");
+  EXPECT_FALSE(LookUp(2, "b").is_refresher);
+  EXPECT_FALSE(LookUp(2, "directory", {}, /*requests_hold=*/true).is_refresher);
+
+  simulation.RunFor(6s);
+  EXPECT_FALSE(LookUp(2, "a").is_refresher);
+  EXPECT_TRUE(LookUp(2, "b").is_refresher);
+  EXPECT_FALSE(LookUp(3, "directory", {}, /*requests_hold=*/true).is_refresher);
+  EXPECT_FALSE(get_work(3).is_refresher);
+  int round_count = 0;
+  for (Answer work = get_work(2); work.is_refresher; work = get_work(2), ++round_count) {
+    ASSERT_TRUE(work.needs_scan);
+    ASSERT_EQ(work.entries.size(), 1);
+    StoreNames(2, work.stamp, {"a", "directory"});
+    StoreValue(2, work.entries.front().spellings.front(), work.stamp, "new");
+    EXPECT_FALSE(get_work(2).needs_scan);
+    simulation.RunFor(7s);
+  }
+  EXPECT_EQ(round_count, 18);  // For 120 s after the last use.
+  EXPECT_EQ(GetState(3, "directory"), "new");
 }
 
 TEST_F(CacheTest, MergesALargeScanInParts) {

@@ -135,12 +135,12 @@ void NameClusterTest::CacheValue(int node, const std::string& name, std::string 
 
 void NameClusterTest::CacheNames(int node, const std::vector<std::string>& stored_names) {
   const Answer answer = simulation.RunTask(StartListing(node));
-  ASSERT_NE(answer.scan, Answer::Scan::kNone);
+  ASSERT_TRUE(answer.needs_scan);
   StoreNames(node, answer.stamp, stored_names);
 }
 
 std::string NameClusterTest::DescribeAnswer(const Answer& answer) {
-  if (answer.scan == Answer::Scan::kRequired) return "scan";
+  if (answer.needs_scan) return "scan";
   if (answer.entries.empty()) return "absent";
   return answer.entries.front().value.value_or(Value{.info = "unknown"}).info;
 }

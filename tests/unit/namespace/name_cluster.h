@@ -60,11 +60,11 @@ class NameClusterTest : public testing::Test {
     return simulation.RunTask(StartLookUp(node, std::move(name), absence_stamp, requests_hold));
   }
   Task<Answer> StartListing(int node);
-  Task<Claim> StartClaim(int node, std::string name, bool recalls_holds = false) {
+  Task<Claim> StartClaim(int node, const std::string& name, bool recalls_holds = false) {
     return nodes[node].names.ClaimEntry(directory, name, name, recalls_holds);
   }
-  Claim ClaimEntry(int node, std::string name) {
-    return simulation.RunTask(StartClaim(node, std::move(name)));
+  Claim ClaimEntry(int node, const std::string& name) {
+    return simulation.RunTask(StartClaim(node, name));
   }
 
   Value MakeValue(int node, std::string info);

@@ -15,6 +15,7 @@ from .injector import create_control
 from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command, start_process, wait_until
 
 GODWIT = PROGRAM_DIRECTORY / "godwit"
+SMB_PORT = 4456  # The recorder's default: the native port plus 1.
 MONITORING_PORT = 4459
 
 
@@ -106,6 +107,7 @@ class Cluster:
             arguments += ["--public-address", network.get_public_address(host)]
             monitoring_address = f"{network.get_address(host)}:{MONITORING_PORT}"
             arguments += ["--set", f"{host}:monitoring.address={monitoring_address}"]
+        arguments += ["--set", f"smb.port={SMB_PORT}"]
         for setting in ("state_directory=state", "cluster.fencing=process", *network.settings):
             arguments += ["--set", setting]
         settings = [*storage.settings, *settings]

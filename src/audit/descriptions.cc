@@ -56,7 +56,7 @@ std::string DescribeUpdate(const access::DescriptorUpdate& update) {
   return fmt::to_string(fmt::join(parts, " "));
 }
 
-std::optional<Event> DescribeRequest(const proto::AdminRequest& request) {
+std::optional<Event> DescribeRequest(const proto::AdminRequest& request, Status status) {
   const FieldDescriptor* body =
       proto::AdminRequest::descriptor()->FindFieldByNumber(request.body_case());
   if (body == nullptr || body->options().GetExtension(proto::idempotency) == proto::READ_ONLY ||
@@ -69,12 +69,14 @@ std::optional<Event> DescribeRequest(const proto::AdminRequest& request) {
       (request.has_database_restore() && !request.database_restore().chunk().is_last())) {
     return std::nullopt;
   }
+  Event event{.type = body->name(), .status = status};
+  // Any user can send a request of 2 MiB, whose text would take long to build.
+  if (status == Status::kAccessDenied) return event;
   proto::AdminRequest copy = request;
   RemoveSecrets(copy);
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetUseUtf8StringEscaping(true);
-  Event event{.type = body->name()};
   printer.PrintToString(proto::AdminRequest::GetReflection()->GetMessage(copy, body),
                         &event.detail);
   absl::StripTrailingAsciiWhitespace(&event.detail);

@@ -13,8 +13,8 @@ namespace godwit::audit {
 
 std::string DescribeUpdate(const access::DescriptorUpdate& update);
 
-// Returns the type and the detail, which has no password or key. Returns nullopt for a request that
-// only reads, and for the contents of the applications' databases.
-std::optional<Event> DescribeRequest(const proto::AdminRequest& request);
+// Returns the type, the status and the detail, which has no password or key. Returns nullopt for a
+// request that only reads, and for the contents of the applications' databases.
+std::optional<Event> DescribeRequest(const proto::AdminRequest& request, Status status);
 
 }  // namespace godwit::audit

@@ -58,6 +58,7 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_share_refresh()) {
     co_return co_await inspector_->RefreshShare(request.share_refresh().name());
   }
+  if (request.has_audit_query()) co_return co_await audit_log_.QueryLog(request.audit_query());
   if (request.has_force_close()) {
     co_return co_await inspector_->ForceClose(user, request.force_close());
   }

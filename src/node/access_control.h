@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "audit/audit_log.h"
 #include "identity/identity_service.h"
 #include "inspection/inspector.h"
 #include "node/cluster_administration.h"
@@ -16,10 +17,11 @@ namespace godwit::node {
 class AccessControl final : public sessions::AccessPolicy {
  public:
   // `inspector` may still be under construction.
-  AccessControl(identity::IdentityService& identities, persistent::Administration& databases,
-                ClusterAdministration& cluster, ClusterSettings& settings,
-                inspection::Inspector* inspector)
+  AccessControl(identity::IdentityService& identities, audit::AuditLog& audit_log,
+                persistent::Administration& databases, ClusterAdministration& cluster,
+                ClusterSettings& settings, inspection::Inspector* inspector)
       : identities_(identities),
+        audit_log_(audit_log),
         databases_(databases),
         cluster_(cluster),
         settings_(settings),
@@ -37,6 +39,7 @@ class AccessControl final : public sessions::AccessPolicy {
   }
   Task<sessions::AdminResult> Administer(const sessions::User& user,
                                          const proto::AdminRequest& request) override;
+  void RecordEvent(audit::Event event) override { audit_log_.RecordEvent(std::move(event)); }
   const access::IdentityMap& GetIdentityMap() const override {
     return identities_.GetIdentityMap();
   }
@@ -50,6 +53,7 @@ class AccessControl final : public sessions::AccessPolicy {
   Task<bool> MayAdminister(const sessions::User& user, const proto::AdminRequest& request);
 
   identity::IdentityService& identities_;
+  audit::AuditLog& audit_log_;
   persistent::Administration& databases_;
   ClusterAdministration& cluster_;
   ClusterSettings& settings_;

@@ -72,7 +72,9 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, files_, options.smb),
       settings_(databases_, record_loop.cryptography, administration_, daemon_),
-      access_control_(identities_, database_administration_, administration_, settings_,
+      audit_log_(environment_, record_loop.storage, options.membership.cluster_directory,
+                 options.audit),
+      access_control_(identities_, audit_log_, database_administration_, administration_, settings_,
                       &inspector_),
       sessions_({environment_, lease_, files_, access_control_, options.sessions},
                 {.generate_random_bytes = std::bind_front(
@@ -121,6 +123,7 @@ void Node::HandleView(const cluster_log::View& view) {
   addresses_.HandleView(view);
   databases_.HandleView(view);
   files_.HandleView(view);
+  audit_log_.HandleView(view);
   inspector_.HandleView(view);
   sessions_.HandleView(view);
   handover_.HandleView(view);

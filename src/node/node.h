@@ -26,6 +26,7 @@ struct Options {
   persistent::Options persistent;
   names::Options names;
   files::FileServiceOptions files;
+  audit::Options audit;
   sessions::Limits sessions;
   handover::ClientAddresses client_addresses;
   SmbEndpoints smb;
@@ -73,6 +74,7 @@ class Node {
   Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options);
 
   sessions::SessionManager& GetSessionManager() { return sessions_; }
+  audit::AuditLog& GetAuditLog() { return audit_log_; }
   identity::IdentityService& GetIdentityService() { return identities_; }
 
   // Makes a new node known, as `options` describes it, so that it can join.
@@ -129,6 +131,7 @@ class Node {
   files::FileService files_;
   ClusterAdministration administration_;
   ClusterSettings settings_;
+  audit::AuditLog audit_log_;
   AccessControl access_control_;
   sessions::SessionManager sessions_;
   inspection::Inspector inspector_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "audit/event.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "files/tree.h"
@@ -19,7 +20,7 @@ using identity::User;
 using AdminError = persistent::Error;
 using AdminResult = Result<proto::AdminResponse, AdminError>;
 
-// Decides who may log on, use a share and administer the cluster.
+// Decides who may log on, use a share and administer the cluster, and records what they do.
 class AccessPolicy {
  public:
   virtual ~AccessPolicy() = default;
@@ -38,6 +39,8 @@ class AccessPolicy {
 
   // Fails with kAccessDenied unless `user` is an administrator now.
   virtual Task<AdminResult> Administer(const User& user, const proto::AdminRequest& request) = 0;
+
+  virtual void RecordEvent(audit::Event event) = 0;
 
   virtual const access::IdentityMap& GetIdentityMap() const = 0;
   virtual identity::LogonService& GetLogonService() = 0;

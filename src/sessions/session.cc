@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "audit/descriptions.h"
 #include "effects/work_quota.h"
 #include "records/leases/lease_breaker.h"
 #include "sessions/durable/durable_service.h"
@@ -204,19 +205,6 @@ files::Handle& Session::RemoveHandle(HandleId handle_id) {
   return *entry.handle;
 }
 
-Task<Status> Session::CallOnHandle(HandleId handle_id, AddNameMethod method,
-                                   std::string_view new_path, bool can_replace) {
-  const auto entry = handles_.find(handle_id);
-  if (entry == handles_.end()) co_return Status::kFileClosed;
-  const DurableHandlePointer durable = entry->second.durable;
-  const auto tree = co_await FindTree(entry->second.tree_id);
-  if (!tree) co_return tree.error();
-  const Status status =
-      co_await CallOnHandle<Status>(handle_id, method, new_path, can_replace, tree->get());
-  if (durable) GetDurableTable().GetBackups().Store(*durable);  // With the new path.
-  co_return status;
-}
-
 Result<files::HandleInfo> Session::GetHandleInfo(HandleId handle_id) const {
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) return Fail(Status::kFileClosed);
@@ -254,6 +242,13 @@ Task<Duration> Session::ConfirmLease() {
 Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
   ++admin_request_count_;
   AdminResult result = co_await context_.policy.Administer(user_, request);
+  if (auto description =
+          audit::DescribeRequest(request, result ? Status::kSuccess : result.error().status)) {
+    audit::Event event = MakeEvent(description->type);
+    event.detail = std::move(description->detail);
+    event.status = description->status;
+    context_.policy.RecordEvent(std::move(event));
+  }
   co_await context_.lease.WaitUntilValid();
   if (--admin_request_count_ == 0) state_change_.NotifyAll();
   co_return result;

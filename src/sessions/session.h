@@ -69,6 +69,13 @@ struct OpenedFile {
   std::optional<Duration> durable_timeout;   // If the open has made the handle durable.
 };
 
+// The target of a rename, or of a new hard link.
+struct NewName {
+  std::string_view path;
+  bool can_replace = false;
+  bool is_link = false;
+};
+
 // Lets a lock request wait; see records::LockWait.
 struct WaitOptions {
   RequestId request_id{};
@@ -169,6 +176,16 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // end passes it to ChangeLocks, which continues it.
   bool HasImportedRequest(RequestId request_id) const;
 
+  // These call the methods of FileService whose effect the audit log records.
+  Task<Status> SetDeletePending(HandleId handle_id, bool is_delete_pending);
+  Task<Status> DeletePath(TreeId tree_id, std::string_view path);
+  // The new name is a path, so it is added with the permissions that the user has now.
+  Task<Status> AddName(HandleId handle_id, NewName name);
+  Task<Status> AddName(TreeId tree_id, std::string_view path, NewName name);
+  Task<Status> SetDescriptor(HandleId handle_id, access::DescriptorUpdate update);
+  Task<Status> SetPathDescriptor(TreeId tree_id, std::string_view path,
+                                 access::DescriptorUpdate update, bool inherits);
+
   // These call any other method of FileService:
   //
   //   co_await session.CallOnHandle(handle_id, &files::FileService::Write, offset, data);
@@ -191,11 +208,6 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
   }
-
-  // Rename and CreateHardLink name a path, so they use the permissions that the user has now.
-  using AddNameMethod = decltype(&files::FileService::Rename);
-  Task<Status> CallOnHandle(HandleId handle_id, AddNameMethod method, std::string_view new_path,
-                            bool can_replace);
 
   template <typename Value, typename... Parameters>
   Task<Value> CallOnTree(TreeId tree_id,
@@ -290,6 +302,12 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
       return Fail(status);
     }
   }
+
+  audit::Event MakeEvent(std::string_view type) const;
+  audit::Event MakeEvent(std::string_view type, TreeId tree_id, std::string_view path) const;
+  audit::Event MakeEvent(std::string_view type, HandleId handle_id) const;
+  // Records `event` if the change may have taken effect. Returns `status`.
+  Status RecordChange(audit::Event&& event, Status status);
 
   // Changes whenever a result of AuthorizeTree may have changed.
   std::uint64_t GetPolicyVersion() const { return context_.policy.GetVersion() + logon_count_; }

@@ -91,6 +91,11 @@ void SessionManager::ReportLogonFailure(std::string_view protocol, const LogonAt
                                         std::string_view cause) {
   constexpr std::size_t kMaxLoggedNameSize = 64;
   context_.environment.counters.Increment("sessions.logon_failures");
+  context_.policy.RecordEvent({.type = "logon",
+                               .user = attempt.name.substr(0, kMaxLoggedNameSize),
+                               .client_address = attempt.client_address,
+                               .detail = std::string(cause),
+                               .status = Status::kLogonFailure});
   context_.environment.logger.info("{} logon failed: user={:?} client={}{}", protocol,
                                    attempt.name.substr(0, kMaxLoggedNameSize),
                                    attempt.client_address,
@@ -115,6 +120,9 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
   session->attachment_ = std::move(attachment);
   context_.environment.counters.Increment("sessions.started");
+  audit::Event event = session->MakeEvent("logon");
+  event.detail = "at " + session->attachment_.server_address;
+  context_.policy.RecordEvent(std::move(event));
   return session;
 }
 

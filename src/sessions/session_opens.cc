@@ -18,6 +18,12 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   }
   const OperationTracker::Scope change(path_changes_);
   options.session = GetId();
+  std::optional<audit::Event> deletion;
+  if (options.is_delete_on_close) {
+    deletion = MakeEvent("delete", tree_id, path);
+    if (!options.stream_name.empty()) deletion->path.append(":").append(options.stream_name);
+    deletion->detail = "on close";
+  }
   records::BreakWait own_wait(GetId());
   if (options.break_wait == nullptr) options.break_wait = &own_wait;
   PendingOpen pending{{}, tree_id, options.break_wait};
@@ -30,6 +36,8 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
       GetLeases().MayGainWriteCaching(*opened->handle->claim, *options.lease)) {
     co_await GetDurableTable().WithdrawBackups(*GetLeases().FindHandle(*options.lease->key));
   }
+  // Nothing revokes this deletion, and the close can happen on another node, without a client.
+  if (opened && deletion) context_.policy.RecordEvent(*std::move(deletion));
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
 
   const bool is_connected = trees_.contains(tree_id);

@@ -3,6 +3,7 @@ godwit_add_executable(godwit
     acl_adopt_command.cc
     acl_commands.cc
     acl_text.cc
+    audit_command.cc
     backup_commands.cc
     certificate_commands.cc
     client_names.cc

@@ -9,6 +9,7 @@ void AddFileCommands(Command root);
 void AddTransferCommands(Command root);
 void AddAclCommands(Command root);
 void AddAclAdoptCommand(Command acl);
+void AddAuditCommand(Command root);
 void AddLockCommands(Command root);
 void AddNodeCommands(Command root);
 void AddMaintenanceCommands(Command node);

@@ -11,6 +11,7 @@ void AddCommands(Command root) {
   AddLockCommands(root);
   AddNodeCommands(root);
   AddSessionCommands(root);
+  AddAuditCommand(root);
   AddDiagnosticCommands(root);
   AddDoctorCommands(root);
   AddConfigurationCommands(root);

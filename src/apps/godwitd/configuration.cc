@@ -212,6 +212,9 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
       configuration.io_thread_count = count.GetInteger(0, platform::kMaxIoThreadCount);
     }
   }
+  if (const Setting size = root["audit"]["max_size_mib"]; size.IsPresent()) {
+    configuration.node.audit.max_node_size = size.GetInteger(1, 1 << 24) << 20;
+  }
   const Setting memory_budget = root["memory_budget_mib"];
   configuration.node.sessions.max_node_memory_bytes =
       memory_budget.IsPresent() ? memory_budget.GetInteger(16, 1 << 24) << 20

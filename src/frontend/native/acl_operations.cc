@@ -146,9 +146,8 @@ Task<Status> SetAcl(sessions::Session& session, Exchange& exchange) {
     exchange.GetResponse().set_error_message(std::move(update.error()));
     co_return Status::kInvalidParameter;
   }
-  co_return co_await session.CallOnTree(TreeId{request.tree_id()}, &FileService::SetPathDescriptor,
-                                        request.path(), *std::move(update),
-                                        request.dacl().inherits());
+  co_return co_await session.SetPathDescriptor(TreeId{request.tree_id()}, request.path(),
+                                               *std::move(update), request.dacl().inherits());
 }
 
 }  // namespace godwit::frontend::native

@@ -207,8 +207,7 @@ Task<Status> SetInfo(Session& session, const proto::SetInfoRequest& request) {
     status = co_await session.CallOnHandle(handle_id, &FileService::SetAttributes, update);
   }
   if (status == Status::kSuccess && request.has_is_delete_pending()) {
-    status = co_await session.CallOnHandle(handle_id, &FileService::SetDeletePending,
-                                           request.is_delete_pending());
+    status = co_await session.SetDeletePending(handle_id, request.is_delete_pending());
   }
   co_return status;
 }
@@ -235,16 +234,11 @@ Task<Status> ListDirectory(Session& session, Exchange& exchange) {
   co_return Status::kSuccess;
 }
 
-// Renames or creates a hard link.
-Task<Status> AddName(Session& session, const proto::RenameRequest& request,
-                     decltype(&FileService::Rename) handle_method,
-                     decltype(&FileService::RenamePath) path_method) {
-  if (request.handle_id() != 0) {
-    return session.CallOnHandle(HandleId{request.handle_id()}, handle_method, request.new_path(),
-                                request.replace());
-  }
-  return session.CallOnTree(TreeId{request.tree_id()}, path_method, request.path(),
-                            request.new_path(), request.replace());
+Task<Status> AddName(Session& session, const proto::RenameRequest& request, bool is_link) {
+  const sessions::NewName name{request.new_path(), request.replace(), is_link};
+  return request.handle_id() != 0
+             ? session.AddName(HandleId{request.handle_id()}, name)
+             : session.AddName(TreeId{request.tree_id()}, request.path(), name);
 }
 
 Task<Status> AnswerEcho(Session& session, Exchange& exchange) {
@@ -300,13 +294,11 @@ Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
       return session.CallOnTree(TreeId{request.make_directory().tree_id()},
                                 &FileService::CreateDirectory, request.make_directory().path());
     case proto::Request::kRename:
-      return AddName(session, request.rename(), &FileService::Rename, &FileService::RenamePath);
+      return AddName(session, request.rename(), /*is_link=*/false);
     case proto::Request::kHardLink:
-      return AddName(session, request.hard_link(), &FileService::CreateHardLink,
-                     &FileService::LinkPath);
+      return AddName(session, request.hard_link(), /*is_link=*/true);
     case proto::Request::kRemove:
-      return session.CallOnTree(TreeId{request.remove().tree_id()}, &FileService::DeletePath,
-                                request.remove().path());
+      return session.DeletePath(TreeId{request.remove().tree_id()}, request.remove().path());
     case proto::Request::kGetAcl:
       return GetAcl(session, exchange);
     case proto::Request::kSetAcl:

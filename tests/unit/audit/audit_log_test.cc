@@ -176,7 +176,9 @@ TEST_F(AuditLogTest, OldestSegmentsAreRemovedAndTheLogSaysSo) {
 
 TEST(DescribeRequestTest, OmitsReadsPasswordsAndKeys) {
   const auto describe = [](const std::string& text) {
-    return DescribeRequest(ParseText<proto::AdminRequest>(text)).value_or(Event()).detail;
+    return DescribeRequest(ParseText<proto::AdminRequest>(text), Status::kSuccess)
+        .value_or(Event())
+        .detail;
   };
   EXPECT_EQ(describe("user_list { start_after: 'a' }"), "");
   EXPECT_EQ(describe("user_set { name: 'ü' password: 'secret' }"), R"(name: "ü" password: "***")");

@@ -65,6 +65,7 @@ class FakePolicy : public AccessPolicy {
                                const proto::AdminRequest& /*request*/) override {
     co_return proto::AdminResponse();
   }
+  void RecordEvent(audit::Event /*event*/) override {}
   const access::IdentityMap& GetIdentityMap() const override { return identities_; }
   identity::LogonService& GetLogonService() override { return directory_; }
   identity::PrincipalLookup& GetPrincipalLookup() override { return directory_; }

@@ -1,0 +1,129 @@
+#include <map>
+
+#include <absl/time/clock.h>
+#include <absl/time/time.h>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <fmt/format.h>
+
+#include "apps/godwit/commands.h"
+#include "apps/godwit/output.h"
+
+namespace godwit::cli {
+namespace {
+
+struct Arguments {
+  std::string path;
+  std::string user;
+  std::string type;
+  std::optional<std::string> since;
+  std::optional<std::string> until;
+  std::uint32_t max_count = 1000;
+};
+
+using EventMap = std::multimap<absl::Time, boost::json::object>;
+
+Result<std::int64_t, Error> ParseTime(std::string_view option, const std::string& text) {
+  absl::Duration age;
+  if (absl::ParseDuration(text, &age)) return absl::ToUnixNanos(absl::Now() - age);
+  for (const char* format :
+       {absl::RFC3339_full, "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
+    absl::Time time;
+    if (absl::ParseTime(format, text, absl::LocalTimeZone(), &time, nullptr)) {
+      return absl::ToUnixNanos(time);
+    }
+  }
+  return FailUsage(fmt::format(
+      "{} {:?} is invalid; expected an age such as 90m or 48h, or YYYY-MM-DD [HH:MM[:SS]]", option,
+      text));
+}
+
+std::string GetField(const boost::json::object& event, const char* key) {
+  const boost::json::value* value = event.if_contains(key);
+  if (value == nullptr) return "";
+  return value->is_string() ? std::string(value->get_string()) : serialize(*value);
+}
+
+std::string DescribeEvent(const boost::json::object& event) {
+  std::vector<std::string> parts;
+  const std::string share = GetField(event, "share");
+  if (!share.empty()) parts.push_back(share + '/' + GetField(event, "path"));
+  if (event.contains("new_path"))
+    parts.push_back("to " + share + '/' + GetField(event, "new_path"));
+  for (const char* key : {"detail", "status"}) {
+    if (event.contains(key)) parts.push_back(GetField(event, key));
+  }
+  return fmt::to_string(fmt::join(parts, " "));
+}
+
+void PrintEvents(const EventMap& events, bool is_json) {
+  boost::json::array objects;
+  Table table = {{"TIME", "NODE", "TYPE", "USER", "CLIENT", "DETAIL"}};
+  for (const auto& [time, event] : events) {
+    objects.push_back(event);
+    table.push_back({absl::FormatTime("%Y-%m-%d %H:%M:%E3S", time, absl::LocalTimeZone()),
+                     GetField(event, "node"), GetField(event, "type"), GetField(event, "user"),
+                     GetField(event, "client"), DescribeEvent(event)});
+  }
+  is_json ? PrintJson(objects) : PrintTable(std::move(table));
+}
+
+Result<proto::AuditQueryRequest, Error> BuildQuery(const Arguments& arguments) {
+  if (arguments.max_count == 0) return FailUsage("--limit 0 is invalid; expected at least 1");
+  proto::AuditQueryRequest query;
+  query.set_path(arguments.path);
+  query.set_user(arguments.user);
+  query.set_type(arguments.type);
+  const auto since = arguments.since ? ParseTime("--since", *arguments.since) : 0;
+  const auto until = arguments.until ? ParseTime("--until", *arguments.until) : 0;
+  if (!since || !until) return Fail(since ? until.error() : since.error());
+  query.set_since(*since);
+  if (arguments.until) query.set_until(*until);
+  return query;
+}
+
+CommandTask QueryLog(Context& context, const Arguments& arguments) {
+  auto query = BuildQuery(arguments);
+  if (!query) co_return Fail(query.error());
+  EventMap events;
+  bool is_truncated = false;
+  do {
+    proto::AdminRequest request;
+    *request.mutable_audit_query() = *query;
+    const auto response = co_await context.session.SendAdminRequest(std::move(request));
+    if (!response) co_return Fail(response.error());
+    for (const std::string& line : response->audit_query().lines()) {
+      boost::json::object event = boost::json::parse(line).as_object();
+      absl::Time time;
+      absl::ParseTime(absl::RFC3339_full, GetField(event, "time"), &time, nullptr);
+      events.emplace(time, std::move(event));
+    }
+    for (; events.size() > arguments.max_count; is_truncated = true) events.erase(events.begin());
+    // The node can then skip what is older than all that will be shown.
+    if (is_truncated) query->set_since(absl::ToUnixNanos(events.begin()->first));
+    *query->mutable_position() = response->audit_query().next();
+  } while (!query->position().segment().empty());
+  PrintEvents(events, context.is_json);
+  if (is_truncated) {
+    fmt::print(stderr, "These are the newest {} events; see --limit and --until.\n", events.size());
+  }
+  co_return {};
+}
+
+}  // namespace
+
+void AddAuditCommand(Command root) {
+  Command audit = root.AddCommand(
+      "audit", "Show who has logged on, deleted, renamed, or changed permissions or settings",
+      "godwit audit data/hr/plan.txt\n"
+      "godwit audit --user 'CORP\\alice' --type delete --since 24h");
+  Arguments& arguments = audit.SetAction(QueryLog);
+  audit.AddOption("PATH", arguments.path, "SHARE/PATH, and everything below it");
+  audit.AddOption("--user NAME", arguments.user, "A user's name or SID");
+  audit.AddOption("--type TYPE", arguments.type, "Such as logon, delete, rename or set_acl");
+  audit.AddOption("--since TIME", arguments.since, "An age such as 48h, or YYYY-MM-DD [HH:MM]");
+  audit.AddOption("--until TIME", arguments.until, "Likewise");
+  audit.AddOption("--limit COUNT", arguments.max_count, "Show the newest COUNT (default: 1000)");
+}
+
+}  // namespace godwit::cli

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include <spdlog/common.h>
@@ -63,6 +64,7 @@ struct Configuration {
   platform::HostOptions host;
   node::Options node;
   frontend::smb::Options smb;
+  std::set<std::uint16_t> smb_ports;
   std::optional<BootstrapSettings> bootstrap;
 };
 

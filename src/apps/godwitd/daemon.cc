@@ -134,7 +134,7 @@ class Daemon {
                        {.max_connection_count = budget.connection_count}),
         smb_server_(record_.events, io_threads_, node_.GetSessionManager(), connection_registry_,
                     GetSmbOptions(configuration, budget)),
-        smb_port_(configuration.node.smb.port),
+        smb_ports_(configuration.smb_ports),
         client_endpoint_(configuration.client_endpoints.at(self_.id)),
         reconfigurator_(record_.environment, record_.events, record_.storage, cryptography_,
                         configuration, credentials, CreateReconfigurationHandlers()) {}
@@ -147,7 +147,7 @@ class Daemon {
     address_backend_->SetObserver(
         std::bind_front(&Hooks::HandleAddressChange, &monitoring_.GetHooks()));
     StartServer(native_server_, client_endpoint_.GetPort());
-    if (smb_port_) StartServer(smb_server_, *smb_port_);
+    for (const std::uint16_t port : smb_ports_) StartServer(smb_server_, port);
     log_.GetControlLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION,
                                  getpid(), self_.incarnation);
     std::jthread signal_thread([this] { HandleSignals(); });
@@ -299,7 +299,7 @@ class Daemon {
   Monitoring monitoring_;
   frontend::native::Server native_server_;
   frontend::smb::Server smb_server_;
-  const std::optional<std::uint16_t> smb_port_;
+  const std::set<std::uint16_t> smb_ports_;
   const platform::Endpoint client_endpoint_;
   Reconfigurator reconfigurator_;
   std::atomic<bool> should_restart_ = false;

@@ -16,7 +16,7 @@ Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
   return platform::Listener::Listen(loop_, endpoint,
                                     std::bind_front(&Server::AcceptConnection, this))
       .map([this](std::unique_ptr<platform::Listener> listener) {
-        listener_ = std::move(listener);
+        listeners_.push_back(std::move(listener));
       });
 }
 

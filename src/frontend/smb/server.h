@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "frontend/smb/client_connection.h"
 #include "platform/network/connection_registry.h"
@@ -37,7 +38,7 @@ class Server {
   platform::ConnectionRegistry& registry_;
   ServerContext context_;
   std::uint64_t last_connection_id_ = 0;
-  std::unique_ptr<platform::Listener> listener_;
+  std::vector<std::unique_ptr<platform::Listener>> listeners_;
 };
 
 }  // namespace godwit::frontend::smb

@@ -15,13 +15,14 @@ def create_cluster(directory, *hosts):
                        check=False)
 
 
-@pytest.mark.parametrize("hosts, client_address, smb_port", [
-    (["localhost"], "127.0.0.1:4455", 4456), (["192.0.2.1", "192.0.2.2"], "192.0.2.1:4455", 445)])
-def test_hosts_determine_addresses_and_the_smb_port(tmp_path, hosts, client_address, smb_port):
+@pytest.mark.parametrize("hosts, client_address, smb_table", [
+    (["localhost"], "127.0.0.1:4455", {"port": 4456}),
+    (["192.0.2.1", "192.0.2.2"], "192.0.2.1:4455", {"port": 445, "additional_port": 4456})])
+def test_hosts_determine_addresses_and_the_smb_port(tmp_path, hosts, client_address, smb_table):
     assert create_cluster(tmp_path, *hosts).returncode == 0
     configuration = tomllib.loads((tmp_path / "nodes/0/godwitd.toml").read_text())
     assert configuration["nodes"][0]["client_address"] == client_address
-    assert configuration["smb"]["port"] == smb_port
+    assert configuration["smb"] == smb_table
 
 
 @pytest.mark.parametrize("hosts, message", [

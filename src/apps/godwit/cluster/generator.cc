@@ -30,8 +30,11 @@ toml::array& GetArray(toml::table& table, std::string_view key) {
 }
 
 // Windows connects only to 445. A cluster on loopback addresses must run without privileges.
-int SelectSmbPort(const platform::Endpoint& client_address) {
-  return IsLoopbackAddress(client_address.GetAddress()) ? client_address.GetPort() + 1 : 445;
+toml::table BuildSmbTable(const platform::Endpoint& client_address) {
+  const int unprivileged_port = client_address.GetPort() + 1;
+  if (IsLoopbackAddress(client_address.GetAddress()))
+    return toml::table{{"port", unprivileged_port}};
+  return toml::table{{"port", 445}, {"additional_port", unprivileged_port}};
 }
 
 toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId id) {
@@ -50,7 +53,7 @@ toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId i
       {"bootstrap", toml::table{{"administrator", kAdministrator},
                                 {"password_file", kPasswordFile},
                                 {"shares", toml::table{{"data", (storage / "data").string()}}}}},
-      {"smb", toml::table{{"port", SelectSmbPort(definition.nodes.front().client_address)}}}};
+      {"smb", BuildSmbTable(definition.nodes.front().client_address)}};
   for (std::size_t index = 0; index < definition.nodes.size(); ++index) {
     AppendNodeTable(static_cast<NodeId>(index), definition.nodes[index], configuration);
   }

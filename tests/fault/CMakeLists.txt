@@ -64,7 +64,8 @@ function(godwit_add_test_daemon name)
   endforeach()
 endfunction()
 
-foreach(file files/deletion.cc files/rename.cc inspection/force_close.cc
+foreach(file files/deletion.cc files/modification_claims.cc files/rename.cc
+             inspection/force_close.cc
              membership/fencer.cc persistent/coordinator.cc persistent/submitter.cc
              records/master/takeover.cc records/origin/delegate.cc records/origin/hand_offs.cc
              recovery/report.cc)

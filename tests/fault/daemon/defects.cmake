@@ -79,6 +79,10 @@ insert_defect(files/deletion.cc
   "context.environment.counters.Increment(\"files.deletions\");"
   [[if (HasDefect("skipped-deletion")) co_return true;]])
 
+insert_defect(files/modification_claims.cc
+  "requests.push_back(claims_.ClaimEntry("
+  [[if (HasDefect("unclaimed-write")) continue;]])
+
 insert_defect(inspection/force_close.cc
   "const sessions::HandleId handle_id{"
   [[if (HasDefect("skipped-forced-close")) co_return Status::kSuccess;]])

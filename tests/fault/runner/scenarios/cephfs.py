@@ -1,5 +1,6 @@
 """Failures on a real CephFS, with Ceph's default timeouts and the shipped fence agent."""
 
+import dataclasses
 import functools
 import os
 import signal
@@ -15,7 +16,7 @@ from .network import block_directions, exclude_nodes
 SILENCE_TIME = 16
 
 # Saves by rename and locked updates of shared files, through both protocols. On ceph-fuse, a file
-# with several links cannot be replaced.
+# with several links loses its name if the node that replaces it fails.
 OFFICE_LOAD = LoadSize(
     session_count=24, smb_session_count=18, object_count=4, is_replacing=True, has_hard_links=False
 )
@@ -72,7 +73,9 @@ def fence_live_node(experiment):
             experiment.network.restore_connectivity()
 
 
-@register_cephfs_scenario("cephfs-mds-restart")
+@register_cephfs_scenario(
+    "cephfs-mds-restart", load_size=dataclasses.replace(OFFICE_LOAD, has_hard_links=True)
+)
 def restart_metadata_server(experiment):
     """The metadata server is down for 5 s; no session may end."""
     with experiment.record_fault("restart", extends_deadlines=True, resets_times=True):

@@ -6,6 +6,7 @@ import time
 
 from ..load import LoadSize
 from ..scenario import register_scenario
+from ..storage import FaultyStorage
 from .recovery import fail_at_event
 
 # Few objects, so that every node uses each name often.
@@ -42,4 +43,24 @@ def kill_at_name_changes(experiment):
 @register_tree_scenario("defect-cached-time", defect="cached-time", expected_rule="stale_time")
 def run_without_faults(experiment):
     """The load runs for 5 s on nodes that reuse an answer of the storage for 100 ms."""
+    time.sleep(5)
+
+
+# On a local file system, a stat reads the storage.
+register_fuse_tree_scenario = functools.partial(
+    register_tree_scenario, needs_root=True, storage=FaultyStorage, fencing="kill"
+)
+
+
+@register_fuse_tree_scenario("names-kill-cached", node_count=4, required_answers=TREE_ANSWERS)
+def kill_with_cached_entries(experiment):
+    """Nodes are killed as they create, rename and delete, while directory records answer stats."""
+    kill_at_name_changes(experiment)
+
+
+@register_fuse_tree_scenario(
+    "defect-unclaimed-write", defect="unclaimed-write", expected_rule="stale_size"
+)
+def run_without_claims(experiment):
+    """The load runs for 5 s on nodes whose writes leave the cached entry as it is."""
     time.sleep(5)

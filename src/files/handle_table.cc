@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "files/share_roots.h"
+#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 
@@ -68,25 +69,48 @@ std::unique_ptr<Handle> HandleTable::ExtractHandle(Handle& handle) {
 }
 
 PathUse HandleTable::FindUseBelow(std::string_view directory) const {
-  const auto has_opened_path = [this](const Handle& handle) {
-    const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
-    return !handle.is_opening && (link == nullptr || link->names.empty());
-  };
+  PathUse result = PathUse::kNone;
+  VisitUsesBelow(directory, [&result](const records::HandleClaim& /*claim*/, PathUse use) {
+    result = std::max(result, use);
+    return result != PathUse::kOpen;
+  });
+  return result;
+}
+
+Task<> HandleTable::BreakLeasesBelow(std::string_view directory) {
+  std::set<records::RecordKey> files;
+  bool are_all_cached = true;
+  VisitUsesBelow(directory, [&](const records::HandleClaim& claim, PathUse use) {
+    if (use != PathUse::kOpen) return true;
+    const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(claim);
+    are_all_cached &= lease && HasAny(lease->caching, records::Caching::kHandle);
+    files.insert(claim.file->key);
+    return are_all_cached;
+  });
+  if (are_all_cached) co_await locks_.GetLeaseBreaker().BreakOwnHandleLeases(std::move(files));
+}
+
+void HandleTable::VisitUsesBelow(
+    std::string_view directory,
+    absl::FunctionRef<bool(const records::HandleClaim&, PathUse)> visitor) const {
   const std::string prefix = JoinPath(directory, "");
   for (auto entry = groups_.lower_bound({prefix, 0});
        entry != groups_.end() && entry->first.first.starts_with(prefix); ++entry) {
-    if (std::ranges::any_of(entry->second->handles, has_opened_path)) return PathUse::kOpen;
+    for (const Handle& handle : entry->second->handles) {
+      const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
+      const bool has_opened_path = !handle.is_opening && (link == nullptr || link->names.empty());
+      if (has_opened_path && !visitor(*handle.claim, PathUse::kOpen)) return;
+    }
   }
-  PathUse use = PathUse::kNone;
+  bool is_visiting = true;
   locks_.VisitRenamedLinks(
-      [&](records::HandleClaim&, const locking::LinkState& link, bool is_open) {
+      [&](records::HandleClaim& claim, const locking::LinkState& link, bool is_open) {
         const auto is_below = [&](const locking::LinkName& name) {
           return IsBelow(name.path, directory);
         };
-        if (std::ranges::any_of(link.names, is_below))
-          use = std::max(use, is_open ? PathUse::kOpen : PathUse::kClosing);
+        if (is_visiting && std::ranges::any_of(link.names, is_below))
+          is_visiting = visitor(claim, is_open ? PathUse::kOpen : PathUse::kClosing);
       });
-  return use;
 }
 
 std::vector<locking::LinkName> GetCandidateNames(const Handle& handle,

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "effects/wait_queue.h"
 #include "files/handle.h"
 #include "files/location.h"
@@ -47,7 +49,7 @@ class HandleTable {
     Kind kind_;
   };
 
-  HandleTable(Scheduler& scheduler, const records::LockService& locks)
+  HandleTable(Scheduler& scheduler, records::LockService& locks)
       : locks_(locks), progress_(scheduler) {}
   ~HandleTable();
 
@@ -62,6 +64,8 @@ class HandleTable {
   // Visits only the handles below `directory`, and those whose file was renamed while it was open.
   // Ignores handles whose open is in progress, and may still fail.
   PathUse FindUseBelow(std::string_view directory) const;
+  // Lets clients close the handles below `directory`, if they may only be caching all of them.
+  Task<> BreakLeasesBelow(std::string_view directory);
 
   // Resumes when a call ends that a close or an unlock waits for, or after NotifyProgress. All
   // handles share the queue, since few calls overlap with one of those.
@@ -69,7 +73,11 @@ class HandleTable {
   void NotifyProgress() { progress_.NotifyAll(); }
 
  private:
-  const records::LockService& locks_;
+  // `visitor` returns false to stop. See FindUseBelow.
+  void VisitUsesBelow(std::string_view directory,
+                      absl::FunctionRef<bool(const records::HandleClaim&, PathUse)> visitor) const;
+
+  records::LockService& locks_;
   std::map<HandleGroup::Key, std::unique_ptr<HandleGroup>> groups_;
   std::size_t handle_count_ = 0;
   WaitQueue progress_;

@@ -355,8 +355,10 @@ Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) 
   const HandleTable::Call call(context_->handles, handle);
   const auto info = co_await QueryInfo(handle);
   if (!info) co_return info.error();
-  if (size >= info->size) co_return Status::kSuccess;
-  co_return co_await SetSize(handle, size);
+  if (size < info->size) co_return co_await SetSize(handle, size);
+  // As in Windows, it ends other clients' caching even so.
+  if (!handle.stream) std::ignore = co_await context_->locks.ReserveSizeChange(*handle.claim);
+  co_return Status::kSuccess;
 }
 
 }  // namespace godwit::files

@@ -140,6 +140,8 @@ Task<> RenameBarriers::JoinCluster() {
 // With `must_wait`, the answer "not in use" follows the operations and closes below `directory`.
 Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::string directory,
                                 bool must_wait) {
+  // A client can take 35 s to answer, so this precedes the barrier.
+  if (!must_wait) co_await handles_.BreakLeasesBelow(directory);
   MemberPoll::Response response;
   while (true) {
     const PathUse use =

@@ -27,6 +27,13 @@ NodeId DelegationSet::GetHolder(EntryId id) const {
   return open != opens_.end() ? open->second.holder : ranges_.at(id).holder;
 }
 
+std::vector<EntryId> DelegationSet::ListIds() const {
+  std::vector<EntryId> ids;
+  AppendOpenDelegations(ids);
+  for (const auto& [id, delegation] : ranges_) ids.push_back(id);
+  return ids;
+}
+
 std::vector<EntryId> DelegationSet::FindHeldBy(NodeId holder) const {
   std::vector<EntryId> ids;
   const auto append_ids = [&](const auto& delegations) {

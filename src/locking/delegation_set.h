@@ -35,6 +35,7 @@ class DelegationSet {
 
   std::size_t GetSize() const { return opens_.size() + ranges_.size(); }
   NodeId GetHolder(EntryId id) const;
+  std::vector<EntryId> ListIds() const;
   std::vector<EntryId> FindHeldBy(NodeId holder) const;
   void VisitScopes(absl::FunctionRef<void(NodeId holder, const DelegationScope&)> visitor) const;
 

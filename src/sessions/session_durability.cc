@@ -26,7 +26,8 @@ std::optional<records::LeaseKey> GetLeaseKey(const DurableHandle& handle) {
 // MS-SMB2 3.3.5.9.7 and 3.3.5.9.12. Only a lease makes the name count.
 Status CheckReconnection(const DurableHandle& handle, std::string_view path,
                          const ReconnectRequest& request) {
-  const std::string& create_id = handle.state.create_id();
+  // A handle of version 1 has the null GUID.
+  const std::string create_id = std::string(sizeof(records::Guid), '\0') + handle.state.create_id();
   if (GetLeaseKey(handle) != request.lease_key ||
       (request.create_guid && !create_id.ends_with(*request.create_guid))) {
     return Status::kObjectNameNotFound;

@@ -25,10 +25,9 @@ Task<bool> LeaseAdopter::AdoptFromDeadNode(HandleClaim& placeholder) {
 }
 
 void LeaseAdopter::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
-  if (dead_nodes.empty()) return;
   // Their entries are erased without an operation, so ObserveRecord could miss them.
-  for (auto& [key, watch] : watches_) watch.has_conflict = true;
-  if (handle_deaths_) handle_deaths_(dead_nodes);
+  for (auto& [key, watch] : watches_) watch.has_conflict |= !dead_nodes.empty();
+  if (handle_change_) handle_change_(dead_nodes);
 }
 
 // A conflicting entry is in the record before the operation that removes it, or before the

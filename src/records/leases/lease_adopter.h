@@ -15,7 +15,7 @@ namespace godwit::records {
 // entries existed, because every later conflict finds the new one.
 class LeaseAdopter {
  public:
-  using DeathHandler = Function<void(std::span<const NodeId> dead_nodes)>;
+  using ChangeHandler = Function<void(std::span<const NodeId> dead_nodes)>;
 
   LeaseAdopter(NodeId self, LeaseTable& table, const BucketMap& buckets)
       : self_(self), table_(table), buckets_(buckets) {}
@@ -23,14 +23,15 @@ class LeaseAdopter {
   // Returns the node that will be the key's location master if this node dies.
   std::optional<NodeId> FindBackupNode(const RecordKey& key) const;
 
-  // `handler` runs before any operation that the deaths have released.
-  void SetDeathHandler(DeathHandler handler) { handle_deaths_ = std::move(handler); }
+  // `handler` runs whenever that may have changed, and before any operation that the deaths of
+  // `dead_nodes` have released.
+  void SetChangeHandler(ChangeHandler handler) { handle_change_ = std::move(handler); }
 
   // Both take a placeholder from LeaseTable::CreatePlaceholder, and return false if the record
   // conflicts with its lease. After this one, the caller asks the previous holder for the proof.
   Task<bool> AdoptFromLiveNode(HandleClaim& placeholder);
   // Only a location master can give that proof for a dead holder: it has seen every operation since
-  // the entry was erased. Must start inside the DeathHandler.
+  // the entry was erased. Must start inside the ChangeHandler.
   Task<bool> AdoptFromDeadNode(HandleClaim& placeholder);
 
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
@@ -50,7 +51,7 @@ class LeaseAdopter {
   NodeId self_;
   LeaseTable& table_;
   const BucketMap& buckets_;
-  DeathHandler handle_deaths_;
+  ChangeHandler handle_change_;
   std::multimap<RecordKey, Watch> watches_;
 };
 

@@ -20,6 +20,14 @@ bool LeaseBreaker::StartBreak(const RecordKey& key, const Revocation& revocation
   return true;
 }
 
+Task<> LeaseBreaker::BreakOwnHandleLeases(std::set<RecordKey> files) {
+  std::list<BreakWait> waits;
+  for (const RecordKey& key : files) {
+    StartBreak(key, {Caching::kHandle, Caching::kHandle}, {}, &waits.emplace_back());
+  }
+  for (BreakWait& wait : waits) std::ignore = co_await WaitForBreak(wait);
+}
+
 Task<Status> LeaseBreaker::WaitForBreak(BreakWait& wait) {
   if (ending_sessions_.contains(wait.session_)) wait.is_cancelled_ = true;
   if (!wait.is_cancelled_ && !wait.round_->remaining_nodes.empty()) {
@@ -118,7 +126,7 @@ Task<> LeaseBreaker::ServeRequest(NodeId sender, std::uint64_t round_id, RecordK
     // Its answer follows those of the reduction and the closes, which the sender's next attempt
     // could otherwise overtake.
     wire::Operation probe;
-    probe.mutable_probe();
+    probe.mutable_probe()->set_id(~std::uint64_t{0});  // With an ID, it waits for no silent node.
     std::ignore = co_await router_.Execute(key, std::move(probe));
   }
   if (buckets_.IsParticipant(sender)) {

@@ -39,6 +39,8 @@ class LeaseBreaker {
   static bool RecordBlocker(BreakWait& wait, locking::EntryId blocker) {
     return std::exchange(wait.blocker_, blocker) != blocker;
   }
+  // Breaks the handle caching of this node's clients, on all `files` in parallel.
+  Task<> BreakOwnHandleLeases(std::set<RecordKey> files);
   // Fails with kCancelled.
   Task<Status> WaitForBreak(BreakWait& wait);
   // Cancels the session's current and later waits, or stops doing so.

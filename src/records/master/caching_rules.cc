@@ -143,6 +143,21 @@ void DescribeCachingConflicts(const Record& record, const wire::Operation& opera
   }
 }
 
+std::vector<locking::EntryId> FindDelegationsAgainstCaching(
+    const Record& record, const wire::Operation::Caching& request) {
+  const locking::DelegationSet& scopes = record.delegations->scopes;
+  std::vector<locking::EntryId> ids;
+  if (request.is_adoption() && HasAny(static_cast<Caching>(request.caching()), Caching::kWrite)) {
+    ids = scopes.ListIds();
+  } else if (HasAny(static_cast<Caching>(request.caching()), Caching::kRead)) {
+    scopes.AppendConflicts({&kWholeFile, 1}, ids);
+  }
+  std::erase_if(ids, [&](locking::EntryId id) {
+    return scopes.GetHolder(id) == GetOrigin(locking::EntryId{request.id()});
+  });
+  return ids;
+}
+
 bool IsCompatibleWithCaching(const Record& record, NodeId node,
                              const locking::DelegationScope& scope) {
   const auto* lock = std::get_if<locking::RangeLock>(&scope);

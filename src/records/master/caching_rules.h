@@ -24,6 +24,11 @@ bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open);
 void DescribeCachingConflicts(const Record& record, const wire::Operation& operation,
                               wire::OperationResult& result);
 
+// Returns the other nodes' delegations that keep `request` from getting read caching, or an
+// adoption from getting all of its caching. Requires: the record has delegations.
+std::vector<locking::EntryId> FindDelegationsAgainstCaching(
+    const Record& record, const wire::Operation::Caching& request);
+
 // Returns false if a grant under `scope` would have to break a lease on a node other than `node`.
 bool IsCompatibleWithCaching(const Record& record, NodeId node,
                              const locking::DelegationScope& scope);

@@ -33,6 +33,11 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
       delegations.AppendConflicts({request.locks.data(), request.locks.size()}, ids);
       break;
     }
+    case wire::Operation::kAcquireCaching:
+      if (operation.acquire_caching().is_adoption()) {
+        ids = FindDelegationsAgainstCaching(record, operation.acquire_caching());
+      }
+      break;
     case wire::Operation::kReduceAccess:
     case wire::Operation::kClose:
     case wire::Operation::kRelease:
@@ -40,12 +45,22 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
     case wire::Operation::kCancel:
     case wire::Operation::kExpire:
     case wire::Operation::kHandOff:
-    case wire::Operation::kAcquireCaching:
     case wire::Operation::kReduceCaching:
     case wire::Operation::KIND_NOT_SET:
       break;
   }
   return ids;
+}
+
+// Returns the delegations that would deny later leases, and for which `operation` does not wait.
+std::vector<EntryId> FindObsoleteDelegations(const Record& record,
+                                             const wire::Operation& operation) {
+  // A new file can get the inode number at once.
+  if (operation.update_link().is_delete_pending() || operation.open().is_replacing()) {
+    return record.delegations->scopes.ListIds();
+  }
+  if (!operation.has_acquire_caching()) return {};
+  return FindDelegationsAgainstCaching(record, operation.acquire_caching());
 }
 
 // An open of a link with state must learn that state, which only the data master can ensure.
@@ -93,6 +108,7 @@ bool Delegator::RecallConflicts(const RecordKey& key, Record& record,
   if (!record.delegations) return false;
   const std::vector<EntryId> ids = FindConflicts(record, operation);
   SendRecalls(key, record, ids);
+  SendRecalls(key, record, FindObsoleteDelegations(record, operation));
   return !ids.empty();
 }
 

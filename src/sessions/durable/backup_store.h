@@ -15,7 +15,7 @@ class BackupStore {
 
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
   bool HasBackup(const proto::durable::Message::Locate& query) const;
-  // See records::LeaseAdopter::DeathHandler.
+  // See records::LeaseAdopter::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
 
  private:

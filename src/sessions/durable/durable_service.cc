@@ -28,9 +28,9 @@ DurableService::DurableService(Environment environment, files::FileService& file
       files_(files),
       is_session_open_(std::move(is_session_open)),
       poll_(environment.scheduler, std::move(send)) {
-  files.GetLockService().GetLeaseAdopter().SetDeathHandler(
+  files.GetLockService().GetLeaseAdopter().SetChangeHandler(
       [this](std::span<const NodeId> dead_nodes) {
-        table_.HandleDeadNodes(dead_nodes);
+        table_.HandleChange(dead_nodes);
         store_.HandleDeadNodes(dead_nodes);
       });
 }
@@ -55,11 +55,6 @@ Task<Result<DurableHandlePointer>> DurableService::AcquireHandle(Message::Locate
     }
   }
   co_return Fail(Status::kObjectNameNotFound);
-}
-
-void DurableService::HandleView(const cluster_log::View& view) {
-  poll_.HandleView(view);
-  table_.HandleView();
 }
 
 void DurableService::HandleMessage(NodeId sender, const Message& message) {

@@ -26,7 +26,7 @@ class DurableService {
   // if it is another user's, and with kHandleConnected.
   Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query);
 
-  void HandleView(const cluster_log::View& view);
+  void HandleView(const cluster_log::View& view) { poll_.HandleView(view); }
   void HandleMessage(NodeId sender, const Message& message);
 
  private:

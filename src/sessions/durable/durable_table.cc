@@ -63,7 +63,6 @@ void DurableTable::Remove(DurableHandle& handle) {
   handle.claim = nullptr;
   handle.timeout.reset();
   handles_.erase(handle.GetId());
-  change_.NotifyAll();
 }
 
 void DurableTable::Settle(const DurableHandlePointer& handle) {
@@ -77,7 +76,6 @@ void DurableTable::Connect(DurableHandle& handle, SessionId session) {
   handle.charge.reset();
   handle.state.set_connection_count(handle.state.connection_count() + 1);
   backups_.Store(handle);
-  change_.NotifyAll();
 }
 
 std::vector<DurableHandlePointer> DurableTable::AddPlaceholders(
@@ -160,8 +158,10 @@ void DurableTable::StartWithdrawal(HandleId id) {
   if (handle->withdrawal_count == 0) tasks_.Spawn(backups_.Withdraw(handle));
 }
 
-// The successor of a dead node has its ID, but not its backups.
-void DurableTable::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
+void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
+  tasks_.Spawn(RelocateBackups());
+  if (dead_nodes.empty()) return;
+  // The successor of a dead node has its ID, but not its backups.
   const auto is_dead = [&](NodeId node) { return std::ranges::count(dead_nodes, node) > 0; };
   for (const auto& [id, handle] : handles_) {
     if (std::erase_if(handle->backup_nodes, is_dead) > 0) backups_.Store(*handle);
@@ -196,7 +196,6 @@ Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
                            [this, id = handle->GetId()] { Discard(id); });
   }
   backups_.Relocate(*handle);
-  change_.NotifyAll();
 }
 
 Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {

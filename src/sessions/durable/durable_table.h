@@ -50,11 +50,8 @@ class DurableTable {
   // Closes the handle unless it has a connection. Calls no other module before it returns.
   void Discard(HandleId id);
   void StartWithdrawal(HandleId id);
-  void HandleDeadNodes(std::span<const NodeId> dead_nodes);
-  void HandleView() { tasks_.Spawn(RelocateBackups()); }
-
-  // Resumes when a handle is no longer busy.
-  WaitQueue::Awaiter WaitForChange() { return change_.Wait(); }
+  // See records::LeaseAdopter::ChangeHandler.
+  void HandleChange(std::span<const NodeId> dead_nodes);
 
  private:
   records::LeaseTable& GetLeases() const { return files_.GetLockService().GetLeases(); }
@@ -70,7 +67,6 @@ class DurableTable {
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::btree_map<std::string, HandleId> creates_;
-  WaitQueue change_{environment_.scheduler};
   TaskScope tasks_;
 };
 

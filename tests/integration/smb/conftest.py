@@ -1,8 +1,10 @@
 import contextlib
+import functools
 import os
 
 import pytest
 
+from smb.leasing_client import LeasingClient
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_credentials, get_smb_address
 
@@ -10,8 +12,8 @@ from smb.samba_programs import get_credentials, get_smb_address
 @pytest.fixture
 def connect_socket(exit_stack):
     """A function (cluster, node_id=0) that returns a RawClient that has sent nothing."""
-    return lambda cluster, node_id=0: exit_stack.enter_context(
-        contextlib.closing(RawClient(get_smb_address(cluster, node_id)))
+    return lambda cluster, node_id=0, client_class=RawClient: exit_stack.enter_context(
+        contextlib.closing(client_class(get_smb_address(cluster, node_id)))
     )
 
 
@@ -19,13 +21,18 @@ def connect_socket(exit_stack):
 def connect_smb(connect_socket):
     """Like `connect_socket`, but the administrator has connected to the share `data`."""
 
-    def connect(cluster, node_id=0, **options):
-        client = connect_socket(cluster, node_id)
+    def connect(cluster, node_id=0, client_class=RawClient, **options):
+        client = connect_socket(cluster, node_id, client_class)
         assert client.log_on(*get_credentials(cluster), **options) == Status.SUCCESS
         assert client.connect_tree() == Status.SUCCESS
         return client
 
     return connect
+
+
+@pytest.fixture
+def connect_leasing(connect_smb):
+    return functools.partial(connect_smb, client_class=LeasingClient)
 
 
 @pytest.fixture

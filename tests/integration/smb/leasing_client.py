@@ -1,0 +1,107 @@
+"""A RawClient that requests leases and durable handles, and receives break notifications."""
+
+import os
+import struct
+from collections import deque, namedtuple
+
+from smb.raw_client import (ACCESS_BITS, EMPTY_BODY, HEADER, SHARE_BITS, Command, RawClient, Status,
+                            decode_contexts, encode_contexts, encode_text)
+
+OPLOCK_BREAK = 0x12
+BATCH_OPLOCK, LEASE = 0x9, 0xFF
+CACHING_BITS = {"R": 0x1, "H": 0x2, "W": 0x4}
+
+# For an oplock, `key` is the file ID, `previous` is None and `retained` is the level.
+Break = namedtuple("Break", "key previous retained needs_acknowledgement")
+Handle = namedtuple("Handle", "status file_id key caching oplock_level is_durable")
+
+
+def encode_caching(caching):
+    return sum(map(CACHING_BITS.get, caching))
+
+
+def decode_caching(bits):
+    return "".join(name for name, bit in CACHING_BITS.items() if bits & bit)
+
+
+class LeasingClient(RawClient):
+    def __init__(self, address):
+        super().__init__(address)
+        self._breaks = deque()
+
+    def receive_frame(self):
+        """Queues the notifications that precede the next response."""
+        while self._queue_break(frame := super().receive_frame()):
+            pass
+        return frame
+
+    def receive_break(self):
+        if not self._breaks:
+            assert self._queue_break(super().receive_frame())
+        return self._breaks.popleft()
+
+    def take_breaks(self):
+        """Returns the notifications that the node has sent so far."""
+        assert self.execute_request(Command.ECHO, EMPTY_BODY).status == Status.SUCCESS
+        breaks, self._breaks = list(self._breaks), deque()
+        return breaks
+
+    def send_open(self, path, caching="RHW", access="rw", share="rwd", disposition=3, key=None,
+                  oplock_level=LEASE, **contexts):
+        if oplock_level == LEASE:
+            lease = struct.pack("<16sI12x", key or os.urandom(16), encode_caching(caching))
+            contexts["RqLs"] = lease
+        name = encode_text(path.replace("/", "\\"))
+        padded_name = name + bytes(-len(name) % 8)
+        encoded = encode_contexts(contexts)
+        masks = sum(map(ACCESS_BITS.get, access)), sum(map(SHARE_BITS.get, share))
+        body = struct.pack("<HxB20xI4xII4xHHII", 57, oplock_level, *masks, disposition, 120,
+                           len(name), 120 + len(padded_name), len(encoded))
+        self.send_request(Command.CREATE, body + padded_name + encoded)
+
+    def receive_final_response(self):
+        while (response := self.receive_response()).status == Status.PENDING:
+            pass
+        return response
+
+    def receive_open(self):
+        response = self.receive_final_response()
+        contexts = decode_contexts(response.body[88:])
+        key, bits = struct.unpack_from("<16sI", contexts.get("RqLs", bytes(20)))
+        return Handle(response.status, response.body[64:80], key, decode_caching(bits),
+                      response.body[2], "DHnQ" in contexts)
+
+    def open_leased(self, *arguments, **options):
+        self.send_open(*arguments, **options)
+        handle = self.receive_open()
+        assert handle.status == Status.SUCCESS
+        return handle
+
+    def open_durable(self, *arguments, **options):
+        handle = self.open_leased(*arguments, DHnQ=bytes(16), **options)
+        assert handle.is_durable
+        return handle
+
+    def reconnect_handle(self, path, handle):
+        self.send_open(path, key=handle.key, oplock_level=handle.oplock_level, DHnC=handle.file_id)
+        return self.receive_open()
+
+    def acknowledge_break(self, notification):
+        if notification.previous is None:
+            body = struct.pack("<HB5x16s", 24, notification.retained, notification.key)
+        else:
+            body = struct.pack("<H6x16sI8x", 36, notification.key,
+                               encode_caching(notification.retained))
+        assert self.execute_request(OPLOCK_BREAK, body).status == Status.SUCCESS
+
+    def _queue_break(self, frame):
+        if HEADER.unpack_from(frame)[8] != 2**64 - 1:
+            return False
+        body = frame[HEADER.size:]
+        if body[0] == 24:
+            self._breaks.append(Break(body[8:24], None, body[2], True))
+        else:
+            flags, key, previous, retained = struct.unpack_from("<4xI16sII", body)
+            self._breaks.append(
+                Break(key, decode_caching(previous), decode_caching(retained), bool(flags & 1)))
+        return True

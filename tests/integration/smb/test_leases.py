@@ -1,0 +1,196 @@
+"""Leases and oplocks, with the holder on node 0 and the other client on the same or another."""
+
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from smb.leasing_client import BATCH_OPLOCK, Break
+from smb.raw_client import EXCLUSIVE, Command, Status, encode_lock, encode_text
+
+DISPOSITION, END_OF_FILE, RENAME = 13, 20, 10
+OVERWRITE = 4
+
+
+@pytest.fixture
+def holder(cluster, connect_leasing):
+    return connect_leasing(cluster, 0)
+
+
+@pytest.fixture(params=[0, 1])
+def other(request, cluster, connect_leasing):
+    return connect_leasing(cluster, request.param)
+
+
+def send_set_info(client, file_id, info_class, value):
+    body = struct.pack("<HBBIH6x", 33, 1, info_class, len(value), 96)
+    client.send_request(Command.SET_INFO, body + file_id + value)
+
+
+def encode_rename(path, can_replace=False):
+    name = encode_text(path.replace("/", "\\"))
+    return struct.pack("<?15xI", can_replace, len(name)) + name
+
+
+def test_open_follows_the_flush_of_cached_writes(holder, other, path):
+    handle = holder.open_leased(path)
+    assert handle.caching == "RHW"
+    other.send_open(path)
+    notification = holder.receive_break()
+    assert notification == Break(handle.key, "RHW", "RH", True)
+    assert holder.write_data(handle.file_id, 0, b"cached") == Status.SUCCESS
+    holder.acknowledge_break(notification)
+    response = other.receive_final_response()
+    assert (response.status, response.body[48:56]) == (Status.SUCCESS, struct.pack("<Q", 6))
+
+
+def test_native_client_breaks_a_lease(cluster, connect, holder, path):
+    handle = holder.open_leased(path)
+    session = connect(cluster, 1)
+    with ThreadPoolExecutor() as executor:
+        opening = executor.submit(session.open, "data", path, access="rw", share_mode="rwd")
+        notification = holder.receive_break()
+        assert holder.write_data(handle.file_id, 0, b"cached") == Status.SUCCESS
+        assert not opening.done()
+        holder.acknowledge_break(notification)
+        native_handle = opening.result()
+    assert native_handle.read(0, 10) == b"cached"
+    assert holder.take_breaks() == []
+    native_handle.write(0, b"native")
+    assert holder.take_breaks() == [Break(handle.key, "RH", "", True)]
+
+
+@pytest.mark.parametrize("share", ["rwd", ""])
+@pytest.mark.parametrize("change", ["write", "resize", "overwrite"])
+def test_change_ends_read_caching_without_waiting(holder, other, path, change, share):
+    handle = holder.open_leased(path, "RH", access="" if share == "" else "r")
+    disposition = OVERWRITE if change == "overwrite" else 1
+    file_id = other.open_file(path, share=share, disposition=disposition)
+    if change == "write":
+        assert other.write_data(file_id, 0, b"new") == Status.SUCCESS
+    if change == "resize":
+        assert other.set_info(file_id, END_OF_FILE, struct.pack("<Q", 3)) == Status.SUCCESS
+    assert holder.take_breaks() == [Break(handle.key, "RH", "", True)]
+
+
+def test_lock_ends_and_prevents_read_caching(holder, other, path):
+    handle = holder.open_leased(path, "R")
+    assert other.lock_range(other.open_file(path)) == Status.SUCCESS
+    assert holder.receive_break() == Break(handle.key, "R", "", False)
+    assert holder.open_leased(path).caching == ""
+
+
+def test_own_changes_and_attribute_opens_break_nothing(holder, other, path):
+    handle = holder.open_leased(path)
+    second_handle = holder.open_leased(path, key=handle.key)
+    assert holder.write_data(second_handle.file_id, 0, b"own") == Status.SUCCESS
+    assert holder.lock_range(handle.file_id) == Status.SUCCESS
+    other.open_file(path, access="m")
+    assert (second_handle.caching, holder.take_breaks()) == ("RHW", [])
+
+
+@pytest.mark.parametrize("is_cached", [True, False])
+def test_sharing_violation_follows_a_handle_break(holder, other, path, is_cached):
+    handle = holder.open_leased(path, share="r")
+    other.send_open(path)
+    notification = holder.receive_break()
+    assert notification == Break(handle.key, "RHW", "RW", True)
+    if is_cached:
+        assert holder.close_file(handle.file_id) == Status.SUCCESS
+    else:
+        holder.acknowledge_break(notification)
+    expected = Status.SUCCESS if is_cached else Status.SHARING_VIOLATION
+    assert other.receive_open().status == expected
+
+
+@pytest.mark.parametrize("change", ["delete", "rename", "replace", "rename directory"])
+def test_name_change_follows_the_close_of_a_cached_handle(shared_session, holder, other,
+                                                          test_directory, change):
+    directory, path = f"{test_directory}/directory", f"{test_directory}/directory/file"
+    shared_session.mkdir("data", directory)
+    handle = holder.open_leased(path, "RH", access="r", share="r" if change == "replace" else "rwd")
+    source, info_class, value = {
+        "delete": (path, DISPOSITION, b"\1"),
+        "rename": (path, RENAME, encode_rename(f"{path}-renamed")),
+        "replace": (f"{path}-new", RENAME, encode_rename(path, can_replace=True)),
+        "rename directory": (directory, RENAME, encode_rename(f"{directory}-renamed")),
+    }[change]
+    file_id = other.open_file(source, access="d")
+    send_set_info(other, file_id, info_class, value)
+    assert holder.receive_break() == Break(handle.key, "RH", "R", True)
+    assert holder.close_file(handle.file_id) == Status.SUCCESS
+    assert other.receive_final_response().status == Status.SUCCESS
+    assert other.close_file(file_id) == Status.SUCCESS
+    old_name = directory if change == "rename directory" else path
+    expected = Status.SUCCESS if change == "replace" else Status.OBJECT_NAME_NOT_FOUND
+    assert holder.try_open(old_name, disposition=1) == expected
+
+
+def test_batch_oplock_is_broken_to_level_two(holder, other, path):
+    handle = holder.open_leased(path, oplock_level=BATCH_OPLOCK)
+    assert handle.oplock_level == BATCH_OPLOCK
+    other.send_open(path, oplock_level=BATCH_OPLOCK)
+    notification = holder.receive_break()
+    assert (notification.key, notification.retained) == (handle.file_id, 1)
+    holder.acknowledge_break(notification)
+    assert other.receive_open().oplock_level == 1
+
+
+def test_waiting_open_can_be_cancelled(holder, other, path):
+    holder.open_leased(path)
+    other.send_open(path)
+    holder.receive_break()
+    other.cancel_request(other.receive_response().async_id)
+    assert other.receive_open().status == Status.CANCELLED
+
+
+def test_disconnect_during_a_wait_releases_the_other_handles(
+        cluster, connect_leasing, holder, other, path):
+    holder.open_leased(path)
+    assert other.lock_range(other.open_file(f"{path}-locked")) == Status.SUCCESS
+    other.send_open(path)
+    holder.receive_break()
+    other.close()
+    waiter = connect_leasing(cluster, 2)
+    file_id = waiter.open_file(f"{path}-locked")
+    waiter.send_request(Command.LOCK, encode_lock(file_id, 0, 10, EXCLUSIVE))
+    # The socket's timeout is below that of the break.
+    assert waiter.receive_final_response().status == Status.SUCCESS
+
+
+def test_all_holders_are_notified_before_the_first_answers(cluster, connect_leasing, path):
+    holders = [connect_leasing(cluster, node_id) for node_id in range(3)]
+    handles = [[client.open_leased(path, "RH", "r", "r") for _ in range(267)] for client in holders]
+    writer = connect_leasing(cluster, 0)
+    writer.send_open(path)
+    for client, own_handles in zip(holders, handles):
+        keys = {client.receive_break().key for _ in own_handles}
+        assert keys == {handle.key for handle in own_handles}
+    for client, own_handles in zip(holders, handles):
+        assert {client.close_file(handle.file_id) for handle in own_handles} == {Status.SUCCESS}
+    assert writer.receive_open().status == Status.SUCCESS
+
+
+def test_file_that_keeps_being_broken_gets_no_lease(holder, other, path):
+    file_id = other.open_file(path)
+    for _ in range(100):
+        handle = holder.open_leased(path, "R", access="r")
+        assert other.write_data(file_id, 0, b"new") == Status.SUCCESS
+        assert holder.close_file(handle.file_id) == Status.SUCCESS
+    assert 16 <= len(holder.take_breaks()) < 50
+    assert holder.open_leased(f"{path}-quiet").caching == "RHW"
+
+
+def test_leases_end_with_their_node(fresh_cluster, connect_leasing):
+    holder, other = connect_leasing(fresh_cluster, 0), connect_leasing(fresh_cluster, 1)
+    holder.open_leased("file")
+    other.send_open("file")
+    holder.receive_break()
+    fresh_cluster.kill_node(0)
+    assert other.receive_open().status == Status.SUCCESS
+
+
+def test_leases_can_be_turned_off(start_cluster, connect_leasing):
+    client = connect_leasing(start_cluster(1, arguments=["--set", "smb.leases=false"]))
+    assert client.open_leased("file").oplock_level == 0
+    assert client.open_leased("other", oplock_level=BATCH_OPLOCK).oplock_level == 0

@@ -29,6 +29,8 @@ namespace godwit::daemon {
 namespace {
 
 constexpr int kRestartSignal = SIGUSR1;  // From the record loop; see `should_restart_`.
+// With fewer I/O threads, the node has no core left for the thread switches of short storage jobs.
+constexpr std::size_t kMinOffloadingThreadCount = 3;
 constexpr Duration kStopTimeout = 30s;
 constexpr Duration kCleanExitTimeout = 1500ms;
 // By then the peers have acknowledged a recovery's messages, and its backlog has drained.
@@ -96,7 +98,11 @@ class Daemon {
                                                   budget.job_count)),
         control_(self_, log_.GetControlLogger(), nullptr),
         record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count, call_limiter_.get()),
-        io_threads_(record_.events, configuration.io_thread_count),
+        io_threads_(
+            record_.events, configuration.io_thread_count,
+            [this, count = configuration.io_thread_count](bool are_running) {
+              record_.storage.SetOffloading(are_running && count >= kMinOffloadingThreadCount);
+            }),
         host_(configuration.host, control_.events,
               {record_.events, lease_guard_, record_.storage.GetLoopThreadId()}, log_),
         active_directory_(record_.events, record_.environment),

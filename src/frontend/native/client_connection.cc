@@ -146,9 +146,22 @@ Task<> ClientConnection::ServeSessionRequest(RequestPointer decoded) {
   if (is_retained) exchange.GetResponse().set_sequence_number(replay_log.GetNextSequenceNumber());
   const std::string_view response = EncodeResponse(exchange, status, server_.encoding_buffer);
   if (is_retained) replay_log.RetainResponse(response);
-  if (sessions::ClientLink* const link = session->GetAttachment().link) {
+  sessions::ClientLink* const link = session->GetAttachment().link;
+  if (link == this && !exchange.GetResponseData().empty()) {
+    SendReadResponse(response, std::move(decoded));
+  } else if (link != nullptr) {
     link->SendResponse(response, exchange.GetResponseData());
   }
+}
+
+// The I/O loop gets the exchange, so that this loop does not copy its data.
+void ClientConnection::SendReadResponse(std::string_view head, RequestPointer decoded) {
+  const std::size_t size = head.size() + decoded->exchange.GetResponseData().size();
+  transport_->PostWriter(size,
+                         [prefix = std::string(head), read = std::move(decoded)](auto& connection) {
+                           connection.SendFrame(prefix, read->exchange.GetResponseData());
+                         });
+  UpdateFlowControl();
 }
 
 Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange& exchange,

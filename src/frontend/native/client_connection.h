@@ -57,6 +57,7 @@ class ClientConnection final
   void HandleRequest(RequestPointer decoded);
   Task<> ServeSessionRequest(RequestPointer decoded);
   Task<> ServeSetupRequest(RequestPointer decoded);
+  void SendReadResponse(std::string_view head, RequestPointer decoded);
 
   Task<Status> RunInWindow(sessions::Session& session, Exchange& exchange,
                            std::size_t payload_size);

@@ -11,25 +11,25 @@ namespace {
 // instead of in turns.
 constexpr std::size_t kMaxBatchSize = 32;
 
+// The owner starts about this many of a loop's frames per iteration. In between, it finishes the
+// requests in progress and answers its peers, so a backlog of clients delays neither.
+constexpr std::size_t kMaxInputCountPerIteration = 16;
+
+// Returns true if `batch` is full.
+bool AddCallback(std::vector<Callback>& batch, Callback callback) {
+  batch.reserve(kMaxBatchSize);
+  batch.push_back(std::move(callback));
+  return batch.size() == kMaxBatchSize;
+}
+
+void RunCallbacks(std::vector<Callback> batch) {
+  for (Callback& callback : batch) std::exchange(callback, nullptr)();
+}
+
 }  // namespace
-
-void ThreadedIoLoop::Batch::AddCallback(Callback callback) {
-  callbacks_.reserve(kMaxBatchSize);
-  callbacks_.push_back(std::move(callback));
-  if (callbacks_.size() == kMaxBatchSize) Flush();
-}
-
-void ThreadedIoLoop::Batch::Flush() {
-  if (callbacks_.empty()) return;
-  destination_.Post([callbacks = std::exchange(callbacks_, {})]() mutable {
-    for (Callback& callback : callbacks) std::exchange(callback, nullptr)();
-  });
-}
 
 ThreadedIoLoop::ThreadedIoLoop(EventLoop& owner, Callback on_nested_input)
     : IoLoop(owner),
-      input_(owner),
-      output_(loop_),
       on_nested_input_(std::move(on_nested_input)),
       work_timer_(owner),
       thread_(std::bind_front(&ThreadedIoLoop::RunThread, this)) {
@@ -42,12 +42,12 @@ ThreadedIoLoop::~ThreadedIoLoop() {
 }
 
 void ThreadedIoLoop::Post(Callback callback) {
-  output_.AddCallback(std::move(callback));
+  if (AddCallback(output_, std::move(callback))) FlushOutput();
   GetOwnerLoop().ScheduleFlush(*this);
 }
 
 void ThreadedIoLoop::PostToOwner(Callback callback) {
-  input_.batch.AddCallback(std::move(callback));
+  if (AddCallback(input_.batch, std::move(callback))) input_.HandleFlush();
   loop_.ScheduleFlush(input_);
 }
 
@@ -66,13 +66,37 @@ void ThreadedIoLoop::SetThreadRunning(bool should_run) {
   }
 }
 
+void ThreadedIoLoop::Input::HandleFlush() {
+  if (batch.empty()) return;
+  loop.GetOwnerLoop().Post([&io_loop = loop, callbacks = std::exchange(batch, {})]() mutable {
+    io_loop.input_backlog_.push_back(std::move(callbacks));
+    io_loop.RunInputBacklog();
+  });
+}
+
+void ThreadedIoLoop::FlushOutput() {
+  if (output_.empty()) return;
+  loop_.Post([batch = std::exchange(output_, {})]() mutable { RunCallbacks(std::move(batch)); });
+}
+
+void ThreadedIoLoop::RunInputBacklog() {
+  GetOwnerLoop().ScheduleFlush(*this);
+  while (!input_backlog_.empty() && input_count_ < kMaxInputCountPerIteration) {
+    input_count_ += input_backlog_.front().size();
+    RunCallbacks(std::move(input_backlog_.front()));
+    input_backlog_.pop_front();
+  }
+}
+
 void ThreadedIoLoop::HandleEvents(std::uint32_t /*events*/) {
   RunNestedIteration(/*is_descriptor_readable=*/true);
   on_nested_input_();
 }
 
 void ThreadedIoLoop::HandleFlush() {
-  output_.Flush();
+  input_count_ = 0;
+  if (!input_backlog_.empty()) GetOwnerLoop().Post([this] { RunInputBacklog(); });
+  FlushOutput();
   if (state_ == State::kNested) RunNestedIteration(/*is_descriptor_readable=*/false);
 }
 

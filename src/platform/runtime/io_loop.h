@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -64,27 +65,20 @@ class ThreadedIoLoop final : public IoLoop, private EventLoop::Watcher {
  private:
   enum class State : std::uint8_t { kNested, kOnThread, kLeavingThread };
 
-  // Callbacks for another loop, which share one Post and at most one wake-up.
-  class Batch {
-   public:
-    explicit Batch(EventLoop& destination) : destination_(destination) {}
-
-    void AddCallback(Callback callback);
-    void Flush();
-
-   private:
-    EventLoop& destination_;
-    std::vector<Callback> callbacks_;
-  };
+  // Callbacks that share one Post to the other loop, and at most one wake-up.
+  using Batch = std::vector<Callback>;
 
   // Aligned, so that the two threads write to different cache lines.
-  struct alignas(64) InputFlusher final : EventLoop::Watcher {
-    explicit InputFlusher(EventLoop& owner) : batch(owner) {}
-    void HandleFlush() override { batch.Flush(); }
+  struct alignas(64) Input final : EventLoop::Watcher {
+    explicit Input(ThreadedIoLoop& owner) : loop(owner) {}
+    void HandleFlush() override;
 
+    ThreadedIoLoop& loop;
     Batch batch;
   };
 
+  void FlushOutput();
+  void RunInputBacklog();
   void HandleEvents(std::uint32_t events) override;
   void HandleFlush() override;
   void StartNesting();
@@ -93,10 +87,12 @@ class ThreadedIoLoop final : public IoLoop, private EventLoop::Watcher {
 
   // These two belong to the thread that runs the loop.
   alignas(64) EventLoop loop_;
-  InputFlusher input_;
+  Input input_{*this};
 
   // These belong to the owner loop.
   Batch output_;
+  std::deque<Batch> input_backlog_;
+  std::size_t input_count_ = 0;  // Of the callbacks that have run in this iteration.
   Callback on_nested_input_;
   State state_ = State::kNested;
   bool should_thread_run_ = false;

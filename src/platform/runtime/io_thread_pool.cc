@@ -15,8 +15,9 @@ constexpr Duration kStopSampleDuration = 50ms;
 
 }  // namespace
 
-IoThreadPool::IoThreadPool(EventLoop& owner, std::size_t thread_count)
-    : owner_(owner), sample_time_(owner.GetTime()) {
+IoThreadPool::IoThreadPool(EventLoop& owner, std::size_t thread_count,
+                           Function<void(bool are_running)> observer)
+    : owner_(owner), observer_(std::move(observer)), sample_time_(owner.GetTime()) {
   while (loops_.size() < thread_count) {
     loops_.push_back(std::make_unique<ThreadedIoLoop>(owner, [this] { CheckForOverload(); }));
   }
@@ -29,6 +30,7 @@ IoLoop& IoThreadPool::SelectLoop() {
 
 void IoThreadPool::SetThreadsRunning(bool are_running) {
   are_threads_running_ = are_running;
+  if (observer_) observer_(are_running);
   for (const auto& loop : loops_) loop->SetThreadRunning(are_running);
   if (!are_running) return underload_timer_.Cancel();
   underload_timer_.Start(kStopSampleDuration,

@@ -19,7 +19,9 @@ namespace godwit::platform {
 class IoThreadPool {
  public:
   // Without threads, the owner loop itself serves the sockets.
-  IoThreadPool(EventLoop& owner, std::size_t thread_count);
+  // `observer`, if any, learns whether the threads are running.
+  IoThreadPool(EventLoop& owner, std::size_t thread_count,
+               Function<void(bool are_running)> observer = nullptr);
 
   // Returns the loop with the fewest sockets.
   IoLoop& SelectLoop();
@@ -34,6 +36,7 @@ class IoThreadPool {
   void CheckForOverload();
 
   EventLoop& owner_;
+  Function<void(bool)> observer_;
   LocalIoLoop local_loop_{owner_};
   std::vector<std::unique_ptr<ThreadedIoLoop>> loops_;
   bool are_threads_running_ = false;

@@ -68,6 +68,7 @@ void InlineStorage::Submit(Job job, Callback completion) {
 }
 
 void InlineStorage::SubmitShort(Job job, Callback completion) {
+  if (is_offloading_) return pool_.SubmitShort(std::move(job), std::move(completion));
   Work work{std::move(job), std::move(completion)};
   if (IsStorageSlow()) return SubmitToPool(std::move(work));
   queue_.push_back(std::move(work));

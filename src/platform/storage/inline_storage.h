@@ -39,6 +39,9 @@ class InlineStorage final : public Storage {
   // The thread that runs the loop at present. Any thread may read it.
   const std::atomic<pid_t>& GetLoopThreadId() const { return loop_thread_id_; }
 
+  // While it is set, the pool gets all jobs: the loop is saturated, and there are idle cores.
+  void SetOffloading(bool is_offloading) { is_offloading_ = is_offloading; }
+
   void Submit(Job job, Callback completion) override;
   void SubmitShort(Job job, Callback completion) override;
 
@@ -72,6 +75,7 @@ class InlineStorage final : public Storage {
   ThreadPoolStorage pool_;
   std::deque<Work> queue_;
   MovingAverage<128> job_duration_;
+  bool is_offloading_ = false;
 
   // Shared with the watchdog and with former threads of the loop.
   UniqueDescriptor watchdog_timer_;

@@ -46,6 +46,15 @@ TEST_F(InlineStorageTest, RunsOnlyShortJobsOnTheThreadOfTheLoop) {
   });
 }
 
+TEST_F(InlineStorageTest, RunsShortJobsInThePoolWhileOffloading) {
+  RunOnLoop([&]() -> Task<> {
+    storage.SetOffloading(true);
+    EXPECT_FALSE(co_await ProbeIsInline(JobLength::kShort));
+    storage.SetOffloading(false);
+    EXPECT_TRUE(co_await ProbeIsInline(JobLength::kShort));
+  });
+}
+
 TEST_F(InlineStorageTest, JobSubmittedDuringAFlushWaitsForNoEvent) {
   struct Submitter : EventLoop::Watcher {
     explicit Submitter(Callback callback) : submit(std::move(callback)) {}

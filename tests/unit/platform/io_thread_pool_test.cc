@@ -68,6 +68,19 @@ TEST_F(IoThreadPoolTest, KeepsTheOrderOfCallbacksWhileTheThreadChanges) {
   EXPECT_TRUE(RunUntil(owner, [&] { return returned_count == posted_count; }));
 }
 
+TEST_F(IoThreadPoolTest, OwnerRunsOtherWorkDuringABacklogOfInput) {
+  constexpr int kInputCount = 1000;
+  int input_count = 0;
+  std::optional<int> count_at_timer;
+  io_loop.Post([&] {
+    io_loop.PostToOwner(
+        [&] { owner.StartTimer(owner.GetTime(), [&] { count_at_timer = input_count; }); });
+    for (int index = 0; index < kInputCount; ++index) io_loop.PostToOwner([&] { ++input_count; });
+  });
+  ASSERT_TRUE(RunUntil(owner, [&] { return input_count == kInputCount && count_at_timer; }));
+  EXPECT_LT(count_at_timer, 100);
+}
+
 TEST_F(IoThreadPoolTest, SelectsTheLoopWithTheFewestSockets) {
   io_loop.AddSocket();
   IoLoop& other_loop = pool.SelectLoop();

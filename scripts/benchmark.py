@@ -31,7 +31,7 @@ HEADLINE_OPERATIONS = ("open", "lock")
 REJOIN_TIMEOUT_SECONDS = 30
 MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
 SLOW_STORAGE_DELAY_SECONDS = 0.0005
-SLOW_STORAGE_THREAD_COUNT = 8
+CORES_PER_POLLING_THREAD = 8
 CEPH_SIZE_GIB = 16
 # Longer than a node caches a file's attributes, so that the measurement includes their rereading.
 NETWORK_STORAGE_WARMUP_SECONDS = 65
@@ -189,8 +189,9 @@ def run_local_cluster(directory: Path, arguments: argparse.Namespace) -> Iterato
 
 @contextlib.contextmanager
 def run_slow_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Cluster]:
+    polling_count = len(os.sched_getaffinity(0)) // CORES_PER_POLLING_THREAD
     with (SlowStorage(directory / "backing", directory / "storage", SLOW_STORAGE_DELAY_SECONDS,
-                      SLOW_STORAGE_THREAD_COUNT) as storage,
+                      polling_count or 4, poll=polling_count > 0) as storage,
           run_local_cluster(directory, arguments) as cluster):
         yield Cluster(cluster.config_path, storage.backing_directory / "data",
                       take_call_counts=lambda: collections.Counter(

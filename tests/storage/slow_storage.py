@@ -24,10 +24,13 @@ class SlowStorage:
     Each call takes `delay` seconds. The file system stores owners, modes and extended attributes,
     and reports no birth times. Several instances can share one `backing_directory`. With
     `check_permissions`, the kernel enforces modes and owners, which costs further getattr calls.
+    With `poll`, each thread occupies a core, and a call takes closer to `delay`: it saves three
+    wake-ups. That is off because tests share their cores; see journal/test-storage.md.
     """
 
     def __init__(self, backing_directory: Path, mount_point: Path, delay: float = 0.0,
-                 thread_count: int = 4, check_permissions: bool = False) -> None:
+                 thread_count: int = 4, check_permissions: bool = False,
+                 poll: bool = False) -> None:
         self.backing_directory = backing_directory
         self.mount_point = mount_point
         self._lock = threading.Lock()
@@ -38,6 +41,8 @@ class SlowStorage:
                    str(mount_point), f"--threads={thread_count}"]
         if check_permissions:
             command.append("--check-permissions")
+        if poll:
+            command.append("--poll")
         # In its own session, it survives Ctrl-C until the cluster on it has been stopped.
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                         text=True, start_new_session=True)

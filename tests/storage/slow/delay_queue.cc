@@ -1,10 +1,27 @@
 #include "storage/slow/delay_queue.h"
 
+#include <functional>
 #include <utility>
 
 #include <sys/prctl.h>
 
 namespace godwit::slow_storage {
+
+DelayQueue::DelayQueue(bool is_polled) {
+  if (!is_polled) thread_ = std::jthread(std::bind_front(&DelayQueue::RunCallbacks, this));
+}
+
+void DelayQueue::RunDueCallbacks() {
+  if (thread_.joinable()) return;
+  std::unique_lock lock(mutex_);
+  while (!entries_.empty() && entries_.front().deadline <= Clock::now()) {
+    Callback callback = std::move(entries_.front().callback);
+    entries_.pop_front();
+    lock.unlock();
+    callback();
+    lock.lock();
+  }
+}
 
 void DelayQueue::AddCallback(Clock::time_point deadline, Callback callback) {
   {

@@ -17,6 +17,10 @@ class DelayQueue {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // If `is_polled`, it has no thread, and its owner calls RunDueCallbacks.
+  explicit DelayQueue(bool is_polled);
+
+  void RunDueCallbacks();
   void AddCallback(Clock::time_point deadline, Callback callback);
 
  private:
@@ -30,7 +34,7 @@ class DelayQueue {
   std::mutex mutex_;
   std::condition_variable_any has_entries_;
   std::deque<Entry> entries_;
-  std::jthread thread_{[this](const std::stop_token& stop_token) { RunCallbacks(stop_token); }};
+  std::jthread thread_;
 };
 
 }  // namespace godwit::slow_storage

@@ -30,6 +30,7 @@ struct Options {
   std::string mount_point;
   std::size_t thread_count = 4;
   bool checks_permissions = false;
+  bool is_polling = false;
 };
 
 RuleDefinition ParseRule(const json::object& command) {
@@ -90,7 +91,7 @@ UniqueDescriptor OpenPath(const std::string& path, int flags) {
 
 // Returns the connection.
 UniqueDescriptor MountFileSystem(const Options& options) {
-  UniqueDescriptor device = OpenPath("/dev/fuse", O_RDWR);
+  UniqueDescriptor device = OpenPath("/dev/fuse", O_RDWR | (options.is_polling ? O_NONBLOCK : 0));
   const std::string mount_options =
       fmt::format("fd={},rootmode={:o},user_id=0,group_id=0,allow_other{}", *device, S_IFDIR,
                   options.checks_permissions ? ",default_permissions" : "");
@@ -111,7 +112,8 @@ UniqueDescriptor MountFileSystem(const Options& options) {
   Server server(MountFileSystem(options), std::move(backing_directory));
   std::deque<DelayQueue> queues;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
-    if (index % kReadersPerDelayQueue == 0) queues.emplace_back();
+    if (options.is_polling || index % kReadersPerDelayQueue == 0)
+      queues.emplace_back(options.is_polling);
     std::thread(&Server::ServeRequests, &server, std::ref(queues.back())).detach();
   }
   for (std::string line; std::getline(std::cin, line);) {
@@ -134,6 +136,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--check-permissions", options.checks_permissions,
                "Let the kernel check modes and owners, at the cost of further getattr calls");
+  app.add_flag("--poll", options.is_polling,
+               "Keep each thread running, so that a call wakes no thread but its caller");
   CLI11_PARSE(app, argument_count, arguments);
   godwit::slow_storage::RunServer(options);
 }

@@ -11,15 +11,26 @@
 #include "storage/slow/passthrough.h"
 
 namespace godwit::slow_storage {
+namespace {
+
+constexpr std::chrono::microseconds kPollInterval{5};
+
+}  // namespace
 
 void Server::ServeRequests(DelayQueue& replies) {
   std::vector<char> buffer(kMaxTransferSize + FUSE_MIN_READ_BUFFER);
   while (true) {
+    replies.RunDueCallbacks();
     const long size = read(*device_, buffer.data(), buffer.size());
     if (size >= 0) {
       HandleRequest(Request({buffer.data(), static_cast<std::size_t>(size)}), replies);
     } else if (errno == ENODEV) {
       return;
+    } else if (errno == EAGAIN) {
+      // A read takes the lock with which callers queue their requests.
+      for (const auto end = DelayQueue::Clock::now() + kPollInterval;
+           DelayQueue::Clock::now() < end;) {
+      }
     } else {
       // ENOENT means that the caller withdrew the request.
       GODWIT_CHECK(errno == EINTR || errno == ENOENT, "cannot read /dev/fuse: {}",

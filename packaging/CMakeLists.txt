@@ -16,7 +16,8 @@ install(FILES godwitd.service DESTINATION lib/systemd/system)
 install(DIRECTORY ../docs/ TYPE DOC FILES_MATCHING PATTERN *.md)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(FILES godwitd.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
-install(DIRECTORY ../examples/prometheus DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(DIRECTORY ../examples/grafana ../examples/prometheus
+  DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME library)
 set(header_directory ${CMAKE_INSTALL_INCLUDEDIR}/godwit)

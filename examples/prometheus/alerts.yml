@@ -48,6 +48,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "1% of opens take over 100 ms. Run godwit hot-files."}
 
+      - alert: GodwitRequestsBlocked
+        expr: godwit_share_blocked_requests > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Requests in share {{ $labels.share }} hang. Run godwit doctor."}
+
+      - alert: GodwitVolumeAlmostFull
+        expr: max by (share) (godwit_storage_available_bytes / godwit_storage_size_bytes) < 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The volume of share {{ $labels.share }} has under 5% free."}
+
       - alert: GodwitConnectionsNearLimit
         expr: godwit_connections / godwit_max_connections > 0.8
         for: 5m

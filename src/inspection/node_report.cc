@@ -1,6 +1,7 @@
 #include "inspection/node_report.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "files/activity_profiler.h"
 #include "inspection/report_merge.h"
@@ -29,9 +30,46 @@ Report ReportAddresses(const Context& context) {
   return report;
 }
 
+// Returns the totals since this node's start, by the share's folded name.
+std::map<std::string, Report::Activity> ReadActivities(const Context& context) {
+  std::map<std::string, Report::Activity> activities;
+  for (const auto& [name, statistics] : context.sessions.GetShareStatistics()) {
+    Report::Activity& activity = activities[name];
+    const LatencyHistogram& latencies = statistics.latencies;
+    activity.set_share(name);
+    activity.set_request_count(std::reduce(latencies.counts.begin(), latencies.counts.end()));
+    activity.set_total_latency_us(
+        std::chrono::round<std::chrono::microseconds>(latencies.sum).count());
+    activity.set_read_byte_count(statistics.read_byte_count);
+    activity.set_written_byte_count(statistics.written_byte_count);
+    activity.set_blocked_count(
+        statistics.CountBlockedOperations(context.environment.scheduler.GetTime()));
+  }
+  return activities;
+}
+
+void DescribeLoad(const Context& context,
+                  std::map<std::string, Report::Activity> earlier_activities, Report::Load& load) {
+  load.set_node_id(context.GetNodeId());
+  load.set_session_count(context.sessions.GetSessionCount());
+  load.set_handle_count(context.files.GetHandleCount());
+  load.set_waiter_count(context.records.GetRangeRequests().ListWaiters().size());
+  for (auto& [name, activity] : ReadActivities(context)) {
+    const Report::Activity& earlier = earlier_activities[name];
+    activity.set_request_count(activity.request_count() - earlier.request_count());
+    activity.set_total_latency_us(activity.total_latency_us() - earlier.total_latency_us());
+    activity.set_read_byte_count(activity.read_byte_count() - earlier.read_byte_count());
+    activity.set_written_byte_count(activity.written_byte_count() - earlier.written_byte_count());
+    if (activity.request_count() + activity.blocked_count() > 0)
+      *load.add_activities() = std::move(activity);
+  }
+}
+
 Task<Report> ReportHotFiles(const Context& context, Duration duration) {
+  auto earlier_activities = ReadActivities(context);
   const auto profile = co_await context.files.GetProfiler().RecordProfile(duration);
   Report report;
+  DescribeLoad(context, std::move(earlier_activities), *report.add_loads());
   for (const auto& [key, activity] : profile) {
     Report::HotFile& entry = *report.add_hot_files();
     entry.set_file_system_id(key.file_system_id);

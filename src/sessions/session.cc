@@ -4,6 +4,7 @@
 
 #include "audit/descriptions.h"
 #include "effects/work_quota.h"
+#include "identity/names.h"
 #include "records/leases/lease_breaker.h"
 #include "sessions/durable/durable_service.h"
 
@@ -151,6 +152,17 @@ Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
   co_return entry;
 }
 
+ShareStatistics::Operation Session::StartOperation(TreeId tree_id,
+                                                   const records::BreakWait* break_wait) {
+  ShareStatisticsMap& shares = *context_.share_statistics;
+  const auto entry = trees_.find(tree_id);
+  // A handle outlives its tree while a disconnect is closing it.
+  if (entry == trees_.end()) return {shares[""], context_.environment.scheduler, break_wait};
+  TreeEntry& tree = entry->second;
+  if (tree.statistics == nullptr) tree.statistics = &shares[identity::FoldName(tree.share)];
+  return {*tree.statistics, context_.environment.scheduler, break_wait};
+}
+
 Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
   if (!connecting_tree_ids_.empty()) co_await WaitForTreeConnect(tree_id);
   auto entry = trees_.find(tree_id);
@@ -175,9 +187,11 @@ Task<Status> Session::Close(HandleId handle_id) {
   if (!handles_.contains(handle_id)) co_return Status::kFileClosed;
   if (const DurableHandlePointer durable = handles_.at(handle_id).durable)
     GetDurableTable().Remove(*durable);
+  ShareStatistics::Operation operation = StartOperation(handles_.at(handle_id).tree_id);
   files::Handle& handle = RemoveHandle(handle_id);
   const OperationTracker::Scope close(closes_);
   const Status status = co_await context_.files.Close(handle);
+  operation.Complete();
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   co_return status;
 }

@@ -29,6 +29,7 @@
 #include "sessions/limits.h"
 #include "sessions/replay_log.h"
 #include "sessions/request_window.h"
+#include "sessions/share_statistics.h"
 
 namespace godwit::proto::durable {
 class Handle;
@@ -56,6 +57,7 @@ struct Context {
   std::shared_ptr<NodeBudget> budget = std::make_shared<NodeBudget>(environment, limits);
   std::shared_ptr<SlowRequestMonitor> slow_request_monitor =
       std::make_shared<SlowRequestMonitor>(environment.scheduler);
+  std::shared_ptr<ShareStatisticsMap> share_statistics = std::make_shared<ShareStatisticsMap>();
   DurableService* durable_service = nullptr;  // Set by the SessionManager.
 };
 
@@ -204,7 +206,17 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
       }
       return call;
     };
+    ShareStatistics::Operation operation = StartOperation(entry->second.tree_id);
     Value result = co_await start_call();
+    operation.Complete();
+    if constexpr (std::is_same_v<decltype(method), decltype(&files::FileService::Read)>) {
+      if (method == &files::FileService::Read)
+        operation.GetShare().read_byte_count += result.value_or(0);
+    } else if constexpr (std::is_same_v<decltype(method), decltype(&files::FileService::Write)>) {
+      if (method == &files::FileService::Write && result == Status::kSuccess) {
+        operation.GetShare().written_byte_count += std::get<1>(std::tie(arguments...)).size();
+      }
+    }
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
   }
@@ -218,7 +230,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     if (!tree) co_return MakeFailure<Value>(tree.error());
     std::optional<OperationTracker::Scope> change;
     if constexpr (kIsChange<Value>) change.emplace(path_changes_);
+    ShareStatistics::Operation operation = StartOperation(tree_id);
     Value result = co_await (context_.files.*method)(**tree, arguments...);
+    operation.Complete();
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
   }
@@ -265,7 +279,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   struct TreeEntry {
     std::string share;
     files::TreePointer tree;
-    std::uint64_t policy_version = 0;  // At which the access was authorized.
+    std::uint64_t policy_version = 0;       // At which the access was authorized.
+    ShareStatistics* statistics = nullptr;  // Set by its first operation.
   };
 
   struct HandleEntry {
@@ -313,6 +328,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::uint64_t GetPolicyVersion() const { return context_.policy.GetVersion() + logon_count_; }
   // Reuses `entry.tree` if the user's access has not changed.
   Task<Result<TreeEntry>> AuthorizeTree(TreeEntry entry);
+  ShareStatistics::Operation StartOperation(TreeId tree_id,
+                                            const records::BreakWait* break_wait = nullptr);
   Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
   Task<> WaitForTreeConnect(TreeId tree_id);
   Task<bool> WouldCreateFileForUsedKey(const files::Tree& tree, std::string_view path,

@@ -53,8 +53,11 @@ Task<Result<Version>> Session::Lock(HandleId handle_id,
     }
   }
   AdjustLockCount(handle_id, std::ssize(elements));
+  ShareStatistics::Operation operation = StartOperation(entry->second.tree_id);
+  if (wait) operation.unlink();  // Its time depends on other clients.
   const auto version =
       co_await context_.files.ChangeLocks(*entry->second.handle, elements, wait ? &*wait : nullptr);
+  if (!wait) operation.Complete();
   if (!version) AdjustLockCount(handle_id, -std::ssize(elements));
   if (wait_options) {
     StoreOutcome(wait_options->request_id, version);

@@ -110,6 +110,7 @@ class SessionManager {
   std::vector<SessionPointer> ListSessions() const;
   SessionPointer FindSession(SessionId id) const;
   std::size_t GetSessionCount() const { return sessions_.size(); }
+  const ShareStatisticsMap& GetShareStatistics() const { return *context_.share_statistics; }
 
   // `visitor` must not start or end a session.
   template <typename Visitor>

@@ -30,7 +30,9 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   pending_opens_.push_back(pending);
   Result<files::OpenResult> opened = Fail(Status::kInvalidParameter);
   if (!co_await WouldCreateFileForUsedKey(**tree, path, options)) {
+    ShareStatistics::Operation operation = StartOperation(tree_id, options.break_wait);
     opened = co_await context_.files.Open(**tree, path, options);
+    operation.Complete();
   }
   if (opened && options.lease != nullptr &&
       GetLeases().MayGainWriteCaching(*opened->handle->claim, *options.lease)) {

@@ -50,6 +50,7 @@ godwit_add_executable(godwit
     session_output.cc
     share_commands.cc
     text_input.cc
+    top_command.cc
     transfer_commands.cc
     tree_transfer.cc
     user_commands.cc

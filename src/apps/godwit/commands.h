@@ -29,6 +29,7 @@ void AddDatabaseCommands(Command root);
 void AddBackupCommands(Command database);
 void AddSessionCommands(Command root);
 void AddDiagnosticCommands(Command root);
+void AddTopCommand(Command root);
 void AddDoctorCommands(Command root);
 
 }  // namespace godwit::cli

@@ -13,6 +13,7 @@ void AddCommands(Command root) {
   AddSessionCommands(root);
   AddAuditCommand(root);
   AddDiagnosticCommands(root);
+  AddTopCommand(root);
   AddDoctorCommands(root);
   AddConfigurationCommands(root);
   AddCertificateCommands(root);

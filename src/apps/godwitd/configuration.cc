@@ -161,11 +161,18 @@ void ReadRecords(const Setting& table, records::Options& options) {
 
 void ReadSmb(const Setting& table, Configuration& configuration) {
   if (!table.IsPresent()) return;
-  const auto port = static_cast<std::uint16_t>(table["port"].GetInteger(1, 65535));
-  configuration.node.smb.port = port;
+  const auto read_port = [&](const Setting& setting) {
+    const auto port = static_cast<std::uint16_t>(setting.GetInteger(1, 65535));
+    for (const auto& [id, endpoint] : configuration.client_endpoints) {
+      if (endpoint.GetPort() == port) setting.ReportError("a port that no client_address has");
+    }
+    configuration.smb_ports.insert(port);
+    return port;
+  };
+  configuration.node.smb.port = read_port(table["port"]);
+  if (const Setting port = table["additional_port"]; port.IsPresent()) read_port(port);
   for (const auto& [id, endpoint] : configuration.client_endpoints) {
     configuration.node.smb.fixed_addresses[id] = endpoint.GetAddress();
-    if (endpoint.GetPort() == port) table["port"].ReportError("a port that no client_address has");
   }
   if (const Setting leases = table["leases"]; leases.IsPresent()) {
     configuration.smb.has_leases = leases.GetBoolean();

@@ -57,4 +57,19 @@ void CheckPublicInterface(const Configuration& configuration, std::vector<Findin
                    "bring it up, or correct the key and restart the node")});
 }
 
+void CheckRequests(const Configuration& configuration, const sessions::ShareStatisticsMap& shares,
+                   Time now, std::vector<Finding>& findings) {
+  for (const auto& [name, statistics] : shares) {
+    const std::size_t count = statistics.CountBlockedOperations(now);
+    if (count == 0) continue;
+    findings.push_back(
+        {"requests blocked",
+         MakeProblem(
+             Problem::NODES, configuration.node_id,
+             fmt::format("in share {:?}, request_count={} have been in progress for over {} s",
+                         name, count, sessions::ShareStatistics::kBlockedTime / 1s),
+             "look for a node that `godwit status` shows as fencing, or for storage that hangs")});
+  }
+}
+
 }  // namespace godwit::daemon

@@ -7,6 +7,7 @@
 #include "apps/godwitd/configuration.h"
 #include "inspection/report.h"
 #include "inspection/volume_monitor.h"
+#include "sessions/share_statistics.h"
 
 // The conditions that both `/health` and `godwit doctor` report.
 namespace godwit::daemon {
@@ -20,5 +21,8 @@ void CheckVolumes(const Configuration& configuration,
                   std::span<const inspection::VolumeState> volumes, std::vector<Finding>& findings);
 
 void CheckPublicInterface(const Configuration& configuration, std::vector<Finding>& findings);
+
+void CheckRequests(const Configuration& configuration, const sessions::ShareStatisticsMap& shares,
+                   Time now, std::vector<Finding>& findings);
 
 }  // namespace godwit::daemon

@@ -25,20 +25,26 @@ ClientMetric::Histogram ConvertHistogram(const LatencyHistogram& latencies) {
 
 }  // namespace
 
-void MetricSet::AddCounter(std::string_view name, std::uint64_t count) {
+void MetricSet::AddCounter(std::string_view name, std::uint64_t count, Labels labels) {
   std::string metric_name = fmt::format("{}_total", name);
   std::ranges::replace(metric_name, '.', '_');
-  FindOrAddMetric(metric_name, fmt::format("Occurrences of {}.", name), MetricType::Counter, {})
+  FindOrAddMetric(metric_name, fmt::format("Occurrences of {}.", name), MetricType::Counter,
+                  std::move(labels))
       .counter.value += static_cast<double>(count);
+}
+
+void MetricSet::AddHistogram(const std::string& name, const std::string& help,
+                             const LatencyHistogram& latencies, Labels labels) {
+  FindOrAddMetric(name, help, MetricType::Histogram, std::move(labels)).histogram =
+      ConvertHistogram(latencies);
 }
 
 void MetricSet::AddCounters(const Counters& counters) {
   for (const auto& [name, count] : counters.GetCounts()) AddCounter(name, count);
   for (const auto& [key, latencies] : counters.GetRequestLatencies()) {
-    FindOrAddMetric("request_duration_seconds", "Time that the node took to execute a request.",
-                    MetricType::Histogram,
-                    {{"protocol", std::string(key.first)}, {"operation", std::string(key.second)}})
-        .histogram = ConvertHistogram(latencies);
+    AddHistogram("request_duration_seconds", "Time that the node took to execute a request.",
+                 latencies,
+                 {{"protocol", std::string(key.first)}, {"operation", std::string(key.second)}});
   }
 }
 

@@ -16,7 +16,9 @@ class MetricSet {
   using Labels = std::vector<prometheus::ClientMetric::Label>;
 
   // Exports "module.event" as module_event_total. Counts of one name add up.
-  void AddCounter(std::string_view name, std::uint64_t count);
+  void AddCounter(std::string_view name, std::uint64_t count, Labels labels = {});
+  void AddHistogram(const std::string& name, const std::string& help,
+                    const LatencyHistogram& latencies, Labels labels);
   // Includes the request latencies.
   void AddCounters(const Counters& counters);
 

@@ -39,6 +39,17 @@ void AddVolumeGauges(const inspection::VolumeState& volume, MetricSet& metrics) 
                    volume.space->available_bytes, labels);
 }
 
+void AddShareMetrics(const std::string& share, const sessions::ShareStatistics& statistics,
+                     Time now, MetricSet& metrics) {
+  const MetricSet::Labels labels = {{"share", share}};
+  metrics.AddHistogram("share_request_duration_seconds", "Time that a file operation took.",
+                       statistics.latencies, labels);
+  metrics.AddCounter("share.read_bytes", statistics.read_byte_count, labels);
+  metrics.AddCounter("share.written_bytes", statistics.written_byte_count, labels);
+  metrics.AddGauge("share_blocked_requests", "File operations in progress for over 10 s.",
+                   statistics.CountBlockedOperations(now), labels);
+}
+
 }  // namespace
 
 Monitoring::Monitoring(const Sources& sources)
@@ -87,6 +98,8 @@ Task<std::vector<Finding>> Monitoring::FindConditions() {
   }
   CheckPublicInterface(sources_.configuration, findings);
   CheckVolumes(configuration_, volumes, findings);
+  CheckRequests(configuration_, sources_.node.GetSessionManager().GetShareStatistics(),
+                sources_.record_loop.GetTime(), findings);
   co_return findings;
 }
 
@@ -109,7 +122,16 @@ HttpResponse Monitoring::ServePath(std::string_view path) {
 
 Task<MetricSet> Monitoring::CollectMetrics() {
   MetricSet metrics;
-  for (const auto& volume : co_await volumes_.MeasureVolumes()) AddVolumeGauges(volume, metrics);
+  const sessions::ShareStatistics idle_statistics;
+  const sessions::ShareStatisticsMap& shares =
+      sources_.node.GetSessionManager().GetShareStatistics();
+  for (const inspection::VolumeState& volume : co_await volumes_.MeasureVolumes()) {
+    AddVolumeGauges(volume, metrics);
+    if (volume.share.empty()) continue;
+    const auto entry = shares.find(identity::FoldName(volume.share));
+    AddShareMetrics(volume.share, entry == shares.end() ? idle_statistics : entry->second,
+                    sources_.record_loop.GetTime(), metrics);
+  }
   metrics.AddCounters(sources_.record.counters);
   AddGauges(metrics);
   co_return metrics;

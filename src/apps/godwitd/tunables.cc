@@ -42,10 +42,6 @@ void ReadTunables(const Setting& root, Configuration& configuration) {
     configuration.smb.encryption_mode =
         encryption.GetEnumerator<frontend::smb::EncryptionMode>(kEncryptionNames);
   }
-  if (configuration.node.smb.port) configuration.smb_ports.insert(*configuration.node.smb.port);
-  if (const Setting port = root["smb"]["additional_port"]; port.IsPresent()) {
-    configuration.smb_ports.insert(static_cast<std::uint16_t>(port.GetInteger(1, 65535)));
-  }
   if (const Setting percent = root["monitoring"]["min_free_space_percent"]; percent.IsPresent()) {
     configuration.health.min_free_space_percent = percent.GetInteger(0, 99);
   }

@@ -1,5 +1,6 @@
 """Metrics, the health endpoint, JSON logs and hooks."""
 
+import concurrent.futures
 import http.client
 import json
 import re
@@ -10,7 +11,7 @@ import urllib.parse
 import pytest
 
 from administration.helpers import (
-    make_set_arguments, open_file, query_cli, read_log, write_script)
+    make_set_arguments, open_file, query_cli, read_log, select_fields, write_script)
 from local_cluster import REPOSITORY_DIRECTORY, wait_until
 
 EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples/prometheus"
@@ -79,8 +80,13 @@ def test_prometheus_scrapes_metrics_and_raises_an_alert(
     (mean,) = query_values('godwit_request_duration_seconds_sum{operation="open"} / 7')
     quantile = 'histogram_quantile(%d, godwit_request_duration_seconds_bucket{operation="open"})'
     assert 0 < mean <= query_values(quantile % 1)[0] <= 2 * 7 * mean
-    for name in re.findall(r"godwit_\w+", rules.read_text()):
-        assert query_values(name), f"an alert rule uses the unknown metric {name}"
+    dashboard = (EXAMPLE_DIRECTORY.parent / "grafana/dashboard.json").read_text()
+    for name in re.findall(r"godwit_\w+", rules.read_text() + dashboard):
+        assert query_values(name), f"a rule or a panel uses the unknown metric {name}"
+    for panel in json.loads(dashboard)["panels"]:
+        for target in panel["targets"]:
+            expression = target["expr"].replace("$__rate_interval", "1m")
+            wait_until(lambda: query_values(expression), description=expression)
     subprocess.run(["promtool", "check", "metrics"], input=send_request(targets[1], "/metrics")[1],
                    text=True, check=True)
     assert query_values('ALERTS{alertstate="firing"}') == []
@@ -138,6 +144,58 @@ def test_blocked_volume_is_named_and_takes_one_thread(
         assert send_request(address, "/metrics")[0] == 200
         assert len(rule.get_calls()) == 1
         assert_condition(cluster, address, "storage slow", 'share "slow" gave no answer')
+    wait_until(lambda: send_request(address, "/health") == (200, "ok\n"))
+
+
+def test_metrics_and_top_tell_shares_apart(start_cluster, connect, allocate_address, exit_stack):
+    address = allocate_address()
+    cluster = start_cluster(2, arguments=make_set_arguments(f"0:monitoring.address={address}"))
+    (cluster.directory / "storage/cad").mkdir()
+    cluster.run_cli("share", "add", "Cad", cluster.directory / "storage/cad", "--write=admin")
+    handle = connect(cluster, 0).open("CAD", "frame", access="rw", share_mode="rw",
+                                      disposition="create")
+    handle.write(0, bytes(3000))
+    assert len(handle.read(1000, 5000)) == 2000
+    lines = send_request(address, "/metrics")[1].splitlines()
+    assert {'godwit_share_written_bytes_total{share="Cad"} 3000',
+            'godwit_share_read_bytes_total{share="Cad"} 2000',
+            'godwit_share_request_duration_seconds_count{share="Cad"} 3',
+            'godwit_share_request_duration_seconds_count{share="data"} 0'} <= set(lines)
+
+    handle.lock(0, 1)
+    executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+    waiter = connect(cluster, 1).open("cad", "frame", access="rw", share_mode="rw")
+    grant = executor.submit(waiter.lock, 0, 1, timeout=60)
+    wait_until(lambda: query_cli(cluster, "who", "cad")["waiters"])
+    sample = executor.submit(query_cli, cluster, "top", "--samples", 1, "--seconds", 1)
+    while not sample.done():
+        handle.read(0, 3000)
+    top = sample.result()
+    assert select_fields(top["nodes"], "handles", "waiters") == [(1, 0), (1, 1)]
+    (share,) = top["shares"]
+    assert share["share"].lower() == "cad" and share["requests/s"] == top["nodes"][0]["requests/s"]
+    assert share["read_mib/s"] == pytest.approx(share["requests/s"] * 3000 / 2**20, abs=0.011)
+    assert select_fields(top["hot_files"], "hot_file") == [("Cad/frame",)]
+    assert select_fields(top["waiters"], "node", "path") == [(1, "cad/frame")]
+    assert "WAITED SECONDS" in cluster.run_cli("top", "--samples", 1, "--seconds", 1).stdout
+    handle.unlock(0, 1)
+    grant.result()
+
+
+def test_request_that_the_storage_blocks_is_reported(
+        mount_slow_storage, start_cluster, connect, allocate_address):
+    storage = mount_slow_storage()
+    address = allocate_address()
+    cluster = start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    cluster.run_cli("share", "add", "slow", storage.mount_point, "--write=admin")
+    handle = connect(cluster).open("slow", "file", access="rw", share_mode="rw",
+                                   disposition="create")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with storage.add_rule("write", path="*file", block=True):
+            write = executor.submit(handle.write, 0, b"data")
+            wait_until(lambda: send_request(address, "/health")[1] == "requests blocked\n")
+            assert_condition(cluster, address, "requests blocked", "request_count=1")
+        write.result()
     wait_until(lambda: send_request(address, "/health") == (200, "ok\n"))
 
 

@@ -51,6 +51,7 @@ godwit_add_library(files
     path_resolver.cc
     path_snapshot.cc
     permissions.cc
+    previous_versions.cc
     range_locks.cc
     record_filler.cc
     rename.cc
@@ -69,4 +70,4 @@ godwit_add_library(files
     volume_verifier.cc
   DEPENDS godwit::access godwit::effects godwit::entries_proto godwit::files_proto
           godwit::namespace godwit::notification godwit::records
-          PkgConfig::utf8proc PkgConfig::xxhash)
+          absl::time PkgConfig::utf8proc PkgConfig::xxhash)

@@ -9,37 +9,32 @@ using notification::Action;
 using notification::Filter;
 
 // Stops at the first directory whose permissions cannot be read.
-Task<notification::Descriptors> ReadAncestors(Context& context, std::string_view path,
-                                              std::size_t count) {
-  return context.storage.Run(JobLength::kShort, [path, count](FileSystem& file_system) mutable {
-    notification::Descriptors descriptors;
-    while (descriptors.size() < count) {
-      path = GetParentPath(path);
-      const auto permissions =
-          file_system.OpenRoot(ToSystemPath(path)).and_then([&](Descriptor opened) {
-            const ScopedDescriptor directory(file_system, opened);
-            return ExtendedAttributes::List(file_system, opened).and_then(ReadPermissions);
-          });
-      if (!permissions) break;
-      descriptors.push_back(permissions->descriptor);
-    }
-    return descriptors;
-  });
+Task<notification::Descriptors> ReadAncestors(Context& context, const Tree& tree,
+                                              std::string_view path, std::size_t count) {
+  notification::Descriptors descriptors;
+  while (descriptors.size() < count) {
+    path = GetParentPath(path);
+    const auto directory = co_await context.resolver.FindDirectory(tree, std::string(path));
+    if (!directory || !directory->permissions) break;
+    descriptors.push_back(directory->permissions->descriptor);
+  }
+  co_return descriptors;
 }
 
 // `change.path` is what follows the escaped form of `path`.
-Task<> ReportChange(Context& context, std::string_view path, notification::Change change) {
+Task<> ReportChange(Context& context, const Tree& tree, std::string_view path,
+                    notification::Change change) {
   if (IsInternalName(GetLastName(GetParentPath(path)))) co_return;
   change.path.insert(0, EscapeName(path));
   const auto read_ancestors = [&](std::size_t count) {
-    return ReadAncestors(context, path, count);
+    return ReadAncestors(context, tree, path, count);
   };
   co_await context.notifier.ReportChange(std::move(change), read_ancestors);
 }
 
 }  // namespace
 
-Task<> ReportNameChange(Context& context, NameChange change, Status status) {
+Task<> ReportNameChange(Context& context, const Tree& tree, NameChange change, Status status) {
   if (!context.notifier.HasSubscribers() ||
       (status != Status::kSuccess && status != Status::kUnexpectedIoError)) {
     co_return;
@@ -60,14 +55,15 @@ Task<> ReportNameChange(Context& context, NameChange change, Status status) {
     notification::Change rename{.action = Action::kRenamedFrom,
                                 .filter = filter,
                                 .new_name = EscapeName(GetLastName(new_path))};
-    co_await ReportChange(context, old_path, std::move(rename));
+    co_await ReportChange(context, tree, old_path, std::move(rename));
   } else {
-    if (!old_path.empty()) co_await ReportChange(context, old_path, {Action::kRemoved, filter});
-    if (!new_path.empty()) co_await ReportChange(context, new_path, {Action::kAdded, filter});
+    if (!old_path.empty())
+      co_await ReportChange(context, tree, old_path, {Action::kRemoved, filter});
+    if (!new_path.empty()) co_await ReportChange(context, tree, new_path, {Action::kAdded, filter});
   }
   // As on NTFS, where a rename can change the file's archive attribute and creation time.
   if (is_rename && !is_directory) {
-    co_await ReportChange(context, new_path,
+    co_await ReportChange(context, tree, new_path,
                           {Action::kModified, Filter::kAttributes | Filter::kCreation});
   }
 }
@@ -75,7 +71,7 @@ Task<> ReportNameChange(Context& context, NameChange change, Status status) {
 Task<> ReportModification(Context& context, const Handle& handle, Filter filter) {
   if (!context.notifier.HasSubscribers()) co_return;
   const std::string path = GetStoredPath(context, handle);
-  co_await ReportChange(context, path, {Action::kModified, filter});
+  co_await ReportChange(context, *handle.tree, path, {Action::kModified, filter});
 }
 
 Task<> ReportAttributeUpdate(Context& context, const Handle& handle,
@@ -98,7 +94,7 @@ Task<> ReportStreamChange(Context& context, const Handle& handle, std::string_vi
                             ? Filter::kStreamSize | Filter::kStreamWrite
                             : Filter::kStreamName;
   notification::Change change{action, filter, ":" + std::string(stream)};
-  co_await ReportChange(context, path, std::move(change));
+  co_await ReportChange(context, *handle.tree, path, std::move(change));
 }
 
 void ReportDeletePending(Context& context, const Handle& handle) {

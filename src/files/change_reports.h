@@ -2,13 +2,14 @@
 
 // Tells the watches of all nodes about a change that the storage has applied. The caller still
 // holds the path, so that the directories above the name cannot have been replaced. These functions
-// wait for no other node.
+// wait for no watch.
 
 #include <string>
 #include <string_view>
 
 #include "base/status.h"
 #include "base/task.h"
+#include "files/tree.h"
 #include "files/types.h"
 #include "notification/change.h"
 
@@ -29,7 +30,8 @@ struct NameChange {
 
 // `status` is that of the storage call. kUnexpectedIoError states no outcome, so it overflows the
 // watches; any other error reports nothing.
-Task<> ReportNameChange(Context& context, NameChange change, Status status = Status::kSuccess);
+Task<> ReportNameChange(Context& context, const Tree& tree, NameChange change,
+                        Status status = Status::kSuccess);
 
 Task<> ReportModification(Context& context, const Handle& handle, notification::Filter filter);
 Task<> ReportAttributeUpdate(Context& context, const Handle& handle, const AttributeUpdate& update);

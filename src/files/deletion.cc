@@ -75,8 +75,9 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location 
   if (removed != true) context.directory_descriptors.DiscardDescriptor(location.parent.path);
   if (removed == false) co_return false;
   if (removed) claim.SetAbsent();
-  co_await ReportNameChange(
-      context, {.old_path = location.path, .is_directory = handle.is_directory}, ToStatus(removed));
+  co_await ReportNameChange(context, tree,
+                            {.old_path = location.path, .is_directory = handle.is_directory},
+                            ToStatus(removed));
   if (!removed) co_return Fail(ToStatus(removed));
   if (const std::string& type = tree.root->mount.info.type;
       type == "ceph" || type == "fuse.ceph-fuse")

@@ -90,7 +90,8 @@ class FileCreator {
         GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
           return CreateEntry(file_system, context_.closer, tree_, is_directory_, location_);
         });
-    co_await ReportNameChange(context_, {.new_path = location_.path, .is_directory = is_directory_},
+    co_await ReportNameChange(context_, tree_,
+                              {.new_path = location_.path, .is_directory = is_directory_},
                               ToStatus(created));
     co_return ToRetryOrStatus(created);
   }

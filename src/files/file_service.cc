@@ -133,6 +133,7 @@ void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {
   context_->names.DiscardVolume(file_system_id);
   context_->paths.DiscardVolume(file_system_id);
   context_->directory_descriptors.DiscardAllDescriptors();
+  context_->notifier.OverflowLocalWatches();
 }
 
 std::string FileService::GetStorageError(NodeId node) const {

@@ -40,6 +40,8 @@ struct FileServiceOptions {
   // be empty.
   std::function<std::size_t()> get_spare_descriptor_count;
   std::size_t max_cached_directory_count = 65536;  // See PathCache.
+  // Below each share's root, except on CephFS, which has its own. Empty if there is none.
+  std::string snapshot_directory;
   MountGuard admit_mount;
   ShareLister list_shares;  // Can be empty.
 };
@@ -77,6 +79,11 @@ class FileService {
   void DiscardCachedEntries(std::uint32_t file_system_id);
   // Describes a share that `node` has recently been unable to serve, or returns "".
   std::string GetStorageError(NodeId node) const;
+
+  // Returns the times of the share's snapshots, the newest first.
+  Task<Result<std::vector<VersionTime>>> ListVersions(const Tree& tree);
+  // Returns a read-only tree of one of them, or fails with kObjectNameNotFound.
+  Task<Result<TreePointer>> ConnectVersion(const Tree& tree, VersionTime time);
 
   Task<Result<OpenResult>> Open(const Tree& tree, std::string_view path, OpenOptions options);
 

@@ -96,10 +96,11 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   }
 
   if (changed && job.is_replacing)
-    co_await ReportNameChange(context, {.old_path = job.target.path});
+    co_await ReportNameChange(context, *handle.tree, {.old_path = job.target.path});
   const std::string new_path = JoinPath(job.target.parent.path, job.new_name);
   const auto old_path = job.is_hard_link ? std::string_view() : job.source.path;
-  co_await ReportNameChange(context, {old_path, new_path, handle.is_directory}, ToStatus(changed));
+  co_await ReportNameChange(context, *handle.tree, {old_path, new_path, handle.is_directory},
+                            ToStatus(changed));
   // After kAccessDenied, the Linux client would delete the target.
   co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
 }

@@ -106,6 +106,11 @@ Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& pat
 
 Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view path,
                                            OpenOptions options) {
+  if (const auto time = std::exchange(options.version_time, std::nullopt)) {
+    const auto version = co_await ConnectVersion(tree, *time);
+    if (!version) co_return Fail(version.error());
+    co_return co_await Open(**version, path, std::move(options));
+  }
   if (!options.stream_name.empty())
     co_return co_await OpenStream(*this, *context_, tree, path, options);
   const auto normalized_path = NormalizePath(path);

@@ -8,6 +8,7 @@
 
 #include "files/mount_guard.h"
 #include "files/tree.h"
+#include "files/types.h"
 #include "files/volume_verifier.h"
 
 namespace godwit::files {
@@ -33,6 +34,12 @@ struct ShareRoot {
   std::uint64_t inode = 0;
   Mount mount;
   bool has_moved = false;
+
+  struct Snapshot {
+    std::string path;  // Relative to this root.
+    std::weak_ptr<const ShareRoot> root;
+  };
+  mutable std::map<VersionTime, Snapshot> snapshots;  // As FileService::ListVersions last saw them.
 };
 
 // The root directories of the connected trees. All trees of one share use one descriptor. The roots

@@ -92,6 +92,10 @@ struct FileInfo {
   FileTime change_time;
 };
 
+// Identifies a snapshot of a share.
+using VersionTime = std::chrono::sys_seconds;
+inline constexpr char kVersionLabelFormat[] = "@GMT-%Y.%m.%d-%H.%M.%S";
+
 struct OpenOptions {
   AccessMask access = AccessMask::kNone;  // Without generic rights.
   locking::Access share = locking::Access::kAll;
@@ -111,6 +115,7 @@ struct OpenOptions {
   records::BreakWait* break_wait = nullptr;
   // Opens this named stream of the file, without a lease; see ParseStreamPath.
   std::string_view stream_name;
+  std::optional<VersionTime> version_time;  // Opens the file in that snapshot instead.
 };
 
 struct OpenResult {

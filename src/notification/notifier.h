@@ -49,6 +49,9 @@ class Notifier {
   // Overflows the watches of the directory at `path` itself, on all nodes.
   void OverflowDirectory(std::string_view path);
 
+  // For changes that have bypassed the cluster.
+  void OverflowLocalWatches() { channels_.OverflowAll(); }
+
   std::size_t GetLogByteCount() const { return channels_.GetLogByteCount(); }
 
  private:

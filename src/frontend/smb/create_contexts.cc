@@ -29,7 +29,13 @@ Status AddContext(std::string_view name, std::string_view data, CreateContexts& 
   }
   if (name == "QFid") contexts.queries_file_id = true;
   contexts.durability.AddContext(name, data);
-  if (name == "TWrp") return Status::kObjectNameNotFound;
+  if (name == "TWrp") {
+    constexpr std::int64_t kTicksPerSecond = 10'000'000;
+    const auto ticks = ReadStructure<Le64>(data);
+    if (!ticks) return Status::kInvalidParameter;
+    using namespace std::chrono;
+    contexts.version_time = sys_days(1601y / January / 1) + seconds(*ticks / kTicksPerSecond);
+  }
   if (name == "MxAc") contexts.queries_maximal_access = true;
   if (name == "RqLs") {
     if (!IsValidLeaseContext(data)) return Status::kInvalidParameter;

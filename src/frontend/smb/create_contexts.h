@@ -18,6 +18,7 @@ struct CreateContexts {
   std::optional<access::DescriptorUpdate> descriptor;  // For a file that the request creates.
   bool queries_maximal_access = false;
   bool queries_file_id = false;
+  std::optional<files::VersionTime> version_time;
   std::vector<files::ClientAttribute> attributes;  // For a file that it creates or truncates.
   std::string_view lease;                          // The data of RqLs.
   DurableContexts durability;

@@ -3,6 +3,8 @@
 #include <limits>
 #include <ranges>
 
+#include <absl/time/time.h>
+
 #include "frontend/smb/file_summary.h"
 
 namespace godwit::frontend::smb {
@@ -21,6 +23,7 @@ enum class ControlCode : std::uint32_t {
   kSetCompression = 0x0009C040,
   kRequestResumeKey = 0x00140078,
   kRequestResiliency = 0x001401D4,
+  kEnumerateSnapshots = 0x00144064,
   kCopyChunks = 0x001440F2,
   kCopyChunksToWritable = 0x001480F2,
 };
@@ -43,6 +46,12 @@ struct AllocatedRange {
 struct ZeroDataInformation {
   Le64 offset;
   Le64 end_offset;
+};
+
+struct SnapshotArray {
+  Le32 snapshot_count;
+  Le32 returned_count;
+  Le32 byte_count;
 };
 
 Status SetOutput(FileControl& control, const WireStructure auto& value) {
@@ -103,6 +112,30 @@ Task<Status> RequestResiliency(const FileControl& control) {
       *exchange.chain.handle_id, std::chrono::milliseconds(request->front().value()));
 }
 
+// A client first asks with a buffer that only has space for the size (MS-SMB2 3.3.5.15.1).
+Task<Status> EnumerateSnapshots(FileControl& control) {
+  constexpr std::size_t kMinOutputSize = 16;
+  if (control.max_output_size < kMinOutputSize) co_return Status::kInvalidParameter;
+  const auto times = co_await control.exchange.GetCoreSession().CallOnTree(
+      control.exchange.chain.tree_id, &FileService::ListVersions);
+  if (!times) co_return times.error();
+  std::string labels;
+  for (const files::VersionTime time : *times) {
+    labels += absl::FormatTime(files::kVersionLabelFormat,
+                               absl::FromUnixSeconds(time.time_since_epoch().count()),
+                               absl::UTCTimeZone());
+    labels += '\0';
+  }
+  const std::string encoded = EncodeUtf16(labels + '\0');
+  const bool fits = sizeof(SnapshotArray) + encoded.size() <= control.max_output_size;
+  AppendStructure(control.output,
+                  SnapshotArray{ToLe32(times->size()), ToLe32(fits ? times->size() : 0),
+                                ToLe32(encoded.size())});
+  if (fits) control.output += encoded;
+  control.output.resize(std::max(control.output.size(), kMinOutputSize));
+  co_return Status::kSuccess;
+}
+
 Status SetCompression(const FileControl& control) {
   const auto format = ReadStructure<Le16>(control.input);
   if (!format) return Status::kInvalidParameter;
@@ -131,6 +164,8 @@ Task<Status> ExecuteFileControl(std::uint32_t control_code, FileControl& control
       co_return co_await SetZeroData(control);
     case kRequestResiliency:
       co_return co_await RequestResiliency(control);
+    case kEnumerateSnapshots:
+      co_return co_await EnumerateSnapshots(control);
     case kRequestResumeKey:
       co_return RequestResumeKey(control);
     case kCopyChunks:

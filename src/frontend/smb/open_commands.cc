@@ -80,6 +80,10 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
 // Lets a CANCEL end the open's wait for a lease break.
 Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtras& extras,
                                               std::string_view path, files::OpenOptions options) {
+  // A snapshot's file gets neither a lease nor a durable handle.
+  if (options.version_time) {
+    co_return co_await exchange.GetCoreSession().Open(exchange.chain.tree_id, path, options);
+  }
   ClientConnection& connection = exchange.connection;
   // A break could overtake the response while SetInitialAttributes runs.
   if (extras.lease && connection.GetServer().options.has_leases &&
@@ -115,6 +119,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   if (status != Status::kSuccess) co_return Fail(status);
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
+  options->version_time = contexts.version_time;
   options->needs_maximal_access = contexts.queries_maximal_access;
   const auto path = DecodeUtf16(*encoded_path);
   if (!path) co_return Fail(Status::kObjectNameInvalid);
@@ -129,7 +134,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   }
   sessions::Session& session = exchange.GetCoreSession();
   ChainState& chain = exchange.chain;
-  if (exchange.is_attribute_query) {
+  if (exchange.is_attribute_query && !contexts.version_time) {
     auto snapshot = co_await session.CallOnTree(chain.tree_id, &files::FileService::TakeSnapshot,
                                                 file_path, *options);
     if (snapshot) {

@@ -70,6 +70,21 @@ TEST_F(WatchTest, ReportsEveryModification) {
   expect_modification(second.TryOpen("file", options));
 }
 
+TEST_F(WatchTest, RecursiveWatchAddsNoStorageJobToAChange) {
+  ASSERT_EQ(first.Create("directory/a"), kSuccess);
+  const auto count_jobs = [this](std::string_view path) {
+    RunUntilIdle();
+    const int previous_count = GetJobCount(0);
+    EXPECT_EQ(first.Create(path), kSuccess);
+    RunUntilIdle();
+    return GetJobCount(0) - previous_count;
+  };
+  const int unwatched_count = count_jobs("directory/b");
+  StartWatch(watcher, "", {kNames, /*is_recursive=*/true});
+  EXPECT_LE(count_jobs("directory/c"), unwatched_count);
+  EXPECT_EQ(TakeEvents().value(), Events({{kAdded, "directory/c"}}));
+}
+
 TEST_F(WatchTest, SeesChangesThroughAnOverlappingShare) {
   StartWatch(watcher, "", {kNames, /*is_recursive=*/true});
   ASSERT_EQ(Connect(0, {.root_path = "/share/directory"}).Create("a"), kSuccess);
@@ -111,6 +126,12 @@ TEST_F(WatchTest, HidesNamesThatItsUserCouldNotListWhenTheyChanged) {
   ASSERT_EQ(first.Rename("private/a", "directory/d"), kSuccess);
   volume.FindInode("/share/private")->metadata.mode = 0755;
   EXPECT_EQ(TakeEvents().value(), Events({{kAdded, "directory/c"}, {kAdded, "directory/d"}}));
+}
+
+TEST_F(WatchTest, RefreshAfterADirectChangeOverflows) {
+  StartWatch(watcher, "", {kNames});
+  watcher.service.DiscardCachedEntries(0);
+  EXPECT_EQ(TakeEvents().value(), Events(std::nullopt));
 }
 
 TEST_F(WatchTest, NeedsADirectoryThatIsOpenForListing) {

@@ -1,0 +1,46 @@
+"""Previous versions from the storage's snapshots."""
+
+import datetime
+import struct
+
+from smb.raw_client import Command, Control, Status, encode_read
+
+READ_ACCESS, WRITE_ACCESS, DELETE_ACCESS = 0x120089, 0x120116, 0x10000
+LABELS = ["@GMT-2026.02.01-08.30.00", "@GMT-2025.12.31-23.59.59"]
+
+
+def list_versions(client, file_id):
+    status, output = client.control_file(file_id, Control.ENUMERATE_SNAPSHOTS)
+    assert status == Status.SUCCESS
+    return output[12:].decode("utf-16-le").replace("\0", " ").split()
+
+
+def open_version(client, path, label, access=READ_ACCESS, share=7):
+    time = datetime.datetime.strptime(label, "@GMT-%Y.%m.%d-%H.%M.%S")
+    ticks = (time - datetime.datetime(1601, 1, 1)) // datetime.timedelta(seconds=1) * 10**7
+    return client.create_file(path, access, share, TWrp=struct.pack("<Q", ticks))[:2]
+
+
+def read_data(client, file_id):
+    return client.execute_request(Command.READ, encode_read(file_id, 100)).body[16:]
+
+
+def test_share_without_snapshots_has_no_versions(cluster, connect_smb, path):
+    client = connect_smb(cluster)
+    assert list_versions(client, client.open_file(path)) == []
+    assert open_version(client, path, LABELS[0])[0] == Status.OBJECT_NAME_NOT_FOUND
+
+
+def test_cephfs_snapshot_is_a_version(start_ceph_cluster, connect_smb):
+    cluster = start_ceph_cluster(2, settings=["smb.port=1445"])
+    editor, reader = connect_smb(cluster, 0), connect_smb(cluster, 1)
+    live_id = editor.open_file("plan", share="")
+    assert editor.write_data(live_id, 0, b"old") == Status.SUCCESS
+    assert editor.close_file(live_id) == Status.SUCCESS
+    (cluster.share_directory / ".snap" / "daily").mkdir()
+    live_id = editor.open_file("plan", share="")
+    assert editor.write_data(live_id, 0, b"new") == Status.SUCCESS
+
+    [label] = list_versions(editor, live_id)
+    status, file_id = open_version(reader, "plan", label)
+    assert (status, read_data(reader, file_id)) == (Status.SUCCESS, b"old")

@@ -100,12 +100,24 @@ Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::Q
   return context_.locks.ImportWaiter(*handle.claim, state, wait);
 }
 
+void HandleTransfer::YieldHandle(Handle& handle, NodeId destination) {
+  records::LockService::YieldClaim(*handle.claim, destination);
+}
+
+Task<Status> HandleTransfer::AdoptHandle(Handle& handle) {
+  return context_.locks.Adopt(*handle.claim);
+}
+
+void HandleTransfer::CompleteAdoption(Handle& handle) {
+  records::LockService::CompleteAdoption(*handle.claim);
+}
+
 void HandleTransfer::DiscardHandle(Handle& handle) {
   context_.descriptors.RemoveDescriptor(handle);
   context_.lost_writes.RemoveHandle(handle);
   context_.modifications.ReleaseClaims(handle);
+  const std::unique_ptr<Handle> owner = context_.handles.ExtractHandle(handle);
   context_.locks.DiscardClaim(*handle.claim);
-  context_.handles.ExtractHandle(handle);
 }
 
 }  // namespace godwit::files

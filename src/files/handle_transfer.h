@@ -34,7 +34,10 @@ class HandleTransfer {
   Handle& ImportHandle(const Tree& tree, const proto::handover::Handle& state);
   Task<Result<Version>> ImportWaiter(Handle& handle, const proto::handover::QueuedLock& state,
                                      records::LockWait& wait);
+  static void YieldHandle(Handle& handle, NodeId destination);
+  Task<Status> AdoptHandle(Handle& handle);
   void DiscardHandle(Handle& handle);
+  static void CompleteAdoption(Handle& handle);
 
  private:
   Context& context_;

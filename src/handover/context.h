@@ -9,6 +9,7 @@
 #include "effects/environment.h"
 #include "effects/transport.h"
 #include "godwit/proto/handover.pb.h"
+#include "records/protocol/bucket_map.h"
 #include "sessions/session_transfer.h"
 
 namespace godwit::handover {
@@ -26,6 +27,10 @@ struct Context : Environment {
     send(recipient, std::move(message));
   }
 
+  void BroadcastMessage(const Message& message) {
+    for (const Member member : view.members) SendMessage(member.id, /*transfer_id=*/0, message);
+  }
+
   // Returns true for a member, or an evicted node that is not yet declared dead.
   bool IsLive(NodeId node) const {
     return view.HasNode(node) || std::ranges::count(view.evicted, node, &Member::id) > 0;
@@ -40,10 +45,9 @@ struct Context : Environment {
   PeerSender<Message> send;
   sessions::SessionTransfer transfer;
   ClientAddresses client_addresses;
+  const records::BucketMap& buckets;
   cluster_log::View view;
   Generation settled_generation{};  // Of the latest settled view.
-  Generation freeze_generation{};   // Of the latest view that rebuilt all buckets.
-  bool is_frozen = true;            // During a recovery.
 };
 
 }  // namespace godwit::handover

@@ -3,20 +3,13 @@
 #include <algorithm>
 
 namespace godwit::handover {
-namespace {
-
-constexpr Duration kPreparationPollInterval = 1ms;
-
-}  // namespace
 
 void Destination::HandleView() {
-  std::erase_if(transfers_, [this](const auto& entry) { return !context_.IsLive(entry.first); });
-}
-
-void Destination::HandleThaw() {
-  for (const sessions::SessionPointer& session : std::exchange(imported_sessions_, {})) {
-    context_.transfer.SetQuiesced(*session, false);
+  std::vector<NodeId> dead_sources;
+  for (const auto& [source, transfer] : transfers_) {
+    if (!context_.IsLive(source)) dead_sources.push_back(source);
   }
+  for (const NodeId source : dead_sources) EndTransfer(source);
 }
 
 void Destination::HandleMessage(NodeId sender, const Message& message) {
@@ -26,26 +19,15 @@ void Destination::HandleMessage(NodeId sender, const Message& message) {
     transfer->received_sessions[message.session().id()].MergeFrom(message.session());
   } else if (message.has_prepare()) {
     tasks_.Spawn(PrepareTransfer(sender));
-  } else if (message.has_defer()) {
-    transfers_.at(sender)->deferred_generation = Generation{message.generation()};
   } else if (message.has_commit()) {
     Message response;
     response.set_is_imported(ImportSessions(*transfers_.at(sender), message.commit()));
     context_.SendMessage(sender, message.transfer_id(), std::move(response));
-    transfers_.erase(sender);
-  } else if (message.has_abort()) {
-    transfers_.erase(sender);
+  } else if (message.has_adopt()) {
+    AdoptSessions(sender);
+  } else if (message.has_release() || message.has_abort()) {
+    EndTransfer(sender);
   }
-}
-
-// The source handles a response only after the views that preceded it. So it commits only at a
-// freeze that this node enters with prepared sessions, and has deferred at every earlier one.
-bool Destination::IsUndecided() const {
-  return std::ranges::any_of(transfers_, [this](const auto& entry) {
-    const Transfer& transfer = *entry.second;
-    return !transfer.prepared_sessions.empty() &&
-           transfer.deferred_generation < context_.freeze_generation;
-  });
 }
 
 Task<> Destination::PrepareTransfer(NodeId source) {
@@ -61,13 +43,6 @@ Task<> Destination::PrepareTransfer(NodeId source) {
     copies.emplace(id, std::move(*copy));
     accepted.add_ids(id);
   }
-  // Each answer makes its source ask for a recovery. Answering together lets them share one.
-  transfer.lock()->is_preparing = false;
-  const auto is_preparing = [](const auto& entry) { return entry.second->is_preparing; };
-  do {
-    co_await SleepFor(context_.scheduler, kPreparationPollInterval);
-    if (transfer.expired()) co_return;
-  } while (std::ranges::any_of(transfers_, is_preparing));
   transfer.lock()->prepared_sessions = std::move(copies);
   context_.SendMessage(source, transfer.lock()->id, std::move(response));
   context_.counters.Increment("handover.prepared");
@@ -81,11 +56,59 @@ bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& comm
     }
   }
   for (const auto& update : commit.sessions()) {
-    imported_sessions_.push_back(
+    transfer.imported_sessions.push_back(
         context_.transfer.ImportSession(transfer.prepared_sessions.at(update.id()), update));
   }
+  transfer.prepared_sessions.clear();
   context_.counters.Increment("handover.imported");
   return true;
+}
+
+void Destination::AdoptSessions(NodeId source) {
+  const std::shared_ptr<Transfer> transfer = transfers_.at(source);
+  const std::vector<sessions::SessionPointer> sessions = transfer->imported_sessions;
+  transfer->adopting_count = sessions.size();
+  Message announcement;
+  for (const sessions::SessionPointer& session : sessions) {
+    announcement.mutable_moved_sessions()->add_ids(ToInteger(session->GetId()));
+  }
+  context_.BroadcastMessage(announcement);
+  for (const sessions::SessionPointer& session : sessions) {
+    tasks_.Spawn(AdoptSession(source, transfer, session));
+  }
+}
+
+Task<> Destination::AdoptSession(NodeId source, std::shared_ptr<Transfer> transfer,
+                                 sessions::SessionPointer session) {
+  if (!co_await context_.transfer.AdoptSession(session)) {
+    context_.counters.Increment("handover.adoption_failed");
+    context_.transfer.DiscardSession(*session, /*new_server_address=*/"");
+    std::erase(transfer->imported_sessions, session);
+  }
+  if (--*transfer->adopting_count == 0) FinishAdoption(source, *transfer);
+}
+
+void Destination::FinishAdoption(NodeId source, Transfer& transfer) {
+  if (transfer.is_released) {
+    for (const sessions::SessionPointer& session : transfer.imported_sessions) {
+      context_.transfer.StartSession(*session);
+    }
+    return;
+  }
+  Message response;
+  response.mutable_adopted();
+  context_.SendMessage(source, transfer.id, std::move(response));
+  context_.counters.Increment("handover.adopted");
+}
+
+void Destination::EndTransfer(NodeId source) {
+  const std::shared_ptr<Transfer> transfer = std::move(transfers_.extract(source).mapped());
+  transfer->is_released = true;
+  if (transfer->adopting_count == 0U) return FinishAdoption(source, *transfer);
+  if (transfer->adopting_count) return;
+  for (const sessions::SessionPointer& session : transfer->imported_sessions) {
+    context_.transfer.DiscardSession(*session, /*new_server_address=*/"");
+  }
 }
 
 }  // namespace godwit::handover

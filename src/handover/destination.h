@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "handover/context.h"
@@ -13,29 +15,30 @@ class Destination {
   explicit Destination(Context& context) : context_(context) {}
 
   void HandleView();
-  void HandleThaw();
   void HandleMessage(NodeId sender, const Message& message);
-
-  // Returns true while a source may still commit a transfer in the current recovery.
-  bool IsUndecided() const;
 
  private:
   struct Transfer {
     std::uint64_t id = 0;
     std::map<std::uint64_t, proto::handover::Session> received_sessions;
     std::map<std::uint64_t, sessions::SessionCopy> prepared_sessions;
-    Generation deferred_generation{};
-    bool is_preparing = true;
+    std::vector<sessions::SessionPointer> imported_sessions;
+    std::optional<std::size_t> adopting_count;  // Of sessions. Absent until the source yields them.
+    bool is_released = false;                   // The source has discarded them, or is dead.
   };
 
   Task<> PrepareTransfer(NodeId source);
   // Imports all sessions or none.
   bool ImportSessions(Transfer& transfer, const Message::Commit& commit);
+  void AdoptSessions(NodeId source);
+  Task<> AdoptSession(NodeId source, std::shared_ptr<Transfer> transfer,
+                      sessions::SessionPointer session);
+  void FinishAdoption(NodeId source, Transfer& transfer);
+  // Starts the sessions if the source has yielded them, and discards them otherwise.
+  void EndTransfer(NodeId source);
 
   Context& context_;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By source.
-  // Quiesced until the thaw, because the source takes them back if this node is declared dead.
-  std::vector<sessions::SessionPointer> imported_sessions_;
   TaskScope tasks_;
 };
 

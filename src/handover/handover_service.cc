@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "records/protocol/bucket_map.h"
-
 namespace godwit::handover {
 namespace {
 
@@ -16,8 +14,10 @@ constexpr Duration kIdlePollInterval = 1s;
 constexpr Duration kRetryDelay = 500ms;  // The sessions are served meanwhile.
 // Further sessions for one destination go to all serving nodes: twice its load could saturate it.
 constexpr std::size_t kSpreadThreshold = 64;
-// After a join, a serving node keeps its sessions for this multiple of the freeze, so that the
-// failback's freeze finds no backlog.
+// One round moves sessions until it has so many handles, which occupy each node for a few ms.
+constexpr std::size_t kRoundHandleCount = 1024;
+// After a join, a serving node keeps its sessions for this multiple of the recovery's duration, so
+// that the failback finds no backlog.
 constexpr int kFailbackDelayFactor = 10;
 constexpr Duration kMaxFailbackDelay = 500ms;
 
@@ -26,10 +26,10 @@ constexpr Duration kMaxFailbackDelay = 500ms;
 HandoverService::HandoverService(Dependencies dependencies, ClientAddresses client_addresses)
     : dependencies_(std::move(dependencies)),
       context_{dependencies_.environment, std::ref(dependencies_.send),
-               sessions::SessionTransfer(dependencies_.sessions), std::move(client_addresses)},
+               sessions::SessionTransfer(dependencies_.sessions), std::move(client_addresses),
+               dependencies_.buckets},
       placement_(context_, dependencies_.addresses),
-      source_(context_,
-              [this] { dependencies_.request_new_view(context_.view.generation, std::nullopt); }),
+      source_(context_),
       destination_(context_),
       poll_timer_(context_.scheduler) {}
 
@@ -37,31 +37,23 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(context_.view.members, view.members)) {
     join_start_time_ = context_.scheduler.GetTime();
   }
-  const bool is_rebuild = records::IsRebuildRequest(context_.view, view);
   context_.view = view;
   placement_.HandleView();
   destination_.HandleView();
   source_.HandleView();
   if (view.AreEvictedNodesFenced()) {
     context_.settled_generation = view.generation;
-    context_.is_frozen = true;
     moved_sessions_.clear();
   }
-  if (is_rebuild) {
-    context_.freeze_generation = view.generation;
-    source_.HandleFreeze();
-  }
-  ReportClaimsIfDecided();
+  AnnounceMovedSessions();
+  poll_timer_.Expire();
 }
 
 void HandoverService::HandleThaw() {
-  context_.is_frozen = false;
   if (const auto start_time = std::exchange(join_start_time_, std::nullopt)) {
     const Time now = context_.scheduler.GetTime();
     failback_time_ = now + std::min(kFailbackDelayFactor * (now - *start_time), kMaxFailbackDelay);
   }
-  destination_.HandleThaw();
-  source_.HandleThaw();
   if (tasks_.IsEmpty()) tasks_.Spawn(RunMoves());
   poll_timer_.Expire();
 }
@@ -76,31 +68,22 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
     Message answer;
     answer.mutable_probe_answer();
     context_.SendMessage(sender, message.transfer_id(), std::move(answer));
-  } else if (message.has_probe_answer() || message.has_prepared() || message.has_is_imported()) {
+  } else if (message.has_probe_answer() || message.has_prepared() || message.has_is_imported() ||
+             message.has_adopted()) {
     source_.HandleMessage(sender, message);
   } else {
     destination_.HandleMessage(sender, message);
   }
-  ReportClaimsIfDecided();
 }
 
-// The announcement precedes this node's report, so every member has it before it thaws.
-void HandoverService::ReportClaimsIfDecided() {
-  if (reported_generation_ == context_.view.generation) return;
-  const bool can_claims_move = reported_generation_ < context_.freeze_generation;
-  if (can_claims_move && (source_.IsUndecided() || destination_.IsUndecided())) return;
-  reported_generation_ = context_.view.generation;
+// The announcement precedes this node's report, so every member has it before its recovery ends.
+void HandoverService::AnnounceMovedSessions() {
   Message message;
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     if (!session.IsMoveUnconfirmed()) return;
     message.mutable_moved_sessions()->add_ids(ToInteger(session.GetId()));
   });
-  if (message.has_moved_sessions()) {
-    for (const Member member : context_.view.members) {
-      context_.SendMessage(member.id, /*transfer_id=*/0, message);
-    }
-  }
-  dependencies_.report_claims();
+  if (message.has_moved_sessions()) context_.BroadcastMessage(message);
 }
 
 void HandoverService::SetHealthy(bool is_healthy) {
@@ -158,8 +141,8 @@ Task<> HandoverService::RunMoves() {
   bool is_idle = false;
   while (true) {
     co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
-    is_idle = context_.is_frozen || !context_.view.AreEvictedNodesFenced();  // A thaw will follow.
-    if (is_idle) continue;
+    is_idle = false;
+    if (!context_.buckets.IsActivated()) continue;  // An adoption could wait for a takeover.
     RequestOwnMode();
     if (IsForced()) {
       for (const SessionPointer& session : dependencies_.sessions.ListSessions()) {
@@ -168,23 +151,32 @@ Task<> HandoverService::RunMoves() {
     }
     Moves moves = PlanMoves();
     is_idle = ReportProgress(!moves.empty());
-    if (placement_.IsServing() && context_.scheduler.GetTime() < failback_time_) continue;
-    if (!moves.empty() && !co_await ExecuteMoves(std::move(moves))) {
+    const bool is_early = join_start_time_ || context_.scheduler.GetTime() < failback_time_;
+    if (moves.empty() || (placement_.IsServing() && is_early)) {
+      planned_counts_.clear();
+      continue;
+    }
+    if (!co_await ExecuteMoves(std::move(moves))) {
       co_await SleepFor(context_.scheduler, kRetryDelay);
     }
   }
 }
 
-Moves HandoverService::PlanMoves() const {
+Moves HandoverService::PlanMoves() {
   Moves moves;
+  std::size_t handle_count = 0;
   dependencies_.sessions.VisitSessions([&](Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
-    if (!attachment.is_transferable) return;
+    // A quiesced session is on its way here.
+    if (!attachment.is_transferable || session.IsQuiesced() || handle_count >= kRoundHandleCount)
+      return;
     const std::uint64_t hash = ToInteger(session.GetId());
     const NodeId home = session.GetHomeNode();
     const auto destination = placement_.FindDestination(home, attachment.server_address, hash);
     if (!destination) return;
-    const bool is_spread = destination != home && moves[*destination].size() >= kSpreadThreshold;
+    const bool is_spread =
+        destination != home && planned_counts_[*destination]++ >= kSpreadThreshold;
+    handle_count += session.GetHandleCount();
     moves[is_spread ? *placement_.SelectServingPeer(hash) : *destination].emplace_back(&session);
   });
   return moves;

@@ -20,16 +20,17 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
     Environment environment;
     sessions::SessionManager& sessions;
     const addresses::AddressService& addresses;
+    const records::BucketMap& buckets;
     PeerSender<Message> send;
-    // These two call the methods of Membership, and the last that of Recovery.
+    // These two call the methods of Membership.
     Function<void(Generation, std::optional<cluster_log::ModeChange>)> request_new_view;
     Function<void(membership::MoveProgress)> set_move_progress;
-    Callback report_claims;
   };
 
   HandoverService(Dependencies dependencies, ClientAddresses client_addresses);
 
-  // Requires: the recovery and the AddressService have handled `view`.
+  // Requires: the recovery and the AddressService have handled `view`, and the former has not
+  // reported its claims yet.
   void HandleView(const cluster_log::View& view);
   void HandleThaw();
   void HandleMessage(NodeId sender, const Message& message);
@@ -55,7 +56,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
 
  private:
   Task<> RunMoves();
-  Moves PlanMoves() const;
+  Moves PlanMoves();
   // Returns true if every session has moved.
   Task<bool> ExecuteMoves(Moves moves);
   bool IsForced() const;
@@ -63,15 +64,15 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   void RequestOwnMode();
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);
-  void ReportClaimsIfDecided();
+  void AnnounceMovedSessions();
 
   Dependencies dependencies_;
   Context context_;
   Placement placement_;
   Source source_;
   Destination destination_;
-  Generation reported_generation_{};
-  boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // Since the freeze.
+  std::map<NodeId, std::size_t> planned_counts_;  // Of sessions, since this node was last idle.
+  boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // See HandleView.
   std::optional<Time> join_start_time_;                                    // Until the thaw.
   Time failback_time_ = Time::min();
   bool is_healthy_ = true;

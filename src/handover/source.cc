@@ -16,15 +16,14 @@ constexpr Duration kQuiescePollInterval = 1ms;
 constexpr Duration kFirstQuiesceTimeout = 500ms;
 constexpr int kMaxDoublingCount = 5;
 
-constexpr Duration kRecoveryRequestInterval = 100ms;
 constexpr Duration kCommitTimeout = 5s;
 
 }  // namespace
 
 Task<SessionList> Source::MoveSessions(Moves moves) {
   ++transfer_id_;
-  // The commit rebuilds all buckets, so a silent member would stop every request until its death.
-  if (!co_await ProbeMembers()) co_return {};
+  // The sessions would otherwise stay quiesced for a silent destination.
+  if (!co_await ProbeDestinations(moves)) co_return {};
   for (auto& [destination, sessions] : moves) {
     std::erase_if(sessions, [](const SessionPointer& session) { return session->HasEnded(); });
   }
@@ -41,20 +40,20 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
   co_return std::exchange(refused_sessions_, {});
 }
 
-Task<bool> Source::ProbeMembers() {
+Task<bool> Source::ProbeDestinations(const Moves& moves) {
   Message probe;
   probe.mutable_probe();
-  probed_members_.clear();
-  for (const Member member : context_.view.members) {
-    probed_members_.insert(member.id);
-    context_.SendMessage(member.id, transfer_id_, probe);
+  probed_nodes_.clear();
+  for (const auto& [destination, sessions] : moves) {
+    probed_nodes_.insert(destination);
+    context_.SendMessage(destination, transfer_id_, probe);
   }
   const Time deadline = context_.scheduler.GetTime() + kProbeTimeout;
-  while (!probed_members_.empty() && context_.scheduler.GetTime() < deadline) {
+  while (!probed_nodes_.empty() && context_.scheduler.GetTime() < deadline) {
     co_await poll_timer_.WaitFor(deadline - context_.scheduler.GetTime());
   }
-  if (!probed_members_.empty()) context_.counters.Increment("handover.postponed");
-  co_return probed_members_.empty() && !context_.is_frozen;
+  if (!probed_nodes_.empty()) context_.counters.Increment("handover.postponed");
+  co_return probed_nodes_.empty() && context_.buckets.IsActivated();
 }
 
 Task<> Source::QuiesceSessions(Moves& moves) {
@@ -113,81 +112,54 @@ void Source::CopySessions(NodeId destination, SessionList sessions) {
 
 Task<> Source::WaitForDecisions() {
   const Time deadline = context_.scheduler.GetTime() + kCommitTimeout;
-  const auto is_prepared = [](const auto& entry) { return entry.second.state == State::kPrepared; };
   while (!transfers_.empty()) {
-    if (!context_.is_frozen && std::ranges::all_of(transfers_, is_prepared)) request_recovery_();
-    co_await poll_timer_.WaitFor(kRecoveryRequestInterval);
-    const bool has_timed_out = context_.scheduler.GetTime() >= deadline;
+    co_await poll_timer_.WaitFor(kCommitTimeout);
+    if (context_.scheduler.GetTime() < deadline) continue;
     for (const NodeId destination : ListDestinations()) {
-      if (transfers_.at(destination).state == State::kCommitted) continue;
-      if (has_timed_out || !context_.view.AreEvictedNodesFenced()) AbortTransfer(destination);
+      if (transfers_.at(destination).state != State::kYielded) AbortTransfer(destination);
     }
   }
 }
 
 void Source::HandleView() {
   for (const NodeId destination : ListDestinations()) {
-    if (context_.IsLive(destination)) continue;
-    if (transfers_.at(destination).state == State::kCommitted) {
-      context_.counters.Increment("handover.reverted");
-    }
-    AbortTransfer(destination);
-  }
-}
-
-void Source::HandleFreeze() {
-  for (const NodeId destination : ListDestinations()) {
-    Transfer& transfer = transfers_.at(destination);
-    if (transfer.state == State::kCommitted) continue;
-    if (!context_.view.GetServingNodes().contains(destination)) {
-      AbortTransfer(destination);
-    } else if (transfer.state == State::kPrepared) {
-      CommitTransfer(destination, transfer);
-    } else {
-      Message message;
-      message.mutable_defer();
-      context_.SendMessage(destination, transfer_id_, std::move(message));
-      context_.counters.Increment("handover.deferred");
+    if (transfers_.at(destination).state != State::kYielded) {
+      if (!context_.view.GetServingNodes().contains(destination)) AbortTransfer(destination);
+    } else if (!context_.IsLive(destination)) {
+      context_.counters.Increment("handover.destination_lost");
+      CompleteTransfer(destination);
     }
   }
+  poll_timer_.Expire();
 }
 
 void Source::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_probe_answer()) {
-    if (message.transfer_id() == transfer_id_) probed_members_.erase(sender);
+    if (message.transfer_id() == transfer_id_) probed_nodes_.erase(sender);
     return poll_timer_.Expire();
   }
-  // The import of an evicted node is void, because that node cannot serve its sessions before it
-  // has this node's report.
-  if (message.transfer_id() != transfer_id_ || !transfers_.contains(sender) ||
-      !context_.view.HasNode(sender)) {
-    return;
-  }
+  if (message.transfer_id() != transfer_id_ || !transfers_.contains(sender)) return;
   if (message.has_prepared()) {
     HandlePrepared(sender, message.prepared());
-  } else if (message.is_imported()) {
+  } else if (message.has_adopted()) {
     CompleteTransfer(sender);
+  } else if (message.is_imported()) {
+    YieldSessions(sender);
   } else {
     AbortTransfer(sender);
   }
   poll_timer_.Expire();
 }
 
-bool Source::IsUndecided() const {
-  return std::ranges::any_of(
-      transfers_, [](const auto& entry) { return entry.second.state == State::kCommitted; });
-}
-
 void Source::HandlePrepared(NodeId destination, const Message::SessionIds& accepted) {
   Transfer& transfer = transfers_.at(destination);
-  transfer.state = State::kPrepared;
   const boost::unordered_flat_set<std::uint64_t> ids(accepted.ids().begin(), accepted.ids().end());
   std::erase_if(transfer.sessions, [&](const SessionPointer& session) {
     if (ids.contains(ToInteger(session->GetId()))) return false;
     context_.transfer.SetQuiesced(*refused_sessions_.emplace_back(session), false);
     return true;
   });
-  if (transfer.sessions.empty()) AbortTransfer(destination);
+  transfer.sessions.empty() ? AbortTransfer(destination) : CommitTransfer(destination, transfer);
 }
 
 void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
@@ -203,11 +175,26 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
   context_.counters.Increment("handover.committed");
 }
 
+void Source::YieldSessions(NodeId destination) {
+  Transfer& transfer = transfers_.at(destination);
+  transfer.state = State::kYielded;
+  for (const SessionPointer& session : transfer.sessions) {
+    sessions::SessionTransfer::YieldSession(*session, destination);
+  }
+  Message message;
+  message.mutable_adopt();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  context_.counters.Increment("handover.yielded");
+}
+
 void Source::CompleteTransfer(NodeId destination) {
   const SessionList sessions = std::move(transfers_.extract(destination).mapped().sessions);
   const std::string address = context_.GetClientAddress(destination);
   for (const SessionPointer& session : sessions)
     context_.transfer.DiscardSession(*session, address);
+  Message message;
+  message.mutable_release();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
   context_.logger.info("handed sessions over: destination={} session_count={}", destination,
                        sessions.size());
   context_.counters.Increment("handover.completed");

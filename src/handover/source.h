@@ -14,18 +14,13 @@ using Moves = std::map<NodeId, SessionList>;  // By destination.
 
 // The sending side of transfers.
 //
-// It quiesces sessions and copies them while the cluster serves, and commits at the next view that
-// rebuilds all buckets. It
-// keeps the sessions until the destination confirms the import, and reports no claims meanwhile, so
-// no bucket is served. The sessions therefore count on exactly one node: on this one if the
-// destination is declared dead first, and otherwise on the destination.
+// It quiesces sessions and copies them, and the destination imports them. Up to that answer, any
+// failure leaves them here. Then this node *yields* them, and the destination adopts their claims.
+// Once it has, or is dead, this node discards them. The destination serves them only after that, so
+// it releases nothing that this node could still report to a takeover.
 class Source {
  public:
-  // `request_recovery` asks for a new view.
-  Source(Context& context, Callback request_recovery)
-      : context_(context),
-        request_recovery_(std::move(request_recovery)),
-        poll_timer_(context.scheduler) {}
+  explicit Source(Context& context) : context_(context), poll_timer_(context.scheduler) {}
 
   // Returns the sessions that their destinations refused. They stay and continue, as do those whose
   // transfer failed or timed out. Requires: no other call is in progress.
@@ -33,24 +28,18 @@ class Source {
 
   // Ends the transfers to dead nodes.
   void HandleView();
-  // Follows HandleView if the view rebuilds all buckets.
-  void HandleFreeze();
-  void HandleThaw() { poll_timer_.Expire(); }
   void HandleMessage(NodeId sender, const Message& message);
 
-  // Returns true while a commit is unanswered.
-  bool IsUndecided() const;
-
  private:
-  enum class State : std::uint8_t { kCopied, kPrepared, kCommitted };
+  enum class State : std::uint8_t { kCopied, kCommitted, kYielded };
 
   struct Transfer {
     State state = State::kCopied;
     SessionList sessions;
   };
 
-  // Returns true if every member answers.
-  Task<bool> ProbeMembers();
+  // Returns true if every destination answers.
+  Task<bool> ProbeDestinations(const Moves& moves);
   // Removes the sessions that do not become idle in time from `moves`.
   Task<> QuiesceSessions(Moves& moves);
   void LimitTransferSize(SessionList& sessions);
@@ -58,16 +47,16 @@ class Source {
   Task<> WaitForDecisions();
   void HandlePrepared(NodeId destination, const Message::SessionIds& accepted);
   void CommitTransfer(NodeId destination, Transfer& transfer);
+  void YieldSessions(NodeId destination);
   void CompleteTransfer(NodeId destination);
   void AbortTransfer(NodeId destination);
   void ContinueSessions(const SessionList& sessions);
   std::vector<NodeId> ListDestinations() const;
 
   Context& context_;
-  Callback request_recovery_;
   std::uint64_t transfer_id_ = 0;  // Of all transfers of the latest MoveSessions call.
   std::map<NodeId, Transfer> transfers_;
-  std::set<NodeId> probed_members_;  // Those that have not answered.
+  std::set<NodeId> probed_nodes_;  // Those that have not answered.
   SessionList refused_sessions_;
   int quiesce_failure_count_ = 0;  // Consecutive.
   PollTimer poll_timer_;

@@ -51,7 +51,14 @@ void OpenTable::ReduceAccess(EntryId id, Access access) {
   AddToCounts(handle, 1);
 }
 
+bool OpenTable::ReassignOpen(EntryId id, EntryId new_id) {
+  const auto node = opens_.extract(id);
+  if (node) opens_.emplace(new_id, node.mapped());
+  return !node.empty();
+}
+
 std::optional<OpenState> OpenTable::Close(EntryId id) {
+  if (!Contains(id)) return std::nullopt;
   Handle& handle = GetHandle(id);
   AddToCounts(handle, -1);
   const LinkState* link = FindLink(handle.link);

@@ -56,8 +56,12 @@ class OpenTable {
 
   void ReduceAccess(EntryId id, Access access);
 
-  // Releases the share mode. If the link has a LinkState, the entry remains until Remove, so that
-  // its holder misses no update, and its new state is returned: kClosing or kUnlinking.
+  // Changes the ID of an open. Returns false if `id` is absent.
+  bool ReassignOpen(EntryId id, EntryId new_id);
+
+  // Does nothing if `id` is absent. Releases the share mode. If the link has a LinkState, the entry
+  // remains until Remove, so that its holder misses no update, and its new state is returned:
+  // kClosing or kUnlinking.
   std::optional<OpenState> Close(EntryId id);
 
   // Does nothing if `id` is absent.

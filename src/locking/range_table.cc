@@ -65,6 +65,32 @@ void RangeTable::CompleteHandOff(EntryId id, Version version,
   }
 }
 
+bool RangeTable::ReassignRange(const RangeEntry& entry, EntryId new_id, EntryId new_owner) {
+  std::optional<RangeEntry> stored = granted_.Erase(entry);
+  if (!stored) return false;
+  session_locks_.Erase(*stored);
+  if (queue_) queue_->WakeDependents(entry.id);
+  stored->id = new_id;
+  stored->owner = new_owner;
+  granted_.Insert(*stored);
+  session_locks_.Insert(*stored);
+  return true;
+}
+
+bool RangeTable::ReassignWaiter(EntryId id, EntryId new_id, EntryId new_owner) {
+  const Waiter* waiter = FindWaiter(id);
+  if (waiter == nullptr) return false;
+  const WaiterQueue::Rank rank = waiter->rank;
+  const bool is_delayed = waiter->is_delayed;
+  RangeRequest request = RemoveWaiter(*waiter);
+  request.id = new_id;
+  request.owner = new_owner;
+  const Waiter& reassigned = queue_->Insert(std::move(request), rank);
+  queue_->SetCause(reassigned, EntryId{}, is_delayed);
+  queue_->Wake(reassigned);
+  return true;
+}
+
 void RangeTable::Restore(std::span<const RangeEntry> entries) {
   if (entries.size() > kMaxImmediateRestoreCount) {
     unindexed_.emplace_back(entries.begin(), entries.end());

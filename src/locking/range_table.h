@@ -63,6 +63,11 @@ class RangeTable {
   // Releases the lock of the successor `id` for each of its predecessors, if it is still waiting.
   void CompleteHandOff(EntryId id, Version version, std::vector<Resolution>& resolutions);
 
+  // These give a granted range, or a waiter, the ID and owner of another handle, and return false
+  // if it is absent. Requires: IsComplete.
+  bool ReassignRange(const RangeEntry& entry, EntryId new_id, EntryId new_owner);
+  bool ReassignWaiter(EntryId id, EntryId new_id, EntryId new_owner);
+
   // Adds ranges that were granted elsewhere. Beyond the first few, ContinueWork indexes them. That
   // aborts if one conflicts with another handle's.
   void Restore(std::span<const RangeEntry> entries);

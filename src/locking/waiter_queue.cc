@@ -12,8 +12,7 @@ bool HasQueueConflict(RangeMode first, RangeMode second, bool is_same_owner) {
 
 }  // namespace
 
-const WaiterQueue::Waiter& WaiterQueue::Append(RangeRequest request) {
-  const Rank rank = ++last_rank_;
+const WaiterQueue::Waiter& WaiterQueue::Insert(RangeRequest request, Rank rank) {
   Waiter& waiter =
       waiters_.emplace_hint(waiters_.end(), rank, Waiter{std::move(request), rank})->second;
   waiters_by_id_.emplace(waiter.request.id, &waiter);

@@ -36,7 +36,9 @@ class WaiterQueue {
   using Filter = absl::FunctionRef<bool(const Waiter&)>;
 
   // Adds a waiter without a cause. The caller must call SetCause or Wake.
-  const Waiter& Append(RangeRequest request);
+  const Waiter& Append(RangeRequest request) { return Insert(std::move(request), ++last_rank_); }
+  // The same at the rank of a waiter that was just extracted.
+  const Waiter& Insert(RangeRequest request, Rank rank);
   // Wakes the waiters of which `waiter` was the cause.
   RangeRequest Extract(const Waiter& waiter);
 

@@ -127,6 +127,7 @@ void Node::HandleView(const cluster_log::View& view) {
   inspector_.HandleView(view);
   sessions_.HandleView(view);
   handover_.HandleView(view);
+  recovery_.ReportClaims();
   if (daemon_ != nullptr) daemon_->HandleView(view);
   dispatcher_.DeliverHeldMessages();
 }
@@ -175,7 +176,7 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
 handover::HandoverService::Dependencies Node::CreateHandoverDependencies() {
   Scheduler& control_scheduler = control_loop_.environment.scheduler;
   handover::HandoverService::Dependencies dependencies{
-      environment_, sessions_, addresses_,
+      environment_, sessions_, addresses_, records_.GetBuckets(),
       dispatcher_.ConnectModule<handover::Message>(PeerEnvelope::HANDOVER, &handover_)};
   dependencies.request_new_view = [this, &control_scheduler](Generation generation, auto change) {
     control_scheduler.Post([=, this] { membership_.RequestNewView(generation, change); });
@@ -183,7 +184,6 @@ handover::HandoverService::Dependencies Node::CreateHandoverDependencies() {
   dependencies.set_move_progress = [this, &control_scheduler](membership::MoveProgress progress) {
     control_scheduler.Post([=, this] { membership_.SetMoveProgress(progress); });
   };
-  dependencies.report_claims = [this] { recovery_.ReportClaims(); };
   return dependencies;
 }
 

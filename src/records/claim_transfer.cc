@@ -6,7 +6,6 @@
 #include "records/codec.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
-#include "records/origin/deletion_backups.h"
 #include "records/origin/range_requests.h"
 
 namespace godwit::records {
@@ -22,7 +21,7 @@ void LockService::ExportClaim(const HandleClaim& handle, proto::handover::Claim&
   handle.ranges->AppendEntries(ranges);
   for (const locking::RangeEntry& range : ranges) {
     auto& lock = *state.add_ranges();
-    Encode({.lock = range.lock}, *lock.mutable_range());
+    Encode({.id = range.id, .lock = range.lock}, *lock.mutable_range());
     Encode(range.grant_version, *lock.mutable_version());
   }
 }
@@ -38,44 +37,72 @@ void LockService::ExportWaiter(const LockWait& wait, proto::handover::QueuedLock
 
 HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
   HandleClaim& handle = claims_.AddHandle(Decode(state.key()));
-  FileClaims& file = *handle.file;
-  router_.DiscardMigratedRecord(file.key);
   locking::OpenEntry open = Decode(state.open());
-  open.id = handle.open.id;
-  // A copy that no handle of this node uses can belong to an earlier use of the link ID.
-  file.links.remove_if([&](const LinkClaim& link) {
-    return link.state.id == open.link &&
-           std::ranges::none_of(file.handles, [&](const HandleClaim& other) {
-             return other.is_open_granted && other.open.link == open.link;
-           });
-  });
-  if (state.has_link()) claims_.StoreLink(file, Decode(state.link()));
+  handle.transfer = std::make_unique<ClaimTransfer>();
+  handle.transfer->previous_id = std::exchange(open.id, handle.open.id);
   handle.open = open;
-  handle.is_open_granted = true;
   handle.needs_versions = state.needs_versions();
   handle.session = SessionId{state.session()};
   for (const auto& lock : state.ranges()) {
-    handle.AddRange({claims_.AllocateIds(1), open.id, Decode(lock.range()).lock, handle.session,
-                     Decode(lock.version())});
+    const locking::RangeEntry range = Decode(lock.range());
+    handle.transfer->previous_ranges.push_back({range.id, handle.transfer->previous_id, range.lock,
+                                                handle.session, Decode(lock.version())});
   }
-  backups_.UpdateBackups(file.key);
   return handle;
 }
 
 Task<Result<Version>> LockService::ImportWaiter(HandleClaim& handle,
                                                 const proto::handover::QueuedLock& state,
                                                 LockWait& wait) {
-  if (state.has_position()) wait.imported_position_ = Decode(state.position());
+  const locking::RangeEntry previous = Decode(state.range());
+  if (state.has_position()) wait.imported_waiter_ = {previous.id, Decode(state.position())};
   if (state.has_remaining_time()) wait.timeout_ = Duration(state.remaining_time());
-  const locking::RangeLock lock = Decode(state.range()).lock;
-  co_return co_await Lock(handle, {&lock, 1}, &wait);
+  const auto grant = co_await ranges_.Acquire(handle, {&previous.lock, 1}, &wait);
+  co_return grant.map(&RangeRequests::Grant::version);
 }
 
+void LockService::YieldClaim(HandleClaim& handle, NodeId destination) {
+  handle.transfer = std::make_unique<ClaimTransfer>(ClaimTransfer{.destination = destination});
+}
+
+Task<Status> LockService::Adopt(HandleClaim& handle) {
+  const RecordKey key = handle.file->key;
+  std::vector<locking::RangeEntry> ranges = std::exchange(handle.transfer->previous_ranges, {});
+  const std::uint64_t first_range_id = ToInteger(claims_.AllocateIds(ranges.size()));
+  wire::Operation operation;
+  wire::Operation::Adopt& message = *operation.mutable_adopt();
+  message.set_previous_id(ToInteger(handle.transfer->previous_id));
+  Encode(handle.open, *message.mutable_open());
+  Encode(ranges, *message.mutable_previous_ranges());
+  message.set_first_range_id(first_range_id);
+  ranges_.EncodeImportedWaiters(handle, message);
+
+  const Status status =
+      co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
+        if (Status{result.status()} != Status::kSuccess) return;
+        handle.StoreOpen(handle.open.link, result.has_link_state(), GetVersion(result));
+        if (result.has_link_state()) claims_.StoreLink(*handle.file, Decode(result.link_state()));
+        std::uint64_t id = first_range_id;
+        for (locking::RangeEntry& range : ranges) {
+          range.id = locking::EntryId{id++};
+          range.owner = handle.open.id;
+          handle.AddRange(range);
+        }
+        ranges_.HandleAdoption(handle, result);
+      });
+  if (status == Status::kSuccess) co_await CompleteBackups(key);
+  co_return status;
+}
+
+void LockService::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(); }
+
+// After an adoption the record has none of the entries, and ignores these operations.
 void LockService::DiscardClaim(HandleClaim& handle) {
-  router_.DiscardMigratedRecord(handle.file->key);  // This node is no longer its only user.
-  handle.ranges.reset();
+  handle.transfer.reset();
   ranges_.ReleaseAll(handle);
-  claims_.RemoveHandle(handle);
+  handle.open.mode = {};
+  handle.open.state = locking::OpenState::kClosing;
+  orphan_tasks_->Spawn(CloseOrphanedHandle(handle));
 }
 
 }  // namespace godwit::records

@@ -84,12 +84,16 @@ Task<> LockService::CompleteBackups(RecordKey key) {
 }
 
 Task<> LockService::CloseAdoptedHandle(HandleClaim& handle) {
-  const RecordKey key = handle.file->key;
   // A client's close that the takeover repeats must come first. Otherwise this handle would get the
   // duty to unlink, and that close would be acknowledged while the name still exists.
   // The update also gives the deletion to the other handles, which its dead origin may not have
   // done.
   std::ignore = co_await UpdateLinkBeforeClose(handle, {});
+  co_await CloseOrphanedHandle(handle);
+}
+
+Task<> LockService::CloseOrphanedHandle(HandleClaim& handle) {
+  const RecordKey key = handle.file->key;
   std::ignore = co_await Close(
       handle, [this, key](const locking::LinkState& link) { return remove_orphan_(key, link); });
 }

@@ -44,16 +44,6 @@ Task<ProbeResult> ExecuteProbe(Router& router, RefusalVerifier& verifier, Record
   co_return probe;
 }
 
-void StoreOpen(HandleClaim& handle, locking::LinkId link_id, bool has_link_state, Version version) {
-  handle.is_open_granted = true;
-  handle.open.link = link_id;
-  if (has_link_state) return;
-  // An older copy belongs to an earlier use of the link ID. A newer one overtook this grant.
-  handle.file->links.remove_if([&](const LinkClaim& link) {
-    return link.state.id == handle.open.link && link.state.version < version;
-  });
-}
-
 std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::ByteRange range) {
   return handle.ranges ? handle.ranges->FindLock(range) : std::nullopt;
 }
@@ -74,8 +64,8 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   const std::optional<Version> delegation_version =
       HasOwnLeaseConflict(key, request) ? std::nullopt : delegate_.TryOpen(handle, request.name);
   if (delegation_version) {
-    StoreOpen(handle, locking::LinkId{ToInteger(request.name)}, /*has_link_state=*/false,
-              *delegation_version);
+    handle.StoreOpen(locking::LinkId{ToInteger(request.name)}, /*has_link_state=*/false,
+                     *delegation_version);
   }
   if (request.lease.request != nullptr) {
     leases_.PrepareGrant(handle, *request.lease.request, delegation_version.has_value());
@@ -105,7 +95,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
         breaker_.StartReadBreak(key, result);
         const Version version = GetVersion(result);
         if (handle.needs_versions) grant.version = version;
-        StoreOpen(handle, locking::LinkId{result.link()}, result.has_link_state(), version);
+        handle.StoreOpen(locking::LinkId{result.link()}, result.has_link_state(), version);
         links_.StartPropagation(*grant.claim, result);
       });
   if (refusal) {

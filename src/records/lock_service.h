@@ -189,24 +189,33 @@ class LockService {
   // Requires: the handle has no call in progress other than a blocking Lock.
   void ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const;
 
-  // These move claims between nodes, and give them new entry IDs. They require that this node is
-  // frozen by a view that rebuilds all buckets, so that every record has the new IDs only.
+  // These move a claim to another node, in this order. Only Adopt changes the record.
 
-  // Requires: the request has no outcome.
+  // At the source. Requires: the request has no outcome.
   void ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const;
+  // At the destination. The claim holds nothing yet.
   HandleClaim& ImportClaim(const proto::handover::Claim& state);
   // Continues the request with its queue position and timeout. Uses `state` until its first
   // suspension.
   Task<Result<Version>> ImportWaiter(HandleClaim& handle, const proto::handover::QueuedLock& state,
                                      LockWait& wait);
-  // Forgets a claim that another node has imported. Its requests end with kRangeNotLocked.
+  // At the source, which can then only discard the claim, even if `destination` dies.
+  static void YieldClaim(HandleClaim& handle, NodeId destination);
+  // At the destination. Makes the source's open, locks and waiters this node's, where they are in
+  // the record. Fails with kFileClosed if the source has been declared dead first.
+  Task<Status> Adopt(HandleClaim& handle);
+  // At the source, or at a destination that does not keep the claim. Releases whatever the record
+  // still has of it, without waiting. Its requests end with kRangeNotLocked.
   void DiscardClaim(HandleClaim& handle);
+  // At the destination, once the source has discarded its claim or is dead. The handle can be used.
+  static void CompleteAdoption(HandleClaim& handle);
 
  private:
   Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
                                  bool needs_backup);
   Task<> CompleteBackups(RecordKey key);
   Task<> CloseAdoptedHandle(HandleClaim& handle);
+  Task<> CloseOrphanedHandle(HandleClaim& handle);
   ScopedLock ReleaseOnExit(HandleClaim& name_handle);
   Task<Result<ScopedLock>> AcquireReservation(HandleClaim& handle, locking::RangeLock reservation);
 

@@ -46,7 +46,8 @@ class LockWait {
   Callback on_queued_;
   Callback on_cancel_;
   locking::EntryId request_id_{};
-  std::optional<QueuePosition> imported_position_;
+  // Its ID and position at the node from which it is imported.
+  std::optional<std::pair<locking::EntryId, QueuePosition>> imported_waiter_;
   std::optional<Result<Version>> outcome_;
   bool is_cancelled_ = false;
 };

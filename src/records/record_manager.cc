@@ -12,7 +12,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       buckets_(environment.self.id),
       clock_(environment.scheduler),
       outbox_(environment.scheduler, std::bind_front(&RecordManager::SendMessage, this)),
-      claims_(environment.self.id),
+      claims_(environment.self),
       data_master_(environment, options, claims_, buckets_, outbox_,
                    {std::bind_front(&RangeRequests::HandleResolution, &ranges_),
                     std::bind_front(&LocationMaster::ResumeWork, &location_master_),
@@ -97,7 +97,15 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
                        std::bind_front(&RangeRequests::IsObsolete, &ranges_));
   }
   if (!absent_nodes.empty()) location_master_.AddBounds(absent_nodes);
-  for (const PendingDeletion& deletion : deletions) AdoptDeletion(deletion);
+  for (const PendingDeletion& deletion : deletions) {
+    environment_.counters.Increment("records.deletions_adopted");
+    // The report on a bucket that has moved takes the claim to the record.
+    if (buckets_.HasJustMoved(deletion.key)) {
+      lock_service_.AdoptDeletion(deletion);
+    } else {
+      AdoptDeletion(deletion);
+    }
+  }
   for (const NodeId node : dead_nodes) location_master_.EraseNode(node);
   // These two are first, because a request that the change ends confirms nothing.
   registrations_.HandleChange();
@@ -109,10 +117,8 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
 }
 
 void RecordManager::Thaw() {
-  thawed_epoch_ = buckets_.GetEpoch();
   registrations_.RepeatRegistrations();
   router_.Thaw();
-  ranges_.HandleThaw();
   location_master_.ResumeAllWork();
   outbox_.Flush();
 }
@@ -129,13 +135,10 @@ void RecordManager::HandleCommit() {
 }
 
 void RecordManager::AdoptDeletion(const PendingDeletion& deletion) {
-  environment_.counters.Increment("records.deletions_adopted");
-  // If the bucket has moved, the next report takes the claim to the record. Otherwise that is here.
-  const bool has_moved = buckets_.GetMoveEpoch(deletion.key) > thawed_epoch_;
-  Record* record = has_moved ? nullptr : &GetStore().FindOrCreate(deletion.key);
+  // First, because an implied record would be built with the new claim.
+  Record& record = GetStore().FindOrCreate(deletion.key);
   const HandleClaim& handle = lock_service_.AdoptDeletion(deletion);
-  if (has_moved) return;
-  record->table.ImportContents({.opens = {handle.open}, .links = {deletion.link}});
+  record.table.ImportContents({.opens = {handle.open}, .links = {deletion.link}});
 }
 
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {

@@ -32,8 +32,8 @@ class RecordManager {
   void ObserveSendTime(Duration send_time);
 
   // These change the BucketMap. They release the entries of dead nodes, discard what this node has
-  // of the buckets that move, and freeze this node, so that it can report its claims on those. They
-  // can be repeated without a thaw. The last two return false, and do nothing, without a change.
+  // of the buckets that move, and freeze this node, so that it can report its claims on those. That
+  // must follow at once. The last two return false, and do nothing, without a change.
   void HandleView(const cluster_log::View& view);
   bool HandleAnnouncement(NodeId sender, Epoch epoch, const Presence& presence);
   bool HandleSuspicion(Member suspect);
@@ -44,7 +44,8 @@ class RecordManager {
   // Every master has recovered in this epoch.
   void HandleCommit();
 
-  // Completes a deletion whose origin is dead. Requires: this node is the key's location master.
+  // Completes a deletion whose origin is dead. Requires: this node is the key's location master,
+  // and has reported its own claims on the bucket.
   void AdoptDeletion(const PendingDeletion& deletion);
 
   const BucketMap& GetBuckets() const { return buckets_; }
@@ -81,7 +82,6 @@ class RecordManager {
   DeletionCopies copies_;
   LinkPropagator links_;
   LockService lock_service_;
-  Epoch thawed_epoch_{};
 };
 
 }  // namespace godwit::records

@@ -32,7 +32,6 @@ Recovery::Recovery(Environment environment, records::RecordManager& records,
       sender_(std::move(sender)),
       handlers_(std::move(handlers)),
       options_(options),
-      report_timer_(environment.scheduler),
       progress_timer_(environment.scheduler) {}
 
 void Recovery::HandleView(const cluster_log::View& view) {
@@ -45,18 +44,11 @@ void Recovery::HandleView(const cluster_log::View& view) {
   records_.HandleView(view);
   view_ = view;
   StartEpoch();
-  report_timer_.Start(options_.progress_timeout / 2, [this] {
-    wire::RecoveryMessage message;
-    message.set_is_report_withheld(true);
-    SendMessage(view_.recovery_master, std::move(message));
-  });
 }
 
 void Recovery::ReportClaims() {
   const records::BucketMap& buckets = records_.GetBuckets();
   if (reported_epoch_ == buckets.GetEpoch()) return;
-  reported_generation_ = view_.generation;
-  report_timer_.Cancel();
   StartStep(Step::kSelect);
   const auto send_message = [this](NodeId recipient, wire::RecoveryMessage message) {
     if (recipient != environment_.self.id) return SendMessage(recipient, std::move(message));
@@ -127,7 +119,6 @@ void Recovery::StartEpoch() {
   }
   awaited_masters_ = {buckets.GetMasters().begin(), buckets.GetMasters().end()};
   unrecovered_masters_ = awaited_masters_;
-  withholding_members_.clear();
   view_.recovery_master == environment_.self.id ? RestartProgressTimer() : progress_timer_.Cancel();
 }
 
@@ -135,7 +126,7 @@ void Recovery::HandlePresenceChange() {
   StartStep(Step::kFreeze);
   StartEpoch();
   handlers_.on_bucket_change();
-  if (reported_generation_ == view_.generation) ReportClaims();
+  ReportClaims();
 }
 
 void Recovery::SendMessage(NodeId recipient, wire::RecoveryMessage message) {
@@ -159,11 +150,6 @@ void Recovery::StartStep(Step step) {
 
 void Recovery::HandleProgress(NodeId sender, const wire::RecoveryMessage& message) {
   if (message.is_committed()) return records_.HandleCommit();
-  if (message.is_report_withheld()) {
-    withholding_members_.insert(sender);
-    return;
-  }
-  withholding_members_.erase(sender);
   if (progress_timer_.IsPending()) RestartProgressTimer();
   if (!message.is_recovered() || unrecovered_masters_.erase(sender) == 0) return;
   if (!unrecovered_masters_.empty()) return;
@@ -189,7 +175,10 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
   wire::RecoveryMessage message;
   message.set_is_recovered(true);
   SendMessage(GetCommitter(), std::move(message));
-  if (start_time_ && buckets.GetMasters().size() == view_.members.size()) FinishRecovery();
+  if (start_time_ && buckets.GetMasters().size() == view_.members.size() &&
+      (view_.AreEvictedNodesFenced() || history_.empty())) {
+    FinishRecovery();
+  }
 }
 
 // Bounds that were complete stay valid for a served takeover when their node returns: that node
@@ -242,10 +231,6 @@ std::set<NodeId> Recovery::FindStalledMembers() const {
     if (!records_.GetBuckets().IsPresent(member.id)) stalled.insert(member.id);
   }
   if (stalled.empty() && view_.AreEvictedNodesFenced()) stalled = unrecovered_masters_;
-  // A member that waits for another is suspect only if nobody else explains the stall.
-  if (!std::ranges::includes(withholding_members_, stalled)) {
-    for (const NodeId node : withholding_members_) stalled.erase(node);
-  }
   // If most members seem stalled, the fault is more likely this node's.
   if (stalled.size() * 2 > view_.members.size()) return {environment_.self.id};
   return stalled;

@@ -41,7 +41,7 @@ struct RecoverySummary {
 // A node has *recovered* in an epoch when it also has every master's marker of that epoch. Once all
 // have, the recovery master *commits* the epoch, and the nodes discard what they have retained. It
 // evicts the members that prevent this. A *recovery* lasts from a settled view until this node has
-// recovered with all members present.
+// recovered in a settled view with all members present.
 class Recovery {
  public:
   struct Handlers {
@@ -58,8 +58,8 @@ class Recovery {
   // Freezes this node. Requires: it is given every view since its admission.
   void HandleView(const cluster_log::View& view);
 
-  // Reports this node's claims and thaws it; does nothing if it already has. Between HandleView and
-  // this call, claims can move between nodes if the view rebuilds all buckets.
+  // Reports this node's claims and thaws it; does nothing if it already has. Every master has
+  // this node's earlier messages before it recovers.
   void ReportClaims();
 
   // Moves the buckets of the nodes that have become suspects since the last call.
@@ -106,9 +106,7 @@ class Recovery {
 
   cluster_log::View view_;
   std::vector<Member> suspects_;
-  Generation reported_generation_{};
   records::Epoch reported_epoch_{};
-  Timer report_timer_;
   std::map<records::Epoch, Takeover> takeovers_;
   std::set<NodeId> awaited_masters_;  // Those whose markers of this epoch are missing.
   records::Epoch recovered_epoch_{};
@@ -121,7 +119,6 @@ class Recovery {
 
   // As the recovery master, or the committer in its absence.
   std::set<NodeId> unrecovered_masters_;
-  std::set<NodeId> withholding_members_;
   Timer progress_timer_;
   bool is_overloaded_ = false;
 };

@@ -50,6 +50,18 @@ void MergeBounds(NodeId sender, Generation generation, const wire::Bounds& messa
   records.GetBounds().AddContribution(node, sender, DecodeContribution(message.contribution()));
 }
 
+void MergeMovingHandle(Generation generation, const wire::MovingHandle& item,
+                       records::RecordManager& records) {
+  const RecordKey key = Decode(item.key());
+  const locking::EntryId id{item.id()};
+  const auto destination = static_cast<NodeId>(item.destination());
+  records::YieldedClaims& claims = records.GetLocationMaster().GetYieldedClaims(key);
+  if (item.has_destination()) claims.AddYieldedHandle(key, id, destination);
+  if (!item.has_destination() || !records.GetBuckets().IsFromParticipant(destination, generation)) {
+    claims.AddVoidHandle(id);
+  }
+}
+
 void MergeDeletionCopy(Generation generation, const wire::DeletionCopy& copy,
                        records::RecordManager& records) {
   records::PendingDeletion deletion{Decode(copy.key()), Decode(copy.state())};
@@ -71,6 +83,7 @@ void ReportWriter::SendClaims(records::Epoch epoch) {
   records_.GetClaims().VisitFiles([&](const RecordKey& key, const records::FileClaims& file) {
     if (buckets.IsCurrent(key, epoch)) return;
     const NodeId master = buckets.GetMaster(key);
+    if (file.HasTransfer()) AddMovingHandles(master, file);
     if (master == self_) {
       records_.GetLocationMaster().MergeOwnClaims(file);
     } else if (records_.GetStore().Contains(key)) {
@@ -137,6 +150,19 @@ wire::Bounds& ReportWriter::AddBoundsItem(NodeId recipient, NodeId absent_node) 
   return *items.rbegin();
 }
 
+void ReportWriter::AddMovingHandles(NodeId master, const records::FileClaims& file) {
+  for (const records::HandleClaim& handle : file.handles) {
+    if (!handle.transfer || !handle.is_open_granted) continue;
+    const std::optional<NodeId> destination = handle.transfer->destination;
+    wire::MovingHandle& item = *AddItems(master, 1).add_moving_handles();
+    Encode(file.key, *item.mutable_key());
+    item.set_id(ToInteger(destination ? handle.open.id : handle.transfer->previous_id));
+    if (destination) item.set_destination(ToInteger(*destination));
+  }
+  // This node's own claims take no message, so they would overtake these items.
+  if (master == self_) sender_(master, std::exchange(chunks_[master], {}).message);
+}
+
 void ReportWriter::AddFile(NodeId master, const records::FileClaims& file) {
   file.ExportContents(exported_claims_);
   const std::vector<locking::RangeEntry> ranges = std::exchange(exported_claims_.ranges, {});
@@ -167,6 +193,9 @@ void MergeReport(NodeId sender, const wire::RecoveryMessage& message,
   for (const records::wire::KeyScope& item : message.retained_records()) {
     const RecordKey key = records::DecodeKey(item);
     if (is_current(key)) master.AddUser(key, sender, records::DecodeScope(item));
+  }
+  for (const wire::MovingHandle& item : message.moving_handles()) {
+    if (is_current(Decode(item.key()))) MergeMovingHandle(generation, item, records);
   }
   for (const wire::FileClaims& claims : message.claims()) {
     const RecordKey key = Decode(claims.key());

@@ -173,6 +173,12 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
   }
 }
 
+void SessionTransfer::YieldSession(Session& session, NodeId destination) {
+  for (const auto& [id, entry] : session.handles_) {
+    files::HandleTransfer::YieldHandle(*entry.handle, destination);
+  }
+}
+
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
   for (const HandleId id : session.ListHandleIds())
     handles_.DiscardHandle(session.RemoveHandle(id));
@@ -187,6 +193,10 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
 
 Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session state) {
   SessionCopy copy{.state = std::move(state)};
+  // A node that has just joined can lack the user. The listing waits for the latest records.
+  if (const User user = DecodeUser(copy.state); !manager_.context_.policy.IsUserActive(user)) {
+    std::ignore = co_await manager_.context_.policy.ListShares(user);
+  }
   for (const wire::TreeOptions& options : copy.state.tree_options()) {
     auto tree = co_await manager_.context_.files.ConnectTree(DecodeTreeOptions(options));
     if (!tree) co_return std::nullopt;
@@ -234,6 +244,32 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
     manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
   }
   return session;
+}
+
+Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
+  struct Progress {
+    WaitQueue completion;
+    std::size_t pending_count = 0;
+    bool has_failed = false;
+  } progress{WaitQueue(manager_.context_.environment.scheduler)};
+  const auto adopt_handle = [](Task<Status> adoption, Progress& state) -> Task<> {
+    ++state.pending_count;
+    state.has_failed |= co_await std::move(adoption) != Status::kSuccess;
+    if (--state.pending_count == 0) state.completion.NotifyAll();
+  };
+  TaskScope adoptions;
+  for (const HandleId id : session->ListHandleIds()) {
+    adoptions.Spawn(adopt_handle(handles_.AdoptHandle(*session->handles_.at(id).handle), progress));
+  }
+  while (progress.pending_count > 0) co_await progress.completion.Wait();
+  co_return !progress.has_failed;
+}
+
+void SessionTransfer::StartSession(Session& session) {
+  for (const auto& [id, entry] : session.handles_) {
+    files::HandleTransfer::CompleteAdoption(*entry.handle);
+  }
+  SetQuiesced(session, false);
 }
 
 Task<> SessionTransfer::ContinueWaiter(SessionPointer session, const wire::Waiter& state) {

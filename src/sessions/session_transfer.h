@@ -34,8 +34,10 @@ class SessionTransfer {
   std::size_t GetMaxTransferSize() const { return manager_.GetLimits().max_transfer_bytes; }
   // Returns the state in parts of bounded size.
   std::vector<proto::handover::Session> ExportSession(const Session& session) const;
-  // These two require that this node is frozen and has not reported its claims.
   void ExportUpdate(const Session& session, proto::handover::SessionUpdate& update) const;
+  // After this, the session can only be discarded.
+  static void YieldSession(Session& session, NodeId destination);
+  // Also for a destination that does not keep the session.
   void DiscardSession(Session& session, const std::string& new_server_address);
 
   // The destination's steps, in order.
@@ -44,9 +46,13 @@ class SessionTransfer {
   Task<std::optional<SessionCopy>> PrepareImport(proto::handover::Session state);
   // Returns false if the session cannot be imported now.
   bool ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update) const;
-  // Returns the session, quiesced. Requires: this node is frozen and has not reported its claims.
+  // Returns the session, quiesced. It holds nothing yet.
   SessionPointer ImportSession(const SessionCopy& copy,
                                const proto::handover::SessionUpdate& update);
+  // Requires: the source has yielded it. Returns false if that node was declared dead first.
+  Task<bool> AdoptSession(SessionPointer session);
+  // Requires: the source has discarded it, or is dead.
+  void StartSession(Session& session);
 
  private:
   // Uses `state` until its first suspension.

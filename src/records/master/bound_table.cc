@@ -15,10 +15,9 @@ std::vector<NodeId> BoundTable::HandleChange(const BucketMap::Change& change) {
   }
 
   // A node whose counter has changed can have been a master in between, even if it is absent now.
-  // After a handover, no master knows the claims of the destination.
   for (const NodeId node : change.nodes) {
-    const bool is_lost = !buckets_.IsParticipant(node) || change.is_rebuild ||
-                         std::ranges::count(change.dead_nodes, node) != 0;
+    const bool is_lost =
+        !buckets_.IsParticipant(node) || std::ranges::count(change.dead_nodes, node) != 0;
     if (is_lost) contribution_.holders.reset();
     if (contribution_.holders) contribution_.holders->insert(buckets_.GetIncarnation(node));
   }

@@ -1,6 +1,7 @@
 #include "records/master/delegator.h"
 
 #include "records/master/caching_rules.h"
+#include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
 namespace {
@@ -25,6 +26,8 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
       }
       break;
     }
+    case wire::Operation::kAdopt:
+      return delegations.FindHeldBy(GetOrigin(EntryId{operation.adopt().previous_id()}));
     case wire::Operation::kUpdateLink:
       delegations.AppendOpenDelegations(ids);
       break;

@@ -138,19 +138,16 @@ bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origi
                               const wire::Operation& operation) {
   const bool is_registered = RegisterOperation(key, record, origin, operation);
   if (delegator_.RecallConflicts(key, record, operation) || !is_registered) return true;
-  const auto has_conflict = [&](const locking::Scope& bound) {
-    return HasBoundConflict(bound, operation, record.table.GetOpens());
-  };
-  return FindBound(key, has_conflict) || FollowsHeldWaiter(key, operation);
+  return FindConflictingBound(key, record, operation) || FollowsHeldWaiter(key, operation);
 }
 
 // Another node's operation needs a registration too if it gives this node's handles a link state.
 bool LocationMaster::RegisterOperation(const RecordKey& key, const Record& record, NodeId origin,
                                        const wire::Operation& operation) {
   const NodeId self = environment_.self.id;
-  const bool involves_link_state =
-      operation.has_update_link() || operation.open().is_replacing() ||
-      (operation.has_open() && !record.table.GetOpens().GetLinkStates().empty());
+  const bool involves_link_state = operation.has_update_link() || operation.open().is_replacing() ||
+                                   ((operation.has_open() || operation.has_adopt()) &&
+                                    !record.table.GetOpens().GetLinkStates().empty());
   if (origin != self && !(involves_link_state && HasOpener(record, self))) return true;
   locking::Scope scope = origin == self ? GetScope(operation) : locking::Scope();
   scope.has_link_state = involves_link_state;
@@ -162,7 +159,9 @@ wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Rec
                                                        const wire::Operation& operation) {
   const auto caching = static_cast<locking::Caching>(operation.acquire_caching().caching());
   if (!HasAny(caching, locking::Caching::kAll) || !HasBound(key)) {
-    return data_master_.ExecuteOperation(key, record, operation);
+    wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
+    if (!result.ended_waiter_ids().empty()) AdoptHeldWaiters(key, operation.adopt(), result);
+    return result;
   }
   // A lease is optional, so its request gets nothing instead of waiting for the bound's node.
   wire::Operation reduced = operation;

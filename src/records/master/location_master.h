@@ -14,6 +14,7 @@
 #include "records/master/pause_detector.h"
 #include "records/master/registrations.h"
 #include "records/master/suspended_operations.h"
+#include "records/master/yielded_claims.h"
 #include "records/protocol/cluster_clock.h"
 #include "records/protocol/pending_deletion.h"
 #include "records/protocol/pending_operation.h"
@@ -67,6 +68,9 @@ class LocationMaster {
   // Meanwhile, the other nodes' reports rebuild their records.
   void StartTakeover() { takeovers_[buckets_.GetEpoch()]; }
   void AddUser(const RecordKey& key, NodeId user, locking::Scope scope);
+  YieldedClaims& GetYieldedClaims(const RecordKey& key) {
+    return takeovers_.at(buckets_.GetMoveEpoch(key)).yielded_claims;
+  }
   void MergeClaims(const RecordKey& key, locking::TableContents contents);
   // Cheaper than MergeClaims for this node's granted claims, which it must not also be given.
   void MergeOwnClaims(const FileClaims& file);
@@ -107,15 +111,23 @@ class LocationMaster {
     std::vector<RestoredWaiter> waiters;               // Those that are not in their records yet.
     std::optional<std::vector<NodeId>> omitted_nodes;  // Absent until it is served.
     std::map<RecordKey, HeldWaiters> held_waiters;
+    YieldedClaims yielded_claims;
   };
 
   const Takeover* FindTakeover(const RecordKey& key) const;
   // Returns a node that may have entries which the record lacks, and whose bound `is_match`
   // accepts.
-  std::optional<NodeId> FindBound(const RecordKey& key,
-                                  absl::FunctionRef<bool(const locking::Scope&)> is_match) const;
+  using BoundFilter = absl::FunctionRef<bool(NodeId, const locking::Scope&)>;
+  std::optional<NodeId> FindBound(const RecordKey& key, BoundFilter is_match) const;
+  std::optional<NodeId> FindConflictingBound(const RecordKey& key, const Record& record,
+                                             const wire::Operation& operation) const;
   bool HasBound(const RecordKey& key) const;
   bool FollowsHeldWaiter(const RecordKey& key, const wire::Operation& operation) const;
+  // Visits the reported claims that are not in their records yet.
+  void VisitUnmergedScopes(YieldedClaims::ScopeVisitor visitor) const;
+  // Completes an adoption for its waiters that are held, and therefore not in the record.
+  void AdoptHeldWaiters(const RecordKey& key, const wire::Operation::Adopt& adopt,
+                        wire::OperationResult& result);
   void RetainScopes(const RecordKey& key, const Record& record);
 
   // Returns null if work on the record must be deferred, and then starts what it waits for.

@@ -85,6 +85,39 @@ Status ApplyAcquire(Record& record, Version version, const wire::RangeRequest& m
   return Status::kLockNotGranted;
 }
 
+Status ApplyAdopt(Record& record, Version version, const wire::Operation::Adopt& adopt,
+                  wire::OperationResult& result, std::vector<locking::Resolution>& resolutions) {
+  const EntryId id{adopt.open().id()};
+  if (!record.table.GetOpens().ReassignOpen(EntryId{adopt.previous_id()}, id)) {
+    return Status::kFileClosed;
+  }
+  DescribeLink(record, id, result);
+  const std::vector<locking::RangeEntry> entries = Decode(adopt.previous_ranges());
+  if (entries.empty() && adopt.waiters().empty()) return Status::kSuccess;
+
+  locking::RangeTable& ranges = record.table.GetRanges();
+  // A lock that came by a hand-off can still be a waiter here.
+  for (const locking::RangeEntry& entry : entries) {
+    ranges.CompleteHandOff(entry.id, version, resolutions);
+  }
+  std::uint64_t range_id = adopt.first_range_id();
+  for (const locking::RangeEntry& entry : entries) {
+    const bool is_present = ranges.ReassignRange(entry, EntryId{range_id++}, id);
+    GODWIT_CHECK(is_present, "the adopted range id={} is absent", entry.id);
+  }
+  for (const wire::Operation::Adopt::Waiter& waiter : adopt.waiters()) {
+    const EntryId previous_id{waiter.previous_id()};
+    const locking::RangeRequest request = Decode(waiter.request());
+    if (ranges.ReassignWaiter(previous_id, request.id, id)) continue;
+    if (ranges.ReassignRange({.id = previous_id, .lock = request.locks.front()}, request.id, id)) {
+      resolutions.push_back({.id = request.id, .is_granted = true});
+    } else {
+      result.add_ended_waiter_ids(ToInteger(request.id));
+    }
+  }
+  return Status::kSuccess;
+}
+
 }  // namespace
 
 void Record::EraseDelegation(EntryId id) {
@@ -102,6 +135,9 @@ wire::OperationResult ApplyOperation(Record& record, Version version,
   switch (operation.kind_case()) {
     case wire::Operation::kOpen:
       status = ApplyOpen(record, version, operation.open(), result);
+      break;
+    case wire::Operation::kAdopt:
+      status = ApplyAdopt(record, version, operation.adopt(), result, resolutions);
       break;
     case wire::Operation::kProbe:
       status = ApplyProbe(record, operation.probe(), result);

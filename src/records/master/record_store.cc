@@ -39,7 +39,7 @@ void RecordStore::DiscardRecords(KeyFilter is_selected, KeyFilter may_be_retaine
   boost::unordered::erase_if(records_, [&](auto& entry) {
     auto& [key, record] = entry;
     if (!is_selected(key)) return false;
-    if (!may_be_retained(key)) return true;
+    if (!may_be_retained(key) || claims_.HasTransfer(key)) return true;
     if (!record) return false;
     if (record->table.GetSize() == 0 || !CanBeImplied(*record)) return true;
     MakeImplied(record);
@@ -67,7 +67,7 @@ std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
       ObserveSequenceNumber(record->sequence_number);
       removed.emplace_back(key, record->sequence_number);
       records_.erase(entry);
-    } else if (CanBeImplied(*record)) {
+    } else if (CanBeImplied(*record) && !claims_.HasTransfer(key)) {
       MakeImplied(record);
     }
   }

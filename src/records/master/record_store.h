@@ -17,6 +17,7 @@ namespace godwit::records {
 //
 // Most records hold nothing but this node's own claims. Such a record can be *implied*: only its
 // key is stored, and it is built from the claims on its next use, exactly as a takeover builds it.
+// That excludes one with a moving handle, whose claim need not count.
 class RecordStore {
  public:
   RecordStore(const ClaimTable& claims, std::size_t recent_record_capacity)

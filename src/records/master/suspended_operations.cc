@@ -12,6 +12,8 @@ std::uint64_t GetHandleId(const wire::Operation& operation) {
   switch (operation.kind_case()) {
     case wire::Operation::kOpen:
       return operation.open().id();
+    case wire::Operation::kAdopt:
+      return operation.adopt().open().id();
     case wire::Operation::kProbe:
       return operation.probe().id();
     case wire::Operation::kReduceAccess:

@@ -54,12 +54,13 @@ std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMoved
     if (has_moved(key)) bounds_.AddScope(migration.user, key, migration.scope);
     return has_moved(key);
   });
+  VisitUnmergedScopes([&](NodeId node, const RecordKey& key, const locking::Scope& scope) {
+    if (has_moved(key)) bounds_.AddScope(node, key, scope);
+  });
   for (auto& [epoch, takeover] : takeovers_) {
-    std::erase_if(takeover.waiters, [&](const RestoredWaiter& waiter) {
-      const auto& [key, request] = waiter;
-      if (has_moved(key)) bounds_.AddScope(GetOrigin(request.id), key, GetWaiterScope(request));
-      return has_moved(key);
-    });
+    std::erase_if(takeover.waiters,
+                  [&](const RestoredWaiter& waiter) { return has_moved(waiter.key); });
+    takeover.yielded_claims.EraseKeys(has_moved);
   }
   inactive_batches_.remove_if([&](const auto& item) { return has_moved(item.first); });
 
@@ -107,12 +108,9 @@ void LocationMaster::AddBounds(std::span<const NodeId> absent_nodes) {
   for (const auto& [key, migration] : migrations_) {
     if (is_absent(migration.user)) bounds_.AddScope(migration.user, key, migration.scope);
   }
-  for (const auto& [epoch, takeover] : takeovers_) {
-    for (const auto& [key, request] : takeover.waiters) {
-      const NodeId origin = GetOrigin(request.id);
-      if (is_absent(origin)) bounds_.AddScope(origin, key, GetWaiterScope(request));
-    }
-  }
+  VisitUnmergedScopes([&](NodeId node, const RecordKey& key, const locking::Scope& scope) {
+    if (is_absent(node)) bounds_.AddScope(node, key, scope);
+  });
 }
 
 void LocationMaster::EraseNode(NodeId node) {
@@ -121,6 +119,7 @@ void LocationMaster::EraseNode(NodeId node) {
   inactive_batches_.remove_if([node](const auto& item) { return item.second.requester == node; });
   for (auto& [epoch, takeover] : takeovers_) {
     if (takeover.omitted_nodes) std::erase(*takeover.omitted_nodes, node);
+    takeover.yielded_claims.EraseNode(node);
     std::erase_if(takeover.waiters, [node](const RestoredWaiter& waiter) {
       return GetOrigin(waiter.request.id) == node;
     });
@@ -146,6 +145,7 @@ void LocationMaster::AddUser(const RecordKey& key, NodeId user, locking::Scope s
 }
 
 void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents contents) {
+  GetYieldedClaims(key).ExtractEntries(key, contents);
   for (locking::RangeRequest& waiter : std::exchange(contents.waiters, {})) {
     takeovers_.at(buckets_.GetMoveEpoch(key)).waiters.push_back({key, std::move(waiter)});
   }
@@ -158,7 +158,7 @@ void LocationMaster::MergeOwnClaims(const FileClaims& file) {
   });
   if (!has_grant) return;
   registrations_.RestoreScope(file.key, file.GetScope());
-  if (!store_.Contains(file.key) && !migrations_.contains(file.key)) {
+  if (!store_.Contains(file.key) && !migrations_.contains(file.key) && !file.HasTransfer()) {
     return store_.AddImplied(file.key);
   }
   locking::TableContents contents;
@@ -174,6 +174,9 @@ void LocationMaster::MergeOwnWaiter(const RecordKey& key, locking::RangeRequest 
 void LocationMaster::ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes) {
   Takeover& takeover = takeovers_.at(epoch);
   takeover.omitted_nodes = std::move(omitted_nodes);
+  for (auto& [key, contents] : takeover.yielded_claims.TakeDecidedClaims(*takeover.omitted_nodes)) {
+    MergeClaims(key, std::move(contents));
+  }
   takeover.held_waiters.clear();
   std::vector<RestoredWaiter> waiters = std::exchange(takeover.waiters, {});
   std::ranges::sort(waiters, {}, [](const RestoredWaiter& waiter) {
@@ -181,10 +184,12 @@ void LocationMaster::ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_node
   });
   for (RestoredWaiter& waiter : waiters) {
     const locking::RangeLock lock = waiter.request.locks.front();
-    const auto has_conflict = [lock](const auto& scope) { return scope.HasRangeConflict(lock); };
+    const auto has_conflict = [lock](NodeId /*node*/, const locking::Scope& bound) {
+      return bound.HasRangeConflict(lock);
+    };
     const auto held = takeover.held_waiters.find(waiter.key);
     if ((!takeover.omitted_nodes->empty() && FindBound(waiter.key, has_conflict)) ||
-        (held != takeover.held_waiters.end() && has_conflict(held->second.scope))) {
+        (held != takeover.held_waiters.end() && held->second.scope.HasRangeConflict(lock))) {
       takeover.held_waiters[waiter.key].scope.AddRange(lock);
       takeover.held_waiters[waiter.key].ids.insert(waiter.request.id);
       takeover.waiters.push_back(std::move(waiter));
@@ -208,23 +213,37 @@ const LocationMaster::Takeover* LocationMaster::FindTakeover(const RecordKey& ke
   return entry == takeovers_.end() ? nullptr : &entry->second;
 }
 
-std::optional<NodeId> LocationMaster::FindBound(
-    const RecordKey& key, absl::FunctionRef<bool(const locking::Scope&)> is_match) const {
+std::optional<NodeId> LocationMaster::FindBound(const RecordKey& key, BoundFilter is_match) const {
   const auto migration = migrations_.find(key);
-  if (migration != migrations_.end() && is_match(migration->second.scope)) {
+  if (migration != migrations_.end() && is_match(migration->second.user, migration->second.scope)) {
     return migration->second.user;
   }
   const Takeover* takeover = FindTakeover(key);
   if (takeover == nullptr) return std::nullopt;
   for (const NodeId node : takeover->omitted_nodes.value()) {
     const locking::Scope* bound = bounds_.FindScope(node, key);
-    if (bound != nullptr && is_match(*bound)) return node;
+    if (bound != nullptr && is_match(node, *bound)) return node;
   }
-  return std::nullopt;
+  std::optional<NodeId> match;
+  takeover->yielded_claims.VisitScopes(key, [&](NodeId node, const auto&, const auto& scope) {
+    if (is_match(node, scope)) match = node;
+  });
+  return match;
+}
+
+// An adoption needs its source's entries in the record.
+std::optional<NodeId> LocationMaster::FindConflictingBound(const RecordKey& key,
+                                                           const Record& record,
+                                                           const wire::Operation& operation) const {
+  return FindBound(key, [&](NodeId node, const locking::Scope& bound) {
+    return operation.has_adopt()
+               ? node == GetOrigin(locking::EntryId{operation.adopt().previous_id()})
+               : HasBoundConflict(bound, operation, record.table.GetOpens());
+  });
 }
 
 bool LocationMaster::HasBound(const RecordKey& key) const {
-  return FindBound(key, [](const locking::Scope& /*bound*/) { return true; }).has_value();
+  return FindBound(key, [](NodeId /*node*/, const auto& /*bound*/) { return true; }).has_value();
 }
 
 bool LocationMaster::FollowsHeldWaiter(const RecordKey& key,
@@ -235,6 +254,34 @@ bool LocationMaster::FollowsHeldWaiter(const RecordKey& key,
   return held != takeover->held_waiters.end() &&
          (held->second.ids.contains(GetWaiterId(operation)) ||
           IsBehindWaiter(held->second.scope, operation));
+}
+
+void LocationMaster::AdoptHeldWaiters(const RecordKey& key, const wire::Operation::Adopt& adopt,
+                                      wire::OperationResult& result) {
+  const auto takeover = takeovers_.find(buckets_.GetMoveEpoch(key));
+  if (takeover == takeovers_.end()) return;
+  for (const wire::Operation::Adopt::Waiter& adopted : adopt.waiters()) {
+    const auto held =
+        std::ranges::find(takeover->second.waiters, locking::EntryId{adopted.previous_id()},
+                          [](const RestoredWaiter& waiter) { return waiter.request.id; });
+    if (held == takeover->second.waiters.end()) continue;
+    const locking::RangeRequest request = Decode(adopted.request());
+    std::set<locking::EntryId>& ids = takeover->second.held_waiters.at(key).ids;
+    ids.erase(std::exchange(held->request.id, request.id));
+    ids.insert(request.id);
+    held->request.owner = request.owner;
+    auto& ended_ids = *result.mutable_ended_waiter_ids();
+    ended_ids.erase(std::find(ended_ids.begin(), ended_ids.end(), ToInteger(request.id)));
+  }
+}
+
+void LocationMaster::VisitUnmergedScopes(YieldedClaims::ScopeVisitor visitor) const {
+  for (const auto& [epoch, takeover] : takeovers_) {
+    for (const auto& [key, request] : takeover.waiters) {
+      visitor(GetOrigin(request.id), key, GetWaiterScope(request));
+    }
+    takeover.yielded_claims.VisitScopes(visitor);
+  }
 }
 
 void LocationMaster::RetainScopes(const RecordKey& key, const Record& record) {

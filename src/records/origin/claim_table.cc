@@ -6,6 +6,16 @@
 
 namespace godwit::records {
 
+void HandleClaim::StoreOpen(locking::LinkId link_id, bool has_link_state, Version version) {
+  is_open_granted = true;
+  open.link = link_id;
+  if (has_link_state) return;
+  // An older copy belongs to an earlier use of the link ID. A newer one overtook this grant.
+  file->links.remove_if([&](const LinkClaim& link) {
+    return link.state.id == link_id && link.state.version < version;
+  });
+}
+
 void HandleClaim::AddRange(const locking::RangeEntry& entry) {
   if (!ranges) ranges = std::make_unique<locking::RangeSet>();
   ranges->Insert(entry);
@@ -55,6 +65,13 @@ locking::Scope FileClaims::GetScope() const {
   scope.has_link_state |= scope.has_open && !links.empty();
   return scope;
 }
+
+bool FileClaims::HasTransfer() const {
+  return std::ranges::any_of(handles, [](const HandleClaim& handle) { return !!handle.transfer; });
+}
+
+ClaimTable::ClaimTable(Member self)
+    : self_(self.id), next_serial_number_(GetFirstSerialNumber(self.incarnation)) {}
 
 locking::EntryId ClaimTable::AllocateIds(std::size_t count) {
   return MakeEntryId(self_, std::exchange(next_serial_number_, next_serial_number_ + count));

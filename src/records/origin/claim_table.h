@@ -17,11 +17,20 @@ namespace godwit::records {
 struct FileClaims;
 struct LeaseEntry;
 
+// The state of a handle that moves between nodes. See YieldedClaims.
+struct ClaimTransfer {
+  std::optional<NodeId> destination;  // At the source.
+  // At the destination: the source's entries. The ranges are here until the adoption starts.
+  locking::EntryId previous_id{};
+  std::vector<locking::RangeEntry> previous_ranges;
+};
+
 // What one handle, name lock or caching entry of this node holds.
 struct HandleClaim : boost::intrusive::list_base_hook<> {
   FileClaims* file = nullptr;
   locking::OpenEntry open;
   std::unique_ptr<locking::RangeSet> ranges;  // Null while it would be empty.
+  std::unique_ptr<ClaimTransfer> transfer;    // Null unless it is moving.
   SessionId session{};                        // Zero for a name lock.
   LeaseEntry* lease = nullptr;
   std::uint32_t pending_request_count = 0;
@@ -32,6 +41,8 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
 
   // Also true while a request is pending, even if that is for a reservation.
   bool HasLocks() const { return pending_request_count > 0 || (ranges && ranges->HasLocks()); }
+  // Marks the open as granted in `version`.
+  void StoreOpen(locking::LinkId link_id, bool has_link_state, Version version);
   void AddRange(const locking::RangeEntry& entry);
   void RemoveRange(const locking::RangeEntry& entry);
 };
@@ -51,6 +62,7 @@ struct FileClaims {
   void ExportContents(locking::TableContents& contents) const;
   // Covers the granted claims.
   locking::Scope GetScope() const;
+  bool HasTransfer() const;
 
   RecordKey key;
   // Owns its elements.
@@ -64,7 +76,7 @@ struct FileClaims {
 // never conflict, and contain every grant that those nodes acknowledged.
 class ClaimTable {
  public:
-  explicit ClaimTable(NodeId self) : self_(self) {}
+  explicit ClaimTable(Member self);
 
   NodeId GetNodeId() const { return self_; }
 
@@ -79,6 +91,10 @@ class ClaimTable {
   LinkClaim& StoreLink(FileClaims& file, const locking::LinkState& state);
 
   FileClaims* Find(const RecordKey& key) const;
+  bool HasTransfer(const RecordKey& key) const {
+    const FileClaims* file = Find(key);
+    return file != nullptr && file->HasTransfer();
+  }
   // Includes each file with a link state that lists names.
   const boost::unordered_flat_set<RecordKey>& GetRenamedFiles() const { return renamed_files_; }
 
@@ -89,7 +105,7 @@ class ClaimTable {
 
  private:
   NodeId self_;
-  std::uint64_t next_serial_number_ = 1;
+  std::uint64_t next_serial_number_;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<FileClaims>> files_;
   boost::unordered_flat_set<RecordKey> renamed_files_;
 };

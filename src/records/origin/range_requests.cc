@@ -27,9 +27,10 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   if (is_blocking && wait->is_cancelled_) co_return Fail(Status::kCancelled);
   const EntryId id = claims_.AllocateIds(locks.size());
   const SessionId session = IsReservation(locks.front().mode) ? SessionId{} : handle.session;
+  const bool is_imported = is_blocking && wait->imported_waiter_;
   // A delegation conflicts with no waiter, so a grant under it precedes all: its version is zero.
   if (const locking::RangeEntry entry{id, handle.open.id, locks.front(), session};
-      locks.size() == 1 && delegate_.TryAcquire(handle, entry)) {
+      locks.size() == 1 && !is_imported && delegate_.TryAcquire(handle, entry)) {
     handle.AddRange(entry);
     if (is_blocking) wait->outcome_ = Version{};
     co_return Grant{id};
@@ -44,8 +45,7 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
       .timeout = Timer(scheduler)};
   requests_.emplace(request.ranges.id, &request);
   ++handle.pending_request_count;
-  if (is_blocking) request.position = wait->imported_position_;
-  if (!request.position) Submit(request);
+  if (!is_imported) Submit(request);
   if (request.result) co_return *request.result;
 
   request_ids_by_handle_.emplace(handle.open.id, id);

@@ -77,8 +77,10 @@ class RangeRequests {
   void HandleChange();
   // Returns true for an unanswered operation that must not be repeated on a rebuilt record.
   bool IsObsolete(const wire::Operation& operation) const;
-  // Gives the imported waiters their interim answers, once their positions were reported.
-  void HandleThaw();
+
+  // An imported request with a queue position is in no record until its handle is adopted.
+  void EncodeImportedWaiters(const HandleClaim& handle, wire::Operation::Adopt& message) const;
+  void HandleAdoption(const HandleClaim& handle, const wire::OperationResult& result);
 
   // Both require that the request of `wait` has no outcome.
   WaiterClaim GetWaiterClaim(const LockWait& wait) const;
@@ -115,6 +117,7 @@ class RangeRequests {
   void Complete(Request& request, Result<Grant> result);
   Request* FindRequest(locking::EntryId id) const;
   std::vector<locking::EntryId> GetSortedIds() const;
+  std::vector<locking::EntryId> ListImportedRequests(const HandleClaim& handle) const;
 
   Environment environment_;
   Router& router_;

@@ -96,10 +96,6 @@ void Router::Thaw() {
   }
 }
 
-void Router::DiscardMigratedRecord(const RecordKey& key) {
-  if (buckets_.GetMaster(key) != environment_.self.id) data_master_.GetStore().Erase(key);
-}
-
 bool Router::HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const {
   if (location_master_.HasDeferredWork(key)) return true;
   const auto queue = queues_.find(key);

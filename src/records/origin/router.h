@@ -46,9 +46,6 @@ class Router {
   void Thaw();
   bool IsFrozen() const { return is_frozen_; }
 
-  // Requires: the router is frozen, and the key's bucket has moved since its last thaw.
-  void DiscardMigratedRecord(const RecordKey& key);
-
   // Returns false only if the data master has applied every release by the handle `owner`.
   bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
 

@@ -32,11 +32,27 @@ bool RangeRequests::IsObsolete(const wire::Operation& operation) const {
          FindRequest(EntryId{operation.acquire().entries(0).id()}) == nullptr;
 }
 
-void RangeRequests::HandleThaw() {
-  for (const EntryId id : GetSortedIds()) {
+void RangeRequests::EncodeImportedWaiters(const HandleClaim& handle,
+                                          wire::Operation::Adopt& message) const {
+  for (const EntryId id : ListImportedRequests(handle)) {
+    const Request& request = *FindRequest(id);
+    wire::Operation::Adopt::Waiter& waiter = *message.add_waiters();
+    waiter.set_previous_id(ToInteger(request.wait->imported_waiter_->first));
+    Encode(request.ranges, *waiter.mutable_request());
+  }
+}
+
+void RangeRequests::HandleAdoption(const HandleClaim& handle, const wire::OperationResult& result) {
+  // The source's timeout has removed these. Only that node has learned whether it had a cause.
+  for (const std::uint64_t id : result.ended_waiter_ids()) {
+    if (Request* request = FindRequest(EntryId{id})) Complete(*request, Fail(Status::kRetry));
+  }
+  for (const EntryId id : ListImportedRequests(handle)) {
     // The cancel of an earlier request can complete this one.
     Request* request = FindRequest(id);
-    if (request != nullptr && request->position && !request->is_queued) HandleQueued(*request);
+    if (request == nullptr) continue;
+    request->position = std::exchange(request->wait->imported_waiter_, std::nullopt)->second;
+    HandleQueued(*request);
   }
 }
 
@@ -66,6 +82,16 @@ void RangeRequests::RestartRequest(Request& request) {
     const bool has_expired = request.cancel_status == Status::kLockNotGranted;
     Complete(request, Fail(has_expired ? Status::kRetry : *request.cancel_status));
   }
+}
+
+std::vector<EntryId> RangeRequests::ListImportedRequests(const HandleClaim& handle) const {
+  std::vector<EntryId> ids;
+  for (auto entry = request_ids_by_handle_.lower_bound({handle.open.id, EntryId{}});
+       entry != request_ids_by_handle_.end() && entry->first == handle.open.id; ++entry) {
+    const LockWait* wait = FindRequest(entry->second)->wait;
+    if (wait != nullptr && wait->imported_waiter_) ids.push_back(entry->second);
+  }
+  return ids;
 }
 
 std::vector<EntryId> RangeRequests::GetSortedIds() const {

@@ -9,8 +9,8 @@
 namespace godwit::records {
 namespace {
 
-// A version's sequence number has the sum of the counters above this bit, and the record's own
-// number below. So a new master's versions exceed those of a silent one, which it cannot know.
+// A version's sequence number has the number of counter changes above this bit, and the record's
+// own number below. So a new master's versions exceed those of a silent one, which it cannot know.
 constexpr int kCounterSumShift = 42;
 // Suspicions end here, which leaves room for the joins and evictions of any cluster's lifetime.
 constexpr std::uint64_t kMaxSuspicionCounterSum = std::uint64_t{1} << (63 - kCounterSumShift);
@@ -31,20 +31,21 @@ NodeId SelectMaster(std::uint64_t bucket_index, std::span<const NodeId> nodes) {
   return highest.second;
 }
 
-}  // namespace
-
 bool IsRebuildRequest(const cluster_log::View& previous_view, const cluster_log::View& view) {
   cluster_log::View repeated = previous_view;
   repeated.generation = view.generation;
   return view.AreEvictedNodesFenced() && view == repeated;
 }
 
+}  // namespace
+
 BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view) {
-  Change change{.is_rebuild = IsRebuildRequest(view_, view)};
+  Change change;
+  const bool is_rebuild = IsRebuildRequest(view_, view);
   Presence presence = presence_;
   for (const auto& [node, participant] : participants_) {
     const Member member{node, participant.incarnation};
-    if (change.is_rebuild) presence.RaiseCounter(node, presence.GetCounter(node) + 2);
+    if (is_rebuild) presence.RaiseCounter(node, presence.GetCounter(node) + 2);
     if (view.HasMember(member) || std::ranges::count(view.evicted, member) != 0) continue;
     change.dead_nodes.push_back(node);
     presence.SetPresent(node, false);
@@ -97,7 +98,7 @@ const Presence& BucketMap::GetAnnouncedPresence(NodeId node) const {
 
 Version BucketMap::MakeVersion(SequenceNumber sequence_number) const {
   return {view_.generation,
-          SequenceNumber{(counter_sum_ << kCounterSumShift) + ToInteger(sequence_number)}};
+          SequenceNumber{(change_count_ << kCounterSumShift) + ToInteger(sequence_number)}};
 }
 
 bool BucketMap::IsCurrent(const RecordKey& key, NodeId sender, Epoch epoch) const {
@@ -169,6 +170,7 @@ std::vector<NodeId> BucketMap::ApplyPresence(Presence presence) {
   if (changed_nodes.empty()) return {};
   presence_ = std::move(presence);
   counter_sum_ = presence_.GetSum();
+  change_count_ = counter_sum_ - std::ranges::count_if(presence_.GetCounters(), std::identity());
   last_move_epoch_ = GetEpoch();
 
   const bool is_first_map = !IsInitialized();

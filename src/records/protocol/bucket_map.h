@@ -17,24 +17,20 @@ namespace godwit::records {
 // equal if their epochs are.
 enum class Epoch : std::uint64_t {};
 
-// Returns true for a view that repeats a settled one. It rebuilds every bucket, so that a handover
-// can move claims between nodes.
-bool IsRebuildRequest(const cluster_log::View& previous_view, const cluster_log::View& view);
-
 // Assigns each key a location master: keys hash to buckets, and rendezvous hashing gives each
 // bucket to a present member, so a change moves only the buckets that it must.
 //
 // A member becomes absent when any node suspects it, and for good when it is evicted. It makes
 // itself present again as soon as it learns of that. Each node *announces* every change of its
 // Presence to all members before it sends them anything else, and they merge it. A bucket has
-// *moved* if the counter has changed of its master, or of a node that ranks higher for it.
+// *moved* if the counter has changed of its master, or of a node that ranks higher for it. A view
+// that repeats its predecessor raises all counters, and so rebuilds every bucket where it is.
 class BucketMap {
  public:
   // What one call has changed.
   struct Change {
     std::vector<NodeId> nodes;  // Those whose counters have changed.
     std::vector<NodeId> dead_nodes;
-    bool is_rebuild = false;
   };
 
   explicit BucketMap(NodeId self) : self_(self) {}
@@ -143,6 +139,7 @@ class BucketMap {
   Presence active_presence_;
   Epoch active_epoch_{};
   std::uint64_t counter_sum_ = 0;
+  std::uint64_t change_count_ = 0;  // Without each node's first admission, which is a view.
   std::vector<NodeId> masters_;
   std::vector<Bucket> buckets_;
   Epoch last_move_epoch_{};

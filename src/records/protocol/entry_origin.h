@@ -10,6 +10,12 @@ namespace godwit::records {
 // dead, which precedes all messages of its successor.
 inline constexpr int kSerialNumberBits = 48;
 
+// An adoption names an entry of another node, which can have restarted meanwhile. So each
+// incarnation starts at a random number in the lower half of the range.
+constexpr std::uint64_t GetFirstSerialNumber(Incarnation incarnation) {
+  return 1 + ToInteger(incarnation) % (std::uint64_t{1} << (kSerialNumberBits - 1));
+}
+
 constexpr locking::EntryId MakeEntryId(NodeId origin, std::uint64_t serial_number) {
   return locking::EntryId{std::uint64_t{ToInteger(origin)} << kSerialNumberBits | serial_number};
 }

@@ -31,6 +31,16 @@ bool HasRangeConflict(const Scope& bound, const wire::RangeRequest& request) {
   });
 }
 
+void AddAdoptedEntries(const wire::Operation::Adopt& adopt, Scope& scope) {
+  scope.AddEntry(Decode(adopt.open()));
+  for (const locking::RangeEntry& entry : Decode(adopt.previous_ranges())) {
+    scope.AddRange(entry.lock);
+  }
+  for (const wire::Operation::Adopt::Waiter& waiter : adopt.waiters()) {
+    scope.AddRange(Decode(waiter.request().entries(0)).lock);
+  }
+}
+
 }  // namespace
 
 Scope GetScope(const wire::Operation& operation) {
@@ -41,6 +51,7 @@ Scope GetScope(const wire::Operation& operation) {
   for (const wire::RangeEntry& entry : operation.acquire().entries()) {
     scope.AddRange(Decode(entry).lock);
   }
+  if (operation.has_adopt()) AddAdoptedEntries(operation.adopt(), scope);
   return scope;
 }
 
@@ -77,6 +88,7 @@ bool HasBoundConflict(const Scope& bound, const wire::Operation& operation,
     case wire::Operation::kAcquireCaching:  // Any other request gets nothing instead of waiting.
       return operation.acquire_caching().caching() == ToInteger(Caching::kResize) &&
              HasAny(bound.caching, Caching::kRead);
+    case wire::Operation::kAdopt:  // It adds nothing that the record lacks.
     case wire::Operation::kReduceAccess:
     case wire::Operation::kReduceCaching:
     case wire::Operation::kRelease:

@@ -26,9 +26,9 @@ constexpr std::array kRequestTriggers = {
     "persistent.group_prepared", "persistent.group_appended",
     "persistent.batch_applied",  "persistent.group_applied"};
 
-constexpr std::array kHandoverTriggers = {"handover.quiesced", "handover.copied",
-                                          "handover.prepared", "handover.committed",
-                                          "handover.imported", "handover.completed"};
+constexpr std::array kHandoverTriggers = {
+    "handover.quiesced", "handover.copied",  "handover.prepared", "handover.committed",
+    "handover.imported", "handover.yielded", "handover.adopted",  "handover.completed"};
 
 // Returns the links of a symmetric, one-way or partial partition.
 std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, NodeId target) {

@@ -150,37 +150,55 @@ TEST_F(HandoverTest, SpreadsManySessionsOverAllServingNodes) {
   }
 }
 
-TEST_F(HandoverTest, DrainRebuildsNoBucketWhileAMemberIsSilent) {
-  const node::Node& source = GetDaemon(kSource).GetNode();
+TEST_F(HandoverTest, DrainMovesNoBucket) {
+  const std::uint64_t takeover_count = cluster_.SumCounters()["recovery.queue"];
   DrainSource();
-  ASSERT_TRUE(simulation_.RunUntil([&] {
-    return source.GetView().GetMode(kSource) != cluster_log::NodeMode::kEnabled &&
-           source.GetThawedGeneration() == source.GetView().generation;
-  }));
-  GetDaemon(kFourthNode).GetProcess().Pause();
-  cluster_.DelayRestart(kFourthNode, 1000s);
-  const node::Node& destination = GetDaemon(kDestination).GetNode();
-  ASSERT_TRUE(simulation_.RunUntil([&] { return !destination.GetView().HasNode(kFourthNode); }));
-  EXPECT_TRUE(cluster_.SumCounters().contains("handover.postponed"));
-  EXPECT_FALSE(cluster_.SumCounters().contains("handover.quiesced"));
-  simulation_.RunFor(15s);
-  EXPECT_TRUE(cluster_.SumCounters().contains("handover.completed"));
+  simulation_.RunFor(5s);
+  EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 0);
+  EXPECT_EQ(cluster_.SumCounters()["recovery.queue"], takeover_count);
   ExpectGrantsInOrder(true);
 }
 
-TEST_F(HandoverTest, SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView) {
-  Daemon& source = GetDaemon(kSource);
+TEST_F(HandoverTest, DrainCompletesWhileAMemberIsSilent) {
+  const node::Node& source = GetDaemon(kSource).GetNode();
   DrainSource();
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return source.GetView().GetMode(kSource) != cluster_log::NodeMode::kEnabled; }));
+  GetDaemon(kFourthNode).GetProcess().Pause();
+  cluster_.DelayRestart(kFourthNode, 1000s);
   ASSERT_TRUE(
-      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.prepared"); }));
-  const auto stall = simulation_.StallStorage(kDestination);
-  simulation_.RunFor(10s);
-  simulation_.EndStall(stall);
-  simulation_.RunFor(30s);
-  EXPECT_EQ(cluster_.SumCounters()["recovery.stalled"], 1);
-  EXPECT_EQ(source.GetHistory().eviction_time, kNever);
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.completed"); }));
+  EXPECT_TRUE(source.GetView().HasNode(kFourthNode));
+  simulation_.RunFor(15s);
   ExpectGrantsInOrder(true);
 }
+
+// Each run suspects every node in turn, so the record's bucket moves in that step.
+class HandoverTakeoverTest : public HandoverTest,
+                             public testing::WithParamInterface<std::string_view> {};
+
+TEST_P(HandoverTakeoverTest, ClaimsCountOnExactlyOneNode) {
+  bool has_suspected = false;
+  cluster_.SetFaultHooks({.handle_counter = [&](Daemon&, std::string_view counter) {
+    if (counter != GetParam() || std::exchange(has_suspected, true)) return;
+    for (Daemon* observer : cluster_.GetRunningDaemons()) {
+      const NodeId next{static_cast<std::uint16_t>((ToInteger(observer->GetId()) + 1) % 4)};
+      const Member suspect = GetDaemon(next).GetProcess().GetMember();
+      observer->GetProcess().GetEnvironment().scheduler.Post(
+          [observer, suspect] { observer->GetNode().HandleSuspicion({suspect}); });
+    }
+  }});
+  DrainSource();
+  simulation_.RunFor(15s);
+  ASSERT_TRUE(has_suspected);
+  EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 0);
+  ExpectGrantsInOrder(true);
+  cluster_.SetFaultHooks({});
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, HandoverTakeoverTest,
+                         testing::Values("handover.imported", "handover.yielded",
+                                         "handover.adopted", "handover.completed"));
 
 // The parameters are the limit and the number of the source's two sessions that can move within it.
 class LimitedHandoverTest : public HandoverTest,
@@ -225,7 +243,7 @@ TEST_F(UnfencedHandoverTest, SessionsOutliveASourceThatIsPausedBeyondTheFollowTi
   Process& source = GetDaemon(kSource).GetProcess();
   DrainSource();
   ASSERT_TRUE(
-      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.imported"); }));
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.adopted"); }));
   source.Pause();
   simulation_.RunFor(100s);
   source.Resume();
@@ -234,8 +252,8 @@ TEST_F(UnfencedHandoverTest, SessionsOutliveASourceThatIsPausedBeyondTheFollowTi
   ExpectGrantsInOrder(true);
 }
 
-constexpr std::array<std::string_view, 6> kSteps = {"quiesced",  "copied",   "prepared",
-                                                    "committed", "imported", "completed"};
+constexpr std::array<std::string_view, 8> kSteps = {"quiesced", "copied",  "prepared", "committed",
+                                                    "imported", "yielded", "adopted",  "completed"};
 
 // The parameters are the step, the node that fails at it, and whether it is paused or killed.
 class HandoverFailureTest
@@ -258,10 +276,12 @@ TEST_P(HandoverFailureTest, SessionsSurviveUnlessTheirOwnerFails) {
   const auto counts = cluster_.SumCounters();
   bool do_sessions_survive = true;
   if (failed_node == kSource) {
-    do_sessions_survive = step == "imported" || step == "completed" ||
-                          (step == "committed" && counts.contains("handover.imported"));
-  } else if (failed_node == kDestination && (step == "imported" || step == "completed")) {
-    do_sessions_survive = counts.contains("handover.reverted");
+    do_sessions_survive =
+        step == "adopted" || step == "completed" ||
+        (step == "yielded" && GetDaemon(kDestination).GetNode().GetStatistics().session_count > 0);
+  } else if (failed_node == kDestination) {
+    do_sessions_survive =
+        !counts.contains("handover.destination_lost") && step != "adopted" && step != "completed";
   }
   ExpectGrantsInOrder(do_sessions_survive);
   cluster_.SetFaultHooks({});

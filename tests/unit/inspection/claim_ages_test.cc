@@ -31,7 +31,7 @@ class ManualScheduler final : public Scheduler {
 
 TEST(ClaimAgesTest, KeepsTheErrorBoundAfterMergingSamples) {
   ManualScheduler scheduler;
-  records::ClaimTable claims(NodeId{3});
+  records::ClaimTable claims(Member{NodeId{3}});
   ClaimAges ages(scheduler, claims);
   std::vector<std::pair<locking::EntryId, Time>> allocations;
   for (int second = 0; second < 500'000; ++second) {

@@ -13,7 +13,9 @@ install(FILES godwitd.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 install(FILES godwit.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
   RENAME godwit)
 install(FILES godwitd.service DESTINATION lib/systemd/system)
-install(DIRECTORY ../docs/ TYPE DOC FILES_MATCHING PATTERN *.md)
+install(CODE "set(source_directory ${PROJECT_SOURCE_DIR})
+  set(manual_directory ${CMAKE_INSTALL_DOCDIR})")
+install(SCRIPT install_manual.cmake)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(FILES godwitd.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(DIRECTORY ../examples/grafana ../examples/prometheus

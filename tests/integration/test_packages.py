@@ -69,6 +69,12 @@ def test_installed_programs_run_failover(prefix, tmp_path):
     run_failover_example(prefix, BUILD_DIRECTORY / "python", tmp_path / "cluster")
 
 
+def test_installed_manual_has_no_broken_link(prefix):
+    pages = sorted((prefix / "share/doc/godwit").glob("*.md"))
+    assert "operations.md" in [page.name for page in pages]
+    run_command("/usr/bin/python3", REPOSITORY_DIRECTORY / "scripts/check_links.py", *pages)
+
+
 def test_unit_command_accepts_example_configuration(prefix, cluster):
     unit = configparser.ConfigParser(strict=False)
     unit.read(prefix / "lib/systemd/system/godwitd.service")

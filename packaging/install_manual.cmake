@@ -1,0 +1,10 @@
+# Installs the pages for users, at install time. A link to anything else becomes plain text.
+# Requires: source_directory and manual_directory.
+file(GLOB pages ${source_directory}/docs/*.md)
+foreach(page IN LISTS pages ITEMS ${source_directory}/CHANGELOG.md)
+  file(READ ${page} text)
+  string(REPLACE "](../CHANGELOG.md" "](CHANGELOG.md" text "${text}")
+  string(REGEX REPLACE "\\[([^][]*)\\]\\((\\.\\.|internals)/[^)]*\\)" "\\1" text "${text}")
+  cmake_path(GET page FILENAME name)
+  file(WRITE $ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/${manual_directory}/${name} "${text}")
+endforeach()

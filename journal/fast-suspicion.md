@@ -34,3 +34,10 @@ that makes K of N members late would cause K times N probes per interval.
 
 A stuck record loop stops the echoes only after 2 s, as it does the heartbeats. Long work stalls a healthy loop for
 over 400 ms, and moving its buckets each time would add load.
+
+## Measured
+
+On 24 idle nodes of one 32-core host, whose load average was about 90 from other work, the master used 2.3% of a core
+and the others 1.1 to 1.4%, including their heartbeats. Nobody was suspected in 15 s. Three pauses of one node were
+suspected 227 to 230 ms after the first unanswered probe. The cost with 128 real processes, and the share of a
+hypervisor's stolen time in the p99, were not measured.

@@ -84,7 +84,7 @@ Result<TlsContext, std::string> TlsContext::CreateForPeer(const TlsFiles& files)
 Result<void, std::string> TlsContext::VerifyOwnCertificate() const {
   const std::shared_ptr<SSL_CTX> context = GetNativeHandle();
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context.get(), &chain);
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
   GODWIT_CHECK(
       verifier && X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context.get()),

@@ -6,6 +6,7 @@
 #include "apps/godwitd/memory_budget.h"
 #include "apps/godwitd/tunables.h"
 #include "base/parse_integer.h"
+#include "files/names.h"
 #include "platform/host/setting.h"
 
 namespace godwit::daemon {
@@ -173,6 +174,11 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
   if (const Setting port = table["additional_port"]; port.IsPresent()) read_port(port);
   for (const auto& [id, endpoint] : configuration.client_endpoints) {
     configuration.node.smb.fixed_addresses[id] = endpoint.GetAddress();
+  }
+  if (const Setting setting = table["snapshot_directory"]; setting.IsPresent()) {
+    const auto path = files::NormalizePath(setting.GetString());
+    if (!path || path->empty()) return setting.ReportError("a relative path below a share's root");
+    configuration.node.files.snapshot_directory = path->substr(1);
   }
   if (const Setting leases = table["leases"]; leases.IsPresent()) {
     configuration.smb.has_leases = leases.GetBoolean();

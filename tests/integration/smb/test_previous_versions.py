@@ -1,7 +1,10 @@
 """Previous versions from the storage's snapshots."""
 
 import datetime
+import os
 import struct
+
+import pytest
 
 from smb.raw_client import Command, Control, Status, encode_read
 
@@ -23,6 +26,35 @@ def open_version(client, path, label, access=READ_ACCESS, share=7):
 
 def read_data(client, file_id):
     return client.execute_request(Command.READ, encode_read(file_id, 100)).body[16:]
+
+
+@pytest.fixture
+def snapshot_cluster(start_cluster):
+    """In the first snapshot, `plan` has the live file's inode number, as in a real one."""
+    cluster = start_cluster(2, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    directory = cluster.share_directory / ".snapshots"
+    for name in [*LABELS, "other"]:
+        (directory / name).mkdir(parents=True)
+    (cluster.share_directory / "plan").write_text("live")
+    os.link(cluster.share_directory / "plan", directory / LABELS[0] / "plan")
+    (directory / LABELS[1] / "plan").write_text("old")
+    return cluster
+
+
+def test_version_is_read_only_and_ignores_the_live_locks(snapshot_cluster, connect_smb):
+    editor, reader = connect_smb(snapshot_cluster, 0), connect_smb(snapshot_cluster, 1)
+    live_id = editor.open_file("plan", share="")
+    assert editor.lock_range(live_id) == Status.SUCCESS
+    assert list_versions(editor, live_id) == LABELS
+
+    for label, content in zip(LABELS, [b"live", b"old"]):
+        status, file_id = open_version(reader, "PLAN", label, share=1)
+        assert (status, read_data(reader, file_id)) == (Status.SUCCESS, content)
+        for access in (WRITE_ACCESS, DELETE_ACCESS):
+            assert open_version(reader, "plan", label, access)[0] == Status.ACCESS_DENIED
+    assert open_version(reader, "plan", "@GMT-2020.01.01-00.00.00")[0] == (
+        Status.OBJECT_NAME_NOT_FOUND
+    )
 
 
 def test_share_without_snapshots_has_no_versions(cluster, connect_smb, path):

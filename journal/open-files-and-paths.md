@@ -55,6 +55,16 @@ Handles are now grouped by the directory in which they were opened, so the check
 index, and the links that have been renamed since, which the claims list. An operation states its path, and
 a barrier waits only for those below it.
 
+**An unfenced node is awaited only until its lease ends.** With a failing fence agent, no directory could be
+renamed at all, not even Explorer's "New folder". After its lease a node answers no client and starts no storage
+call, and a call in progress is relative to a directory's descriptor, so it commutes with the rename. What remains
+are the paths that others keep for that node: copies of its pending deletions, link states and its own barriers.
+The members look for those, and wait as before if they find one.
+
+Skipping the node at its suspicion would need proof that it has nothing below the directory. Holds on cached
+paths could give it, if a node kept them for as long as it has a handle below, and took them before a file that
+it has open is moved there. That is not built, and a rename's recall of holds waits for the lease too.
+
 ## Syncs that a save does not need
 
 A rename synced its file's data and a close synced its name, whatever had been written. Now a rename syncs

@@ -21,6 +21,7 @@ godwit_add_library(files
     entry_jobs.cc
     entry_reader.cc
     entry_value.cc
+    evicted_links.cc
     extended_attributes.cc
     file_creator.cc
     file_opener.cc

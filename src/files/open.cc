@@ -145,7 +145,7 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
     if (!result && result.error() == Status::kNotSameDevice) {
       const auto nested = co_await context.volumes.EnterVolume(*this, tree, path);
       if (!nested) co_return Fail(nested.error());
-      co_return co_await Open(*nested->tree, nested->path, std::move(options));
+      co_return co_await Open(*nested->tree, nested->path, options);
     }
     if (result || !attempts.ShouldRepeat(result.error())) co_return result;
     co_await attempts.WaitForNextAttempt();

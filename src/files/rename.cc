@@ -365,6 +365,10 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
 
 }  // namespace
 
+void FileService::SetEvictedLinkFinder(RenameBarriers::EvictedLinkFinder finder) {
+  context_->barriers.SetEvictedLinkFinder(std::move(finder));
+}
+
 Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
                                  const Tree* caller) {
   return AddName(*this, *context_, handle,

@@ -13,11 +13,7 @@ namespace {
 constexpr std::uint64_t kJoinBarrierId = 0;
 
 constexpr Duration kClosePollInterval = 1ms;
-
-bool HasUse(const MemberPoll::Responses& responses) {
-  return std::ranges::any_of(responses,
-                             [](const auto& response) { return response.second.is_in_use(); });
-}
+constexpr Duration kEvictedUsePollInterval = 250ms;
 
 }  // namespace
 
@@ -107,7 +103,7 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
   raise.mutable_raise_barrier()->set_barrier_id(barrier_id);
   raise.mutable_raise_barrier()->set_path(directory);
   records::ScopedLock barrier([this, barrier_id] { LowerBarrier(barrier_id); });
-  const bool is_in_use = HasUse(co_await poll_.AskMembers(raise));
+  const bool is_in_use = co_await AskForUse(raise);
   environment_.counters.Increment("files.barriers_raised");
 
   // The check needs its own round: until all nodes have the barrier, one of them can move a file
@@ -116,10 +112,37 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
   co_return barrier;
 }
 
+Task<bool> RenameBarriers::AskForUse(const proto::FilesMessage& request) {
+  const auto outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
+                                                 std::nullopt, /*needs_lease=*/true);
+  co_return std::ranges::any_of(outcome.responses,
+                                [](const auto& response) { return response.second.is_in_use(); });
+}
+
 Task<bool> RenameBarriers::IsInUse(std::string directory) {
   proto::FilesMessage check;
   check.set_check_use(std::move(directory));
-  co_return HasUse(co_await poll_.AskMembers(std::move(check)));
+  // A member answers for the nodes that were evicted when it got the request.
+  while (true) {
+    const std::vector<Member> evicted = poll_.GetView().evicted;
+    const std::vector<Member> live_members = poll_.GetLiveMembers();
+    if (co_await AskForUse(check)) co_return true;
+    const auto was_evicted = [&](Member member) { return std::ranges::count(evicted, member) > 0; };
+    if (std::ranges::all_of(live_members, [&](Member member) {
+          return poll_.GetView().HasMember(member) || was_evicted(member);
+        })) {
+      co_return false;
+    }
+  }
+}
+
+bool RenameBarriers::HasEvictedUse(std::string_view directory) {
+  const cluster_log::View& view = poll_.GetView();
+  const auto is_evicted_barrier = [&](const auto& barrier) {
+    return !view.HasMember(barrier.first.first) && IsAtOrBelow(barrier.second, directory);
+  };
+  return std::ranges::any_of(barriers_, is_evicted_barrier) ||
+         has_evicted_link_(directory, view.evicted);
 }
 
 Task<> RenameBarriers::DrainOperations() {
@@ -147,7 +170,12 @@ Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::st
     const PathUse use =
         roots_.HasRootAtOrBelow(directory) ? PathUse::kOpen : handles_.FindUseBelow(directory);
     response.set_is_in_use(use == PathUse::kOpen);
-    if (use == PathUse::kOpen || !must_wait) break;
+    if (use == PathUse::kOpen || !poll_.IsLive(sender)) break;
+    if (HasEvictedUse(directory)) {
+      co_await SleepFor(environment_.scheduler, kEvictedUsePollInterval);
+      continue;
+    }
+    if (!must_wait) break;
     if (HasOperationBelow(directory)) {
       co_await operation_completion_.Wait();
     } else if (use == PathUse::kClosing) {

@@ -16,8 +16,15 @@ class ShareRoots;
 
 // Keeps every node from using the paths below a directory while it is renamed. The paths of open
 // files therefore change only through their own link state. All paths here are absolute.
+//
+// An evicted node whose lease has ended is not asked. It answers no client and starts no storage
+// call, and those in progress name their entries relative to a directory's descriptor. The members
+// instead wait while they keep a path below the directory for it.
 class RenameBarriers {
  public:
+  using EvictedLinkFinder =
+      Function<bool(std::string_view directory, std::span<const Member> evicted)>;
+
   // Spans an operation that resolves a path, and then opens it, unlinks it or gives it to an open
   // file. Its holder must not wait for a barrier, except through YieldToBarrier.
   class Operation : public boost::intrusive::list_base_hook<
@@ -52,6 +59,8 @@ class RenameBarriers {
   RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
                  HandleTable& handles);
 
+  void SetEvictedLinkFinder(EvictedLinkFinder finder) { has_evicted_link_ = std::move(finder); }
+
   // Requires: the MemberPoll has handled the view.
   void HandleView();
   void HandleRequest(NodeId sender, const proto::FilesMessage& request);
@@ -66,7 +75,9 @@ class RenameBarriers {
  private:
   using BarrierKey = std::pair<Member, std::uint64_t>;
 
+  Task<bool> AskForUse(const proto::FilesMessage& request);
   Task<bool> IsInUse(std::string directory);
+  bool HasEvictedUse(std::string_view directory);
   Task<> JoinCluster();
   Task<> CheckUse(Member sender, std::uint64_t request_id, std::string directory, bool must_wait);
   bool HasOperationBelow(std::string_view directory) const;
@@ -77,6 +88,7 @@ class RenameBarriers {
   MemberPoll& poll_;
   const ShareRoots& roots_;
   HandleTable& handles_;
+  EvictedLinkFinder has_evicted_link_;
   OperationTracker tracker_;
   boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;
   WaitQueue operation_completion_;

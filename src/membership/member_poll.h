@@ -33,7 +33,7 @@ class MemberPoll {
     live_members_ = view.members;
     live_members_.insert(live_members_.end(), view.evicted.begin(), view.evicted.end());
     for (auto& [request_id, poll] : polls_) {
-      poll.StopAwaiting([this](Member member) { return !IsLive(member); });
+      poll.StopAwaiting([&](Member member) { return !IsAwaited(member, poll.needs_lease); });
     }
   }
 
@@ -52,12 +52,15 @@ class MemberPoll {
   }
 
   // Completes when each node that is live now has responded or is declared dead, or when `timeout`
-  // expires.
-  Task<Outcome> AskMembers(Function<Message(NodeId)> make_request,
-                           std::optional<Duration> timeout) {
+  // expires. With `needs_lease`, it also does not await an evicted node whose lease has ended.
+  Task<Outcome> AskMembers(Function<Message(NodeId)> make_request, std::optional<Duration> timeout,
+                           bool needs_lease = false) {
     const std::uint64_t request_id = ++last_request_id_;
     Poll& poll = polls_.try_emplace(request_id, scheduler_).first->second;
+    poll.needs_lease = needs_lease;
     poll.outcome.silent_members = live_members_;
+    std::erase_if(poll.outcome.silent_members,
+                  [&](Member member) { return !IsAwaited(member, needs_lease); });
     for (const Member member : view_.members) {
       Message request = make_request(member.id);
       request.set_request_id(request_id);
@@ -109,7 +112,13 @@ class MemberPoll {
 
     Outcome outcome;
     WaitQueue completion;
+    bool needs_lease = false;
   };
+
+  bool IsAwaited(Member member, bool needs_lease) const {
+    return needs_lease && view_.have_evicted_leases_ended ? view_.HasMember(member)
+                                                          : IsLive(member);
+  }
 
   Scheduler& scheduler_;
   PeerSender<Message> send_;

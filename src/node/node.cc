@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "files/evicted_links.h"
 #include "files/names.h"
 
 namespace godwit::node {
@@ -95,6 +96,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     settings_.HandleReservedChange();
     sessions_.HandleIdentityChange();
   });
+  files_.SetEvictedLinkFinder(std::bind_front(files::HasEvictedLinkBelow, std::ref(records_)));
   tasks_.Spawn(JoinCluster());
   tasks_.Spawn(identities_.IdentifyShares());
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));

@@ -1,5 +1,6 @@
 #include "unit/files/file_cluster.h"
 
+#include "files/evicted_links.h"
 #include "files/names.h"
 
 namespace godwit::files {
@@ -70,6 +71,7 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
   lease.ExtendTo(Time::max());
   cluster.names_bus_.Attach(process, names);
   cluster.files_bus_.Attach(process, files);
+  files.SetEvictedLinkFinder(std::bind_front(HasEvictedLinkBelow, std::ref(records)));
 }
 
 FileCluster::FileCluster(FileServiceOptions options, std::uint64_t seed,
@@ -91,9 +93,9 @@ void FileCluster::StartNode(int node) {
   nodes_[node] = &incarnations_.emplace_back(*this, static_cast<NodeId>(node));
 }
 
-void FileCluster::PublishView(std::optional<int> evicted_node) {
+void FileCluster::PublishView(std::optional<int> evicted_node, bool has_lease_ended) {
   generation_ = Generation{ToInteger(generation_) + 1};
-  cluster_log::View view{.generation = generation_};
+  cluster_log::View view{.generation = generation_, .have_evicted_leases_ended = has_lease_ended};
   for (int node = 0; node < kNodeCount; ++node) {
     const simulation::Process& process = nodes_[node]->process;
     if (!process.IsRunning()) continue;

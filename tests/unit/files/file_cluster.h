@@ -118,7 +118,7 @@ class FileCluster {
   void StartNode(int node);
   void CrashNode(int node) { nodes_[node]->process.Crash(); }
   // Gives all running nodes a view of themselves, except for `evicted_node`.
-  void PublishView(std::optional<int> evicted_node = std::nullopt);
+  void PublishView(std::optional<int> evicted_node = std::nullopt, bool has_lease_ended = false);
   void LosePower();
   // Lets the nodes see what the test has changed directly in `volume`.
   void ExpireCaches() { simulation.RunFor(names::kValueAgeFactor * TreeOptions().max_cache_age); }

@@ -223,6 +223,50 @@ TEST_F(FileClusterTest, DirectoryRenameWaitsUntilAnEvictedNodeIsDeclaredDead) {
   EXPECT_EQ(rename.GetResult(), kSuccess);
 }
 
+TEST_F(FileClusterTest, DirectoryRenameDoesNotAwaitANodeWhoseLeaseHasEnded) {
+  second.Open("directory/file", MakeOptions("rw", "", Disposition::kCreate));
+  EXPECT_EQ(second.Stat("file"), kSuccess);
+  PublishView(/*evicted_node=*/1);
+  Future rename(first.StartRename("directory", "moved"));
+  RunUntilIdle();
+  EXPECT_FALSE(rename.IsReady());
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  RunUntilIdle();
+  ASSERT_TRUE(rename.IsReady());
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+  EXPECT_EQ(first.Rename("moved", "directory"), kSuccess);
+}
+
+TEST_F(FileClusterTest, DirectoryRenameAwaitsAnEvictedNodesDeletion) {
+  OpenFile file = second.Open("directory/file", MakeOptions("d", "", Disposition::kCreate));
+  EXPECT_EQ(file.SetDeletePending(), kSuccess);
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  Future rename(first.StartRename("directory", "moved"));
+  simulation.RunFor(5s);
+  EXPECT_FALSE(rename.IsReady());
+  CrashNode(1);
+  PublishView();
+  simulation.RunFor(1s);
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+  EXPECT_THAT(first.ListNames("moved"), testing::IsEmpty());
+}
+
+TEST_F(FileClusterTest, DirectoryRenameAwaitsAnEvictedNodesRenameOfASubdirectory) {
+  volume.CreateDirectories("/share/directory/child");
+  const auto stall = StallCalls(1, FileOperation::kRename);
+  Future inner(second.StartRename("directory/child", "directory/other"));
+  RunUntilIdle();
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  Future rename(first.StartRename("directory", "moved"));
+  simulation.RunFor(5s);
+  EXPECT_FALSE(rename.IsReady());
+  CrashNode(1);
+  simulation.EndStall(stall);
+  PublishView();
+  simulation.RunFor(1s);
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+}
+
 // An open of "file" on node 0 that denies write access, and that a rename overtakes.
 class OvertakenOpenTest : public FileClusterTest {
  protected:

@@ -45,3 +45,9 @@ reads the descriptors while it holds the path, and only if a recursive watch nee
   answers and 2,237 overflows. Four seeds hung in the workload itself, which waited for a watch on a node
   that had died after the session had moved.
 - smbtorture's `mask-change` hung at first: NTFS reports a renamed file as modified too.
+  Reporting that makes `mask` fail instead. It renames over a file that it has left open, which we allow, and then
+  gets that event. The event stays.
+- Over SMB, 30,000 waiting requests on one directory of a 3-node cluster took 40 MiB per node, and one create
+  answered all of them.
+- The descriptors of a change's directories were first read from the storage, 4 calls for each level. They now
+  come from the path cache.

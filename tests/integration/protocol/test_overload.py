@@ -31,7 +31,8 @@ def test_request_overtakes_the_backlog_of_another_connection(start_cluster, exit
     pipelining_client.socket.sendall(frames[0])
     client.socket.sendall(frames[1])
     cluster.resume_node(0)
-    assert 0 < client.receive_response().lock.fencing_token.sequence_number < 100
+    token = client.receive_response().lock.fencing_token
+    assert 0 < token.sequence_number - opened.open.fencing_token.sequence_number < 98
 
 
 def test_node_stops_reading_small_requests_of_a_client_that_does_not_read(connect_raw):

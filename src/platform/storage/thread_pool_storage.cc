@@ -43,14 +43,16 @@ void ThreadPoolStorage::HandleFlush() {
   for (std::unique_ptr<Work>& work : submitted_work_) {
     (work->length == JobLength::kShort ? short_queue_ : long_queue_).push_back(std::move(work));
   }
-  WakeThreadsAndUnlock(lock);
+  WakeThreadsAndUnlock(lock, 1);  // A wake-up costs its caller, and the loop is the bottleneck.
   submitted_work_.clear();
 }
 
-void ThreadPoolStorage::WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock) {
+void ThreadPoolStorage::WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock,
+                                             std::size_t max_count) {
   // Null stands for a new thread.
   boost::container::static_vector<std::shared_ptr<IdleThread>, kFanOut> threads;
-  while (threads.size() < kFanOut && waking_count_ < std::min(GetQueuedCount(), kMaxWakingCount)) {
+  while (threads.size() < max_count &&
+         waking_count_ < std::min(GetQueuedCount(), kMaxWakingCount)) {
     if (!idle_threads_.empty()) {
       threads.push_back(std::move(idle_threads_.back()));
       idle_threads_.pop_back();
@@ -92,7 +94,7 @@ void ThreadPoolStorage::RunThread() {
     auto& queue = short_queue_.empty() ? long_queue_ : short_queue_;
     std::unique_ptr<Work> work = std::move(queue.front());
     queue.pop_front();
-    WakeThreadsAndUnlock(lock);
+    WakeThreadsAndUnlock(lock, kFanOut);
     work->job(*file_system);
     file_system->SetCredentials(daemon_credentials);
     // The job's captures belong to the loop, so they are destroyed there.

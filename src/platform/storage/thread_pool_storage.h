@@ -52,7 +52,7 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   // Hands the jobs of one iteration of the loop to the threads.
   void HandleFlush() override;
   std::size_t GetQueuedCount() const { return short_queue_.size() + long_queue_.size(); }
-  void WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock);
+  void WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock, std::size_t max_count);
   void StartThread();
   void RunThread();
   // Returns false if the thread is to exit.

@@ -62,6 +62,16 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
   co_return *info;
 }
 
+Task<Result<FileInfo>> FileService::QueryFinalInfo(Handle& handle) {
+  const HandleTable::Call call(context_->handles, handle);
+  // A modified file has no cached value, and a local call costs less than a message.
+  if (!handle.stream && !handle.is_modified && !handle.tree->root->mount.info.is_local) {
+    if (const auto location = co_await context_->locator.LookUpLink(handle))
+      co_return ToFileInfo(*location->metadata, location->attributes.value());
+  }
+  co_return co_await QueryInfo(handle);
+}
+
 Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
   const bool sets_only_sparse = update == AttributeUpdate{.is_sparse = update.is_sparse == true};
   if (!HasAny(handle.access, AccessMask::kWriteAttributes) &&

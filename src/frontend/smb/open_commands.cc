@@ -217,7 +217,10 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
 Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   CloseResponse response{};
   if ((request.flags & CloseRequest::kQueryAttributes) != 0) {
-    if (const auto info = co_await exchange.QueryInfo()) {
+    const auto info = co_await (exchange.chain.snapshot
+                                    ? exchange.QueryInfo()
+                                    : exchange.CallOnHandle(&files::FileService::QueryFinalInfo));
+    if (info) {
       response.flags = CloseRequest::kQueryAttributes;
       response.summary = SummarizeFile(*info);
     }

@@ -150,6 +150,18 @@ TEST_F(CachedEntriesTest, OpenForDataSeesDirectChangesAtOnce) {
   }
 }
 
+TEST_F(CachedEntriesTest, FinalQueryOfAReaderUsesTheRecord) {
+  OpenFile reader = first.Open("directory/file", "r");
+  const auto query_size = [&] {
+    return simulation.RunTask(first.service.QueryFinalInfo(reader.handle)).value().size;
+  };
+  call_count = 0;
+  EXPECT_EQ(query_size(), 3);
+  EXPECT_EQ(call_count, 0);
+  EXPECT_EQ(second.Open("directory/file", "w").Write("longer"), kSuccess);
+  EXPECT_EQ(query_size(), 6);
+}
+
 TEST_F(CachedEntriesTest, OpenOfAnOldFileDoesNotReadItsDescriptorAgain) {
   const auto count_open_calls = [&] {
     EXPECT_EQ(first.Stat("directory/file"), kSuccess);

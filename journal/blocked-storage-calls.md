@@ -105,3 +105,18 @@ Only transfers were limited per file, so about 1,000 stats of one blocked file t
 every job has a key, and waits without a thread: 32 per file, and more per directory, because one limit for both
 would let a blocked file stop its siblings. The directory's limit was first 256, which the test showed to be wrong:
 that equals the limit on FUSE calls, so one blocked directory still stopped every tree connect. It is 128.
+
+## The limit after directory records
+
+The office now makes about 0.3 calls on open files per request, so on average one of the five permits is in use, and
+[removing the limit gains nothing](storage-thread-pool.md#bursts-on-slow-storage). One call per file therefore stays
+on the lease's mount: a second one would let three blocked files, not five, stop all others.
+
+## CephFS's journal
+
+Four users who saved in one directory reached 0.9-1.6 saves/s, with waits of just under 5 s. The metadata server's
+list of requests in flight showed the same picture each time: an unlink, answered but not yet in the journal, and other
+hosts' `getattr` and `lookup` of its directory at "failed to rdlock". They had arrived a few milliseconds before the
+unlink was submitted, so they caused no write of the journal, and the next was the periodic one. A node now syncs the
+directory after an unlink, without waiting. Together with directory records, which were not measured without it, the same
+load reached 16 saves/s with an open p99 of 44 ms. Samba shows the same waits.

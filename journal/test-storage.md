@@ -32,3 +32,11 @@ One emulated guest with four processors, running Ceph, the nodes and the test, w
 times while it boots. Its mounts would also share one kernel and one NFS client ID. So each host is a
 guest with one processor, and the test and Ceph run outside. A test takes 18-45 s, and a fence can be a
 real power-off. No boot hung in the first runs, which were few.
+
+## Polling
+
+A call to the slow storage woke a reader, a timer thread twice, and its caller. At 88,000 calls/s that was most of the
+server's time, and half of the nodes' storage threads'. With `--poll`, four threads read without blocking and send their own
+replies. A read of one byte, alone on a busy host, then took a median of 564 instead of 607 us, and never under 538.
+The headline runs that compared the two had 1% and 8% of their time stolen, and show nothing. Tests do not poll,
+since they share their cores.

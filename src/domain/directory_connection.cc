@@ -3,6 +3,7 @@
 #include <map>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <ldap.h>
@@ -129,7 +130,9 @@ auto DirectoryConnection::DescribeDomain() -> Answer<identity::DomainDescription
   if (!sid || name.empty()) {
     return Fail(fmt::format("controller={:?} does not serve realm={}", host_, domain_.realm()));
   }
-  return identity::DomainDescription{std::move(name), *sid, host_};
+  std::string forest_name =
+      absl::StrReplaceAll(configuration_base_, {{"CN=Configuration,DC=", ""}, {",DC=", "."}});
+  return identity::DomainDescription{std::move(name), *sid, host_, std::move(forest_name)};
 }
 
 auto DirectoryConnection::FindAccount(const std::string& query)

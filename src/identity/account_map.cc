@@ -6,8 +6,12 @@
 namespace godwit::identity {
 
 std::optional<access::UnixId> AccountMap::FindUnixId(const access::Sid& sid) const {
+  const std::uint64_t version = databases_.GetReservedVersion();
+  if (std::exchange(cached_version_, version) != version) unix_ids_.clear();
+  if (const auto entry = unix_ids_.find(sid); entry != unix_ids_.end()) return entry->second;
   const auto mapping = Records(databases_.GetStore()).FindRecord(kMappingsBySid, FormatSid(sid));
-  return mapping ? std::optional(GetUnixId(*mapping)) : std::nullopt;
+  if (!mapping) return std::nullopt;
+  return unix_ids_[sid] = GetUnixId(*mapping);
 }
 
 std::optional<access::Sid> AccountMap::FindSidByUnixId(access::UnixId id) const {

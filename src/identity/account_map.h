@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "access/identity_map.h"
 #include "persistent/database_service.h"
 
@@ -17,6 +19,10 @@ class AccountMap final : public access::IdentityMap {
 
  private:
   const persistent::DatabaseService& databases_;
+  // A logon needs the GID of each of its groups. A mapping is replaced or removed only with a new
+  // reserved version.
+  mutable absl::flat_hash_map<access::Sid, access::UnixId> unix_ids_;
+  mutable std::uint64_t cached_version_ = 0;
 };
 
 }  // namespace godwit::identity

@@ -23,9 +23,9 @@ bool IsCurrentName(const std::string& stored_name, const DomainAccount& account)
 }
 
 // A SID of another domain can be a user's former one, so its type is not known.
-bool NeedsGid(const Records& records, const DomainLogon& logon, const Sid& group_sid) {
-  return group_sid.GetDomain() == logon.user.sid.GetDomain() &&
-         records.FindEncodedRecord(kMappingsBySid, FormatSid(group_sid)) == nullptr;
+bool NeedsGid(const access::IdentityMap& identities, const DomainLogon& logon,
+              const Sid& group_sid) {
+  return group_sid.GetDomain() == logon.user.sid.GetDomain() && !identities.FindUnixId(group_sid);
 }
 
 void RenameAccount(Records& records, const std::string& old_name, const std::string& new_name) {
@@ -89,14 +89,18 @@ bool FilterSids(const Records& records, DomainLogon& logon) {
   std::ranges::sort(logon.group_sids);
   const auto duplicates = std::ranges::unique(logon.group_sids);
   logon.group_sids.erase(duplicates.begin(), duplicates.end());
-  return !is_invalid(logon.user.sid);
+  const auto joined = records.FindRecord(kDomain, "");
+  const bool has_false_name = joined && GetDomainQuery(*joined, logon.user.name) &&
+                              FormatSid(logon.user.sid.GetDomain()) != joined->sid();
+  return !is_invalid(logon.user.sid) && !has_false_name;
 }
 
-bool IsLogonRegistered(const Records& records, const DomainLogon& logon) {
+bool IsLogonRegistered(const Records& records, const access::IdentityMap& identities,
+                       const DomainLogon& logon) {
   const auto entry = records.FindRecord(kNamesBySid, FormatSid(logon.user.sid));
   return entry && IsCurrentName(entry->name(), logon.user) &&
          std::ranges::none_of(logon.group_sids,
-                              [&](const Sid& sid) { return NeedsGid(records, logon, sid); });
+                              [&](const Sid& sid) { return NeedsGid(identities, logon, sid); });
 }
 
 RequestResult<std::string> RegisterDomainAccount(Records& records, const DomainAccount& account) {
@@ -127,11 +131,12 @@ RequestResult<std::string> RegisterDomainAccount(Records& records, const DomainA
   return account.name;
 }
 
-RequestResult<> RegisterDomainLogon(Records& records, const DomainLogon& logon) {
+RequestResult<> RegisterDomainLogon(Records& records, const access::IdentityMap& identities,
+                                    const DomainLogon& logon) {
   return RegisterDomainAccount(records, logon.user).map([&](const std::string& /*name*/) {
     for (const Sid& sid : logon.group_sids) {
       // If another SID has its GID, the group still counts in descriptors and share lists.
-      if (NeedsGid(records, logon, sid)) {
+      if (NeedsGid(identities, logon, sid)) {
         std::ignore = AllocateDomainMapping(records, sid, UnixIdType::kGroup);
       }
     }

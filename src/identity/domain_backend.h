@@ -44,6 +44,7 @@ struct DomainDescription {
   std::string name;  // The NetBIOS name.
   access::Sid sid;
   std::string controller;  // The host that has answered.
+  std::string forest_name;
 };
 
 // The domain's protocols. No call blocks the event loop, and each ends within a few seconds. An

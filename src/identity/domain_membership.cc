@@ -115,6 +115,7 @@ Task<RequestResult<DomainCredentials>> DomainMembership::VerifyKeytab(
                           description.error());
   }
   domain.set_name(description->name);
+  domain.set_forest_name(description->forest_name);
   domain.set_sid(FormatSid(description->sid));
   co_return credentials;
 }

@@ -64,11 +64,11 @@ class IdentityService {
 
   Dependencies dependencies_;
   Registry registry_;
-  ShareAuthorizer authorizer_;
   AccountMap accounts_{dependencies_.databases};
+  ShareAuthorizer authorizer_{accounts_};
   DomainMembership membership_{registry_, dependencies_.domain_backend};
-  PrincipalResolver principals_{dependencies_, registry_, membership_};
-  UserAuthenticator authenticator_{dependencies_, registry_, membership_};
+  PrincipalResolver principals_{dependencies_, registry_, membership_, accounts_};
+  UserAuthenticator authenticator_{dependencies_, registry_, membership_, accounts_};
 };
 
 }  // namespace godwit::identity

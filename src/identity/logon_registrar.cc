@@ -47,7 +47,7 @@ std::size_t LogonRegistrar::ApplyRequests(Records& records) {
   while (request_count < requests_.size() && records.GetChangeCount() < kMaxChangedKeyCount &&
          sid_count < kMaxCheckedSidCount) {
     Request& request = *requests_[request_count++];
-    request.result = RegisterDomainLogon(records, request.logon);
+    request.result = RegisterDomainLogon(records, identities_, request.logon);
     sid_count += request.logon.group_sids.size();
   }
   return request_count;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "access/identity_map.h"
 #include "identity/domain_backend.h"
 #include "identity/registry.h"
 
@@ -12,8 +13,8 @@ namespace godwit::identity {
 // size that keeps each iteration of the event loop short. See journal/active-directory.md.
 class LogonRegistrar {
  public:
-  LogonRegistrar(Environment environment, Registry& registry)
-      : environment_(environment), registry_(registry) {}
+  LogonRegistrar(Environment environment, Registry& registry, const access::IdentityMap& identities)
+      : environment_(environment), registry_(registry), identities_(identities) {}
 
   // Completes when every member has the result of RegisterDomainLogon.
   Task<RequestResult<>> RegisterLogon(const DomainLogon& logon);
@@ -31,6 +32,7 @@ class LogonRegistrar {
 
   Environment environment_;
   Registry& registry_;
+  const access::IdentityMap& identities_;
   std::deque<Request*> requests_;  // CommitRequests is running unless this is empty.
   TaskScope tasks_;
 };

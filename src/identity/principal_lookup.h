@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "access/sid.h"
@@ -20,6 +21,16 @@ struct Principal {
 
 using PrincipalList = std::vector<std::optional<Principal>>;
 
+// What a server outside a domain reports as its domain's name.
+inline constexpr std::string_view kWorkgroupName = "WORKGROUP";
+
+struct JoinedDomain {
+  access::Sid sid;
+  std::string name;  // Of NetBIOS.
+  std::string dns_name;
+  std::string forest_name;
+};
+
 // Translates between names and SIDs for people. It can wait a few seconds for a domain controller,
 // so no access check uses it.
 class PrincipalLookup {
@@ -29,9 +40,9 @@ class PrincipalLookup {
   // Returns one element per text, which is a SID or a name in any letter case.
   virtual Task<PrincipalList> FindPrincipals(std::vector<std::string> texts) = 0;
 
-  // Returns the cluster's own domain, and then the one that it has joined, if any. A name is that
-  // of NetBIOS, and `type` means nothing.
-  virtual std::vector<Principal> ListDomains() const = 0;
+  // The prefix of the SIDs that the cluster generates.
+  virtual access::Sid GetLocalDomainSid() const = 0;
+  virtual std::optional<JoinedDomain> FindJoinedDomain() const = 0;
 };
 
 }  // namespace godwit::identity

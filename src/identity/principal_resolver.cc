@@ -82,14 +82,16 @@ Task<PrincipalList> PrincipalResolver::FindPrincipals(std::vector<std::string> t
   co_return principals;
 }
 
-std::vector<Principal> PrincipalResolver::ListDomains() const {
+access::Sid PrincipalResolver::GetLocalDomainSid() const {
   const Records records(dependencies_.databases.GetStore());
-  std::vector<Principal> domains{
-      {access::ParseSid(GetLocalDomainSid(records)).value(), std::string(kLocalDomain)}};
-  if (const auto domain = records.FindRecord(kDomain, "")) {
-    domains.push_back({access::ParseSid(domain->sid()).value(), domain->name()});
-  }
-  return domains;
+  return access::ParseSid(identity::GetLocalDomainSid(records)).value();
+}
+
+std::optional<JoinedDomain> PrincipalResolver::FindJoinedDomain() const {
+  const auto domain = Records(dependencies_.databases.GetStore()).FindRecord(kDomain, "");
+  if (!domain) return std::nullopt;
+  return JoinedDomain{access::ParseSid(domain->sid()).value(), domain->name(),
+                      FoldName(domain->realm()), domain->forest_name()};
 }
 
 Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& request) {

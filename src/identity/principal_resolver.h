@@ -4,7 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "identity/account_map.h"
+#include "access/identity_map.h"
 #include "identity/domain_membership.h"
 #include "identity/principal_lookup.h"
 
@@ -14,11 +14,15 @@ namespace godwit::identity {
 class PrincipalResolver final : public PrincipalLookup {
  public:
   PrincipalResolver(const Dependencies& dependencies, Registry& registry,
-                    DomainMembership& membership)
-      : dependencies_(dependencies), registry_(registry), membership_(membership) {}
+                    DomainMembership& membership, const access::IdentityMap& accounts)
+      : dependencies_(dependencies),
+        registry_(registry),
+        membership_(membership),
+        accounts_(accounts) {}
 
   Task<PrincipalList> FindPrincipals(std::vector<std::string> texts) override;
-  std::vector<Principal> ListDomains() const override;
+  access::Sid GetLocalDomainSid() const override;
+  std::optional<JoinedDomain> FindJoinedDomain() const override;
 
   // Registers each account of the domain that `request` names, and replaces its name with that of
   // its record. If no controller answers, only an account that has a record can be named.
@@ -38,7 +42,7 @@ class PrincipalResolver final : public PrincipalLookup {
   const Dependencies& dependencies_;
   Registry& registry_;
   DomainMembership& membership_;
-  AccountMap accounts_{dependencies_.databases};
+  const access::IdentityMap& accounts_;
   boost::unordered_flat_map<std::string, CachedAccount> cache_;  // By folded query.
 };
 

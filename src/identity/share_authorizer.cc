@@ -22,11 +22,12 @@ std::string GetRecordName(const Records& records, const User& user) {
   return records.FindRecord(kNamesBySid, user.sid).value_or(proto::UserRecord()).name();
 }
 
-void AddDomainGroups(const Records& records, const DomainGroups& groups, TokenOptions& options) {
+void AddDomainGroups(const access::IdentityMap& identities, const DomainGroups& groups,
+                     TokenOptions& options) {
   for (const access::Sid& sid : groups.sids) {
     options.group_sids.push_back(sid);
-    const auto mapping = records.FindRecord(kMappingsBySid, FormatSid(sid));
-    if (mapping && mapping->has_gid()) options.supplementary_gids.push_back(mapping->gid());
+    const auto id = identities.FindUnixId(sid);
+    if (id && id->type == UnixIdType::kGroup) options.supplementary_gids.push_back(id->value);
   }
 }
 
@@ -138,7 +139,7 @@ access::TokenPointer ShareAuthorizer::FindToken(const Records& records, const Us
   const auto record = FindActiveUser(records, user);
   if (!record) return nullptr;
   TokenOptions options = BuildTokenOptions(records, *record, gid);
-  if (user.domain_groups) AddDomainGroups(records, *user.domain_groups, options);
+  if (user.domain_groups) AddDomainGroups(identities_, *user.domain_groups, options);
   auto token = std::make_shared<const access::Token>(std::move(options));
   cached = {*encoded_user, token_revision, token};
   return token;

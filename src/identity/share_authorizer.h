@@ -9,6 +9,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "access/identity_map.h"
 #include "access/token.h"
 #include "identity/records.h"
 #include "identity/shares.h"
@@ -27,6 +28,8 @@ struct ShareGrant {
 // and tokens are cached, each with the stored values from which it was built.
 class ShareAuthorizer {
  public:
+  explicit ShareAuthorizer(const access::IdentityMap& identities) : identities_(identities) {}
+
   // Fails with kBadNetworkName or kAccessDenied. While nothing that concerns it has changed, the
   // token is the same object as in an earlier grant that is still in use.
   Result<ShareGrant> AuthorizeUser(const Records& records, const User& user,
@@ -59,6 +62,7 @@ class ShareAuthorizer {
   access::TokenPointer FindToken(const Records& records, const User& user, std::uint32_t gid,
                                  const std::string& token_revision);
 
+  const access::IdentityMap& identities_;
   boost::unordered_flat_map<std::string, CachedShare> shares_;  // By folded name.
   // By the user's SID and domain groups, and the share's GID.
   boost::unordered_flat_map<std::tuple<std::string, DomainGroups::Digest, std::uint32_t>,

@@ -35,11 +35,13 @@ bool IsDomainNtlmLogon(const proto::DomainRecord& domain, const NtlmExchange& ex
 }  // namespace
 
 UserAuthenticator::UserAuthenticator(const Dependencies& dependencies, Registry& registry,
-                                     DomainMembership& membership)
+                                     DomainMembership& membership,
+                                     const access::IdentityMap& identities)
     : dependencies_(dependencies),
       registry_(registry),
       membership_(membership),
-      registrar_(dependencies.environment, registry),
+      identities_(identities),
+      registrar_(dependencies.environment, registry, identities),
       bootstrap_completion_(dependencies.environment.scheduler) {
   tasks_.Spawn(AwaitFirstRead());
 }
@@ -148,9 +150,9 @@ Task<Result<User, std::string>> UserAuthenticator::TestWithController(
 Task<Result<User, std::string>> UserAuthenticator::AdmitDomainUser(DomainLogon& logon) {
   const std::string sid = FormatSid(logon.user.sid);
   if (!FilterSids(GetAppliedRecords(), logon)) {
-    co_return Fail(fmt::format("sid={} is not that of a domain's account", sid));
+    co_return Fail(fmt::format("user={:?} cannot have sid={}", logon.user.name, sid));
   }
-  if (!IsLogonRegistered(GetAppliedRecords(), logon)) {
+  if (!IsLogonRegistered(GetAppliedRecords(), identities_, logon)) {
     if (const auto registered = co_await registrar_.RegisterLogon(logon); !registered) {
       co_return Fail(fmt::format("cannot register user={:?}: {}", logon.user.name,
                                  registered.error().message));

@@ -13,7 +13,7 @@ namespace godwit::identity {
 class UserAuthenticator final : public LogonService {
  public:
   UserAuthenticator(const Dependencies& dependencies, Registry& registry,
-                    DomainMembership& membership);
+                    DomainMembership& membership, const access::IdentityMap& identities);
 
   // Logons wait while this is set.
   void SetBootstrapping(bool is_bootstrapping);
@@ -43,6 +43,7 @@ class UserAuthenticator final : public LogonService {
   const Dependencies& dependencies_;
   Registry& registry_;
   DomainMembership& membership_;
+  const access::IdentityMap& identities_;
   LogonRegistrar registrar_;
   LogonThrottle throttle_;
   bool is_bootstrapping_ = false;

@@ -41,14 +41,15 @@ class FakeLookup final : public identity::PrincipalLookup {
     }
     co_return principals;
   }
-  std::vector<identity::Principal> ListDomains() const override { return {{{5, {21}}, "LOCAL"}}; }
+  access::Sid GetLocalDomainSid() const override { return {5, {21}}; }
+  std::optional<identity::JoinedDomain> FindJoinedDomain() const override { return {}; }
 };
 
 Task<> ExecuteCall(Pipe& pipe, std::span<const std::string> share_names) {
   const auto call = pipe.TakeCall();
   if (!call) co_return;
   FakeLookup lookup;
-  pipe.CompleteCall(pipe.GetService() == Service::kSrvsvc
+  pipe.CompleteCall(call->service == Service::kSrvsvc
                         ? CallServerService(call->operation, call->arguments, share_names)
                         : co_await CallLocalSecurityAuthority(call->operation, call->arguments,
                                                               {"alice", "S-1-5-21-1"}, lookup));
@@ -64,9 +65,10 @@ std::string GenerateWrite(FuzzedDataProvider& input) {
 
 void RunPipe(FuzzedDataProvider& input) {
   const std::vector<std::string> share_names(input.PickValueInArray({1, 0, 100}), "data");
-  Pipe pipe(input.ConsumeBool() ? Service::kLsarpc : Service::kSrvsvc);
+  const Service service = input.ConsumeBool() ? Service::kLsarpc : Service::kSrvsvc;
+  Pipe pipe(service);
   if (!input.ConsumeBool()) {
-    GODWIT_CHECK(pipe.WriteBytes(MakeBind(pipe.GetService())) && pipe.ReadMessage(4096),
+    GODWIT_CHECK(pipe.WriteBytes(MakeBind(service)) && pipe.ReadMessage(4096),
                  "a valid bind has no response");
   }
   while (input.remaining_bytes() > 0 && pipe.WriteBytes(GenerateWrite(input))) {

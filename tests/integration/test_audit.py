@@ -51,6 +51,29 @@ def test_log_names_who_changed_a_file_after_that_node_has_died(fresh_cluster, co
     assert (gap["type"], gap["node"]) == ("gap", 0)
 
 
+def test_log_has_logons_and_settings_but_no_password_and_no_gap_after_a_stop(fresh_cluster):
+    cluster = fresh_cluster
+    cluster.run_cli("user", "add", "ada", input=PASSWORD)
+    run_smbclient(cluster, "ls", credentials=("ada", "wrong"))
+    run_smbclient(cluster, "ls", credentials=("ada", PASSWORD))
+    cluster.run_cli("share", "access", "data", "absent\nuser", "read", check=False)
+    cluster.terminate_node(1)
+    cluster.stop()
+    cluster.start()
+
+    logons = query_log(cluster, "--user", "ADA", "--since", "1h")
+    assert [(event["type"], event.get("status")) for event in logons] == [
+        ("logon", "LOGON_FAILURE"), ("logon", None)]
+    [addition] = query_log(cluster, "--type", "user_set")
+    assert addition["user"] == "admin" and 'name: "ada"' in addition["detail"]
+    [line] = cluster.run_cli("audit", "--type", "share_access").stdout.splitlines()[1:]
+    assert "OBJECT_NAME_NOT_FOUND" in line
+    assert query_log(cluster, "--until", "1h") == []
+    assert len(query_log(cluster, "--limit", 2)) == 2
+    paths = list(cluster.directory.glob("storage/cluster/audit/*"))
+    assert paths and not [path for path in paths if PASSWORD in path.read_text()]
+
+
 @pytest.mark.parametrize("arguments", [("--since", "yesterday"), ("--limit", 0)])
 def test_command_names_an_invalid_option(cluster, arguments):
     result = cluster.run_cli("audit", *arguments, check=False)

@@ -208,6 +208,10 @@ class Daemon {
     if (!result) host_.ExitProcess(result.error());
   }
 
+  void StopRecordLoop() {
+    node_.GetAuditLog().EndSegment([this] { record_.events.Stop(); });
+  }
+
   void HandleSignals() {
     int signal_number = 0;
     do {
@@ -219,12 +223,12 @@ class Daemon {
     if (signal_number != SIGINT) {
       // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
       if (signal_number == SIGTERM) kill(getpid(), SIGTERM);
-      record_.events.Post([this] { node_.PrepareToStop([this] { record_.events.Stop(); }); });
+      record_.events.Post([this] { node_.PrepareToStop([this] { StopRecordLoop(); }); });
       if (platform::WaitForSignal({SIGINT}, kStopTimeout) == SIGINT) should_restart_ = false;
       log_.GetLogger().warn("the handover is incomplete, so the remaining sessions are lost");
     }
     // LeaveCluster exits first, unless the storage or the record loop blocks it.
-    record_.events.Stop();
+    record_.events.Post([this] { StopRecordLoop(); });
     std::this_thread::sleep_for(kCleanExitTimeout);
     ExitNormally();
   }

@@ -185,7 +185,7 @@ std::string EncodeHandle(bool is_open) {
   return writer.TakeBytes();
 }
 
-CallResult QueryPolicy(NdrReader reader, const std::vector<Principal>& domains) {
+CallResult QueryPolicy(NdrReader reader, const identity::PrincipalLookup& lookup) {
   constexpr std::uint32_t kPrimaryDomainClass = 3;
   constexpr std::uint32_t kAccountDomainClass = 5;
   reader.SkipIntegers(kHandleIntegerCount);
@@ -197,14 +197,15 @@ CallResult QueryPolicy(NdrReader reader, const std::vector<Principal>& domains) 
   writer.WritePointer(is_supported);
   if (is_supported) {
     // A primary domain without a SID is a workgroup.
-    const bool has_sid = !is_primary || domains.size() > 1;
-    const Principal& domain = is_primary ? domains.back() : domains.front();
-    const std::string name = has_sid ? domain.name : "WORKGROUP";
+    const auto domain = is_primary ? lookup.FindJoinedDomain()
+                                   : identity::JoinedDomain{lookup.GetLocalDomainSid(),
+                                                            std::string(identity::kLocalDomain)};
+    const std::string_view name = domain ? domain->name : identity::kWorkgroupName;
     writer.WriteInteger(information_class);
     writer.WriteStringHeader(name);
-    writer.WritePointer(has_sid);
+    writer.WritePointer(domain.has_value());
     writer.WriteCountedString(name);
-    if (has_sid) writer.WriteSid(domain.sid);
+    if (domain) writer.WriteSid(domain->sid);
   }
   writer.WriteInteger(ToInteger(is_supported ? Status::kSuccess : Status::kInvalidParameter));
   return writer.TakeBytes();
@@ -245,7 +246,7 @@ Task<CallResult> CallLocalSecurityAuthority(std::uint16_t operation, std::string
       co_return EncodeHandle(/*is_open=*/Operation{operation} != kClose);
     case kQueryPolicy:
     case kQueryPolicy2:
-      co_return QueryPolicy(reader, principals.ListDomains());
+      co_return QueryPolicy(reader, principals);
     case kGetUserName:
       co_return GetUserName(reader, caller);
     case kLookUpSids:

@@ -25,9 +25,10 @@ struct Interface {
 };
 
 // By Service.
-constexpr std::array<Interface, 2> kInterfaces = {{
+constexpr std::array<Interface, 3> kInterfaces = {{
     {"srvsvc", "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"sv},
     {"lsarpc", "\x78\x57\x34\x12\x34\x12\xCD\xAB\xEF\x00\x01\x23\x45\x67\x89\xAB\0\0\0\0"sv},
+    {"lsarpc", "\x6A\x28\x19\x39\x0C\xB1\xD0\x11\x9B\xA8\x00\xC0\x4F\xD9\x2E\xF5\0\0\0\0"sv},
 }};
 constexpr std::string_view kNdrSyntax =
     "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"sv;
@@ -84,11 +85,17 @@ struct CallHeader {
   Le16 operation;  // Zero except in a request.
 };
 
-ContextResult SelectSyntax(const Interface& interface, const ContextOffer& offer,
-                           std::string_view transfer_syntaxes) {
-  if (GetBytes(offer.interface) != interface.syntax) {
-    return {ContextResult::kRejected, ContextResult::kUnknownInterface};
+std::optional<Service> SelectService(std::string_view pipe_name, const ContextOffer& offer) {
+  for (std::size_t index = 0; index < kInterfaces.size(); ++index) {
+    const Interface& interface = kInterfaces[index];
+    if (interface.pipe_name == pipe_name && interface.syntax == GetBytes(offer.interface)) {
+      return static_cast<Service>(index);
+    }
   }
+  return std::nullopt;
+}
+
+ContextResult SelectSyntax(std::string_view transfer_syntaxes) {
   for (std::size_t offset = 0; offset < transfer_syntaxes.size(); offset += sizeof(Syntax)) {
     if (transfer_syntaxes.substr(offset).starts_with(kNdrSyntax)) {
       return {.transfer_syntax = ReadStructure<Syntax>(kNdrSyntax).value()};
@@ -173,8 +180,8 @@ bool Pipe::HandleBind(const PduHeader& header, std::string_view body) {
   max_fragment_size_ = fragment_size;
   std::string response(GetBytes(BindParameters{fragment_size, fragment_size, 1}));
   // The endpoint's size and name, padded to a multiple of 4.
-  const Interface& interface = kInterfaces[ToInteger(service_)];
-  if (is_bind) response.append("\x0D\0\\PIPE\\"sv).append(interface.pipe_name);
+  const std::string_view pipe_name = kInterfaces[ToInteger(service_)].pipe_name;
+  if (is_bind) response.append("\x0D\0\\PIPE\\"sv).append(pipe_name);
   response.append(is_bind ? 2 : 4, '\0');
   AppendStructure(response, ContextCount{contexts->count});
 
@@ -186,8 +193,14 @@ bool Pipe::HandleBind(const PduHeader& header, std::string_view body) {
     const auto syntaxes = ReadBytes(body, offset, offer->transfer_syntax_count * sizeof(Syntax));
     if (!syntaxes) return false;
     offset += syntaxes->size();
-    const ContextResult result = SelectSyntax(interface, *offer, *syntaxes);
-    if (result.result == 0) context_id_ = offer->id;
+    const std::optional<Service> service = SelectService(pipe_name, *offer);
+    const ContextResult result =
+        service ? SelectSyntax(*syntaxes)
+                : ContextResult{ContextResult::kRejected, ContextResult::kUnknownInterface};
+    if (service && result.result == 0) {
+      std::erase_if(bindings_, [&](const auto& binding) { return binding.second == service; });
+      bindings_[offer->id] = *service;
+    }
     AppendStructure(response, result);
   }
   QueuePdu({.type = is_bind ? PduType::kBindAck : PduType::kAlterContextResponse,
@@ -206,10 +219,10 @@ bool Pipe::HandleRequest(const PduHeader& header, std::string_view body) {
   arguments_ += body.substr(offset);
   if ((header.flags & kLastFragment) == 0) return true;
 
-  Call complete_call{call.operation, std::exchange(arguments_, {})};
+  std::string arguments = std::exchange(arguments_, {});
   unanswered_call_ = {header.call_id, call.context_id};
-  if (context_id_ == call.context_id.value()) {
-    call_ = std::move(complete_call);
+  if (const auto binding = bindings_.find(call.context_id); binding != bindings_.end()) {
+    call_ = Call{binding->second, call.operation, std::move(arguments)};
   } else {
     CompleteCall(Fail(Fault::kUnknownInterface));
   }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,9 +13,9 @@
 
 namespace godwit::frontend::rpc {
 
-enum class Service : std::uint8_t { kSrvsvc, kLsarpc };
+enum class Service : std::uint8_t { kSrvsvc, kLsarpc, kDssetup };
 
-// `name` is that of a pipe, in any letter case.
+// Returns the first service of the pipe `name`, which is in any letter case.
 std::optional<Service> FindService(std::string_view name);
 
 // The server's end of a named pipe: connection-oriented DCE/RPC (C706, chapter 12) in
@@ -27,13 +28,13 @@ class Pipe {
   };
 
   struct Call {
+    Service service{};
     std::uint16_t operation = 0;
     std::string arguments;
   };
 
+  // Clients can bind to every service that has the pipe of `service`.
   explicit Pipe(Service service) : service_(service) {}
-
-  Service GetService() const { return service_; }
 
   // Returns false if the input is invalid or over a limit, or if an earlier call is in progress or
   // its response is unread. Every later write then fails too.
@@ -64,8 +65,8 @@ class Pipe {
   std::optional<Call> call_;
   std::optional<CallId> unanswered_call_;
   std::deque<std::string> output_;
-  std::optional<std::uint16_t> context_id_;  // Of the latest binding to `service_`.
-  std::size_t max_fragment_size_ = 0;        // Of a response.
+  std::map<std::uint16_t, Service> bindings_;  // By context ID; the latest of each service.
+  std::size_t max_fragment_size_ = 0;          // Of a response.
   bool is_broken_ = false;
 };
 

@@ -1,5 +1,6 @@
 // The commands in IPC$, whose named pipes are those of rpc::Service.
 
+#include "frontend/rpc/dssetup.h"
 #include "frontend/rpc/lsarpc.h"
 #include "frontend/rpc/srvsvc.h"
 #include "frontend/smb/commands.h"
@@ -24,15 +25,17 @@ void UpdateCharge(OpenPipe& open) {
                      static_cast<std::ptrdiff_t>(open.pipe.GetBufferedByteCount() - charged_bytes));
 }
 
-Task<rpc::CallResult> ExecuteCall(Exchange& exchange, rpc::Service service,
-                                  const rpc::Pipe::Call& call) {
-  sessions::Session& session = exchange.GetCoreSession();
-  if (service == rpc::Service::kSrvsvc) {
+Task<rpc::CallResult> ExecuteCall(sessions::Session& session, const rpc::Pipe::Call& call) {
+  if (call.service == rpc::Service::kSrvsvc) {
     co_return rpc::CallServerService(call.operation, call.arguments, co_await session.ListShares());
   }
-  co_return co_await rpc::CallLocalSecurityAuthority(
-      call.operation, call.arguments, session.GetUser(),
-      exchange.connection.GetServer().sessions.GetPolicy().GetPrincipalLookup());
+  identity::PrincipalLookup& principals = session.GetPrincipalLookup();
+  if (call.service == rpc::Service::kDssetup) {
+    co_return rpc::CallDirectorySetup(call.operation, call.arguments,
+                                      principals.FindJoinedDomain());
+  }
+  co_return co_await rpc::CallLocalSecurityAuthority(call.operation, call.arguments,
+                                                     session.GetUser(), principals);
 }
 
 Task<Status> WritePipe(Exchange& exchange, std::optional<std::string_view> bytes) {
@@ -44,7 +47,7 @@ Task<Status> WritePipe(Exchange& exchange, std::optional<std::string_view> bytes
   }
   const bool is_accepted = open->pipe.WriteBytes(*bytes);
   if (const auto call = open->pipe.TakeCall()) {
-    const rpc::CallResult result = co_await ExecuteCall(exchange, open->pipe.GetService(), *call);
+    const rpc::CallResult result = co_await ExecuteCall(exchange.GetCoreSession(), *call);
     open = FindPipe(exchange);
     if (open == nullptr) co_return Status::kFileClosed;
     open->pipe.CompleteCall(result);

@@ -1,6 +1,7 @@
 """Active Directory, with a real controller."""
 
 import json
+import re
 import subprocess
 
 import gssapi
@@ -18,15 +19,18 @@ SESSION_KEY = gssapi.OID.from_int_seq("1.2.840.113554.1.2.2.5.5")
 SOURCE = "/etc/passwd"  # Any regular file, for smbclient's put.
 
 
-def create_context(cache, mechanism=SPNEGO):
+def create_context(cache, flags=None):
     return gssapi.SecurityContext(
-        name=gssapi.Name(f"cifs@{SERVER}", gssapi.NameType.hostbased_service), mech=mechanism,
-        creds=gssapi.Credentials(usage="initiate", store={"ccache": cache}))
+        name=gssapi.Name(f"cifs@{SERVER}", gssapi.NameType.hostbased_service), mech=SPNEGO,
+        flags=flags, creds=gssapi.Credentials(usage="initiate", store={"ccache": cache}))
 
 
 def send_ticket(client, cache):
+    return send_context_token(client, create_context(cache))
+
+
+def send_context_token(client, context):
     """Logs a RawClient on, or on again. Returns the status."""
-    context = create_context(cache)
     response = client.send_token(context.step())
     if response.status == Status.SUCCESS and not client.session_key:
         context.step(response.body[8:])
@@ -114,6 +118,16 @@ def test_user_in_1000_groups_logs_on_with_every_dialect_and_cipher(member, contr
     member.run_cli_with_ticket(cache, "ls", share)
 
 
+def test_logon_without_mutual_authentication_signs_with_the_clients_key(
+        controller, make_name, connect_raw):
+    user = make_name("alice")
+    controller.add_user(user)
+    context = create_context(controller.log_on(user), gssapi.RequirementFlag.integrity)
+    client = connect_raw()
+    assert send_context_token(client, context) == Status.SUCCESS
+    assert client.connect_tree("IPC$") == Status.SUCCESS
+
+
 def test_token_of_64_kib_is_read(connect_raw):
     assert connect_raw().send_token(bytes(65535)).status == Status.INVALID_PARAMETER
 
@@ -143,6 +157,8 @@ def test_acls_name_domain_accounts_in_all_clients(member, controller, make_name,
     output = member.run_rpcclient(cache, f"lookupnames {bob} CORP\\\\{team}; lsaquery; getusername")
     assert f"{bob_sid} (User: 1)" in output and f"{team_sid} (Domain Group: 2)" in output
     assert f"Domain Sid: {DOMAIN_SID}" in output and f"Account Name: {alice}" in output
+    output = member.run_rpcclient(cache, "debuglevel 10; dsroledominfo")
+    assert "Machine Role = [3]" in output and re.search(r"forest +: 'corp.test'", output)
     assert "NT_STATUS" not in member.run_smbclient(controller.log_on(bob), share, "get plan -")
 
 

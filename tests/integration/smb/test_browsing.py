@@ -51,6 +51,7 @@ def test_lists_only_the_shares_that_the_user_may_use(start_cluster, tmp_path):
     ("netremotetod", "0x0000002e"),  # The low bits of RPC_NT_PROCNUM_OUT_OF_RANGE.
     ("enumdomains", "OBJECT_NAME_NOT_FOUND"),
     ("lsaquery", "Domain Name: WORKGROUP"),
+    ("dsroledominfo", "Machine Role = [2]"),
     ("lookupnames admin", "(User: 1)"),
 ])
 def test_answers_calls(cluster, command, expected):

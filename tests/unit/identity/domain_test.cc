@@ -110,6 +110,22 @@ TEST_F(DomainTest, TicketCannotClaimALocalOrWellKnownSid) {
   EXPECT_FALSE(simulation.RunTask(StartLogon(2, "alice")));
 }
 
+TEST_F(DomainTest, UserOfATrustedDomainLogsOnOnlyUnderThatDomainsName) {
+  domain.logons["bob"].user = {{5, {21, 4, 5, 6, 1101}}, "corp\\alice"};
+  EXPECT_FALSE(simulation.RunTask(StartLogon(2, "bob")));
+  domain.logons["bob"].user.name = "PARTNER\\bob";
+  EXPECT_EQ(LogOnWithTicket("bob").name, "PARTNER\\bob");
+}
+
+TEST_F(DomainTest, ReplacedMappingReachesTheTokensOfMembers) {
+  GrantWriteAccess("*");
+  domain.SetUser("alice", 1101, {FakeDomain::kSid.GetMember(513)});
+  const User user = LogOnWithTicket("alice");
+  const auto earlier_grant = AuthorizeShare(user);
+  ASSERT_EQ(ExecuteChange("id_map_set { sid: 'S-1-5-21-1-2-3-513' gid: 5000 }"), kSuccess);
+  EXPECT_EQ(GetToken(user).supplementary_gids, std::vector<std::uint32_t>{5000});
+}
+
 TEST_F(DomainTest, EachSessionHasTheGroupsOfItsOwnTicket) {
   domain.accounts["staff"] = {FakeDomain::kSid.GetMember(2000), "CORP\\staff", /*is_group=*/true};
   GrantWriteAccess("corp.example\\staff");

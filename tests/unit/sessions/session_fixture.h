@@ -38,7 +38,8 @@ class FakeDirectory final : public identity::LogonService, public identity::Prin
   Task<identity::PrincipalList> FindPrincipals(std::vector<std::string> texts) override {
     co_return identity::PrincipalList(texts.size());
   }
-  std::vector<identity::Principal> ListDomains() const override { return {{{5, {21}}, "LOCAL"}}; }
+  access::Sid GetLocalDomainSid() const override { return {5, {21}}; }
+  std::optional<identity::JoinedDomain> FindJoinedDomain() const override { return {}; }
 };
 
 // Gives every user the same access to every share.

@@ -75,7 +75,7 @@ SessionId LockService::GetSession(const HandleClaim& handle) { return handle.ses
 void LockService::StartHandleBreak(const HandleClaim& handle, const wire::OperationResult& result) {
   const Revocation revocation = MakeRevocation(handle, kHandle, kHandle);
   const RecordKey key = handle.file->key;
-  if (result.link_state().is_delete_pending()) leases_.ForgetBreaks(key);
+  if (result.link_state().is_delete_pending()) leases_.NoteDeletion(key);
   if (result.caching_nodes().empty() && !leases_.HasConflict(key, revocation)) return;
   breaker_.StartBreak(key, revocation, DecodeCachingNodes(result), nullptr);
 }

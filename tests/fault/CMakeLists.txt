@@ -68,7 +68,8 @@ foreach(file files/deletion.cc files/modification_claims.cc files/rename.cc
              inspection/force_close.cc
              membership/fencer.cc persistent/coordinator.cc persistent/submitter.cc
              records/master/takeover.cc records/origin/delegate.cc records/origin/hand_offs.cc
-             recovery/report.cc)
+             records/leases/lease_breaker.cc records/master/caching_rules.cc
+             recovery/report.cc sessions/durable/backup_sender.cc)
   set(source ${PROJECT_SOURCE_DIR}/src/${file})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/defective/${file})
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/daemon/defects.cmake)
@@ -82,7 +83,12 @@ endforeach()
 godwit_add_test_daemon(godwitd-instrumented)
 godwit_add_test_daemon(godwitd-defective ${defective_sources})
 
+godwit_add_executable(godwit-sim-defective
+  SOURCES $<TARGET_OBJECTS:godwit-sim> ${defective_sources}
+  DEPENDS $<TARGET_PROPERTY:godwit-sim,LINK_LIBRARIES>)
+target_include_directories(godwit-sim-defective PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+
 add_custom_target(fault_tools)
 add_dependencies(fault_tools
   godwit godwit-check-history godwit-record-history godwit-slow-storage godwitd-instrumented
-  godwitd-defective)
+  godwitd-defective godwit-sim-defective)

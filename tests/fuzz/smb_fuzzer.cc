@@ -4,6 +4,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "frontend/smb/client_connection.h"
+#include "frontend/smb/create_contexts.h"
+#include "frontend/smb/leases.h"
 #include "unit/sessions/session_fixture.h"
 
 namespace godwit::frontend::smb {
@@ -137,7 +139,7 @@ class Harness final : public sessions::SessionFixture {
   std::string GenerateCompound() {
     std::string frame;
     for (bool has_next = true; has_next;) {
-      const auto command = Command{input_.ConsumeIntegralInRange<std::uint16_t>(0, 18)};
+      const auto command = Command{input_.ConsumeIntegralInRange<std::uint16_t>(0, 19)};
       Header header = CreateHeader(command);
       has_next = input_.ConsumeBool();
       if (!frame.empty() && input_.ConsumeBool()) header.flags = Header::kRelated;
@@ -169,7 +171,24 @@ class Harness final : public sessions::SessionFixture {
     if (command == Command::kIoctl && input_.ConsumeBool()) {  // The resume key of a handle.
       payload.insert(0, GetBytes(FileId{last_handle_id_ - 1, (last_handle_id_ - 1) ^ session_id_}));
     }
+    if (command == Command::kCreate && input_.ConsumeBool()) return GenerateLeasedCreate();
     return GenerateFixedPart(command, static_cast<std::uint16_t>(payload.size())) + payload;
+  }
+
+  std::string GenerateLeasedCreate() {
+    // Its first character names the file that is open.
+    const std::string path = EncodeUtf16("file");
+    CreateContextWriter contexts;
+    contexts.AppendContext("RqLs", MutateRequest(LeaseContext{.state = 7}));
+    return MutateRequest(CreateRequest{
+               .oplock_level = ToInteger(OplockLevel::kLease),
+               .access = 3,
+               .share_access = 7,
+               .disposition = 3,
+               .path = {kPayloadOffset<CreateRequest>, ToLe16(input_.ConsumeBool() ? 2 : 8)},
+               .contexts = {kPayloadOffset<CreateRequest> + 8,
+                            ToLe32(contexts.GetBytes().size())}}) +
+           path + contexts.GetBytes();
   }
 
   std::string GenerateFixedPart(Command command, std::uint16_t size) {
@@ -223,6 +242,9 @@ class Harness final : public sessions::SessionFixture {
                                             .input_size = size,
                                             .input_offset = kPayloadOffset<SetInfoRequest>,
                                             .additional_information = 4});
+      case kOplockBreak:
+        return input_.ConsumeBool() ? MutateRequest(OplockBreak{})
+                                    : MutateRequest(LeaseAcknowledgement{});
       default:
         return MutateRequest(EmptyBody{});
     }

@@ -7,6 +7,9 @@ import pytest
 
 # A mutation's name can be followed by the definitions that it needs.
 MUTATIONS = {
+    "adoption": [
+        "NO_COMMIT", "COMMIT_BEFORE_ENTRY", "COMMIT_IGNORES_BREAK", "ENTRY_IGNORES_WRITE",
+        "BREAK_BEFORE_WITHDRAWAL", "COMMIT_BEFORE_WITHDRAWAL", "NO_WATCH"],
     "records": [
         "NO_GENERATION_CHECK", "EVICTED_NODE_NOT_AWAITED", "RELEASE_AT_EVICTION",
         "NO_RELEASE_AT_DEATH", "SHARED_RECORD_MIGRATES", "RETAINED_RECORD_NOT_REPORTED",
@@ -44,6 +47,7 @@ def run_verifier(directory, model, definitions):
 
 
 @pytest.mark.parametrize("model, definitions", [
+    ("adoption", []),
     ("records", ["LOCK_COUNT=3"]),
     ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),
     ("records", ["LOCK_COUNT=2", "EVICTION_COUNT=2"]),

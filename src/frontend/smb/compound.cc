@@ -14,6 +14,8 @@ using Request = RequestFrame::Request;
 // The interim response to a blocking LOCK normally means that it has its queue position. Without
 // one, it is sent only in time for the clients' timeouts, of which macOS has the shortest: 35 s.
 constexpr Duration kUnqueuedLockTimeout = 20s;
+// As in Windows, a rename that ends its frame waits for a lease break without an interim response.
+constexpr Duration kLastRenameTimeout = 2s;
 
 template <typename Body>
 std::optional<Body> ReadBody(const RequestFrame& frame, const Request& request) {
@@ -55,6 +57,12 @@ bool IsBlockingLock(const RequestFrame& frame, const Request& request) {
   const auto flags = ReadLockFlags(frame, request);
   return flags &&
          (*flags & (files::LockElement::kUnlock | files::LockElement::kFailImmediately)) == 0;
+}
+
+bool IsRename(const RequestFrame& frame, const Request& request) {
+  const auto body = ReadBody<SetInfoRequest>(frame, request);
+  return request.header.GetCommand() == Command::kSetInfo && body &&
+         body->info_type == InfoType::kFile && body->info_class == ToInteger(FileClass::kRename);
 }
 
 // No limit refuses a request that releases something, or that keeps the connection alive.
@@ -111,7 +119,7 @@ class Compound {
         frame_(frame),
         encrypting_session_(connection.FindSession(frame.encrypting_session_id)),
         writer_(connection, frame),
-        lock_timer_(connection.GetServer().environment.scheduler) {}
+        interim_timer_(connection.GetServer().environment.scheduler) {}
 
   // CANCEL has no response, and a client need not sign it (MS-SMB2 3.3.5.16).
   void ExecuteCancel() {
@@ -220,7 +228,7 @@ class Compound {
   }
 
   void FinishResponse(const Exchange& exchange, Status status) {
-    lock_timer_.Cancel();
+    interim_timer_.Cancel();
     const Header& request = exchange.header;
     const SmbSession* const session = chain_.session.get();
     Header header = CreateResponseHeader(
@@ -244,11 +252,13 @@ class Compound {
   }
 
   void HandleSlow() {
-    if (!IsBlockingLock(frame_, frame_.requests[index_])) {
+    if (index_ + 1 == frame_.requests.size() && IsRename(frame_, frame_.requests[index_])) {
+      interim_timer_.Start(kLastRenameTimeout, [this] { SendInterimResponses(index_); });
+    } else if (!IsBlockingLock(frame_, frame_.requests[index_])) {
       SendInterimResponses(index_);
     } else {
       SendInterimResponses(index_ + 1);
-      lock_timer_.Start(kUnqueuedLockTimeout, [this] { SendInterimResponses(index_); });
+      interim_timer_.Start(kUnqueuedLockTimeout, [this] { SendInterimResponses(index_); });
     }
     connection_.UpdateFlowControl();
   }
@@ -275,7 +285,7 @@ class Compound {
   ChainState chain_;
   std::size_t index_ = 0;                                         // Of the request in progress.
   std::bitset<RequestFrame::kMaxCompoundCharge> async_requests_;  // They had an interim response.
-  Timer lock_timer_;
+  Timer interim_timer_;
   std::optional<ClientConnection::UnsentGrant> unsent_grant_;
 };
 

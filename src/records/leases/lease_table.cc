@@ -193,6 +193,15 @@ void LeaseTable::NoteLockRequest(const RecordKey& key) {
   if (LeasedFile* file = FindFile(key)) file->may_have_locks = true;
 }
 
+void LeaseTable::NoteDeletion(const RecordKey& key) {
+  history_.Forget(key);
+  LeasedFile* file = FindFile(key);
+  if (file == nullptr) return;
+  file->claim.Withhold(kAll);
+  file->next_request_time = {};
+  UpdateFile(*file);
+}
+
 bool LeaseTable::HasConflict(const RecordKey& key, const Revocation& revocation) const {
   const LeasedFile* file = FindFile(key);
   if (file == nullptr || !HasAny(file->GetEnforcedCaching(), revocation.cause)) return false;
@@ -205,7 +214,10 @@ Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) 
   // would restore the lease.
   LeasedFile* file = FindFile(key);
   for (; file != nullptr; file = FindFile(key)) {
-    if (is_remote) file->claim.Withhold(revocation.revoked);
+    // A claim that is only retained would keep write caching from other nodes.
+    if (is_remote)
+      file->claim.Withhold(file->leases.empty() && file->request_count == 0 ? kAll
+                                                                            : revocation.revoked);
     if (!WithdrawBackups(key, revocation)) break;
     co_await file->change.Wait();
   }

@@ -132,7 +132,8 @@ class LeaseTable {
   // Ends the handle's request or its share in a lease. Does nothing if it has neither.
   void RemoveHandle(HandleClaim& handle);
   void NoteLockRequest(const RecordKey& key);
-  void ForgetBreaks(const RecordKey& key) { history_.Forget(key); }
+  // Forgets what would affect a new file that gets the inode number.
+  void NoteDeletion(const RecordKey& key);
 
   // Returns true if `revocation` concerns a lease.
   bool HasConflict(const RecordKey& key, const Revocation& revocation) const;

@@ -45,6 +45,18 @@ bool ConflictsWithReadCaching(Record& record, NodeId node) {
          HasWritableRange(record, node);
 }
 
+// Attribute-only and closing opens do not count, unless there are too many to examine.
+bool HasOtherDataUser(const Record& record, NodeId node) {
+  constexpr std::size_t kMaxExaminedCount = 32;
+  const locking::OpenTable& opens = record.table.GetOpens();
+  const auto is_other_user = [node](const locking::OpenEntry& open) {
+    return GetOrigin(open.id) != node &&
+           (open.mode.access != Access::kNone || open.caching != Caching::kNone);
+  };
+  return HasOtherOpener(record, node) && (opens.GetSize() > kMaxExaminedCount ||
+                                          std::ranges::any_of(opens.GetEntries(), is_other_user));
+}
+
 bool HasOtherDelegate(const Record& record, NodeId node) {
   if (!record.delegations) return false;
   const locking::DelegationSet& scopes = record.delegations->scopes;
@@ -88,7 +100,8 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
   if (granted != Caching::kResize && ConflictsWithReadCaching(record, node)) return Caching::kNone;
   if (granted != Caching::kResize && !request.is_adoption()) {
     if (HasOtherCaching(record, node, Caching::kWrite)) return Caching::kNone;
-    if (HasOtherOpener(record, node)) granted = granted - Caching::kWrite;
+    if (HasAny(granted, Caching::kWrite) && HasOtherDataUser(record, node))
+      granted = granted - Caching::kWrite;
   }
   // This holds for an adoption too: the previous holder's later opens would bypass the record.
   if (HasOtherDelegate(record, node)) granted = granted - Caching::kWrite;

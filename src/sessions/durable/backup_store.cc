@@ -43,9 +43,10 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
 
 void BackupStore::CountCreate(const proto::durable::Lease& backup, int amount) {
   const proto::durable::Handle& handle = backup.handles(0);
-  if (handle.has_replay_action() && (create_counts_[handle.create_id()] += amount) == 0) {
-    create_counts_.erase(handle.create_id());
-  }
+  if (!handle.has_replay_action()) return;
+  int& count = create_counts_[handle.create_id()];
+  count += amount;
+  if (count == 0) create_counts_.erase(handle.create_id());
 }
 
 Task<> BackupStore::RestoreLease(proto::durable::Lease lease) {

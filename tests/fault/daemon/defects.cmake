@@ -87,4 +87,16 @@ insert_defect(inspection/force_close.cc
   "const sessions::HandleId handle_id{"
   [[if (HasDefect("skipped-forced-close")) co_return Status::kSuccess;]])
 
+insert_defect(records/master/caching_rules.cc
+  "return open.has_own_lease_conflict() ||"
+  [[if (HasDefect("unbroken-write-lease")) return open.has_own_lease_conflict();]])
+
+insert_defect(records/leases/lease_breaker.cc
+  "if (result.caching_nodes().empty()) return;"
+  [[if (HasDefect("unbroken-read-lease")) return;]])
+
+insert_defect(sessions/durable/backup_sender.cc
+  "Store(*handle);"
+  [[if (HasDefect("outdated-backup")) co_return;]])
+
 file(WRITE ${OUTPUT} "#include \"fault/daemon/defects.h\"\n#line 1 \"${SOURCE}\"\n${text}")

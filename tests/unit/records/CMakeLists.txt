@@ -1,3 +1,3 @@
 godwit_add_test(records
-  SOURCES bucket_map_test.cc
+  SOURCES bucket_map_test.cc file_lease_test.cc
   DEPENDS godwit::records godwit::simulation)

@@ -1,0 +1,22 @@
+"""The simulator detects the lease defects of tests/fault/daemon/defects.cmake."""
+
+import os
+
+import pytest
+
+from local_cluster import run_program
+
+
+@pytest.mark.parametrize("defect, violation", [
+    ("unbroken-write-lease", "an open broke no write lease"),
+    ("unbroken-read-lease", "a change broke no read lease"),
+    ("outdated-backup", "a handle has other locks than its client"),
+])
+def test_defect_is_detected(defect, violation):
+    environment = {**os.environ, "GODWIT_DEFECT": defect}
+    for first_seed in range(1, 2000, 50):
+        result = run_program("godwit-sim-defective", "--first-seed", first_seed, "--seeds", 50,
+                             "--jobs", 4, check=False, env=environment)
+        if violation in result.stderr:
+            return
+    pytest.fail(f"no seed below 2000 reports {violation!r}")

@@ -1,0 +1,127 @@
+#include "records/leases/lease_table.h"
+#include "unit/recovery/record_cluster.h"
+
+namespace godwit::recovery {
+namespace {
+
+using records::Caching;
+using simulation::Future;
+using enum Caching;
+
+constexpr locking::RangeLock kWriteRange{{0, 10}, locking::RangeMode::kWrite};
+
+// Node 0 is the location master, and no client answers a break by itself.
+class LeaseTest : public RecordCluster {
+ protected:
+  void SetUp() override {
+    StartCluster({});
+    for (int node = 0; node < kNodeCount; ++node) {
+      GetLeases(node).SetHandlers({.send_break = [this](auto, const records::LeaseBreak& sent) {
+        retained_states.push_back(sent.retained);
+      }});
+    }
+  }
+
+  records::LeaseTable& GetLeases(int node) { return GetRecords(node).GetLockService().GetLeases(); }
+
+  // Repeats the open after each break, and grants an oplock with `requested`.
+  Task<records::HandleClaim*> StartOpen(int node, Caching requested) {
+    records::LockService& service = GetRecords(node).GetLockService();
+    const records::LeaseRequest request{.caching = requested};
+    for (records::BreakWait wait;; std::ignore = co_await service.WaitForLeaseBreak(wait)) {
+      const auto grant = co_await service.Open(
+          key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request, &wait}});
+      if (!grant) continue;
+      GetLeases(node).Grant({grant->claim}, request);
+      co_return grant->claim;
+    }
+  }
+
+  Handle OpenLeased(int node, Caching requested) {
+    return {GetRecords(node).GetLockService(), *simulation.RunTask(StartOpen(node, requested))};
+  }
+  static Caching GetCaching(Handle handle) {
+    return records::LeaseTable::GetState(handle.claim)->caching;
+  }
+
+  std::vector<Caching> retained_states;
+};
+
+TEST_F(LeaseTest, LeaseTakesNoFurtherMessage) {
+  needs_versions = false;
+  RunUntilIdle();
+  record_message_count = 0;
+  Open(1);
+  const int plain_message_count = std::exchange(record_message_count, 0);
+  ++key.inode;
+  SelectKeyOf(kLocationMaster);
+  EXPECT_EQ(GetCaching(OpenLeased(1, kAll)), kAll);
+  EXPECT_EQ(record_message_count, plain_message_count);
+}
+
+TEST_F(LeaseTest, OriginTimesOutItsClient) {
+  const Handle holder = OpenLeased(1, kAll);
+  const Future opening(StartOpen(2, kRead));
+  simulation.RunFor(34s);
+  EXPECT_FALSE(opening.IsReady());
+  simulation.RunFor(2s);
+  EXPECT_TRUE(opening.IsReady());
+  EXPECT_EQ(GetCaching(holder), kNone);
+  EXPECT_EQ(retained_states, std::vector{kRead});
+}
+
+TEST_F(LeaseTest, BreakSurvivesTheDeathOfTheMaster) {
+  const Handle holder = OpenLeased(1, kAll);
+  const Future opening(StartOpen(2, kRead));
+  RunUntilIdle();
+  CrashNode(kLocationMaster);
+  Recover();
+  const Future later_opening(StartOpen(3, kRead));
+  RunUntilIdle();
+  EXPECT_FALSE(opening.IsReady() || later_opening.IsReady());
+  EXPECT_EQ(GetLeases(1).Acknowledge(holder.claim, kRead), kRead);
+  RunUntilIdle();
+  EXPECT_TRUE(opening.IsReady() && later_opening.IsReady());
+}
+
+TEST_F(LeaseTest, SilentReaderDelaysOnlyWritesAndOnlyUntilItIsDead) {
+  OpenLeased(1, kRead);
+  const Handle writer = OpenLeased(2, kNone);
+  SilenceNode(1);
+  OpenLeased(3, kNone);
+  const Future write(writer.service.ReserveRange(writer.claim, kWriteRange));
+  simulation.RunFor(60s);
+  EXPECT_FALSE(write.IsReady());
+  CrashNode(1);
+  Recover();
+  EXPECT_TRUE(write.IsReady());
+}
+
+TEST_F(LeaseTest, ChangeInProgressPreventsALeaseOnEveryNode) {
+  const Handle writer = OpenLeased(1, kRead);
+  for (const bool is_resize : {false, true}) {
+    std::optional change =
+        is_resize ? simulation.RunTask(writer.service.ReserveSizeChange(writer.claim))
+                  : *simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange));
+    EXPECT_EQ(GetCaching(OpenLeased(1, kRead)), kNone);
+    EXPECT_EQ(GetCaching(OpenLeased(2, kRead)), kNone);
+    change.reset();
+    RunUntilIdle();
+    EXPECT_EQ(GetCaching(OpenLeased(3, kRead)), kRead);
+  }
+}
+
+TEST_F(LeaseTest, BreakThatOvertakesTheGrantPreventsTheLease) {
+  const Handle writer = OpenLeased(2, kNone);
+  OpenLeased(3, kNone);
+  HoldLink(kLocationMaster, 1);
+  Future opening(StartOpen(1, kRead));
+  RunUntilIdle();
+  std::ignore = simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange));
+  ReleaseLink(kLocationMaster, 1);
+  RunUntilIdle();
+  EXPECT_EQ(records::LeaseTable::GetState(*opening.GetResult())->caching, kNone);
+}
+
+}  // namespace
+}  // namespace godwit::recovery

@@ -33,8 +33,8 @@ Status AddContext(std::string_view name, std::string_view data, CreateContexts& 
     constexpr std::int64_t kTicksPerSecond = 10'000'000;
     const auto ticks = ReadStructure<Le64>(data);
     if (!ticks) return Status::kInvalidParameter;
-    using namespace std::chrono;
-    contexts.version_time = sys_days(1601y / January / 1) + seconds(*ticks / kTicksPerSecond);
+    constexpr std::chrono::sys_days kWindowsEpoch = std::chrono::year(1601) / 1 / 1;
+    contexts.version_time = kWindowsEpoch + std::chrono::seconds(*ticks / kTicksPerSecond);
   }
   if (name == "MxAc") contexts.queries_maximal_access = true;
   if (name == "RqLs") {

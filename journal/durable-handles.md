@@ -1,0 +1,50 @@
+# Durable handles
+
+## Problem
+
+A lost connection or a failed node closed every SMB handle, with its locks and its client's cached writes. A handle
+must reconnect through any node, and must never delay another client while it has no connection.
+
+## Moving the handle
+
+| Option | Why not |
+|---|---|
+| Rename its entries in the record, as a handover does | A crashed origin cannot take part, so the master would need disconnected entries that no node claims, with versioned copies for takeovers |
+| Close, reopen, and compare the record's versions | Every unrelated operation on a shared file would fail the reconnection, and delegated ones are not counted |
+| **Move only the lease, and reopen under it** | Chosen |
+
+A disconnected handle never blocks anybody, so its share mode and locks need not exist while it moves. What the
+client needs is the proof that nothing conflicted, and an unbroken lease is that proof. Two caching entries may overlap, so
+the move needs no atomic step in the record. The cost is the rule that locks are kept only under write caching, and that a
+handle without handle caching cannot be resilient.
+
+## Surviving a crash
+
+The backup is on the node that will be the record's master. A second caching entry there would need no step at the
+death, but the record could then not migrate, and the origin's own writes would break it. So the master adopts the lease
+at the death, with an ordinary operation. Deferred operations can overtake that, so it examines the record before
+each of them.
+
+| Change | Backup |
+|---|---|
+| Open, rename, close by the client | Sent without waiting. A lost message costs only the handle, or restores one that its client is closing |
+| Lock, unlock, first write that a crash could lose, gain of write caching | Updated or withdrawn before the answer |
+| Break, close by the server | Withdrawn first |
+
+## What went wrong
+
+- The simulator (seed 1450 of that commit) found an open beside a restored write lease. The previous holder had been
+  given an open delegation while it had the lease, and its next client opened the file without the record. An
+  adoption now recalls the other nodes' delegations. The Spin model has no delegations, so it could not have shown this.
+- By reading: an upgrade to write caching left a backup that guarded only reads, and a withdrawal from a dead node
+  completed before its waiter waited.
+
+## Known limit
+
+A writeback error that a background sync finds is noticed at the handle's next change. If the node crashes before that, the
+restored handle reports the error only if the storage reports it again.
+
+## Results
+
+3,000 seeds had 7,607 reconnections, of which about 4,200 moved a lease, and 472 leases restored after a death. 28 more were
+rightly or needlessly refused. The cost of the backups under the headline load was not measured.

@@ -44,6 +44,8 @@ reads the descriptors while it holds the path, and only if a recursive watch nee
 - The simulator's watch workload mirrors a tree from events alone. Its first 1,500 seeds had 189,764
   answers and 2,237 overflows. Four seeds hung in the workload itself, which waited for a watch on a node
   that had died after the session had moved.
+- Without the overflow at a node's failure, the workload fails in 2 of 3,100 seeds, so it finds that defect only in
+  long runs. `NotifierTest.OverflowsAtEvictionAndAgainAtDeath` finds it every time.
 - smbtorture's `mask-change` hung at first: NTFS reports a renamed file as modified too.
   Reporting that makes `mask` fail instead. It renames over a file that it has left open, which we allow, and then
   gets that event. The event stays.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "files/names.h"
+#include "inspection/absent_nodes.h"
 #include "inspection/force_close.h"
 #include "inspection/node_report.h"
 #include "inspection/report_merge.h"
@@ -82,6 +83,10 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
   context_.poll.SendResponse(sender, message.request_id(), std::move(response));
 }
 
+void Inspector::AddAbsentNodes(proto::ClusterStatusResponse& status) {
+  DescribeAbsentNodes(context_.records, status);
+}
+
 Task<sessions::AdminResult> Inspector::InspectCluster(const InspectRequest& request) {
   auto query = co_await PrepareQuery(request);
   if (!query) co_return Fail(query.error());
@@ -90,7 +95,12 @@ Task<sessions::AdminResult> Inspector::InspectCluster(const InspectRequest& requ
   if (request.subject() == InspectRequest::PROBLEMS) {
     report = co_await doctor_.FindProblems();
   } else {
+    const records::RecordKey key = records::MakeFileKey(query->file_system_id(), query->inode());
     report = co_await CollectReports(std::move(*query));
+    if (request.subject() == InspectRequest::HANDLES && request.has_file() &&
+        request.start_after() == 0) {
+      DescribeBounds(context_.records, key, report);
+    }
   }
   if (request.subject() == InspectRequest::RECORD && !report.has_record()) {
     co_return FailRequest(Status::kRetry, "no record exists during a recovery");

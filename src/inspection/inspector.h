@@ -23,6 +23,8 @@ class Inspector {
   void HandleView(const cluster_log::View& view) { context_.poll.HandleView(view); }
   void HandleMessage(NodeId sender, const Message& message);
 
+  void AddAbsentNodes(proto::ClusterStatusResponse& status);
+
   // These require that the caller has authorized the user.
   Task<sessions::AdminResult> InspectCluster(const proto::InspectRequest& request);
   Task<sessions::AdminResult> ForceClose(const sessions::User& administrator,

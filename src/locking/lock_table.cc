@@ -31,17 +31,12 @@ void LockTable::ImportContents(const TableContents& contents) {
 }
 
 void LockTable::EraseEntries(absl::FunctionRef<bool(EntryId)> is_selected) {
-  TableContents contents = ExportContents();
-  const auto is_erased = [&](const auto& entry) { return is_selected(entry.id); };
-  const std::size_t erased_count = std::erase_if(contents.opens, is_erased) +
-                                   std::erase_if(contents.ranges, is_erased) +
-                                   std::erase_if(contents.waiters, is_erased);
-  if (erased_count == 0) return;
-  std::erase_if(contents.links, [&](const LinkState& link) {
-    return std::ranges::count(contents.opens, link.id, &OpenEntry::link) == 0;
-  });
-  *this = {};
-  ImportContents(contents);
+  if (ranges_) ranges_->EraseOwners(is_selected);
+  for (const OpenEntry& open : opens_.GetEntries()) {
+    if (!is_selected(open.id)) continue;
+    opens_.ReduceCaching(open.id, Caching::kNone);
+    opens_.Remove(open.id);
+  }
 }
 
 }  // namespace godwit::locking

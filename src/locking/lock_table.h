@@ -39,7 +39,8 @@ class LockTable {
   // Adds `contents` to the table, which can leave work for it. Aborts if an entry conflicts.
   void ImportContents(const TableContents& contents);
 
-  // Removes the selected opens, ranges and waiters, and the link states that no open then uses.
+  // Removes the selected handles with their ranges and waiters, and the link states that no open
+  // then uses. It can leave work for the table.
   void EraseEntries(absl::FunctionRef<bool(EntryId)> is_selected);
 
  private:

@@ -79,7 +79,12 @@ class RangeIndex {
   // Visits the entries in order, until `visitor` returns false. Returns false if it did.
   template <typename Visitor>
   bool VisitEntries(const Visitor& visitor) const {
-    return VisitEntries(root_.get(), visitor);
+    return VisitEntries([](const Summary& /*summary*/) { return true; }, visitor);
+  }
+  // Skips the subtrees whose summaries `may_match` rejects.
+  template <typename SummaryFilter, typename Visitor>
+  bool VisitEntries(const SummaryFilter& may_match, const Visitor& visitor) const {
+    return VisitEntries(root_.get(), may_match, visitor);
   }
 
  private:
@@ -181,12 +186,12 @@ class RangeIndex {
     return nullptr;
   }
 
-  template <typename Visitor>
-  static bool VisitEntries(const Node* node, const Visitor& visitor) {
-    for (; node != nullptr; node = node->right.get()) {
-      if (!VisitEntries(node->left.get(), visitor) || !visitor(node->entry)) return false;
-    }
-    return true;
+  template <typename SummaryFilter, typename Visitor>
+  static bool VisitEntries(const Node* node, const SummaryFilter& may_match,
+                           const Visitor& visitor) {
+    return node == nullptr || !may_match(node->summary) ||
+           (VisitEntries(node->left.get(), may_match, visitor) && visitor(node->entry) &&
+            VisitEntries(node->right.get(), may_match, visitor));
   }
 
   Tree root_;

@@ -41,6 +41,17 @@ void RangeSet::AppendEntries(std::vector<RangeEntry>& entries, std::size_t max_s
   }
 }
 
+void RangeSet::AppendEntriesOf(absl::FunctionRef<bool(EntryId owner)> is_selected,
+                               std::vector<RangeEntry>& entries) const {
+  const auto may_match = [&](EntryId owner) { return owner == EntryId{} || is_selected(owner); };
+  for (const RangeMode mode : kRangeModes) {
+    GetIndex(mode).VisitEntries(may_match, [&](const IndexEntry& entry) {
+      if (is_selected(entry.owner)) entries.push_back(entry.ToRangeEntry(mode));
+      return true;
+    });
+  }
+}
+
 std::optional<RangeEntry> RangeSet::FindLock(ByteRange range) const {
   for (const RangeMode mode : {kExclusive, kShared}) {
     if (const IndexEntry* entry = GetIndex(mode).FindExact(range)) return entry->ToRangeEntry(mode);

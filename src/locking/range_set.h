@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/ids.h"
 #include "locking/range_index.h"
 
@@ -43,6 +45,9 @@ class RangeSet {
   // Appends entries until `entries` has `max_size`.
   void AppendEntries(std::vector<RangeEntry>& entries,
                      std::size_t max_size = std::numeric_limits<std::size_t>::max()) const;
+  // Skips a run of ranges of one other owner in constant time.
+  void AppendEntriesOf(absl::FunctionRef<bool(EntryId owner)> is_selected,
+                       std::vector<RangeEntry>& entries) const;
 
   // Returns a lock on exactly `range`, an exclusive one if there is one.
   std::optional<RangeEntry> FindLock(ByteRange range) const;

@@ -9,7 +9,7 @@ namespace {
 
 // Bounds the size of a Resolution. One hand-off in this many goes through the data master.
 constexpr std::size_t kMaxSuccessorCount = 16;
-// Restore indexes this many ranges itself, in about 1 ms.
+// Restore indexes, and EraseOwners removes, this many ranges itself, in about 1 ms.
 constexpr std::size_t kMaxImmediateRestoreCount = 1024;
 
 bool AcceptWaiter(const WaiterQueue::Waiter& /*waiter*/) { return true; }
@@ -92,7 +92,7 @@ bool RangeTable::ReassignWaiter(EntryId id, EntryId new_id, EntryId new_owner) {
 }
 
 void RangeTable::Restore(std::span<const RangeEntry> entries) {
-  if (entries.size() > kMaxImmediateRestoreCount) {
+  if (entries.size() > kMaxImmediateRestoreCount || !erased_.empty()) {
     unindexed_.emplace_back(entries.begin(), entries.end());
     return;
   }
@@ -106,10 +106,28 @@ void RangeTable::Restore(RangeRequest waiter) {
   queue_->Wake(restored);
 }
 
+void RangeTable::EraseOwners(absl::FunctionRef<bool(EntryId owner)> is_selected) {
+  for (const RangeRequest& waiter : GetWaiters()) {
+    if (is_selected(waiter.owner)) Cancel(waiter.id);
+  }
+  for (std::vector<RangeEntry>& entries : unindexed_) {
+    std::erase_if(entries, [&](const RangeEntry& entry) { return is_selected(entry.owner); });
+  }
+  std::erase_if(unindexed_, [](const auto& entries) { return entries.empty(); });
+  granted_.AppendEntriesOf(is_selected, erased_);
+  if (erased_.size() > kMaxImmediateRestoreCount) return;
+  for (const RangeEntry& entry : std::exchange(erased_, {})) Release(entry);
+}
+
 void RangeTable::ContinueWork(std::size_t step_count, Version version,
                               std::vector<Resolution>& resolutions) {
   std::size_t completed_count = 0;
-  for (; completed_count < step_count && !IsComplete(); ++completed_count) {
+  for (; completed_count < step_count && !erased_.empty(); ++completed_count) {
+    Release(erased_.back());
+    erased_.pop_back();
+    if (erased_.empty()) erased_.shrink_to_fit();
+  }
+  for (; completed_count < step_count && !unindexed_.empty(); ++completed_count) {
     InsertRestored(unindexed_.back().back());
     unindexed_.back().pop_back();
     if (unindexed_.back().empty()) unindexed_.pop_back();

@@ -74,8 +74,12 @@ class RangeTable {
   // Appends a request that was queued elsewhere, and wakes it.
   void Restore(RangeRequest waiter);
 
-  // Returns false while restored ranges are not yet indexed.
-  bool IsComplete() const { return unindexed_.empty(); }
+  // Removes the ranges and waiters of the selected handles. Beyond the first few ranges,
+  // ContinueWork does that.
+  void EraseOwners(absl::FunctionRef<bool(EntryId owner)> is_selected);
+
+  // Returns false while restored ranges are not yet indexed, or erased ones still are.
+  bool IsComplete() const { return unindexed_.empty() && erased_.empty(); }
   bool HasWork() const { return !IsComplete() || (queue_ && queue_->HasWokenWaiter()); }
   // Performs about `step_count` steps of O(log n) time. `version` is the record's.
   void ContinueWork(std::size_t step_count, Version version, std::vector<Resolution>& resolutions);
@@ -116,6 +120,7 @@ class RangeTable {
   RangeSet granted_;
   SessionLockIndex session_locks_;
   std::vector<std::vector<RangeEntry>> unindexed_;  // No element is empty.
+  std::vector<RangeEntry> erased_;                  // Still in `granted_`.
   std::unique_ptr<WaiterQueue> queue_;              // Null until a request waits.
   // The delayed waiters that have passed another. The release of a lock can block them again.
   absl::btree_set<std::pair<SessionId, EntryId>> passing_waiters_;

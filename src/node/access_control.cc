@@ -39,7 +39,11 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
     co_return persistent::FailRequest(Status::kAccessDenied, "user={:?} is not an administrator",
                                       user.name);
   }
-  if (request.has_cluster_status()) co_return co_await cluster_.GetClusterStatus();
+  if (request.has_cluster_status()) {
+    auto response = co_await cluster_.GetClusterStatus();
+    if (response) inspector_->AddAbsentNodes(*response->mutable_cluster_status());
+    co_return response;
+  }
   if (request.has_confirm_dead())
     co_return co_await cluster_.ConfirmDeath(request.confirm_dead().node_id());
   if (request.has_node_mode()) co_return co_await cluster_.SetNodeMode(request.node_mode());

@@ -20,7 +20,7 @@ class QueuedLock;
 }  // namespace godwit::proto::handover
 
 namespace godwit::proto::records {
-class Operation_Open;
+class Operation_Open;  // NOLINT(readability-identifier-naming): protoc names it.
 class OperationResult;
 }  // namespace godwit::proto::records
 

@@ -25,7 +25,8 @@ struct Options {
   std::size_t release_count_capacity = 8192;
   // A node returns a delegation that it has not used for one to two times this long.
   Duration delegation_idle_time = 5s;
-  // A master withdraws a registration that it has not needed for one to two times this long.
+  // A node gives up a registration or a migrated record whose scope exceeds its claims, once it has
+  // not used that for one to two times this long. Its silence would otherwise block the file.
   Duration registration_idle_time = 5s;
   // A client that has not acknowledged a lease break by then loses the lease. That of Windows.
   Duration lease_break_timeout = 35s;

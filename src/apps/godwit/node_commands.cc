@@ -20,11 +20,26 @@ void PrintStatusJson(const proto::ClusterStatusResponse& status) {
         {"smb_address", node.smb_address()}};
     if (!node.fencing_error().empty()) entry["fencing_error"] = node.fencing_error();
     if (!node.storage_error().empty()) entry["storage_error"] = node.storage_error();
+    if (node.has_absence()) {
+      entry["blocked"] = {{"record_count", node.absence().record_count()},
+                          {"is_complete", node.absence().is_complete()}};
+    }
     nodes.push_back(std::move(entry));
   }
   PrintJson({{"generation", status.generation()},
              {"recovery_master", status.recovery_master()},
              {"nodes", std::move(nodes)}});
+}
+
+void PrintAbsence(std::uint32_t node_id, const proto::ClusterStatusResponse::Absence& absence) {
+  fmt::print(
+      "\nNode {} does not answer. Requests wait if they conflict with its use of {} files and "
+      "names; `godwit who PATH` shows that use.\n",
+      node_id, absence.record_count());
+  if (absence.is_complete()) return;
+  fmt::print(
+      "It failed together with another node, so the files of which it was the master wait "
+      "too.\n");
 }
 
 void PrintStatusTable(const proto::ClusterStatusResponse& status) {
@@ -40,6 +55,7 @@ void PrintStatusTable(const proto::ClusterStatusResponse& status) {
   for (const auto& node : status.nodes()) {
     if (!node.storage_error().empty())
       fmt::print("\nNode {} {}\n", node.id(), EscapeText(node.storage_error()));
+    if (node.has_absence()) PrintAbsence(node.id(), node.absence());
     if (node.fencing_error().empty()) continue;
     fmt::print(
         "\nNode {0} keeps its locks because fencing failed: {1}\n"

@@ -153,6 +153,33 @@ void PrintSessionJson(const Report& report) {
   PrintReportJson(report, {{"sessions", std::move(sessions)}});
 }
 
+boost::json::array ConvertBoundsToJson(const Report& report) {
+  boost::json::array bounds;
+  for (const Report::Bound& bound : report.bounds()) {
+    bounds.push_back({{"node", bound.node_id()},
+                      {"is_complete", bound.is_complete()},
+                      {"access", FormatAccess(bound.access(), "")},
+                      {"share_mode", FormatAccess(bound.share_mode(), "")},
+                      {"has_exclusive_locks", bound.has_exclusive_locks()}});
+  }
+  return bounds;
+}
+
+void PrintBounds(const Report& report) {
+  for (const Report::Bound& bound : report.bounds()) {
+    const std::string use =
+        bound.is_complete()
+            ? fmt::format("access {}, share mode {}{}", FormatAccess(bound.access(), "-"),
+                          FormatAccess(bound.share_mode(), "-"),
+                          bound.has_exclusive_locks() ? " and exclusive locks" : "")
+            : "any access";
+    fmt::print(
+        "Node {} does not answer, and may have this file open with {}.\n"
+        "Conflicting requests wait until it answers or is declared dead.\n\n",
+        bound.node_id(), use);
+  }
+}
+
 }  // namespace
 
 void PrintSessions(const Report& report, bool is_json) {
@@ -177,8 +204,10 @@ void PrintHandles(const Report& report, bool is_json) {
         {{"handles", ConvertToJson(listing.handles)},
          {"locks", ConvertToJson(listing.locks)},
          {"waiters", ConvertToJson(listing.waiters)},
+         {"bounds", ConvertBoundsToJson(report)},
          {"is_truncated", std::ranges::any_of(report.sessions(), &Report::Session::is_truncated)}});
   }
+  PrintBounds(report);
   if (listing.handles.empty()) return fmt::print("No open handle was found.\n");
   PrintRows({"HANDLE", "USER", "CLIENT", "NODE", "ACCESS", "SHARE MODE", "AGE", "PATH"},
             listing.handles);

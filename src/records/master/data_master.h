@@ -56,6 +56,8 @@ class DataMaster {
   void SendResolution(const locking::Resolution& resolution, Version version);
   void ScheduleVacuum();
   void VacuumRecords();
+  void ScheduleIdleCheck();
+  void ReturnIdleRecords();
 
   Environment environment_;
   Options options_;
@@ -65,6 +67,8 @@ class DataMaster {
 
   RecordStore store_;
   Timer vacuum_timer_;
+  Timer idle_timer_;
+  bool is_used_ = false;  // Since the last idle check.
   std::set<RecordKey> keys_with_work_;
   RecordKey last_work_key_;
   Timer work_timer_;

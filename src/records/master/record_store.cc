@@ -74,6 +74,21 @@ std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
   return removed;
 }
 
+std::vector<RecordKey> RecordStore::ListIdleKeys() {
+  std::vector<RecordKey> keys;
+  for (const RecordKey& key : recent_keys_) {
+    const auto entry = records_.find(key);
+    if (entry == records_.end() || !entry->second) continue;
+    Record& record = *entry->second;
+    if (std::exchange(record.is_used, false)) continue;
+    const FileClaims* file = claims_.Find(key);
+    locking::Scope needed = file != nullptr ? file->GetScope() : locking::Scope();
+    WidenScope(needed);
+    if (!needed.Covers(record.scope)) keys.push_back(key);
+  }
+  return keys;
+}
+
 std::unique_ptr<Record> RecordStore::BuildFromClaims(const RecordKey& key) {
   auto record = std::make_unique<Record>();
   record->sequence_number = first_sequence_number_;
@@ -87,6 +102,7 @@ std::unique_ptr<Record> RecordStore::BuildFromClaims(const RecordKey& key) {
 }
 
 void RecordStore::MarkRecent(const RecordKey& key, Record& record) {
+  record.is_used = true;
   if (!std::exchange(record.is_recent, true)) recent_keys_.push_back(key);
 }
 

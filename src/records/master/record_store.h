@@ -48,6 +48,10 @@ class RecordStore {
   bool Contains(const RecordKey& key) const { return records_.contains(key); }
   std::size_t GetSize() const { return records_.size(); }
 
+  // Returns the keys of the recent records that were not used since the previous call, and whose
+  // scopes exceed what this node's claims need.
+  std::vector<RecordKey> ListIdleKeys();
+
   bool NeedsVacuum() const { return recent_keys_.size() > recent_record_capacity_; }
 
   // Visits a batch of the least recently used records. Makes them implied where possible, removes

@@ -1,5 +1,7 @@
 #include "records/master/registrations.h"
 
+#include <algorithm>
+
 #include "records/protocol/operation_scope.h"
 
 namespace godwit::records {
@@ -122,9 +124,22 @@ void Registrations::ScheduleIdleCheck() {
 void Registrations::WithdrawIdleRegistrations() {
   boost::unordered::erase_if(registrations_, [&](auto& entry) {
     auto& [key, registration] = entry;
-    if (std::exchange(registration.is_used, false) || claims_.Find(key) != nullptr) return false;
-    SendRegistration(key, {});
-    return true;
+    if (std::exchange(registration.is_used, false)) return false;
+    const FileClaims* file = claims_.Find(key);
+    if (file == nullptr) {
+      SendRegistration(key, {});
+      return true;
+    }
+    // The claims lack the waiters.
+    if (!registration.is_widened ||
+        std::ranges::any_of(file->handles, &HandleClaim::pending_request_count)) {
+      return false;
+    }
+    locking::Scope needed = file->GetScope();
+    WidenScope(needed);
+    if (needed.Covers(registration.scope) || !registration.scope.Covers(needed)) return false;
+    SendRegistration(key, registration.scope = std::move(needed));
+    return false;
   });
   ScheduleIdleCheck();
 }

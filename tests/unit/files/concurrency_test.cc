@@ -40,7 +40,8 @@ class NameRace {
     cluster_.RunUntilIdle();
     ExpectDistinctNames(*cluster_.volume.FindInode("/share"));
     EXPECT_EQ(clients_[0].service.GetHandleCount(), 0);
-    cluster_.simulation.RunFor(70s);  // Until the idle directories are closed.
+    // Until the idle directories are closed. Background work can use one in the first minute.
+    cluster_.simulation.RunFor(130s);
     EXPECT_EQ(clients_[0].process.GetDescriptorCount(), 1);
     cluster_.LosePower();
   }

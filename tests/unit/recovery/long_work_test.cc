@@ -49,6 +49,27 @@ TEST_F(LongWorkTest, CloseReleasesManyLocksInPortions) {
   EXPECT_EQ(GetRecordSize(0), 2);
 }
 
+TEST_F(LongWorkTest, DeathErasesManyLocksInPortions) {
+  const Handle other = Open(0);
+  LockManyRanges(Open(2));
+  Waiter& waiter = StartWaiter(other);
+  CrashNode(2);
+  StartRecovery();
+  EXPECT_GT(GetRecordSize(0), kLockCount / 2);
+  RunUntilIdle();
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+  EXPECT_EQ(GetRecordSize(0), 2);
+}
+
+TEST_F(LongWorkTest, DeathOfAnotherOpenerRebuildsNoLargeRecord) {
+  LockManyRanges(Open(0));
+  Open(2);
+  CrashNode(2);
+  StartRecovery();
+  EXPECT_TRUE(GetRecords(0).GetStore().Find(key)->table.IsComplete());
+  EXPECT_EQ(GetRecordSize(0), kLockCount + 1);
+}
+
 TEST_F(LongWorkTest, RecoveryIndexesALargeRecordAfterTheThawAndGrantsNothingBefore) {
   const Handle other = Open(0);
   const Handle holder = Open(1);

@@ -97,6 +97,20 @@ TEST_P(SilentReaderTest, DelaysAWriterButNoReader) {
   EXPECT_TRUE(writer.GetResult());
 }
 
+TEST_F(SuspicionTest, IdleWriterDelaysNoReader) {
+  for (const int node : {0, 2}) {
+    SCOPED_TRACE(node);
+    SelectKeyOf(0);
+    Close(Open(node, kDenyAll));
+    Open(node, kReader);
+    simulation.RunFor(11s);
+    SilenceNode(node);
+    EXPECT_TRUE(CanRead(Open(3, kReader)));
+    ResumeNode(node);
+    RunUntilIdle();
+  }
+}
+
 TEST_F(SuspicionTest, MigratedReaderNeedsARoundTripToWrite) {
   Close(Open(2, kReader));
   Close(Open(2, kDenyAll));

@@ -15,6 +15,11 @@ constexpr std::uint64_t kJoinBarrierId = 0;
 constexpr Duration kClosePollInterval = 1ms;
 constexpr Duration kEvictedUsePollInterval = 250ms;
 
+bool HasUse(const MemberPoll::Responses& responses) {
+  return std::ranges::any_of(responses,
+                             [](const auto& response) { return response.second.is_in_use(); });
+}
+
 }  // namespace
 
 RenameBarriers::Operation::Operation(RenameBarriers& barriers)
@@ -89,7 +94,7 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
     barrier_removal_.NotifyAll();
   } else if (request.has_join()) {
     // This node has seen the joiner's view, so HandleView has already sent its barriers.
-    poll_.SendResponse(sender, request.request_id(), {});
+    poll_.SendResponse(sender, request.request_id(), MakeJoinResponse());
   }
 }
 
@@ -103,7 +108,7 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
   raise.mutable_raise_barrier()->set_barrier_id(barrier_id);
   raise.mutable_raise_barrier()->set_path(directory);
   records::ScopedLock barrier([this, barrier_id] { LowerBarrier(barrier_id); });
-  const bool is_in_use = co_await AskForUse(raise);
+  const bool is_in_use = HasUse(co_await AskLeaseHolders(raise));
   environment_.counters.Increment("files.barriers_raised");
 
   // The check needs its own round: until all nodes have the barrier, one of them can move a file
@@ -112,28 +117,27 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
   co_return barrier;
 }
 
-Task<bool> RenameBarriers::AskForUse(const proto::FilesMessage& request) {
-  const auto outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
-                                                 std::nullopt, /*needs_lease=*/true);
-  co_return std::ranges::any_of(outcome.responses,
-                                [](const auto& response) { return response.second.is_in_use(); });
+Task<MemberPoll::Responses> RenameBarriers::AskLeaseHolders(const proto::FilesMessage& request) {
+  auto outcome = co_await poll_.AskMembers([&request](NodeId) { return request; }, std::nullopt,
+                                           /*needs_lease=*/true);
+  co_return std::move(outcome.responses);
+}
+
+// A member answers for the nodes that were evicted when it got the request, so the request is
+// repeated if another one has left since.
+Task<MemberPoll::Responses> RenameBarriers::AskOnBehalfOfEvicted(proto::FilesMessage request) {
+  while (true) {
+    const std::vector<Member> members = poll_.GetView().members;
+    MemberPoll::Responses responses = co_await AskLeaseHolders(request);
+    const auto is_member = [this](Member member) { return poll_.GetView().HasMember(member); };
+    if (std::ranges::all_of(members, is_member)) co_return responses;
+  }
 }
 
 Task<bool> RenameBarriers::IsInUse(std::string directory) {
   proto::FilesMessage check;
   check.set_check_use(std::move(directory));
-  // A member answers for the nodes that were evicted when it got the request.
-  while (true) {
-    const std::vector<Member> evicted = poll_.GetView().evicted;
-    const std::vector<Member> live_members = poll_.GetLiveMembers();
-    if (co_await AskForUse(check)) co_return true;
-    const auto was_evicted = [&](Member member) { return std::ranges::count(evicted, member) > 0; };
-    if (std::ranges::all_of(live_members, [&](Member member) {
-          return poll_.GetView().HasMember(member) || was_evicted(member);
-        })) {
-      co_return false;
-    }
-  }
+  co_return HasUse(co_await AskOnBehalfOfEvicted(std::move(check)));
 }
 
 bool RenameBarriers::HasEvictedUse(std::string_view directory) {
@@ -155,9 +159,35 @@ Task<> RenameBarriers::DrainOperations() {
 Task<> RenameBarriers::JoinCluster() {
   proto::FilesMessage request;
   request.set_join(true);
-  co_await poll_.AskMembers(std::move(request));
+  bool knows_barriers = false;
+  for (const auto& [node, response] : co_await AskOnBehalfOfEvicted(request)) {
+    knows_barriers |= response.has_joined();
+    for (const auto& entry : response.evicted_barriers()) {
+      const std::vector<Member>& evicted = poll_.GetView().evicted;
+      const auto owner =
+          std::ranges::find(evicted, static_cast<NodeId>(entry.owner_id()), &Member::id);
+      if (owner != evicted.end())
+        barriers_[{*owner, entry.barrier().barrier_id()}] = entry.barrier().path();
+    }
+  }
+  // If every member is joining, only the evicted nodes know their barriers.
+  if (!knows_barriers && !poll_.GetView().evicted.empty()) co_await poll_.AskMembers(request);
   barriers_.erase({environment_.self, kJoinBarrierId});
   barrier_removal_.NotifyAll();
+}
+
+MemberPoll::Response RenameBarriers::MakeJoinResponse() const {
+  MemberPoll::Response response;
+  response.set_has_joined(!barriers_.contains({environment_.self, kJoinBarrierId}));
+  for (const auto& [key, directory] : barriers_) {
+    const auto& [owner, barrier_id] = key;
+    if (poll_.GetView().HasMember(owner)) continue;
+    auto& entry = *response.add_evicted_barriers();
+    entry.set_owner_id(ToInteger(owner.id));
+    entry.mutable_barrier()->set_barrier_id(barrier_id);
+    entry.mutable_barrier()->set_path(directory);
+  }
+  return response;
 }
 
 // With `must_wait`, the answer "not in use" follows the operations and closes below `directory`.

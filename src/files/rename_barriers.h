@@ -75,10 +75,12 @@ class RenameBarriers {
  private:
   using BarrierKey = std::pair<Member, std::uint64_t>;
 
-  Task<bool> AskForUse(const proto::FilesMessage& request);
+  Task<MemberPoll::Responses> AskLeaseHolders(const proto::FilesMessage& request);
+  Task<MemberPoll::Responses> AskOnBehalfOfEvicted(proto::FilesMessage request);
   Task<bool> IsInUse(std::string directory);
   bool HasEvictedUse(std::string_view directory);
   Task<> JoinCluster();
+  MemberPoll::Response MakeJoinResponse() const;
   Task<> CheckUse(Member sender, std::uint64_t request_id, std::string directory, bool must_wait);
   bool HasOperationBelow(std::string_view directory) const;
   Task<> RespondWhenDrained(Member sender, std::uint64_t request_id);

@@ -121,6 +121,29 @@ TEST_F(FileClusterTest, DirectoryRenameDelaysOpensOfMembersAndJoiners) {
   EXPECT_EQ(GetStatus(joiner_open.GetResult()), kObjectPathNotFound);
 }
 
+TEST_F(FileClusterTest, JoinerLearnsAnEvictedNodesBarrierFromTheMembers) {
+  volume.WriteFile("/share/directory/file", "");
+  CrashNode(2);
+  PublishView();
+  const auto stall = StallCalls(1, FileOperation::kRename);
+  Future rename(second.StartRename("directory", "moved"));
+  RunUntilIdle();
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  StartNode(2);
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  Client joiner = Connect(2);
+  EXPECT_EQ(joiner.TryOpen("file"), kSuccess);
+  Future open(joiner.StartOpen("directory/file", {}));
+  simulation.RunFor(5s);
+  EXPECT_FALSE(open.IsReady());
+  EXPECT_GT(joiner.GetCount("files.barrier_waits"), 0);
+  CrashNode(1);
+  simulation.EndStall(stall);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_TRUE(open.IsReady());
+}
+
 TEST_F(FileClusterTest, RefusedDirectoryRenameDelaysNoOpen) {
   volume.WriteFile("/share/directory/file", "");
   volume.WriteFile("/share/other/file", "");

@@ -25,6 +25,19 @@ progress. A first logon only adds records, so its transaction now writes another
 nothing. Both kinds compare both keys, so they remain serializable. Concurrent logons share a transaction of
 about 512 keys.
 
+A simulated test registers 30,000 users on three nodes, each on two at once, and asserts that no tree is invalidated.
+With a real controller, 2,000 users in 300 groups logged on to two nodes at 500 a second, while a client locked a
+range on one of them. The machine had 32 cores and a load of 75 to 90, so the times are upper bounds:
+
+| | Record thread per logon | Lock p50, p99 before | During |
+|---|---|---|---|
+| Each group's GID read from the store, three times | 1.16 ms | 0.38, 1.9 ms | 0.47, 8.7 ms |
+| With a cache of SIDs and IDs | 1.02 ms | 0.24, 0.7 ms | 0.52, 7.4 ms |
+
+**Wrong guess:** that those lookups were most of the time. A profile is flat: wake-ups, allocation, sorting the SIDs
+and building the token. The figure includes the connection, the tree connect, the locks, and applying the other node's
+transactions. It has not been measured on a quiet machine, or for a whole minute.
+
 **IDs after a restore.** Consecutive allocation would give a user a new UID after an older backup had removed
 its mapping, and so take away its own files. A hash of the SID has about three collisions among 30,000 users,
 and after a restore could give one user's ID to another. So the allocator, which no restore replaces, reserves

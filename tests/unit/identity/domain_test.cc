@@ -40,7 +40,7 @@ class DomainTest : public IdentityTest {
 };
 
 TEST_F(DomainTest, FirstLogonsShareTransactionsAndInvalidateNoTree) {
-  constexpr int kUserCount = 3000;
+  constexpr int kUserCount = 30'000;
   GrantWriteAccess("*");
   const std::uint64_t version = services[1].GetVersion();
   std::list<Future<Result<TicketLogon, std::string>>> logons;

@@ -53,6 +53,9 @@ crosses the network, in parts of 2,048 names, and that a dead node's values must
   node. The holder verifies its read instead.
 - In the Spin model, granting claims before the markers was harmless with three nodes: the new master's own
   confirmation updates the second one. It takes four.
+- A sole member seemed to need no confirmation, because a takeover needs a majority. But a node that is cut off
+  can evict that majority through the log, without ever learning that it was suspected. It then served values
+  that were five seconds out of date, in one simulator seed of several thousand. The model has no evictions.
 - The simulator found a page that listed one name twice, when a scan overlapped a change of case.
 - `share refresh` needs two rounds: after one, a node can have cached a path again from a master that had
   not yet discarded it.

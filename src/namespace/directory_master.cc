@@ -169,7 +169,15 @@ void DirectoryMaster::HandleMarker(NodeId sender, records::Epoch epoch) {
 }
 
 void DirectoryMaster::HandleView(const cluster_log::View& view) {
+  const std::uint64_t peer_loss_count = GetPeerLossCount();
   const std::vector<NodeId> dead_nodes = takeovers_.HandleView(view);
+  if (GetPeerLossCount() != peer_loss_count) {
+    for (const records::RecordKey& key : store_.ListKeys()) {
+      DirectoryRecord& record = *store_.FindRecord(key);
+      record.is_provisional = true;
+      record.ClearEntries(store_.TakeStamp());
+    }
+  }
   std::vector<NodeId> stopped_nodes = dead_nodes;
   for (const Member member : view.evicted) {
     if (!takeovers_.CanAnswerClients(member.id)) stopped_nodes.push_back(member.id);

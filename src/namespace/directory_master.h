@@ -16,7 +16,7 @@ class DirectoryMaster {
       : environment_(environment),
         buckets_(buckets),
         outbox_(outbox),
-        takeovers_(buckets),
+        takeovers_(environment.self.id, buckets),
         store_(environment, storage, max_byte_count),
         queries_(environment, store_, outbox, match_pattern) {}
 
@@ -25,6 +25,7 @@ class DirectoryMaster {
   void HandleView(const cluster_log::View& view);
   void HandleBucketChange();
 
+  std::uint64_t GetPeerLossCount() const { return takeovers_.GetPeerLossCount(); }
   void DiscardVolume(std::uint32_t file_system_id);
   std::size_t GetByteCount() const { return store_.GetByteCount(); }
 

@@ -18,7 +18,8 @@ Task<> GenerationConfirmer::ConfirmGeneration() {
 
 void GenerationConfirmer::HandleMessage(NodeId sender, const wire::NamesMessage& message) {
   if (message.ping() != 0) outbox_.GetMessage(sender).set_pong(message.ping());
-  if (message.pong() <= last_pong_) return;
+  // A node that is not yet active may have its bucket map from this node alone.
+  if (message.pong() <= last_pong_ || !buckets_.IsActive(sender)) return;
   last_pong_ = message.pong();
   preferred_peer_ = sender;
   progress_.NotifyAll();
@@ -37,6 +38,7 @@ void GenerationConfirmer::PingAllPeers() {
   for (const NodeId node : buckets_.GetMasters()) {
     if (node != environment_.self.id) outbox_.GetMessage(node).set_ping(last_ping_);
   }
+  if (HasPeer()) timer_.Start(kPingTimeout, [this] { PingAllPeers(); });
 }
 
 }  // namespace godwit::names

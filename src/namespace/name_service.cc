@@ -202,9 +202,12 @@ Task<Answer> NameService::SendRequest(const DirectoryId& directory, std::string_
     wire::Request& request = AddRequest(directory, key);
     request.set_id(++last_request_id_);
     set_body(request);
-    if (auto answer = co_await AwaitAnswer(directory.key, last_request_id_)) {
-      co_return *std::move(answer);
-    }
+    const bool is_claim = request.has_claim();
+    const std::uint64_t peer_loss_count = master_.GetPeerLossCount();
+    auto answer = co_await AwaitAnswer(directory.key, last_request_id_);
+    if (answer && master_.GetPeerLossCount() == peer_loss_count) co_return *std::move(answer);
+    // No peer has confirmed the answer. A claim stands even so, but its value may be outdated.
+    if (answer && is_claim) co_return Answer{.stamp = answer->stamp};
     environment_.counters.Increment("names.repeated_requests");
   }
 }

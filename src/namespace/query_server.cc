@@ -106,13 +106,15 @@ void QueryServer::ListNames(const Query& query) {
   const auto is_match = [&](const std::string& spelling) {
     return match_pattern_(list.pattern(), spelling);
   };
+  // A match takes time in proportion to the pattern's length.
+  const std::size_t max_examined_count = kMaxExaminedEntryCount / (1 + list.pattern().size() / 16);
   std::size_t examined_count = 0;
   const EntryTable::Candidates& candidates = entries.GetCandidates();
   for (auto candidate = candidates.lower_bound(query.request.key()); candidate != candidates.end();
        ++candidate) {
     const bool is_selected = std::ranges::any_of(candidate->second.spellings, is_match);
     const bool is_full = std::cmp_greater_equal(reply.entries_size(), list.max_entry_count());
-    if (++examined_count > kMaxExaminedEntryCount || (is_selected && is_full)) {
+    if (++examined_count > max_examined_count || (is_selected && is_full)) {
       return reply.set_next_key(candidate->first);
     }
     if (!is_selected) continue;

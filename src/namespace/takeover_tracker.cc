@@ -1,6 +1,7 @@
 #include "namespace/takeover_tracker.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace godwit::names {
 
@@ -13,12 +14,18 @@ std::vector<NodeId> TakeoverTracker::HandleView(const cluster_log::View& view) {
       StopAwaiting(member.id, epoch_);
     }
   }
+  has_just_lost_peers_ = !std::ranges::includes(view.members, view_.members) &&
+                         std::ranges::none_of(buckets_.GetMasters(), [this](NodeId node) {
+                           return node != self_ && buckets_.IsActive(node);
+                         });
+  if (has_just_lost_peers_) ++peer_loss_count_;
   view_ = view;
   return dead_nodes;
 }
 
 std::vector<NodeId> TakeoverTracker::HandleBucketChange() {
-  const records::Epoch previous_epoch = std::exchange(epoch_, buckets_.GetEpoch());
+  records::Epoch previous_epoch = std::exchange(epoch_, buckets_.GetEpoch());
+  if (std::exchange(has_just_lost_peers_, false)) previous_epoch = {};
   if (buckets_.GetLastMoveEpoch() <= previous_epoch) return {};
   std::vector<NodeId> nodes = buckets_.GetParticipants();
   takeovers_.push_back({previous_epoch, epoch_, {nodes.begin(), nodes.end()}});
@@ -43,7 +50,7 @@ bool TakeoverTracker::CanAnswerClients(NodeId node) const {
 
 const TakeoverTracker::Takeover* TakeoverTracker::FindTakeover(
     const records::RecordKey& key) const {
-  for (const Takeover& takeover : takeovers_) {
+  for (const Takeover& takeover : takeovers_ | std::views::reverse) {
     const records::Epoch moved = buckets_.GetMoveEpoch(key);
     if (takeover.previous_epoch < moved && moved <= takeover.epoch) return &takeover;
   }

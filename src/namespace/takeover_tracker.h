@@ -12,12 +12,16 @@ namespace godwit::names {
 // marker once it has the new bucket map, has given up its holds, and has restored its claims.
 class TakeoverTracker {
  public:
-  explicit TakeoverTracker(const records::BucketMap& buckets) : buckets_(buckets) {}
+  TakeoverTracker(NodeId self, const records::BucketMap& buckets)
+      : self_(self), buckets_(buckets) {}
 
   // Returns the nodes that `view` declares dead.
   std::vector<NodeId> HandleView(const cluster_log::View& view);
   // Returns the nodes to ask for a marker.
   std::vector<NodeId> HandleBucketChange();
+  // Counts the views that removed this node's last active peer. The removed nodes can have taken
+  // its buckets over before, and no member is left to tell it. So all of them count as moved.
+  std::uint64_t GetPeerLossCount() const { return peer_loss_count_; }
   void HandleMarker(NodeId sender, records::Epoch epoch);
 
   // Returns true if a node may have a claim that this one does not know.
@@ -41,10 +45,13 @@ class TakeoverTracker {
   const Takeover* FindTakeover(const records::RecordKey& key) const;
   void StopAwaiting(NodeId node, records::Epoch epoch);
 
+  NodeId self_;
   const records::BucketMap& buckets_;
   cluster_log::View view_;
   records::Epoch epoch_{};
   std::vector<Takeover> takeovers_;
+  std::uint64_t peer_loss_count_ = 0;
+  bool has_just_lost_peers_ = false;
 };
 
 }  // namespace godwit::names

@@ -37,6 +37,9 @@ void NameClusterTest::Node::ApplyView(const cluster_log::View& new_view) {
   if (new_view.generation <= view.generation) return;
   view = new_view;
   buckets.ApplyView(view);
+  if (view.generation == Generation{1}) {
+    buckets.ActivatePresence(buckets.GetEpoch(), buckets.GetPresence());
+  }
   names.HandleView(view);
 }
 

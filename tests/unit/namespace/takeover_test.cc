@@ -46,6 +46,25 @@ TEST_F(TakeoverTest, KeepsAnOutdatedMasterFromAnsweringItsOwnClient) {
   EXPECT_EQ(DescribeAnswer(lookup.GetResult()), "unknown");
 }
 
+TEST_F(TakeoverTest, DiscardsItsValuesWhenItEvictsAllWhoSuspectedIt) {
+  CacheValue(1, "a", "old");
+  IsolateNode(0);
+  SuspectNode(0);
+  std::ignore = ClaimEntry(1, "a");
+  Future lookup(StartLookUp(0, "a"));
+  RunUntilIdle();
+
+  view.evicted.assign(view.members.begin() + 1, view.members.end());
+  view.members.resize(1);
+  PublishView();
+  EXPECT_EQ(DescribeAnswer(lookup.GetResult()), "unknown");
+  CacheValue(0, "a", "old");
+  EXPECT_EQ(GetState(0, "a"), "unknown");
+  for (int node = 1; node < kNodeCount; ++node) DeclareNodeDead(node);
+  CacheValue(0, "a", "new");
+  EXPECT_EQ(GetState(0, "a"), "new");
+}
+
 TEST_F(TakeoverTest, AsksOtherPeersIfTheWitnessIsSilent) {
   CacheValue(1, "a", "old");
   IsolateNode(1);

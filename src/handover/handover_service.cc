@@ -130,7 +130,12 @@ std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view serve
 
 std::optional<NodeId> HandoverService::FindMovedSession(sessions::SessionId id) const {
   const auto entry = moved_sessions_.find(id);
-  return entry == moved_sessions_.end() ? std::nullopt : std::optional(entry->second);
+  if (entry != moved_sessions_.end()) return entry->second;
+  // A node that joined beside an unfenced one lacks its announcement, so any session may be there.
+  if (context_.settled_generation != Generation{} || context_.view.evicted.empty()) {
+    return std::nullopt;
+  }
+  return context_.view.evicted.front().id;
 }
 
 std::string HandoverService::GetClientAddress(NodeId node) const {

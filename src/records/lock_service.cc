@@ -174,10 +174,11 @@ Task<Status> LockService::Close(HandleClaim& handle,
       });
   if (!is_retained) co_return status;
 
+  bool is_removed = false;
   if (handle.open.state == OpenState::kUnlinking) {
     const locking::LinkState link = *FindLinkState(handle);
     status = co_await unlink(link);
-    const bool is_removed = status == Status::kSuccess || status == Status::kObjectNameNotFound;
+    is_removed = status == Status::kSuccess || status == Status::kObjectNameNotFound;
     // Otherwise another closing handle could restore the deletion in a recovery, and apply it to a
     // new file with the same name and inode.
     std::ignore =
@@ -189,6 +190,8 @@ Task<Status> LockService::Close(HandleClaim& handle,
   wire::Operation remove;
   remove.set_remove(id);
   std::ignore = co_await router_.Execute(key, std::move(remove));
+  // Another node's new file can get the inode number, and must not wait if this node is silent.
+  if (is_removed) router_.ReturnRecord(key);
   co_return status;
 }
 

@@ -46,6 +46,9 @@ class Router {
   void Thaw();
   bool IsFrozen() const { return is_frozen_; }
 
+  // Does nothing unless the record has migrated here.
+  void ReturnRecord(const RecordKey& key) { data_master_.ReturnRecord(key); }
+
   // Returns false only if the data master has applied every release by the handle `owner`.
   bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
 

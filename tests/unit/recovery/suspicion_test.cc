@@ -111,6 +111,15 @@ TEST_F(SuspicionTest, IdleWriterDelaysNoReader) {
   }
 }
 
+TEST_F(SuspicionTest, DeletedFilesKeyIsFreeForANewFile) {
+  const Handle handle = Open(2, kDenyAll);
+  ASSERT_EQ(simulation.RunTask(handle.service.UpdateLink(handle.claim, {true})), Status::kSuccess);
+  Close(handle);
+  RunUntilIdle();
+  SilenceNode(2);
+  EXPECT_EQ(Probe(3), Status::kSuccess);
+}
+
 TEST_F(SuspicionTest, MigratedReaderNeedsARoundTripToWrite) {
   Close(Open(2, kReader));
   Close(Open(2, kDenyAll));

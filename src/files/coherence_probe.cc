@@ -36,6 +36,8 @@ SystemResult<bool> HasContent(FileSystem& file_system, Descriptor file, const st
 }  // namespace
 
 Coherence SelectLookupCoherence(const MountInfo& mount, const FileMetadata& directory) {
+  // Around another host's truncation, its answer to a lookup can have an outdated size.
+  if (mount.type == "fuse.ceph-fuse") return Coherence::kEnforced;
   return mount.type.starts_with("fuse") && directory.birth_time == WallTime()
              ? Coherence::kSkipped
              : Coherence::kEnforced;

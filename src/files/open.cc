@@ -109,7 +109,7 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   if (const auto time = std::exchange(options.version_time, std::nullopt)) {
     const auto version = co_await ConnectVersion(tree, *time);
     if (!version) co_return Fail(version.error());
-    co_return co_await Open(**version, path, std::move(options));
+    co_return co_await Open(**version, path, options);
   }
   if (!options.stream_name.empty())
     co_return co_await OpenStream(*this, *context_, tree, path, options);

@@ -23,10 +23,12 @@ insert_defect(recovery/report.cc
   "records_.GetClaims().VisitFiles("
   [[static bool has_dropped_claim = false;
     if (HasDefect("dropped-claim") && self_ == NodeId{0} && !has_dropped_claim) {
-      // Drops the node's oldest exclusive lock, which its session holds until the end of the run.
+      // Drops the oldest exclusive lock of a record that is being rebuilt. Its session holds that
+      // lock until the end of the run.
       records::HandleClaim* holder = nullptr;
       locking::RangeEntry oldest;
-      records_.GetClaims().VisitFiles([&](const RecordKey&, records::FileClaims& file) {
+      records_.GetClaims().VisitFiles([&](const RecordKey& key, records::FileClaims& file) {
+        if (buckets.IsCurrent(key, epoch) || records_.GetStore().Contains(key)) return;
         file.ExportContents(exported_claims_);
         for (const locking::RangeEntry& entry : exported_claims_.ranges) {
           if (entry.lock.mode != locking::RangeMode::kExclusive) continue;

@@ -1,5 +1,8 @@
 #include "platform/network/client_socket.h"
 
+#include <atomic>
+#include <deque>
+
 #include <gmock/gmock.h>
 
 #include "platform/network/connection_registry.h"

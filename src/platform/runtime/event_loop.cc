@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <thread>
 
 #include <sys/eventfd.h>
 
@@ -16,6 +17,10 @@ namespace {
 constexpr Duration kPostedCallbackTimeLimit = 500us;
 // epoll's clock stops while the host is suspended, so a longer wait could overrun a deadline.
 constexpr Duration kMaxPollTimeout = 1s;
+constexpr Duration kBusyPollDuration = 200us;
+// A poll that takes this long has given the core to another thread, so the host has none to spare.
+constexpr Duration kContendedPollDuration = 500us;
+constexpr Duration kBusyPollBackoff = 20ms;
 // Marks an event that has no watcher.
 constexpr int kNoDescriptor = -1;
 
@@ -59,7 +64,7 @@ bool EventLoop::RunIteration() {
 void EventLoop::BeginIteration() {
   const CurrentLoopScope scope(*this);
   TakeRemoteCallbacks();
-  WaitForEvents(GetPollTimeout());
+  WaitForWork();
   RunReadyWork();
 }
 
@@ -154,6 +159,28 @@ Duration EventLoop::GetPollTimeout() const {
   if (work_time == Time::min()) return 0s;
   const Time now = GetTime();
   return std::clamp(work_time, now, now + kMaxPollTimeout) - now;
+}
+
+void EventLoop::WaitForWork() {
+  const Duration timeout = GetPollTimeout();
+  if (timeout == 0s || iteration_start_ < next_busy_poll_time_) return WaitForEvents(timeout);
+  const Time start_time = GetTime();
+  if (was_wait_short_ && BusyPoll(start_time)) return;
+  WaitForEvents(GetPollTimeout());
+  // The duration includes the wake-up.
+  was_wait_short_ = GetTime() - start_time < 2 * kBusyPollDuration;
+}
+
+bool EventLoop::BusyPoll(Time start_time) {
+  const Time deadline = std::min(start_time + kBusyPollDuration, GetNextWorkTime());
+  for (Time now = start_time; now < deadline;) {
+    WaitForEvents(0s);
+    if (!pending_events_.empty() || !remote_callbacks_.IsEmpty()) return true;
+    std::this_thread::yield();
+    const Time previous_time = std::exchange(now, GetTime());
+    if (now - previous_time > kContendedPollDuration) next_busy_poll_time_ = now + kBusyPollBackoff;
+  }
+  return false;
 }
 
 void EventLoop::WaitForEvents(Duration timeout) {

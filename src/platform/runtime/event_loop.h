@@ -66,6 +66,9 @@ class EventLoop final : public Scheduler {
   // The current or next Run returns once the callbacks posted so far have run.
   void Stop();
 
+  // From now on, while work arrives in short intervals, the loop polls for that long before it
+  // sleeps. This saves wake-ups at the cost of a core; see journal/io-threads.md.
+  void EnableBusyPolling() { next_busy_poll_time_ = Time::min(); }
   // Returns the total duration of the finished iterations, except nested ones, without their waits.
   Duration GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
 
@@ -98,6 +101,9 @@ class EventLoop final : public Scheduler {
   };
 
   Duration GetPollTimeout() const;
+  void WaitForWork();
+  // Returns true if there is work.
+  bool BusyPoll(Time start_time);
   void WaitForEvents(Duration timeout);
   void RunReadyWork();
   void DispatchEvents();
@@ -119,6 +125,8 @@ class EventLoop final : public Scheduler {
   std::vector<Callback> running_callbacks_;
   Time iteration_start_;
   bool is_stopping_ = false;
+  bool was_wait_short_ = false;
+  Time next_busy_poll_time_ = Time::max();
 
   // Shared with other threads.
   AtomicStack<RemoteCallback> remote_callbacks_;  // Owns its nodes.

@@ -6,12 +6,14 @@
 namespace godwit::platform {
 namespace {
 
-// One client that waits for each answer causes a load of about 0.4. The threads start quickly,
-// because requests queue meanwhile, and stop slowly.
-constexpr double kStartLoad = 0.75;
-constexpr Duration kStartSampleDuration = 4ms;
-constexpr double kStopLoad = 0.6;
+// Bursts below this load cost less than the threads' wake-ups do. Those wake-ups count in the load
+// of running threads, so kStopLoad corresponds to about 0.6 without them.
+constexpr double kStartLoad = 0.92;
+constexpr Duration kStartSampleDuration = 12ms;
+constexpr double kStopLoad = 1.0;
 constexpr Duration kStopSampleDuration = 50ms;
+// The number of threads stands for that of the spare cores.
+constexpr std::size_t kMinThreadCountForPolling = 3;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ IoThreadPool::IoThreadPool(EventLoop& owner, std::size_t thread_count,
   while (loops_.size() < thread_count) {
     loops_.push_back(std::make_unique<ThreadedIoLoop>(owner, [this] { CheckForOverload(); }));
   }
+  if (thread_count >= kMinThreadCountForPolling) owner.EnableBusyPolling();
 }
 
 IoLoop& IoThreadPool::SelectLoop() {

@@ -7,6 +7,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include "unit/platform/fixtures.h"
 
@@ -145,6 +146,34 @@ TEST(EventLoopTest, PollsDescriptorsBetweenStepsOfBackgroundWork) {
   }
   loop.Run();
   EXPECT_GE(poll_count, kStepCount / 2);
+}
+
+TEST(BusyPollingTest, MissesNoTimerOrPostAndSleepsWhenIdle) {
+  constexpr int kRoundCount = 2000;
+  EventLoop loop;
+  loop.EnableBusyPolling();
+  EventLoop other_loop;
+  std::jthread thread([&] { other_loop.Run(); });
+  Timer timer(loop);
+  int round_count = 0;
+  Callback run_round = [&] {
+    if (++round_count == kRoundCount) return loop.Stop();
+    timer.Start(round_count % 8 * 50us,
+                [&] { other_loop.Post([&] { loop.Post([&] { run_round(); }); }); });
+  };
+  run_round();
+  loop.Run();
+  other_loop.Stop();
+  EXPECT_EQ(round_count, kRoundCount);
+
+  const auto get_sleep_count = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  const auto initial_count = get_sleep_count();
+  for (int index = 0; index < 10; ++index) RunFor(loop, 20ms);
+  EXPECT_GT(get_sleep_count(), initial_count);
 }
 
 }  // namespace

@@ -36,6 +36,9 @@ each of them.
 - The simulator (seed 1450 of that commit) found an open beside a restored write lease. The previous holder had been
   given an open delegation while it had the lease, and its next client opened the file without the record. An
   adoption now recalls the other nodes' delegations. The Spin model has no delegations, so it could not have shown this.
+- Seed 10706 of a later commit: the previous holder had obtained write caching for an open in progress. Only its
+  placeholder kept that from the open, and the commit removed the placeholder. It now withholds its claim then. The
+  restoration after a death had the same gap, since an adoption ignores other entries' write caching.
 - By reading: an upgrade to write caching left a backup that guarded only reads, and a withdrawal from a dead node
   completed before its waiter waited.
 

@@ -66,6 +66,9 @@ void LeaseTable::ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handl
 }
 
 void LeaseTable::RemovePlaceholder(HandleClaim& placeholder) {
+  // Another node may have adopted the lease beside this node's claim. What that has obtained for an
+  // open in progress was kept from the open only by the placeholder.
+  placeholder.lease->file.claim.Withhold(kAll);
   RemoveHandle(placeholder);
   claims_.RemoveHandle(placeholder);
 }

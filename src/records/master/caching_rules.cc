@@ -109,7 +109,10 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
   return granted;
 }
 
-bool ConflictsWithOrphanedLease(Record& record, Caching caching) {
+bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, Caching caching) {
+  if (HasOtherCaching(record, adopter,
+                      HasAny(caching, Caching::kWrite) ? Caching::kAll : Caching::kWrite))
+    return true;
   const locking::OpenTable& opens = record.table.GetOpens();
   const auto is_changing = [](const locking::CachingEntry& entry) {
     return HasAny(entry.caching, Caching::kResize);

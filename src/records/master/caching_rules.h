@@ -15,7 +15,7 @@ locking::Caching AcquireCaching(Record& record, const wire::Operation::Caching& 
 
 // Returns true if an entry of the record would have broken a lease with `caching`, had the lease's
 // node not died.
-bool ConflictsWithOrphanedLease(Record& record, locking::Caching caching);
+bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, locking::Caching caching);
 
 // Returns true if `open` must follow a lease break, unless its share mode is refused anyway.
 bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open);

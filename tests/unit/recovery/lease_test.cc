@@ -1,4 +1,4 @@
-#include "records/leases/lease_table.h"
+#include "records/leases/lease_adopter.h"
 #include "unit/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -121,6 +121,27 @@ TEST_F(LeaseTest, BreakThatOvertakesTheGrantPreventsTheLease) {
   ReleaseLink(kLocationMaster, 1);
   RunUntilIdle();
   EXPECT_EQ(records::LeaseTable::GetState(*opening.GetResult())->caching, kNone);
+}
+
+TEST_F(LeaseTest, OpenInProgressGetsNoWriteCachingBesideAnAdoptedLease) {
+  const Handle holder = OpenLeased(1, kRead);
+  records::HandleClaim& placeholder = GetLeases(1).AddPlaceholder(holder.claim, 1);
+  Close(holder);
+  const records::LeaseRequest request{.caching = kAll};
+  const auto grant = simulation.RunTask(holder.service.Open(
+      key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
+  records::HandleClaim& adopted = *GetLeases(2).CreatePlaceholder(key, {.caching = kRead}, 1);
+  EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
+  GetLeases(1).RemovePlaceholder(placeholder);
+  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
+}
+
+TEST_F(LeaseTest, LeaseOfADeadNodeIsNotRestoredBesideWriteCaching) {
+  OpenLeased(2, kAll);
+  records::HandleClaim& placeholder =
+      *GetLeases(kLocationMaster).CreatePlaceholder(key, {.caching = kRead}, 1);
+  records::LeaseAdopter& adopter = GetRecords(kLocationMaster).GetLockService().GetLeaseAdopter();
+  EXPECT_FALSE(simulation.RunTask(adopter.AdoptFromDeadNode(placeholder)));
 }
 
 }  // namespace

@@ -13,8 +13,10 @@ constexpr Duration kVerificationInterval = 30s;
 // After the last attempt to connect. The share may have been removed since.
 constexpr Duration kErrorLifetime = 600s;
 
-void SetMount(ShareRoot& root, Mount mount, const FileMetadata& metadata) {
-  root.lookup_coherence = SelectLookupCoherence(mount.info, metadata);
+void SetMount(ShareRoot& root, Mount mount, const FileMetadata& metadata, bool is_single_host) {
+  // The answer to a lookup can miss another mount's change, too rarely for a probe to tell.
+  root.lookup_coherence =
+      is_single_host ? SelectLookupCoherence(mount.info, metadata) : Coherence::kEnforced;
   root.io_mode = mount.io_mode;
   root.is_on_fuse = mount.info.type.starts_with("fuse");
   root.mount = std::move(mount);
@@ -67,7 +69,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
   if (!mount) co_return Fail(mount.error());
   std::shared_ptr<ShareRoot> root = entry.root.lock();
   if (root && root->device != metadata.device) {
-    SetMount(*root, *mount, metadata);
+    SetMount(*root, *mount, metadata, is_single_host_);
     const auto moved = co_await MoveRoot(*root, *directory);
     if (!moved) co_return Fail(ToShareError(moved.error()));
   } else if (!is_current(root)) {
@@ -78,7 +80,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
                              .inode = metadata.inode});
     entry.root = root;
   }
-  SetMount(*root, std::move(*mount), metadata);
+  SetMount(*root, std::move(*mount), metadata, is_single_host_);
   co_return root;
 }
 

@@ -47,12 +47,13 @@ struct ShareRoot {
 class ShareRoots {
  public:
   ShareRoots(Environment environment, Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
-             MountGuard admit_mount)
+             MountGuard admit_mount, bool is_single_host)
       : environment_(environment),
         storage_(storage),
         closer_(closer),
         poll_(poll),
         admit_mount_(std::move(admit_mount)),
+        is_single_host_(is_single_host),
         verifier_(environment, storage, closer, poll,
                   [this](std::uint32_t id) { return IsServing(id); }) {}
 
@@ -95,6 +96,7 @@ class ShareRoots {
   DescriptorCloser& closer_;
   MemberPoll& poll_;
   MountGuard admit_mount_;
+  bool is_single_host_;
   VolumeVerifier verifier_;
   std::map<std::string, Entry> entries_;  // By path. Never erased: one exists per configured share.
   std::set<std::uint32_t> monitored_ids_;

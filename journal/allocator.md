@@ -19,3 +19,17 @@ that heap, and it now also allocates and frees.
 mimalloc is not wait-free. A thread that retires a page or a segment yields until another has finished a few
 instructions on it, so a starved thread that is preempted exactly there could still delay the control loop. That
 needs a block of the control loop's heap, of which the record loop frees only a few per second.
+
+## Memory that stays resident
+
+After directory records and leases, a record took 924 B, and 777 B with `MIMALLOC_DECOMMIT_DELAY=0`. The difference is
+presumably the freed arrays of growing hash tables. Version 2.0.9 returns such pages only when it next allocates or
+frees in the same segment; until then it keeps them for reuse.
+
+| Option | Result |
+|---|---|
+| A delay of 25 ms, or none for whole segments | No change |
+| No delay | Not chosen: every frame of 1 MiB would be faulted in again |
+| `madvise` in a sized `operator delete`, from 1.5 MiB | 860 B. Not worth replacing that operator again |
+
+The limit of 768 B is **missed**. A session takes 18-21 KiB instead of 8, of 64 allowed.

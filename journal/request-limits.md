@@ -68,3 +68,18 @@ Each request type was sent at ten times its usual size or at its limit, to one n
 Reading on past slow requests had a consequence that was not foreseen. In the 1 to 2 s before a transfer
 counts as blocked, one connection started a thousand one-byte reads of the blocked file. They took every
 storage thread, and so blocked the other files after all. A file now has at most 32 transfers running.
+
+## The file requests
+
+Stat, open, list, mkdir, remove, link, rename, read, write and the ACL requests were sent to one node at their limits and at
+up to ten times those, or as much as fits in a frame. The node had a data limit of 4 GiB, and other programs were running.
+Each request beyond a limit was refused within 9 ms and without memory growth, except an ACL of 18,000 to 30,000 entries,
+which took 35 to 107 ms and stalled others for up to 17 ms. These requests within the limits stalled others for over 10 ms:
+
+| Request | Before directory records | With them |
+|---|---|---|
+| The first absent name in a directory of 1 million entries | 13 ms | 11 ms |
+| The first page of its listing | 117 ms | Under 10 ms |
+| 64 such pages, pipelined | 29 ms | 15 ms |
+| An SMB pattern of 255 characters that matches none of them | 21 ms, and 4 s in all | 51 ms, and 8 s in all |
+| 256 pipelined stats in the wrong case, 1,900 directories deep | 13 ms, and 5.7 s in all | 21 ms, and 0.1 s in all |

@@ -53,3 +53,22 @@ The `tls-stream` roofline still uses libssl, and reached 803, 1,196 and 896 MiB/
 | Option | Result |
 |---|---|
 | One OpenSSL context per thread, with the key set for each record, so that it stays in the cache | Nodes' user time 46.8, 43.8 and 45.4 us: within the noise |
+
+## Measured again
+
+With I/O threads, the layer was to go unless a library cost over 15% of the saturated rate of native `office-peak`.
+Four alternating pairs with 24 nodes, libssl in the nodes and in the generator, and other programs running:
+
+| | Our layer | libssl |
+|---|---|---|
+| 1,000 requests/s | 147, 175, 182, 181 | 124, 162, 127, 111 |
+| Processor time of nodes and generator per request, us | 127, 109, 105, 120 | 148, 122, 130, 143 |
+| Share of the samples in TLS and its cipher | 2.4-2.9% | 12.3-13.4% |
+
+The median cost is 23% by the rate, 15% by the processor time, and 10% by the samples, which omit its effect on the
+caches. With libssl in the nodes only, two pairs on a host with 20-40% stolen time lost 0 and 4% of the rate, and took
+17 and 8% more of the nodes' time. So the cost is at the threshold, not clearly above it. The layer stays, because the
+native rate is already far below its target, and the library's share grows as the rest gets cheaper.
+
+GnuTLS in the nodes had 5.6% of the samples against our 1.9%, in one run. It is the better candidate, but would replace
+the handshake and the certificate code as well, and was not built beyond that experiment.

@@ -36,11 +36,11 @@ SystemResult<bool> HasContent(FileSystem& file_system, Descriptor file, const st
 }  // namespace
 
 Coherence SelectLookupCoherence(const MountInfo& mount, const FileMetadata& directory) {
-  // Around another host's truncation, its answer to a lookup can have an outdated size.
-  if (mount.type == "fuse.ceph-fuse") return Coherence::kEnforced;
-  return mount.type.starts_with("fuse") && directory.birth_time == WallTime()
-             ? Coherence::kSkipped
-             : Coherence::kEnforced;
+  // Distributed file systems, which have a subtype, can answer a lookup from caches of their own.
+  // That of fuse.ceph-fuse has an outdated size around another host's truncation, which is too rare
+  // for the probe to see.
+  return mount.type == "fuse" && directory.birth_time == WallTime() ? Coherence::kSkipped
+                                                                    : Coherence::kEnforced;
 }
 
 SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uint32_t round) {

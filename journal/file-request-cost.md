@@ -47,3 +47,13 @@ delays its iteration's responses until the watchdog has moved the loop, by at mo
 | Not reading the directory's metadata for a stat | An estimated 0.1% |
 | Keeping the user's ID between jobs | Up to 3 us more, but all other code of the loop would run as an arbitrary user |
 | Trusting a first scan because another file has a later timestamp | Assumes that one clock stamps all files |
+
+## The attributes in a lookup's answer
+
+FUSE answers a lookup with the file's attributes, so a `statx` that accepts the cached ones saves a request, and
+the coherence probe found them current on every mount. Under load on `ceph-fuse` they were not: 36 of 54,000
+stats had a size from before a truncation on another host. We first suspected the metadata server, and added syncs
+around the truncation, but forced stats were never stale with or without them. Without Godwit, 421 of 11,815
+cached reads were stale, and none of 9,139 forced ones. A probe cannot find a race that is this rare, so the request is now
+saved only if all nodes are on one host, and never on `ceph-fuse`. Figures from one host therefore have one
+call fewer for each entry that is read than a cluster of hosts would.

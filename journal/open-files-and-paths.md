@@ -59,7 +59,8 @@ a barrier waits only for those below it.
 renamed at all, not even Explorer's "New folder". After its lease a node answers no client and starts no storage
 call, and a call in progress is relative to a directory's descriptor, so it commutes with the rename. What remains
 are the paths that others keep for that node: copies of its pending deletions, link states and its own barriers.
-The members look for those, and wait as before if they find one.
+The members look for those, and wait as before if they find one. They also pass its barriers on to a node that
+joins, which would otherwise open nothing until it had that node's own answer.
 
 Skipping the node at its suspicion would need proof that it has nothing below the directory. Holds on cached
 paths could give it, if a node kept them for as long as it has a handle below, and took them before a file that

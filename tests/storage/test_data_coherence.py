@@ -2,6 +2,7 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import godwit
 import pytest
@@ -16,6 +17,27 @@ def test_data_is_coherent_between_hosts(start_ceph_cluster, connect):
     assert_coherence(cluster, connect)
     assert cluster.run_cli("doctor", check=False).stdout.count("ok    storage") == 1
     assert not [name for name in os.listdir(cluster.share_directory) if name.startswith(".")]
+
+
+def test_a_stat_sees_another_hosts_truncation(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster()
+    writer, observer, other = (connect(cluster, node_id) for node_id in range(3))
+    file = writer.open("data", "file", "rw", share_mode="rw", disposition="create")
+
+    def truncate_and_stat():
+        for size in range(1, 200):
+            file.write(100_000, b"x")
+            time.sleep(0.01)
+            file.truncate(size)
+            assert observer.stat("data", "file").size == size
+
+    with file, ThreadPoolExecutor(1) as executor:
+        truncations = executor.submit(truncate_and_stat)
+        while not truncations.done():
+            for session in (observer, other):
+                session.open("data", "file", share_mode="rw").close()
+                session.stat("data", "file")
+        truncations.result()
 
 
 def is_successful(function, *arguments):

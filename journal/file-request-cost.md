@@ -57,3 +57,8 @@ around the truncation, but forced stats were never stale with or without them. W
 cached reads were stale, and none of 9,139 forced ones. A probe cannot find a race that is this rare, so the request is now
 saved only if all nodes are on one host, and never on `ceph-fuse`. Figures from one host therefore have one
 call fewer for each entry that is read than a cluster of hosts would.
+
+One mount is not safe either. The kernel ignores a lookup's attributes while the file is being truncated, so
+633 of 800 such reads had the time from before the previous write. An entry's value is therefore always read with a forced stat, which
+removes most of that difference. The saving remains where only the identity matters, for a new file, and for an
+open whose value was cached, because the call that read that value also updated the kernel's copy.

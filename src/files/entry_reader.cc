@@ -65,9 +65,8 @@ struct ReadJob {
     }
     const Descriptor base = opened ? **opened : directory;
     const std::string base_name = opened || is_own_entry ? "" : name;
-    const Coherence coherence = is_own_entry ? Coherence::kEnforced : root.lookup_coherence.load();
-    const auto metadata = base_name.empty() ? file_system.GetMetadata(base, coherence)
-                                            : file_system.GetMetadataAt(base, base_name, coherence);
+    const auto metadata = base_name.empty() ? file_system.GetMetadata(base)
+                                            : file_system.GetMetadataAt(base, base_name);
     if (!metadata && !base_name.empty()) return Fail(metadata.error());
     auto value = metadata.and_then([&](const FileMetadata& file) {
       return ExtendedAttributes::List(file_system, base, base_name, file)

@@ -168,8 +168,10 @@ class FileOpener {
 
     const FileMetadata expected = *location_.metadata;
     bool has_read_permissions = false;
-    const auto read_file = [&, rereads = CanChangeTimeHideChange()](FileSystem& file_system) {
-      return RefreshLocation(file_system, context_.closer, tree_, mode, rereads, location_)
+    const auto read_file = [&, is_cached = !attempt_.HasReadStorage(),
+                            rereads = CanChangeTimeHideChange()](FileSystem& file_system) {
+      return RefreshLocation(file_system, context_.closer, tree_, mode, is_cached, rereads,
+                             location_)
           .map([&](bool has_read) { has_read_permissions = has_read; });
     };
     Status status = co_await attempt_.OpenParent();

@@ -60,9 +60,11 @@ Status VerifyName(FileSystem& file_system, const Tree& tree, const Location& loc
 }
 
 Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                             OpenMode mode, bool rereads_descriptor, Location& location) {
-  // Neither an earlier descriptor nor the root's comes from a lookup in this job.
-  const Coherence coherence = location.descriptor.IsOpen() || location.is_root
+                             OpenMode mode, bool is_cached, bool rereads_descriptor,
+                             Location& location) {
+  // Neither an earlier descriptor nor the root's comes from a lookup in this job. A cached value
+  // shows that no write preceded the open unread; see ShareRoot::lookup_coherence.
+  const Coherence coherence = location.descriptor.IsOpen() || location.is_root || !is_cached
                                   ? Coherence::kEnforced
                                   : tree.root->lookup_coherence.load();
   if (!location.descriptor.IsOpen()) {

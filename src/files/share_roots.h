@@ -29,7 +29,8 @@ struct ShareRoot {
   // descriptor. NFS would rename a file that has one before removing it.
   std::atomic<bool> is_on_fuse = false;
   // For a GetMetadataAt, or a GetMetadata that directly follows the lookup, creation or change of
-  // its file in one job. See SelectLookupCoherence.
+  // its file in one job. See SelectLookupCoherence. While the file is being truncated or extended,
+  // the result can have the times from before an earlier write, if no call has read them since.
   std::atomic<Coherence> lookup_coherence = Coherence::kEnforced;
   std::uint64_t inode = 0;
   Mount mount;

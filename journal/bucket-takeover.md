@@ -64,7 +64,8 @@ file in N, and soon every client. A master now registers the keys that it uses w
 
 ## The remaining steps
 
-A silent node still blocks its buckets for 3 s, and its migrated and registered keys until it is dead.
+A silent node still blocked its buckets for 3 s, and its migrated and registered keys until it was dead.
+[Takeover at a suspicion](takeover-at-suspicion.md) has since taken the first four of these steps.
 
 1. **Bounds for migrated records.** Do not migrate for an open that shares reading; delegate at once. The
    suspended operations then let other readers pass.

@@ -15,6 +15,10 @@ MUTATIONS = {
         "NO_RELEASE_AT_DEATH", "SHARED_RECORD_MIGRATES", "RETAINED_RECORD_NOT_REPORTED",
         "WAITERS_NOT_SORTED", "OPERATION_NOT_REPEATED", "NO_REGISTRATION",
         "BOUND_WITHOUT_MARKER", "REGISTRATION_NOT_REPEATED"],
+    "takeover": [
+        "NO_REGISTRATION", "OUTDATED_MASTER_ACKNOWLEDGED", "RECORD_NOT_RETAINED",
+        "REGISTRATION_NOT_RETAINED", "INCOMPLETE_BOUNDS_USED", "BOUND_IGNORED",
+        "OUTDATED_GRANT_ACCEPTED", "COMMIT_WITHOUT_RECOVERY"],
     "delegation": [
         "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
         "DELEGATION_SURVIVES_FREEZE"],
@@ -51,6 +55,7 @@ def run_verifier(directory, model, definitions):
     ("records", ["LOCK_COUNT=3"]),
     ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),
     ("records", ["LOCK_COUNT=2", "EVICTION_COUNT=2"]),
+    ("takeover", []),
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),

@@ -138,6 +138,9 @@ def test_silent_node_is_named_in_a_partial_answer(start_cluster, connect):
     answer = query_cli(cluster, "--node", 0, "who", "data/a", exit_code=9)
     assert answer["silent_nodes"] == [2]
     assert select_fields(answer["handles"], "node") == [(1,)]
+    assert select_fields(answer["bounds"], "node", "is_complete") == [(2, True)]
+    status = cluster.run_cli("--node", 0, "status", check=False)
+    assert "Node 2 does not answer. Requests wait if they conflict" in status.stdout
     result = cluster.run_cli("--node", 0, "handle", "close", handle_ids[2], check=False)
     assert result.returncode == 9 and "no answer from node 2" in result.stderr
     problems = query_cli(cluster, "--node", 0, "doctor", exit_code=10)["problems"]

@@ -165,6 +165,8 @@ void Cluster::StartDaemon(NodeId node) {
     daemon.GetProcess().GetCounters(loop).SetObserver([this, &daemon](std::string_view name) {
       if (name != "node.message_sent") logger_.trace("counter {}: node={}", name, daemon.GetId());
       if (name == "handover.imported") RecordImports(daemon);
+      if (name == "recovery.returns")
+        daemon.GetHistory().return_times.push_back(simulation_.GetTime());
       if (hooks_.handle_counter) hooks_.handle_counter(daemon, name);
     });
     daemon.GetProcess().GetStorage(loop).SetCallObserver([this, &daemon](const FileCall& call) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "node/node.h"
 #include "simulation/cluster/address_backend.h"
@@ -21,7 +22,8 @@ struct DaemonHistory {
   std::optional<Generation> death_generation;
   // After all nodes had failed, a joiner's agent powered its host off to fence its predecessor.
   bool was_fenced_by_joiner = false;
-  Duration stop_time = kNever;  // When the process crashed or was killed.
+  Duration stop_time = kNever;         // When the process crashed or was killed.
+  std::vector<Duration> return_times;  // When it learned that it had been absent.
 };
 
 // One simulated godwitd: a Node, and the operating system services that it uses.

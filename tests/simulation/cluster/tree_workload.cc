@@ -92,14 +92,19 @@ class TreeWorkload final : public Workload {
   }
 
  private:
-  // A deletion is on five nodes, or on all members of a smaller cluster.
+  // A deletion is on five nodes, or on all members of a smaller cluster. An absent member gets no
+  // copy, so it counts as failed.
   bool MayUndoDeletions(Time start, Time end) {
     int failure_count = 0;
     int member_count = 0;
     for (Daemon& daemon : cluster_.GetDaemons()) {
       const DaemonHistory& history = daemon.GetHistory();
       if (Time(history.admission_time) > end || Time(history.death_time) < start) continue;
-      failure_count += Time(std::min(history.stop_time, history.eviction_time)) <= end;
+      const bool was_absent = std::ranges::any_of(history.return_times, [&](Duration time) {
+        return Time(time) >= start && Time(time) <= end;
+      });
+      const Time failure_time(std::min(history.stop_time, history.eviction_time));
+      failure_count += was_absent || failure_time <= end;
       member_count += Time(history.admission_time) <= start;
     }
     return failure_count >= std::clamp(member_count, 1, 5) ||

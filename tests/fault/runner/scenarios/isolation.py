@@ -20,9 +20,7 @@ def start_unrelated_clients(experiment):
     time.sleep(1)
 
 
-@register_isolation_scenario(
-    "isolation-silent-node", fencing="kill"
-)
+@register_isolation_scenario("isolation-silent-node", fencing="kill", is_quick=True)
 def silence_node(experiment):
     """A node is silent until it is declared dead; clients of unrelated files continue."""
     start_unrelated_clients(experiment)
@@ -35,6 +33,7 @@ def silence_node(experiment):
     "isolation-agent-fails",
     fencing="fail",
     settings=NO_KILL_TIMER,
+    is_quick=True,
 )
 def silence_node_without_agent(experiment):
     """A node is silent, and cannot be fenced for 8 s; clients of unrelated files continue."""

@@ -84,8 +84,10 @@ void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
 bool SessionTransfer::PrepareExport(Session& session) {
   std::size_t waiting_request_count = 0;
   for (const auto& [request_id, waiter] : session.waiters_) {
-    const bool is_handle_closing = !waiter.outcome && !session.handles_.contains(waiter.handle_id);
-    if (is_handle_closing) return false;
+    // A waiter without a queue position would be submitted again by the destination, behind the
+    // requests that its data master has queued meanwhile.
+    const bool can_move = waiter.is_queued && session.handles_.contains(waiter.handle_id);
+    if (!waiter.outcome && !can_move) return false;
     waiting_request_count += waiter.has_request ? 1 : 0;
   }
   if (session.request_count_ > waiting_request_count) return false;

@@ -25,8 +25,8 @@ class SessionTransfer {
 
   // A quiesced session starts no request, answers no lock request that waited, and does not end.
   void SetQuiesced(Session& session, bool is_quiesced);
-  // Returns true once the quiesced session's requests have ended or wait for a lock, and its writes
-  // are durable.
+  // Returns true once the quiesced session's requests have ended or are queued for a lock, and its
+  // writes are durable.
   bool PrepareExport(Session& session);
   // Returns an upper bound on the bytes that its handles, locks and responses take in the results
   // of ExportSession or ExportUpdate.

@@ -100,9 +100,9 @@ class ClientSocketTest : public testing::TestWithParam<std::size_t> {
 INSTANTIATE_TEST_SUITE_P(, ClientSocketTest, testing::Values(0, 1, 3));
 
 TEST_P(ClientSocketTest, EchoesEveryFrameInOrderOnManyConnections) {
-  std::vector<std::string> expected;
-  for (std::size_t index = 0; index < 3000; ++index) {
-    expected.push_back(std::to_string(index) + std::string(index % 1000 == 7 ? kMebibyte : 0, 'x'));
+  std::vector<std::string> expected(3000);
+  for (std::size_t index = 0; index < expected.size(); ++index) {
+    expected[index] = std::to_string(index) + std::string(index % 1000 == 7 ? kMebibyte : 0, 'x');
   }
   for (int index = 0; index < 8; ++index) {
     const auto [client, server] = Connect();

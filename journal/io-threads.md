@@ -122,6 +122,20 @@ appends, 16, come from one place more than 7 times.
 Delaying peer messages to batch them was not built. A node sends each of 23 peers an estimated 400 messages per second,
 so a delay of 0.5 ms would rarely find a second one.
 
+## Against Samba 4.25
+
+One node of each on 8 cores, encrypted, in two rounds of 1 s. The host's load average was 45 to 140, and its other
+programs used the same cores, which favors the server with more runnable processes. A quiet host was not measured.
+
+| Workload | Samba | Godwit | Target |
+|---|---|---|---|
+| 32 clients write, MiB/s | 5,741, 6,541 | 5,669, 5,298 | Twice Samba's: **missed** |
+| 32 clients read, MiB/s | 7,462, 5,754 | 4,891, 4,477 | The same: **missed** |
+| 400 clients, private files, requests/s | 45,590, 31,332 | 43,075, 40,957 | Ten times Samba's: **missed** |
+
+The reported failures of `scripts/compare-samba --nodes 1` did not recur in two runs of `hot-open` and `hot-lock` with
+three rounds each, so their cause is unknown. A failure now costs one cell instead of the table.
+
 ## What remains
 
 `shared-database --one-node` sends 100,000 requests/s through one of 24 nodes. On 32 cores that node has no I/O thread,

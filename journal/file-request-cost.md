@@ -54,11 +54,9 @@ FUSE answers a lookup with the file's attributes, so a `statx` that accepts the 
 the coherence probe found them current on every mount. Under load on `ceph-fuse` they were not: 36 of 54,000
 stats had a size from before a truncation on another host. We first suspected the metadata server, and added syncs
 around the truncation, but forced stats were never stale with or without them. Without Godwit, 421 of 11,815
-cached reads were stale, and none of 9,139 forced ones. A probe cannot find a race that is this rare, so the request is now
-saved only if all nodes are on one host, and never on `ceph-fuse`. Figures from one host therefore have one
-call fewer for each entry that is read than a cluster of hosts would.
+cached reads were stale, and none of 9,139 forced ones. A probe cannot find a race that is this rare.
 
-One mount is not safe either. The kernel ignores a lookup's attributes while the file is being truncated, so
-633 of 800 such reads had the time from before the previous write. An entry's value is therefore always read with a forced stat, which
-removes most of that difference. The saving remains where only the identity matters, for a new file, and for an
-open whose value was cached, because the call that read that value also updated the kernel's copy.
+We then kept the saving for clusters with one mount, which was wrong too: the kernel ignores a lookup's attributes
+while the file is being truncated, so 633 of 800 such reads had the time from before the previous write. Every
+stat is now forced. It might be saved for a new file or where only the identity matters, which would
+take two calls off a create.

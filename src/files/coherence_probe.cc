@@ -35,14 +35,6 @@ SystemResult<bool> HasContent(FileSystem& file_system, Descriptor file, const st
 
 }  // namespace
 
-Coherence SelectLookupCoherence(const MountInfo& mount, const FileMetadata& directory) {
-  // Distributed file systems, which have a subtype, can answer a lookup from caches of their own.
-  // That of fuse.ceph-fuse has an outdated size around another host's truncation, which is too rare
-  // for the probe to see.
-  return mount.type == "fuse" && directory.birth_time == WallTime() ? Coherence::kSkipped
-                                                                    : Coherence::kEnforced;
-}
-
 SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uint32_t round) {
   SystemResult<Finding> finding;
   if (round == 0) finding = CreateFiles(file_system).map([] { return Finding(); });
@@ -94,11 +86,6 @@ SystemResult<> CoherenceProbe::OpenFiles(FileSystem& file_system) {
     if (!directory) return Fail(directory.error());
     directory_ = OwnedDescriptor(closer_, *directory);
   }
-  const auto mount = file_system.GetMountInfo(*directory_);
-  if (!mount) return Fail(mount.error());
-  const auto metadata = file_system.GetMetadata(*directory_);
-  if (!metadata) return Fail(metadata.error());
-  lookup_coherence_ = SelectLookupCoherence(*mount, *metadata);
   return SelectUncachedIoMode(file_system, *directory_, kDataName, IoMode::kDirect)
       .and_then([&](IoMode io_mode) {
         io_mode_ = io_mode;
@@ -118,7 +105,7 @@ SystemResult<Finding> CoherenceProbe::CheckData(FileSystem& file_system, std::ui
                : "read outdated data: a mount caches file data and rejects unaligned O_DIRECT "
                  "transfers";
   }
-  const auto metadata = file_system.GetMetadataAt(*directory_, kDataName, lookup_coherence_);
+  const auto metadata = file_system.GetMetadataAt(*directory_, kDataName);
   if (!metadata) return Fail(metadata.error());
   if (metadata->size != kOffset + expected.size())
     return "read an outdated size: a mount caches attributes and does not revalidate them";

@@ -7,11 +7,6 @@
 
 namespace godwit::files {
 
-// Returns kSkipped if the attributes that a lookup leaves in this host's cache are current and
-// complete, which saves a request. FUSE answers each lookup with all of them except the birth time.
-// `directory` is any on the mount. The CoherenceProbe tests the result.
-Coherence SelectLookupCoherence(const MountInfo& mount, const FileMetadata& directory);
-
 // One host's side of a test in which two hosts take turns at a hidden directory of a share. In each
 // round a host checks the other's changes, by the calls that serve clients, and makes its own.
 // Names, sizes and data that it checks were in its caches, with older values, two rounds earlier.
@@ -56,7 +51,6 @@ class CoherenceProbe {
   OwnedDescriptor directory_;
   OwnedDescriptor file_;
   IoMode io_mode_ = IoMode::kDirect;
-  Coherence lookup_coherence_ = Coherence::kEnforced;
   bool sees_direct_writes_ = false;
 };
 

@@ -60,7 +60,7 @@ struct Context {
   DescriptorBudget budget{environment,
                           options.max_idle_descriptor_count + options.operation_descriptor_count};
   DescriptorCloser closer{environment.scheduler, storage, budget};
-  ShareRoots roots{environment, storage, closer, poll, options.admit_mount, options.is_single_host};
+  ShareRoots roots{environment, storage, closer, poll, options.admit_mount};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
   AppendQueues appends{environment.scheduler};

@@ -55,8 +55,7 @@ SystemResult<Descriptor> CreateAndOpen(FileSystem& file_system, const Location& 
 }
 
 // Stores the permissions of a new directory, or else removes it.
-SystemResult<> StoreDirectoryPermissions(FileSystem& file_system, const Tree& tree,
-                                         Location& location) {
+SystemResult<> StoreDirectoryPermissions(FileSystem& file_system, Location& location) {
   const Descriptor directory = *location.descriptor;
   const FileMetadata created = location.metadata.value();
   const auto metadata = ExtendedAttributes::List(file_system, directory, "", created)
@@ -70,7 +69,7 @@ SystemResult<> StoreDirectoryPermissions(FileSystem& file_system, const Tree& tr
   }
   // A job cannot use the DescriptorCloser.
   std::ignore = file_system.CloseFile(location.descriptor.Release());
-  const auto removed = RemoveEntry(file_system, GetEntryName(tree, location), GetIdentity(created),
+  const auto removed = RemoveEntry(file_system, GetEntryName(location), GetIdentity(created),
                                    /*is_directory=*/true);
   return Fail(removed ? metadata.error() : std::errc::io_error);
 }
@@ -91,8 +90,7 @@ SystemResult<> ReopenEntry(FileSystem& file_system, DescriptorCloser& closer, co
 }
 
 // Returns the keys of a file that has just been completed, and sets `permissions`.
-SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Tree& tree,
-                                              const Location& location,
+SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Location& location,
                                               std::optional<FilePermissions>& permissions) {
   const Descriptor file = *location.descriptor;
   FileMetadata metadata = *location.metadata;
@@ -114,9 +112,7 @@ SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Tre
                       return file_system.SetMode(file, current.mode & ~kCreationMarker);
                     });
   }
-  // Each branch ends with a change of the mode, whose answer has the file's attributes.
-  return completed
-      .and_then([&] { return file_system.GetMetadata(file, tree.root->lookup_coherence); })
+  return completed.and_then([&] { return file_system.GetMetadata(file); })
       .and_then([&](const FileMetadata& current) -> SystemResult<ExtendedAttributes> {
         if (permissions)
           return ExtendedAttributes::AssumeKeys(file_system, file, current, {kNtaclKey});
@@ -150,11 +146,11 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   }
   if (!opened) return Fail(opened.error());
   location.descriptor = OwnedDescriptor(closer, *opened);
-  const auto metadata = file_system.GetMetadata(*opened, tree.root->lookup_coherence);
+  const auto metadata = file_system.GetMetadata(*opened);
   if (!metadata) return Fail(std::errc::io_error);  // Any other error denies that the entry exists.
   location.metadata = *metadata;
   if (!is_directory || !location.permissions) return {};
-  return StoreDirectoryPermissions(file_system, tree, location);
+  return StoreDirectoryPermissions(file_system, location);
 }
 
 Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& closer,
@@ -165,7 +161,7 @@ Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& clos
   std::optional<FilePermissions> permissions;
   const auto keys = IsDirectory(*location.metadata)
                         ? ExtendedAttributes::List(file_system, *location.descriptor)
-                        : CompleteFile(file_system, tree, location, permissions);
+                        : CompleteFile(file_system, location, permissions);
   const auto attributes = keys.and_then(ReadStoredAttributes);
   if (!attributes) {
     // The caller removes a file. A job cannot use the DescriptorCloser; see RenamesOpenFiles.

@@ -69,7 +69,7 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location 
   // Runs as the daemon: the permission is that of the handle that requested the deletion.
   const SystemResult<bool> removed = co_await context.storage.Run(
       GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-        return RemoveEntry(file_system, GetEntryName(tree, location), handle.identity,
+        return RemoveEntry(file_system, GetEntryName(location), handle.identity,
                            handle.is_directory);
       });
   if (removed != true) context.directory_descriptors.DiscardDescriptor(location.parent.path);

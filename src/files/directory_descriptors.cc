@@ -10,8 +10,7 @@ constexpr Duration kSweepInterval = 2s;
 
 // Opens the part of the directory's path that follows `base`, or all of it if `base` is closed.
 Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const Directory& directory,
-                                        const OwnedDescriptor& base, std::size_t base_path_size,
-                                        Coherence coherence) {
+                                        const OwnedDescriptor& base, std::size_t base_path_size) {
   const auto to_failure = [](std::errc error) {
     const bool is_outdated = IsRemovalError(error) || error == std::errc::not_a_directory ||
                              error == std::errc::too_many_symbolic_link_levels;
@@ -23,7 +22,7 @@ Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const Directory
           : file_system.OpenRoot(ToSystemPath(directory.path));
   if (!opened) return to_failure(opened.error());
   ScopedDescriptor descriptor(file_system, *opened);
-  const auto metadata = file_system.GetMetadata(*descriptor, coherence);
+  const auto metadata = file_system.GetMetadata(*descriptor);
   if (!metadata) return to_failure(metadata.error());
   if (!IsDirectory(*metadata) || GetIdentity(*metadata) != GetIdentity(directory.metadata)) {
     return Fail(Status::kRetry);
@@ -78,8 +77,7 @@ Task<Status> DirectoryDescriptors::VerifyPath(const Tree& tree, const Directory&
   co_return co_await storage_.Run(MakePathJobKey(directory.file_system_id, directory.path),
                                   JobLength::kShort, [&](FileSystem& file_system) {
                                     const auto opened = OpenAndCompare(file_system, directory, root,
-                                                                       tree.root->path.size(),
-                                                                       tree.root->lookup_coherence);
+                                                                       tree.root->path.size());
                                     return opened ? Status::kSuccess : opened.error();
                                   });
 }
@@ -107,8 +105,7 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenAndCache(const Tree& tre
   const auto opened = co_await storage_.Run(
       MakePathJobKey(directory.file_system_id, directory.path), JobLength::kShort,
       [&](FileSystem& file_system) {
-        return OpenAndCompare(file_system, directory, base, base_path_size,
-                              tree.root->lookup_coherence)
+        return OpenAndCompare(file_system, directory, base, base_path_size)
             .map([](ScopedDescriptor descriptor) { return descriptor.Release(); });
       });
   if (!opened) co_return Fail(opened.error());

@@ -34,7 +34,7 @@ SystemResult<> CallRename(FileSystem& file_system, const EntryName& source, cons
 
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
                                 FileIdentity file) {
-  const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name, entry.coherence);
+  const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name);
   if (metadata) return GetIdentity(*metadata) == file;
   if (metadata.error() != errc::no_such_file_or_directory) return Fail(metadata.error());
   // A fenced ceph-fuse mount gives that error for every stat, also for that of the directory.

@@ -18,11 +18,10 @@ namespace godwit::files {
 struct EntryName {
   Descriptor directory;
   std::string name;
-  Coherence coherence = Coherence::kEnforced;  // Of a stat of the name.
 };
 
-inline EntryName GetEntryName(const Tree& tree, const Location& location) {
-  return {*location.parent.descriptor, location.GetName(), tree.root->lookup_coherence};
+inline EntryName GetEntryName(const Location& location) {
+  return {*location.parent.descriptor, location.GetName()};
 }
 
 // If this host unlinks or replaces a file that it has open, NFS and libfuse first rename it to a

@@ -39,8 +39,7 @@ struct ReadJob {
     // A rename that replaces "A" and then makes it "a" can show each spelling with another file.
     // Two names coexist only if the first is still there after the second was read.
     for (std::size_t index = 0; index + 1 < entries.size();) {
-      const auto current =
-          file_system.GetMetadataAt(directory, entries[index].name, root.lookup_coherence);
+      const auto current = file_system.GetMetadataAt(directory, entries[index].name);
       if (!current && !IsRemovalError(current.error())) return Fail(current.error());
       if (current && GetIdentity(*current) == GetIdentity(entries[index].value.metadata)) {
         ++index;

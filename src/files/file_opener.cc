@@ -126,7 +126,7 @@ class FileOpener {
     if (status != Status::kSuccess) co_return status;
     status = co_await context_.storage.Run(
         GetJobKey(), JobLength::kShort,
-        [this](FileSystem& file_system) { return VerifyName(file_system, tree_, location_); });
+        [this](FileSystem& file_system) { return VerifyName(file_system, location_); });
     if (status == Status::kRetry) co_await DiscardCachedValue();
     co_return status == Status::kSuccess ? refusal : status;
   }
@@ -168,10 +168,8 @@ class FileOpener {
 
     const FileMetadata expected = *location_.metadata;
     bool has_read_permissions = false;
-    const auto read_file = [&, is_cached = !attempt_.HasReadStorage(),
-                            rereads = CanChangeTimeHideChange()](FileSystem& file_system) {
-      return RefreshLocation(file_system, context_.closer, tree_, mode, is_cached, rereads,
-                             location_)
+    const auto read_file = [&, rereads = CanChangeTimeHideChange()](FileSystem& file_system) {
+      return RefreshLocation(file_system, context_.closer, tree_, mode, rereads, location_)
           .map([&](bool has_read) { has_read_permissions = has_read; });
     };
     Status status = co_await attempt_.OpenParent();

@@ -42,7 +42,6 @@ struct FileServiceOptions {
   std::size_t max_cached_directory_count = 65536;  // See PathCache.
   // Below each share's root, except on CephFS, which has its own. Empty if there is none.
   std::string snapshot_directory;
-  bool is_single_host = false;  // All nodes then reach a path through the same mount.
   MountGuard admit_mount;
   ShareLister list_shares;  // Can be empty.
 };

@@ -35,11 +35,11 @@ SystemResult<FileMetadata> OpenEntry(FileSystem& file_system, DescriptorCloser& 
                                      const ShareRoot& root, std::optional<OpenMode> mode,
                                      Location& location) {
   const Descriptor directory = *location.parent.descriptor;
-  if (!mode) return file_system.GetMetadataAt(directory, location.GetName(), root.lookup_coherence);
+  if (!mode) return file_system.GetMetadataAt(directory, location.GetName());
   return file_system.OpenFile(directory, location.GetName(), *mode, root.io_mode)
       .and_then([&](Descriptor file) {
         location.descriptor = OwnedDescriptor(closer, file);
-        return file_system.GetMetadata(file, root.lookup_coherence);
+        return file_system.GetMetadata(file);
       });
 }
 

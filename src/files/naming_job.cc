@@ -29,10 +29,10 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
   const std::string path = GetHiddenLinkPath(
       job.tree, file, fmt::format("new-{:x}", ToInteger(job.target.GetNameHash())));
   const auto renamed =
-      CreateHiddenLink(file_system, GetEntryName(job.tree, job.source), file, path)
+      CreateHiddenLink(file_system, GetEntryName(job.source), file, path)
           .and_then([&](const ScopedDescriptor& directory) {
             return RenameEntry(file_system, {*directory, std::string(GetLastName(path))},
-                               GetEntryName(job.tree, job.target), file, RenameMode::kReplace);
+                               GetEntryName(job.target), file, RenameMode::kReplace);
           });
   std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
   return renamed;
@@ -41,9 +41,8 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
 SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
   if (job.is_hard_link) return ReplaceWithLink(file_system, job);
   const auto rename_source = [&] {
-    return RenameEntry(file_system, GetEntryName(job.tree, job.source),
-                       GetEntryName(job.tree, job.target), GetIdentity(*job.source.metadata),
-                       RenameMode::kReplace);
+    return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
+                       GetIdentity(*job.source.metadata), RenameMode::kReplace);
   };
   if (!job.source_permissions) return rename_source();
 
@@ -61,7 +60,7 @@ SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
 
 // A hidden link lets a failed replacement restore the target.
 SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, const NamingJob& job) {
-  const EntryName target = GetEntryName(job.tree, job.target);
+  const EntryName target = GetEntryName(job.target);
   const FileIdentity file = GetIdentity(*job.target.metadata);
   const std::string path = GetHiddenLinkPath(
       job.tree, file, fmt::format("old-{:x}", ToInteger(job.target.GetNameHash())));
@@ -89,8 +88,8 @@ bool IsUnsupportedLinkError(errc error) {
 // file, or replace one whose permissions and handles were not checked.
 SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
   const auto verify_entry = [&](const Location& location) -> SystemResult<> {
-    const EntryName entry = GetEntryName(job.tree, location);
-    const auto current = file_system.GetMetadataAt(entry.directory, entry.name, entry.coherence);
+    const EntryName entry = GetEntryName(location);
+    const auto current = file_system.GetMetadataAt(entry.directory, entry.name);
     if (!location.metadata) {
       if (current) return Fail(errc::file_exists);
       return IsRemovalError(current.error()) ? SystemResult<>() : Fail(current.error());
@@ -112,11 +111,10 @@ SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
 std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
                                                    std::optional<EntryValue> value) const {
   const Descriptor directory = *target.parent.descriptor;
-  const Coherence coherence = tree.root->lookup_coherence;
   const FileIdentity file = GetIdentity(*source.metadata);
   if (!creation_time) {
     if (!value) return std::nullopt;
-    const auto metadata = file_system.GetMetadataAt(directory, new_name, coherence);
+    const auto metadata = file_system.GetMetadataAt(directory, new_name);
     if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
     value->metadata = *metadata;
     return value;
@@ -124,7 +122,7 @@ std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
   const auto opened = file_system.OpenFile(directory, new_name, OpenMode::kPath);
   if (!opened) return std::nullopt;
   const ScopedDescriptor descriptor(file_system, *opened);
-  const auto metadata = file_system.GetMetadata(*opened, coherence);
+  const auto metadata = file_system.GetMetadata(*opened);
   if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
   const auto keys = ExtendedAttributes::List(file_system, *opened, "", *metadata);
   if (!keys) return std::nullopt;
@@ -140,15 +138,15 @@ SystemResult<> NamingJob::Run(FileSystem& file_system) {
   const FileIdentity file = GetIdentity(*source.metadata);
   const EntryName new_entry{*target.parent.descriptor, new_name};
   if (!is_replacing) {
-    if (is_hard_link) return LinkEntry(file_system, GetEntryName(tree, source), new_entry, file);
-    EntryName old_entry = GetEntryName(tree, source);
+    if (is_hard_link) return LinkEntry(file_system, GetEntryName(source), new_entry, file);
+    EntryName old_entry = GetEntryName(source);
     // RenameEntry recognizes a change of case by one descriptor of the directory.
     if (source.parent.GetKey() == target.parent.GetKey()) old_entry.directory = new_entry.directory;
     return RenameEntry(file_system, old_entry, new_entry, file,
                        can_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
   }
 
-  const EntryName old_entry = GetEntryName(tree, target);
+  const EntryName old_entry = GetEntryName(target);
   const FileIdentity old_file = GetIdentity(*target.metadata);
   if (hidden_path) {
     if (const auto linked = CreateHiddenLink(file_system, old_entry, old_file, *hidden_path);

@@ -52,32 +52,25 @@ SystemResult<Descriptor> OpenAsUser(FileSystem& file_system, const Tree& tree, O
   return opened == Fail(errc::permission_denied) && may_have_other_right ? open_entry() : opened;
 }
 
-Status VerifyName(FileSystem& file_system, const Tree& tree, const Location& location) {
-  const auto current = file_system.GetMetadataAt(
-      *location.parent.descriptor, GetNameInParent(location), tree.root->lookup_coherence);
+Status VerifyName(FileSystem& file_system, const Location& location) {
+  const auto current =
+      file_system.GetMetadataAt(*location.parent.descriptor, GetNameInParent(location));
   if (!current) return ToLookupStatus(current.error());
   return IsSameKind(*current, *location.metadata) ? Status::kSuccess : Status::kRetry;
 }
 
 Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                             OpenMode mode, bool is_cached, bool rereads_descriptor,
-                             Location& location) {
-  // Neither an earlier descriptor nor the root's comes from a lookup in this job. A cached value
-  // shows that no write preceded the open unread; see ShareRoot::lookup_coherence.
-  const Coherence coherence = location.descriptor.IsOpen() || location.is_root || !is_cached
-                                  ? Coherence::kEnforced
-                                  : tree.root->lookup_coherence.load();
+                             OpenMode mode, bool rereads_descriptor, Location& location) {
   if (!location.descriptor.IsOpen()) {
     const auto opened = OpenAsUser(file_system, tree, mode, location, *location.parent.descriptor,
                                    GetNameInParent(location));
     // A refusal can concern a file that has taken the name.
-    if (!opened && VerifyName(file_system, tree, location) == Status::kRetry)
-      return Fail(Status::kRetry);
+    if (!opened && VerifyName(file_system, location) == Status::kRetry) return Fail(Status::kRetry);
     if (!opened) return Fail(ToLookupStatus(opened.error()));
     location.descriptor = OwnedDescriptor(closer, *opened);
   }
   const Descriptor file = *location.descriptor;
-  const auto metadata = file_system.GetMetadata(file, coherence);
+  const auto metadata = file_system.GetMetadata(file);
   if (!metadata) return Fail(ToLookupStatus(metadata.error()));
   if (!IsSameKind(*metadata, *location.metadata)) return Fail(Status::kRetry);
   const bool is_unchanged =

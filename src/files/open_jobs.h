@@ -15,16 +15,14 @@ SystemResult<Descriptor> OpenAsUser(FileSystem& file_system, const Tree& tree, O
                                     const std::string& name);
 
 // Returns kRetry if the name no longer refers to the file of `location`.
-Status VerifyName(FileSystem& file_system, const Tree& tree, const Location& location);
+Status VerifyName(FileSystem& file_system, const Location& location);
 
 // Opens the entry as the tree's user, unless `location` has a descriptor, and reads its current
 // state. Fails with kRetry if the name has another file. Returns true if it has replaced the
-// permissions, which the caller must then check again. `is_cached` states that `location` is from
-// the directory's record. With `rereads_descriptor`, it does not rely on the change time for the
-// security descriptor.
+// permissions, which the caller must then check again. With `rereads_descriptor`, it does not rely
+// on the change time for the security descriptor.
 Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                             OpenMode mode, bool is_cached, bool rereads_descriptor,
-                             Location& location);
+                             OpenMode mode, bool rereads_descriptor, Location& location);
 
 // These two change the open file of `location`, and update its metadata and attributes.
 Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOptions& options,

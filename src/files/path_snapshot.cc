@@ -39,7 +39,7 @@ Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, b
   co_return co_await context.storage.Run(
       MakeFileJobKey(tree.options.file_system_id, location.metadata->inode), JobLength::kShort,
       [&](FileSystem& file_system) {
-        return VerifyName(file_system, tree, location) == Status::kSuccess;
+        return VerifyName(file_system, location) == Status::kSuccess;
       });
 }
 

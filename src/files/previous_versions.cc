@@ -93,7 +93,6 @@ Task<Result<std::shared_ptr<const ShareRoot>>> OpenSnapshot(Context& context, co
                     .previous_device = metadata->device,
                     .io_mode = live_root.io_mode.load(),
                     .is_on_fuse = live_root.is_on_fuse.load(),
-                    .lookup_coherence = live_root.lookup_coherence.load(),
                     .inode = metadata->inode,
                     .mount = live_root.mount});
   if (const auto entry = snapshots.find(time); entry != snapshots.end()) entry->second.root = root;

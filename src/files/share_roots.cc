@@ -13,10 +13,7 @@ constexpr Duration kVerificationInterval = 30s;
 // After the last attempt to connect. The share may have been removed since.
 constexpr Duration kErrorLifetime = 600s;
 
-void SetMount(ShareRoot& root, Mount mount, const FileMetadata& metadata, bool is_single_host) {
-  // The answer to a lookup can miss another mount's change, too rarely for a probe to tell.
-  root.lookup_coherence =
-      is_single_host ? SelectLookupCoherence(mount.info, metadata) : Coherence::kEnforced;
+void SetMount(ShareRoot& root, Mount mount) {
   root.io_mode = mount.io_mode;
   root.is_on_fuse = mount.info.type.starts_with("fuse");
   root.mount = std::move(mount);
@@ -69,7 +66,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
   if (!mount) co_return Fail(mount.error());
   std::shared_ptr<ShareRoot> root = entry.root.lock();
   if (root && root->device != metadata.device) {
-    SetMount(*root, *mount, metadata, is_single_host_);
+    SetMount(*root, *mount);
     const auto moved = co_await MoveRoot(*root, *directory);
     if (!moved) co_return Fail(ToShareError(moved.error()));
   } else if (!is_current(root)) {
@@ -80,7 +77,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
                              .inode = metadata.inode});
     entry.root = root;
   }
-  SetMount(*root, std::move(*mount), metadata, is_single_host_);
+  SetMount(*root, std::move(*mount));
   co_return root;
 }
 

@@ -28,10 +28,6 @@ struct ShareRoot {
   // Every call by name then costs a lookup, so several calls on one file share an O_PATH
   // descriptor. NFS would rename a file that has one before removing it.
   std::atomic<bool> is_on_fuse = false;
-  // For a GetMetadataAt, or a GetMetadata that directly follows the lookup, creation or change of
-  // its file in one job. See SelectLookupCoherence. While the file is being truncated or extended,
-  // the result can have the times from before an earlier write, if no call has read them since.
-  std::atomic<Coherence> lookup_coherence = Coherence::kEnforced;
   std::uint64_t inode = 0;
   Mount mount;
   bool has_moved = false;
@@ -48,13 +44,12 @@ struct ShareRoot {
 class ShareRoots {
  public:
   ShareRoots(Environment environment, Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
-             MountGuard admit_mount, bool is_single_host)
+             MountGuard admit_mount)
       : environment_(environment),
         storage_(storage),
         closer_(closer),
         poll_(poll),
         admit_mount_(std::move(admit_mount)),
-        is_single_host_(is_single_host),
         verifier_(environment, storage, closer, poll,
                   [this](std::uint32_t id) { return IsServing(id); }) {}
 
@@ -97,7 +92,6 @@ class ShareRoots {
   DescriptorCloser& closer_;
   MemberPoll& poll_;
   MountGuard admit_mount_;
-  bool is_single_host_;
   VolumeVerifier verifier_;
   std::map<std::string, Entry> entries_;  // By path. Never erased: one exists per configured share.
   std::set<std::uint32_t> monitored_ids_;

@@ -18,12 +18,9 @@ Task<std::vector<files::ShareAddress>> ListShareAddresses(identity::IdentityServ
   co_return addresses;
 }
 
-files::FileServiceOptions CompleteFileOptions(const Options& node_options,
-                                              ClusterAdministration& administration,
-                                              identity::IdentityService& identities) {
-  files::FileServiceOptions options = node_options.files;
-  options.is_single_host =
-      node_options.membership.fencing_method == membership::FencingMethod::kProcess;
+files::FileServiceOptions AddCallbacks(files::FileServiceOptions options,
+                                       ClusterAdministration& administration,
+                                       identity::IdentityService& identities) {
   options.list_shares = std::bind_front(ListShareAddresses, std::ref(identities));
   options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
   return options;
@@ -72,7 +69,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              files::MatchPattern, options.names),
       files_(environment_, record_loop.storage, records_.GetLockService(), names_,
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
-             CompleteFileOptions(options, administration_, identities_)),
+             AddCallbacks(options.files, administration_, identities_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, files_, options.smb),
       settings_(databases_, record_loop.cryptography, administration_, daemon_),

@@ -53,7 +53,8 @@ node evicts. `isolation-staggered-failures` passed one of three runs: a request 
 first node's, and then for those that the second had taken meanwhile, for 18.5 s in all.
 
 On FUSE over ext4, one to three unrelated requests still waited in about half of the pauses. The suspected cause is a
-reused inode number, whose key still has a bound. A deleted file's record now returns at once; that the waits are gone is not confirmed.
+reused inode number, whose key still has a bound. A deleted file's record now returns at once, but 5 of 8 pauses still had such
+waits afterwards. On CephFS, none did.
 
 ## Scopes
 
@@ -80,6 +81,10 @@ origin would have needed a special case wherever an ID names its node, so an ado
 
 The source can no longer take a session back once the destination may have adopted a handle, because a master erases
 adopted entries at the destination's death. A separate import step keeps that window to the adoption itself.
+
+Three of 8,000 simulator seeds later showed an overtaken waiter. In two, a handover had moved a request whose queue position
+was still in flight, and the destination submitted it again; a session now moves only once its requests are queued. In the
+third, a takeover dropped the earlier request's interim answer while the later one had got its own. That remains.
 
 ## Large records
 

@@ -1,3 +1,4 @@
+#include <ranges>
 #include <tuple>
 
 #include <gmock/gmock.h>
@@ -156,6 +157,35 @@ TEST_F(HandoverTest, DrainMovesNoBucket) {
   simulation_.RunFor(5s);
   EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 0);
   EXPECT_EQ(cluster_.SumCounters()["recovery.queue"], takeover_count);
+  ExpectGrantsInOrder(true);
+}
+
+TEST_F(HandoverTest, RequestWhoseReplyIsInFlightKeepsItsPosition) {
+  const auto open_file = [](Client& client) -> Task<> {
+    co_await client.session.Start();
+    client.handle = (co_await client.session.Open({.path = "file"})).value();
+  };
+  const auto lock_file = [](Client& client) -> Task<> {
+    client.lock_status =
+        co_await client.session.Lock(client.handle, {.length = 1, .timeout = kNever});
+  };
+  for (const NodeId node : {kSource, kThirdNode}) {
+    tasks_.Spawn(open_file(queue_.emplace_back(Client{clients_.CreateSession(GetDaemon(node))})));
+  }
+  simulation_.RunFor(1s);
+
+  // The fourth node is the file's location master. It queues both requests, in this order.
+  simulation_.GetNetwork().HoldLink(kFourthNode, kSource);
+  for (Client& client : queue_ | std::views::drop(4)) {
+    tasks_.Spawn(lock_file(client));
+    simulation_.RunFor(10ms);
+  }
+  DrainSource();
+  simulation_.RunFor(400ms);
+  simulation_.GetNetwork().ReleaseLink(kFourthNode, kSource);
+  simulation_.RunFor(60s);  // A client can follow its session late.
+
+  EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 0);
   ExpectGrantsInOrder(true);
 }
 

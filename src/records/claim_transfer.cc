@@ -41,6 +41,7 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
   handle.transfer = std::make_unique<ClaimTransfer>();
   handle.transfer->previous_id = std::exchange(open.id, handle.open.id);
   handle.open = open;
+  if (open.mode.access != locking::Access::kNone) handle.intent = OpenIntent::kData;
   handle.needs_versions = state.needs_versions();
   handle.session = SessionId{state.session()};
   for (const auto& lock : state.ranges()) {

@@ -1,3 +1,4 @@
+#include "godwit/proto/handover.pb.h"
 #include "records/leases/lease_adopter.h"
 #include "unit/recovery/record_cluster.h"
 
@@ -57,6 +58,17 @@ TEST_F(LeaseTest, LeaseTakesNoFurtherMessage) {
   SelectKeyOf(kLocationMaster);
   EXPECT_EQ(GetCaching(OpenLeased(1, kAll)), kAll);
   EXPECT_EQ(record_message_count, plain_message_count);
+}
+
+TEST_F(LeaseTest, HandleThatMovedToTheNodePreventsWriteCaching) {
+  const Handle moving = OpenLeased(1, kNone);
+  proto::handover::Claim state;
+  GetRecords(1).GetLockService().ExportClaim(moving.claim, state);
+  records::LockService& destination = GetRecords(2).GetLockService();
+  records::HandleClaim& imported = destination.ImportClaim(state);
+  GetRecords(1).GetLockService().YieldClaim(moving.claim, NodeId{2});
+  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
+  EXPECT_EQ(GetCaching(OpenLeased(2, kAll)), kRead);
 }
 
 TEST_F(LeaseTest, OriginTimesOutItsClient) {

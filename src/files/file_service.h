@@ -160,7 +160,7 @@ class FileService {
   Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace,
                               const Tree* caller = nullptr);
 
-  Task<Result<ListPage>> List(Handle& directory, ListOptions options);  // Needs kReadData.
+  Task<Result<ListPage>> List(Handle& handle, ListOptions options);  // Needs kReadData.
 
   // Needs kReadData. The caller stops the watch before it closes the handle.
   Task<Result<std::shared_ptr<DirectoryWatch>>> WatchDirectory(Handle& directory,

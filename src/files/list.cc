@@ -38,7 +38,7 @@ Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view 
     if (!location && location.error() == Status::kNotSameDevice) {
       const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
       if (!nested) co_return Fail(nested.error());
-      co_return co_await ListPath(*nested->tree, nested->path, std::move(options));
+      co_return co_await ListPath(*nested->tree, nested->path, options);
     }
     if (!location) co_return Fail(location.error());
     if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);

@@ -4,9 +4,9 @@
 #include "frontend/smb/create_contexts.h"
 #include "frontend/smb/leases.h"
 
+namespace godwit::frontend::smb {
+
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using namespace godwit;
-  using namespace godwit::frontend::smb;
   CreateContexts contexts;
   if (ParseCreateContexts({reinterpret_cast<const char*>(data), size}, contexts) !=
       Status::kSuccess) {
@@ -33,3 +33,5 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   return 0;
 }
+
+}  // namespace godwit::frontend::smb

@@ -250,6 +250,7 @@ LeasedFile* LeaseTable::FindFile(const RecordKey& key) const {
 LeasedFile& LeaseTable::FindOrCreateFile(const RecordKey& key) {
   std::unique_ptr<LeasedFile>& file = files_[key];
   if (!file) {
+    // NOLINTNEXTLINE(modernize-make-unique): that would have to move the members.
     file.reset(new LeasedFile{key, {claims_, router_, key}, WaitQueue(environment_.scheduler)});
   }
   return *file;

@@ -101,6 +101,15 @@ void Destination::FinishAdoption(NodeId source, Transfer& transfer) {
   context_.counters.Increment("handover.adopted");
 }
 
+std::set<sessions::SessionId> Destination::ListUnyieldedSessions() const {
+  std::set<sessions::SessionId> ids;
+  for (const auto& [source, transfer] : transfers_) {
+    if (transfer->adopting_count) continue;
+    for (const auto& session : transfer->imported_sessions) ids.insert(session->GetId());
+  }
+  return ids;
+}
+
 void Destination::EndTransfer(NodeId source) {
   const std::shared_ptr<Transfer> transfer = std::move(transfers_.extract(source).mapped());
   transfer->is_released = true;

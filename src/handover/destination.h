@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "handover/context.h"
@@ -16,6 +17,9 @@ class Destination {
 
   void HandleView();
   void HandleMessage(NodeId sender, const Message& message);
+
+  // Returns the imported sessions that their source may still continue.
+  std::set<sessions::SessionId> ListUnyieldedSessions() const;
 
  private:
   struct Transfer {

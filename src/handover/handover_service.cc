@@ -37,14 +37,18 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(context_.view.members, view.members)) {
     join_start_time_ = context_.scheduler.GetTime();
   }
+  for (const auto* nodes : {&context_.view.members, &context_.view.evicted}) {
+    for (const Member node : *nodes) {
+      if (!view.HasMember(node) && std::ranges::count(view.evicted, node) == 0) {
+        EraseMovedSessions(node.id);
+      }
+    }
+  }
   context_.view = view;
   placement_.HandleView();
   destination_.HandleView();
   source_.HandleView();
-  if (view.AreEvictedNodesFenced()) {
-    context_.settled_generation = view.generation;
-    moved_sessions_.clear();
-  }
+  if (view.AreEvictedNodesFenced()) context_.settled_generation = view.generation;
   AnnounceMovedSessions();
   poll_timer_.Expire();
 }
@@ -60,7 +64,12 @@ void HandoverService::HandleThaw() {
 
 void HandoverService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_moved_sessions()) {
-    if (Generation{message.generation()} < context_.settled_generation) return;
+    // A node repeats its announcements in each view. A resume can precede the repetition, so only
+    // that replaces the earlier ones.
+    const Generation generation{message.generation()};
+    if (std::exchange(announcement_generations_[sender], generation) != generation) {
+      EraseMovedSessions(sender);
+    }
     for (const std::uint64_t id : message.moved_sessions().ids()) {
       moved_sessions_[sessions::SessionId{id}] = sender;
     }
@@ -78,9 +87,13 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
 
 // The announcement precedes this node's report, so every member has it before its recovery ends.
 void HandoverService::AnnounceMovedSessions() {
+  // A moving session is its source's until the yield, and then its destination's. An announcement
+  // by the other node could arrive last, and would send the client to a node without the session.
+  std::set<sessions::SessionId> foreign_ids = source_.ListYieldedSessions();
+  foreign_ids.merge(destination_.ListUnyieldedSessions());
   Message message;
   dependencies_.sessions.VisitSessions([&](const Session& session) {
-    if (!session.IsMoveUnconfirmed()) return;
+    if (!session.IsMoveUnconfirmed() || foreign_ids.contains(session.GetId())) return;
     message.mutable_moved_sessions()->add_ids(ToInteger(session.GetId()));
   });
   if (message.has_moved_sessions()) context_.BroadcastMessage(message);
@@ -126,6 +139,10 @@ NodeId HandoverService::GetHomeNode(std::string_view server_address) const {
 std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view server_address) const {
   return placement_.FindDestination(GetHomeNode(server_address), server_address,
                                     context_.scheduler.GetTime().time_since_epoch() / 1us);
+}
+
+void HandoverService::EraseMovedSessions(NodeId host) {
+  erase_if(moved_sessions_, [host](const auto& entry) { return entry.second == host; });
 }
 
 std::optional<NodeId> HandoverService::FindMovedSession(sessions::SessionId id) const {

@@ -65,6 +65,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);
   void AnnounceMovedSessions();
+  void EraseMovedSessions(NodeId host);
 
   Dependencies dependencies_;
   Context context_;
@@ -72,8 +73,9 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   Source source_;
   Destination destination_;
   std::map<NodeId, std::size_t> planned_counts_;  // Of sessions, since this node was last idle.
-  boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // See HandleView.
-  std::optional<Time> join_start_time_;                                    // Until the thaw.
+  boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // As announced.
+  std::map<NodeId, Generation> announcement_generations_;
+  std::optional<Time> join_start_time_;  // Until the thaw.
   Time failback_time_ = Time::min();
   bool is_healthy_ = true;
   bool is_stopping_ = false;

@@ -212,6 +212,15 @@ void Source::ContinueSessions(const SessionList& sessions) {
   for (const SessionPointer& session : sessions) context_.transfer.SetQuiesced(*session, false);
 }
 
+std::set<sessions::SessionId> Source::ListYieldedSessions() const {
+  std::set<sessions::SessionId> ids;
+  for (const auto& [destination, transfer] : transfers_) {
+    if (transfer.state != State::kYielded) continue;
+    for (const SessionPointer& session : transfer.sessions) ids.insert(session->GetId());
+  }
+  return ids;
+}
+
 std::vector<NodeId> Source::ListDestinations() const {
   std::vector<NodeId> destinations;
   destinations.reserve(transfers_.size());

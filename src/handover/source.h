@@ -30,6 +30,8 @@ class Source {
   void HandleView();
   void HandleMessage(NodeId sender, const Message& message);
 
+  std::set<sessions::SessionId> ListYieldedSessions() const;
+
  private:
   enum class State : std::uint8_t { kCopied, kCommitted, kYielded };
 

@@ -2,130 +2,161 @@
 
 ## Problem
 
-The record layer, fencing, storage access and permissions were largely rewritten after `ba1ee5f`, and the fault tests
-changed with them. A checker that changes together with the server can share its mistakes. So a second recorder and
-checker were written from the manual, by a model that had not written the server. They share no code with
-`tests/fault`, and are not in the repository.
-
-The final runs had the server of commit `658f644` and the tests of `8c043b0`.
+A checker that changes together with the server can share its mistakes. So a second recorder and checker were written from
+the manual, by a model that had not written the server. They share no code with `tests/fault`, and are not in the repository.
+They first ran on `658f644`. Cached names, the takeover at a suspicion, leases, durable handles, watches, streams and the audit
+log came later, so another such model extended and repeated the check. The results are for commit `f2afcf9`, unless another is named.
 
 ## Method
 
-About 180 clients, a third of them SMB, recorded the transmission time, answer time and answer of each request. They used
-the Python client and the tests' signing SMB 2.1 client. They locked overlapping ranges and incremented counters in them,
-opened files with random share modes, also through hard links, saved by rename, deleted open files, appended, raced to create one
-name in random letter case, and committed transactions. Others held locks for which waiters were queued. An administrator
-kept changing an ACL, a group and a user's disabled flag. At the end, the values and names were read through every node.
+Native and SMB 2.1 clients recorded the transmission time, answer time and answer of each request, under two loads.
 
-A grant counts as certainly held from its answer until its release is sent, or until the fault of its node begins.
+- **Locking**, about 180 clients. They incremented counters under locks and share modes, also through hard links and in
+  streams, saved by rename, deleted open files, appended, raced to create one name, and committed transactions. An administrator
+  kept changing an ACL, a group and a user's disabled flag.
+- **Caching**, about 140 clients. Each of ten trees had one writer, which created, wrote, truncated, renamed and deleted files,
+  changed their case, times, attributes and ACLs, and renamed or denied a directory on their path. Sixty clients on all nodes
+  used stats, listings and opens in random letter case; most were slow, so that they also sent requests to a node that was already
+  paused. An answer must match a state from the last acknowledged change on. Others cached under leases, reconnected durable handles
+  with locks through a random node, competed for those files, and watched a directory.
 
-| Run | Nodes | Faults | Operations |
-|---|--:|--:|--:|
-| Local file system: a fixed series, up to the death of all nodes | 5 | 31 | 418,189 |
-| Local file system: random single faults, and pairs 10 to 300 ms apart | 5 | 73 | 862,789 |
-| Local file system: six nodes pause 2.8 s apart, twice | 7 | 12 | 167,886 |
-| CephFS 16.2, one ceph-fuse mount per node, `cephfs` fencing | 5 | 21 | 384,887 |
+| Load | Storage | Nodes | Faults | Operations |
+|---|---|--:|--:|--:|
+| Caching | FUSE, one mount | 5 | 29 | 173,540 |
+| Caching | FUSE, one mount | 3 | 18 | 118,538 |
+| Caching | CephFS, one ceph-fuse mount per node | 5 | 17 | 177,780 |
+| Caching | Local | 5 | 28 | 227,114 |
+| Locking | FUSE, one mount | 5 | 29 | 272,674 |
+| Locking | CephFS | 5 | 9 | 284,721 |
+| Locking | Local, with six nodes that pause 2.8 s apart | 7 | 18 | 242,325 |
 
-The 137 faults were 54 SIGKILLs, 14 more with the loss of the local disk, 34 pauses, 20 SIGTERMs, 9 forced drains, 4 pauses
-of a daemon together with its ceph-fuse, and 2 of ceph-fuse alone.
+The 148 faults were 72 pauses, many too short for an eviction, 38 SIGKILLs, 13 more with the loss of the local disk, 11 forced
+drains, 9 SIGTERMs, 4 pauses of a daemon with its ceph-fuse, and 1 of ceph-fuse alone. Many overlapped, up to the death of all nodes.
 
-To show that the rules can fail, answers in a recorded history were altered, once for each of the 33 rules. Each rule
-then reported new violations.
+To show that the rules can fail, answers in a recorded history were altered, once for each of the 29 new rules. Each then reported
+new violations, as the 33 older ones had.
 
 ## Results
 
+No daemon aborted, no conflicting request was granted, and no saved data was lost.
+
 | Promise | Checks | Result |
 |---|--:|---|
-| P1, P2, P4: no conflicting share modes or locks, and a grant lasts until its release or its node's fault | 372,529 grants | Held |
-| A lock refuses other handles' reads | 2,340 | Held |
-| A refusal has a possible holder | 79,245 | Held |
-| No session ends without a fault of its node, and no native one by a drain or SIGTERM | 4,085 | Held |
-| P3: a dead node's locks are released within 15 s of its own fault | 718 | **Violated once**, after 17.3 s, in the series of six pauses. In the other runs at most 6.2 s, or 7.6 s on CephFS |
-| P3: waiters are granted in order | 47,996 | Held |
-| A request that waits for no holder is answered within 15 s | 1,784,203 | **Violated 31 times**, up to 17.4 s, all in the series of six pauses |
-| No update under a lock or share mode is lost | 85,369 | Held |
-| A read returns at least the saved count, and no torn or unwritten value | 180,753 | Held |
-| Data does not change under a lock, and a replaced or deleted file keeps its content while it is open | 61,819 | Held |
-| Flushed appends and closed new files survive | 172,663 | Held |
-| P5: transactions are atomic, unique and visible to each later read | 12,972 commits, 37,399 reads | Held |
-| A save by rename leaves the name present, with a complete and current version | 20,145 opens | Held |
-| A handle that denies deletion prevents the replacement | 4,337 | Held |
-| Of concurrent creators, one succeeds | 2,793 | Held |
-| An acknowledged deletion stays | 9,401 | Held under single faults. **16 were undone**, each when two or more nodes failed within 3 s |
-| ACL denials apply through every node: fixed, changing, by group, inherited, and after a save | 90,379 | Held |
-| A disabled user's sessions end, and its logons fail | 58,903 | Held |
-| An old handle ID names no file in a new session | 291 | Held |
-| Clients of files that the failed node never used are not late | 173,324 | **Violated** while a node is silent; see below |
+| P1, P2, P4: no conflicting share modes or locks | 253,606 grants | Held |
+| A lock refuses other handles' reads | 601 | Held |
+| A refusal has a possible holder | 41,618 | Held |
+| No session ends without a fault of its node | 2,344 | Held |
+| P3: a dead node's locks are released within 15 s | 213 | Held: within 6.2 s. Two more releases had no running waiter |
+| P3: waiters are granted in order | 21,429 | Held |
+| A request that waits for no holder is answered within 15 s | 1,399,187 | **Violated 10 times**, up to 17.5 s, all while six nodes paused in turn: five commits, and five opens of hard-linked files |
+| Clients of files that the failed node never used wait under 0.5 s | 182,889 | **Violated 152 times**; see below |
+| No update under a lock or share mode is lost, also in a stream | 54,104 | Held |
+| A read returns at least the saved count, and no unwritten value | 93,234 | Held |
+| Flushed appends and closed new files survive | 65,597 | Held |
+| P5: transactions are atomic, unique and visible | 4,338 commits, 13,541 reads | Held |
+| A save by rename leaves the name present, with a current version | 8,086 opens | Held |
+| An acknowledged deletion stays | 8,769 | Held, except that **9 were undone when all five nodes were killed at once**, as documented |
+| ACL denials and disabled users apply through every node | 73,823 | Held |
+| A stat, listing or open shows the current names, case, sizes, times and attributes | 221,397, of which 142,403 had one possible answer | Held |
+| A denial on a file, or on a directory of its path, applies at once | 66,270 | Held |
+| No access is denied without a denial | 4,885 | Held, but for 4 cases; see below |
+| A read lease's break arrives before a write is acknowledged | 6,212 leases | Held |
+| No other open overlaps write caching | 1,419 leases | Held |
+| A restored durable handle has exactly its locks and data, and nobody had a conflicting grant | 1,019 | Held |
+| A durable handle with write caching that nobody else needs is restored | 880 | All 718 of healthy nodes, and 140 of 162 of failing nodes. The others match [documented exclusions](../docs/smb-caching.md#durable-handles): 16 shared nothing and had written on network storage, and 6 met several failures |
+| A disconnected durable handle delays and refuses nobody | 182 | Held, except for one refusal while its killed node was not yet fenced |
+| A watch gets each event or an overflow, and no invented event | 13,625 changes, 5 with an overflow | Held |
+| An acknowledged deletion is in the audit log, unless its node failed and left a gap | 2,067 | Held |
 
-[Guarantees](../docs/guarantees.md) states each of these violations as an exception. Seven SMB logons at a draining node
-failed with `REQUEST_NOT_ACCEPTED` after 5 to 6 s, as [documented](../docs/maintenance.md#smb-sessions). No daemon aborted.
+Three of the four denials were for a file whose node died while creating it, which [stays private](../docs/permissions.md). The
+fourth was for the source of a save in progress, which takes the replaced file's ACL.
 
-Not checked here: partitions, failing fence agents, power loss of the storage, storage errors, forced closes, public
-addresses, directory renames, encrypted SMB 3, NFS and the kernel's CephFS client.
+The only opener of a file got no write caching in about one of seven opens, if the file had just been used through another node.
+Such a handle is not restored while it has a lock. The manual states that exclusion, but not that a recent use can cause it.
+
+Not checked: partitions, failing fence agents, power loss of the storage, storage errors, forced closes, oplocks, version 2 of leases
+and durable handles, break timeouts, previous versions, SMB 3, domain logons, NFS and the kernel's CephFS client. Whether a node used its
+I/O threads was not recorded. Native sessions were moved by drains and SIGTERMs, but public addresses were tested only as described below.
 
 ### Unrelated clients
 
-These clients ran on nodes without a fault, and used only their own files. The host had 32 cores and a load average of 100 to 800.
-To tell load from a fault, each also sent echoes and used one file that it kept open, and periods without a fault served
-as the baseline. The table has the worst latencies on the local file system, in seconds.
+These clients ran on nodes without a fault, and used only their own directories. The host had 32 cores and a load average of about
+100. The table has the worst latencies in seconds, on FUSE and the local file system / on CephFS.
 
-| Period | Echo | The open file | Creating, locking, renaming and deleting new files |
+| Period | Echo | A file that stays open | Creating, locking, renaming and deleting new files |
 |---|--:|--:|--:|
-| No fault | 0.09 | 0.19 | 0.35 |
-| Kills, drains and SIGTERMs | 0.16 | 0.25 | 1.0 |
-| One node is paused | 0.08 | 0.13 | 3.3 |
-| Three nodes pause 2.8 s apart | 0.06 | 0.08 | 8.9 |
-| Six nodes pause 2.8 s apart | 0.02 | 0.02 | 17.0 |
+| No fault | 0.04 / 0.04 | 0.33 / 1.6 | 0.27 / 0.56 |
+| Kills, drains and SIGTERMs | 0.04 / 0.04 | 0.07 / 0.11 | 0.48 / 1.0 |
+| One node is paused | 0.03 / 0.03 | 0.06 / 0.05 | 2.4 / 0.79 |
+| A pause and other faults | 0.08 / 0.03 | 1.4 / 0.39 | 5.9 / 4.3 |
 
-The long waits end with the paused nodes' evictions, so they are not load: such a node is the location master of one key in N,
-and a client that keeps using new names soon needs one of them. On CephFS a killed daemon has the same effect, for 3 to 5 s,
-because nothing proves its death. There the baseline itself reached 1.7 s for new files and 7.2 s for a session's first open, so
-shorter delays cannot be attributed.
+On FUSE and the local file system, none of 93,513 requests without a fault took 0.5 s, and 120 did during pauses, in 15 of the 23 single
+pauses. So the promise does not hold there for new files. Both keep their files on ext4, which reuses inode numbers; that is the likely
+cause, but it was not shown. On CephFS the baseline itself exceeded 0.5 s in 13 of 14,814 requests, so only the 4.3 s of two overlapping
+pauses is clearly due to a fault. At `658f644`, one paused node cost 3.3 s and six cost 17 s.
 
 ### The project's tests
 
-One run each: of the 109 fault scenarios, 106 passed and none was skipped. The three `isolation-*` scenarios violated their
-known unmet rule, with waits of 3.5, 8.2 and 18.7 s. 3,000 simulator seeds passed.
+The fault suite ran once on `f2afcf9`. Of its 111 scenarios, 109 passed, 14 of them by detecting an inserted defect, and none was skipped.
+`isolation-staggered-failures` passed, with a longest wait of 18.9 s. **Two failed, and neither was repeated:**
 
-### Earlier commits
+| Scenario | Violation |
+|---|---|
+| `replacing-drain` | A forced close of a handle whose session was moving got `OBJECT_NAME_NOT_FOUND`, but closed the handle. The source and the destination both logged that close, 34 µs apart |
+| `thousand-processes` | After a paused node's death, record loops stayed overloaded for 56 s. There were 17,315 late answers, of up to 66 s, 84 late grants, and 3,568 sessions that ended without a fault, but no conflicting grant or lost data. The scenario needs the whole host, which other tests shared at a load average of up to 390. So this run cannot distinguish a regression from load |
 
-| Commit | Operations | Faults | Violations |
-|---|--:|--:|---|
-| `be73dfc` | 4.5 million | 219 | The same kinds: 37 undone deletions, 5 releases after up to 17.2 s, and delayed unrelated clients. Once, a pause 0.1 s after another node's SIGTERM also blocked the files that they kept open, for 3.1 s |
-| `d476e80` | 1.2 million | 97 | 9 undone deletions, and delayed unrelated clients |
+`85b2104` then changed how nodes announce moved sessions. One more run of the locking load on it, with 5 drains, 3 SIGTERMs, 2 SIGKILLs and a
+pause in 350,279 operations on FUSE, violated no rule.
 
-Neither showed the abort that `658f644` fixes, which the simulator found. A race that rare is beyond these runs.
+### Faults that the check found
+
+Both came from one optimization: after a lookup on FUSE, the server used the attributes that the kernel had cached. Neither needed a fault.
+
+| Commit | Stale answer | Without Godwit |
+|---|---|---|
+| `42f8bd1` | On CephFS, 36 sizes and 2 times of 53,919, around another node's truncation | On ceph-fuse, 732 of 15,681 such reads were stale, and none of 6,178 forced ones |
+| `8336d22` | On one FUSE mount, 2 times from before an acknowledged write, during a truncation | 633 of 800, and none of 800 forced ones |
+
+The first three attempts to reproduce this without Godwit found nothing, because they did not read the attributes as the server did.
+Every stat is now forced.
+
+The check of `658f644` had 1.8 million operations and 137 faults. It found one release after 17.3 s, 31 answers after over 15 s, 16 deletions
+that two failures had undone, and the delays of unrelated clients. Two earlier commits had shown the same kinds.
 
 ### Mistakes of this check
 
-- The checker first took append access for a class that no share mode admits, and reported 10 conflicts.
-- It rejected `LOGON_FAILURE` as the answer to an open, which the Python client gives when it logs a disabled user on again.
-- It applied the 15 s to `godwit user disable` through the node that had failed, which took 15.4 and 15.6 s on CephFS. Commands
-  are now exempt.
-- In one run of `be73dfc`, four clients lacked their directory, so 437,000 of its operations were refused opens.
+- The model of the trees first ignored that a save takes the replaced file's ACL.
+- Durable handles that the manual excludes were first reported as lost.
+- The checker reported two releases after 17.3 s. Their waiters were on nodes that were paused too, and the holder was dead after about 6 s.
+- It reported one refusal without a holder. An open had been in progress on a node that then went silent, and was recorded only with the
+  answer of its repetition through another node.
 
-## Tests that became weaker
+## Changed tests
 
-The changes since `ba1ee5f` in `tests/fault`, `tests/simulation/cluster` and `tests/integration` were read, as were
-the configurations of the Spin models. No existing fault scenario has a longer deadline, a shorter fault or another seed. Most
-relaxed assertions follow a documented change, such as replacing open files or the queue order by session. These go further:
+The changes of existing tests since `f516e68` were read; of the fuzzers and fixtures, only the removed lines. No fault scenario has a
+longer deadline, a shorter fault or another seed. Two `isolation-*` scenarios lost their allowance, and the rules for storage errors and
+undone deletions became stricter. These changes detect less than the new behavior justifies:
 
 | Test | What it no longer detects |
 |---|---|
-| `records.pml` | It ran with two failures, and now runs with one eviction, or a rebuild and one eviction. Two overlapping failures are not modelled |
-| The checker's `unexpected_status` | After a storage error, it accepts an I/O error for any request on a handle that was open then. The manual promises that only for writes, flushes, renames and closes of handles with unsynced writes. The simulator accepts one for any later request other than an open, stat, listing or tree connect |
-| The simulator's overtaking rule | It exempts a waiter that was refused or got no answer, if that can have been a refusal that prevents a deadlock. That includes such a waiter's true timeout |
-| The default fault load | Three of 13 steps now use trees, so the same duration has fewer of the older steps |
+| `cephfs-silent-host`, `cephfs-isolated-host` | Their fault now lasts until the host has returned, because SMB connections were lost when its address moved back. [The manual](../docs/public-addresses.md#when-an-address-moves) says that an address with an SMB session stays, so this can hide a real loss. In 12 failbacks on loopback addresses, none of 3,447 SMB sessions was lost; the cause on CephFS is unknown. Each host is also recorded twice, which counts as two failures in the rule for deletions |
+| `tests/conftest.py` | Any failed CephFS test is skipped if the metadata server has deadlocked, also one that failed for a wrong answer |
+| `SourceIsNotEvictedForAwaitingADestinationThatCannotReadTheView` | Deleted. No directed test stalls the destination's storage during a move |
+| `ListsADirectoryBeyondItsMemoryLimitFromOneScan` | Deleted. Nothing bounds the scans of a listing that exceeds the cache |
+| `ChangeOfCaseWaitsForALookupThatScansNetworkStorage` | Its replacement checks the answer under a worse race, but with a listing by pattern instead of a stat. The stat is covered only at the level of the cache |
+| The simulator's administrator | It confirms a death in a cluster of one node after any clone has started, not only one that took over. The need is real, and the other conditions remain |
 
-Allowances in tests that are new since `ba1ee5f`:
+These relaxations follow a change of behavior:
 
-| Test | Allowance |
+| Test | Change |
 |---|---|
-| `isolation-*` | Any number of violations of the unmet rule gives `XFAIL`, so `isolation-staggered-failures` cannot detect a release that becomes later still |
-| `cephfs-*` | A deadlocked metadata server gives `SKIP`, also with late answers or lost sessions, and without the final read of all values |
-| `cephfs-hard-links` | Deleted. No CephFS fault scenario uses hard links |
-| `cephfs-mds-restart` | A last-write time that a client has set may revert |
-| The simulator's eviction rule | A joiner's fence agent may power off a healthy member |
+| `test_public_addresses.py` | An unfenced node's address moves at its lease's end. The test now also checks that the lock stays, though any error of the blocked open passes |
+| `HandoverFailureTest` | Sessions survive their source from the adoption on, not from the import. It has two more steps |
+| The simulator's rule for deletions | An absent node counts as failed, but five must fail instead of two |
+| Tests of the directory cache | Direct changes appear within the cache age. The eviction and paused-node cases moved to `tests/unit/namespace`. A deep lookup may make 5 calls per level instead of 3, the open's job count is for a cached name, and directory descriptors close after 130 s |
+| `test_overload.py` | It bounds the difference of two tokens by 98, instead of one token by 100 |
+| The defect `dropped-claim` | It drops a claim of a record that is rebuilt, since any other drop has no effect. The checker is unchanged |
+| Tests of the allocator, the fork-join pool and frame batches | Deleted with that code; `io_thread_pool_test.cc` and `client_socket_test.cc` test the replacement |
 
-The simulator also confirmed deaths by itself in any cluster that had had no member for 30 s, which hid whether new
-processes fence each other. Since `fc232d4` it does that only in a cluster of one node.
+Allowances that the earlier check listed and that remain: `isolation-staggered-failures` gives `XFAIL` for any number of violations of its
+unmet rule, a deadlocked metadata server gives the `cephfs-*` scenarios `SKIP`, and `cephfs-mds-restart` lets a set time revert.

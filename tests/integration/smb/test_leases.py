@@ -1,6 +1,7 @@
 """Leases and oplocks, with the holder on node 0 and the other client on the same or another."""
 
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,6 +11,7 @@ from smb.raw_client import EXCLUSIVE, Command, Status, encode_lock, encode_text
 
 DISPOSITION, END_OF_FILE, RENAME = 13, 20, 10
 OVERWRITE = 4
+TOLERATED_BREAK_COUNT = 16
 
 
 @pytest.fixture
@@ -171,14 +173,35 @@ def test_all_holders_are_notified_before_the_first_answers(cluster, connect_leas
     assert writer.receive_open().status == Status.SUCCESS
 
 
-def test_file_that_keeps_being_broken_gets_no_lease(holder, other, path):
-    file_id = other.open_file(path)
+def count_broken_leases(holder, writer, path):
+    """Requests a lease before each of 100 writes, and returns how many were granted.
+
+    Asserts that each write breaks its lease, and that the node stops granting them.
+    """
+    file_id, lease_count, start_time = writer.open_file(path), 0, time.monotonic()
     for _ in range(100):
         handle = holder.open_leased(path, "R", access="r")
-        assert other.write_data(file_id, 0, b"new") == Status.SUCCESS
+        assert writer.write_data(file_id, 0, b"new") == Status.SUCCESS
+        expected = [Break(handle.key, "R", "", False)] if handle.caching else []
+        assert holder.take_breaks() == expected
         assert holder.close_file(handle.file_id) == Status.SUCCESS
-    assert 16 <= len(holder.take_breaks()) < 50
+        lease_count += len(expected)
+    # The break that exceeds the limit suspends the leases, and one break every 2 s is tolerated.
+    assert lease_count <= min(TOLERATED_BREAK_COUNT + 1 + (time.monotonic() - start_time) / 2, 49)
     assert holder.open_leased(f"{path}-quiet").caching == "RHW"
+    return lease_count
+
+
+@pytest.mark.parametrize("writer_node", [0, 1])
+def test_file_that_keeps_being_broken_gets_no_lease(start_cluster, connect_leasing, writer_node):
+    # A writer's delegation would refuse leases before the limit does.
+    cluster = start_cluster(arguments=["--set", "records.delegations=false"])
+    holder, writer = connect_leasing(cluster, 0), connect_leasing(cluster, writer_node)
+    assert count_broken_leases(holder, writer, "file") > TOLERATED_BREAK_COUNT
+
+
+def test_each_lease_is_broken_while_the_writer_gets_delegations(holder, other, path):
+    assert count_broken_leases(holder, other, path) > 0
 
 
 def test_leases_end_with_their_node(fresh_cluster, connect_leasing):

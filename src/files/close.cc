@@ -20,21 +20,32 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
   co_return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
 }
 
-void RememberCreationTime(Context& context, const Handle& handle, const FileInfo& info) {
-  if (handle.is_directory || handle.is_special_file) return;
-  const locking::LinkName name =
-      GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim)).front();
-  context.tunnels.AddName(
-      records::MakeFileKey(GetFileKey(handle).file_system_id, name.parent_inode),
-      GetLastName(name.path), info.creation_time);
+Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime creation_time) {
+  if (handle.is_directory || handle.is_special_file) co_return;
+  const std::string path = GetStoredPath(context, handle);
+  const auto parent =
+      co_await context.resolver.FindDirectory(*handle.tree, std::string(GetParentPath(path)));
+  if (parent) context.tunnels.AddName(*parent, GetLastName(path), creation_time);
+}
+
+// A file that was removed directly keeps its inode number only while it has a descriptor. The
+// handle's link can then be that of a new file.
+Task<Status> VerifyFile(Context& context, const Handle& handle) {
+  if (handle.cached_descriptor) co_return Status::kSuccess;
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  const auto location = co_await context.locator.FindLink(handle, std::nullopt);
+  co_return location ? Status::kSuccess : location.error();
 }
 
 Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handle) {
   if (handle.is_directory) co_return co_await service.SetDeletePending(handle, true);
+  if (co_await VerifyFile(context, handle) == Status::kObjectNameNotFound)
+    co_return Status::kObjectNameNotFound;
   // A file that its own writer deletes is a temporary one.
   if (!handle.is_modified && !handle.is_abandoned) {
     const auto info = co_await service.QueryInfo(handle);
-    if (info) RememberCreationTime(context, handle, *info);
+    if (info) co_await RememberCreationTime(context, handle, info->creation_time);
   }
   co_return co_await context.modifications.RunModification(
       handle, Modification::kAttributes,
@@ -112,7 +123,7 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
     Status status = Status::kSuccess;
     if (handle.is_directory) status = co_await CheckEmptiness(*context_, handle);
     if (status != Status::kSuccess) co_return status;
-    RememberCreationTime(*context_, handle, *info);
+    co_await RememberCreationTime(*context_, handle, info->creation_time);
   }
   if (!handle.is_closing) handle.has_set_delete_pending = is_delete_pending;
   locking::LinkUpdate update =

@@ -63,7 +63,9 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location 
   EntryClaim claim = co_await context.claims.ClaimEntry(
       location.parent.GetKey(), location.GetName(),
       handle.is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry);
-  const Status status = co_await context.resolver.OpenDirectory(tree, location.parent);
+  Status status = co_await context.resolver.VerifyDirectory(tree, location.parent);
+  if (status == Status::kSuccess)
+    status = co_await context.resolver.OpenDirectory(tree, location.parent);
   if (status == Status::kRetry) co_return false;
   if (status != Status::kSuccess) co_return Fail(status);
   // Runs as the daemon: the permission is that of the handle that requested the deletion.
@@ -166,9 +168,19 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
   }
   if (!link.is_delete_pending) co_return Status::kSuccess;
 
+  // The last handle need not have the deleted file: its open can have failed on an outdated name,
+  // and its file's inode number can have been reused.
+  proto::RemovalTarget target;
+  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
+  Handle deleted;
+  deleted.tree = handle.tree;
+  deleted.identity = {handle.identity.inode, WallTime(Duration(target.birth_time()))};
+  deleted.is_directory = target.is_directory();
+  if (link.names.empty()) paths = {target.opened_path()};
+
   // Another client may have been told that the file is deleted, and cannot learn of a failure.
   for (AttemptSequence attempts(context, kUnlinkTimeout);;) {
-    const Status status = co_await RemoveLink(context, handle, paths);
+    const Status status = co_await RemoveLink(context, deleted, paths);
     if (status != Status::kUnexpectedIoError) co_return status;
     if (!attempts.ShouldRepeat(status)) {
       context.environment.logger.error("cannot remove the deleted path={:?}", paths.front());

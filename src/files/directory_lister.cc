@@ -68,7 +68,7 @@ Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::Complet
   std::vector<const names::Spellings*> unknown_entries;
   for (std::size_t index = 0; index < groups.size(); ++index) {
     names::Entry& entry = answer.entries[index];
-    if (auto value = context_.lookup.DecodeValue(entry, tree_.options.max_cache_age)) {
+    if (auto value = context_.lookup.DecodeValue(entry)) {
       groups[index].emplace_back(std::move(entry.spellings.front()), *std::move(value));
     } else {
       unknown_entries.push_back(&entry.spellings);

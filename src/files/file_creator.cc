@@ -79,10 +79,13 @@ class FileCreator {
     requests.push_back(
         context_.locks.ProbeOpen(location_.parent.GetKey(), {.name = kDirectoryLinkHash}));
     requests.push_back(ClaimEntry());
-    Status status =
-        (co_await RunConcurrently(context_.environment.scheduler, std::move(requests))).front();
-    if (status != Status::kSuccess) co_return attempt_.attempts.HandleRecordStatus(status);
-    status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
+    requests.push_back(context_.resolver.VerifyDirectory(tree_, location_.parent));
+    const std::vector<Status> results =
+        co_await RunConcurrently(context_.environment.scheduler, std::move(requests));
+    if (results.front() != Status::kSuccess)
+      co_return attempt_.attempts.HandleRecordStatus(results.front());
+    if (results.back() != Status::kSuccess) co_return results.back();
+    Status status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
     if (status == Status::kSuccess) status = co_await attempt_.OpenParent();
     if (status != Status::kSuccess) co_return status;
 
@@ -123,7 +126,7 @@ class FileCreator {
     auto update = GetAttributeUpdate(options_, ToFileInfo(*location_.metadata));
     if (is_directory_) return update;
     if (const auto time =
-            context_.tunnels.FindCreationTime(location_.parent.GetKey(), location_.GetName())) {
+            context_.tunnels.FindCreationTime(location_.parent, location_.GetName())) {
       if (!update) update.emplace();
       update->creation_time = time;
     }

@@ -20,6 +20,11 @@ using locking::Access;
 // expires.
 constexpr Duration kMaxClockDifference = 30s;
 
+constexpr AccessMask kModifyingAccess = AccessMask::kWriteData | AccessMask::kAppendData |
+                                        AccessMask::kWriteExtendedAttributes |
+                                        AccessMask::kWriteAttributes | AccessMask::kDelete |
+                                        AccessMask::kWritePermissions | AccessMask::kWriteOwner;
+
 class FileOpener {
  public:
   FileOpener(OpenAttempt& attempt, AccessMask access_limit)
@@ -41,6 +46,10 @@ class FileOpener {
     const auto access = CheckAccess();
     if (!access) co_return Fail(access.error());
     attempt_.options.access = *access;
+    if (HasAny(*access, kModifyingAccess) || IsTruncating(options.disposition)) {
+      const Status status = co_await context_.resolver.VerifyDirectory(tree_, location_.parent);
+      if (status != Status::kSuccess) co_return Fail(status);
+    }
     if (IsDirectory(*location_.metadata) && HasAny(*access, AccessMask::kReadData)) {
       Directory directory{.file_system_id = tree_.options.file_system_id,
                           .metadata = *location_.metadata,

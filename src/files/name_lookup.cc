@@ -54,7 +54,10 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     if (answer.entries.empty()) co_return result;
 
     names::Entry& entry = answer.entries.front();
-    auto value = options.bypasses_cache ? std::nullopt : DecodeValue(entry, options.max_age);
+    std::optional<EntryValue> value;
+    if (!options.bypasses_cache) {
+      value = options.requests_hold ? DecodePathValue(entry, options.max_age) : DecodeValue(entry);
+    }
     if (value && value->permissions) {
       result.entry = {std::move(entry.spellings.front()), *std::move(value)};
       co_return result;
@@ -89,14 +92,23 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
   co_return Fail(Status::kRetry);
 }
 
-// A change of a directory's entries does not claim that directory's own entry, so its times
-// expire as early as names do.
-std::optional<EntryValue> NameLookup::DecodeValue(const names::Entry& entry, Duration max_age) {
+// A change of a directory's entries does not claim that directory's own entry, so its cached times
+// can be outdated. No later check would notice an outdated target of a symbolic link.
+std::optional<EntryValue> NameLookup::DecodeValue(const names::Entry& entry) {
   if (!entry.value) return std::nullopt;
   EntryValue value = decoder_.DecodeValue(*entry.value);
-  const bool is_expired =
-      IsDirectory(value.metadata) && scheduler_.GetTime() - value.read_time >= max_age;
-  return is_expired ? std::nullopt : std::optional(std::move(value));
+  const bool is_current =
+      !IsDirectory(value.metadata) && value.metadata.type != FileType::kSymbolicLink;
+  return is_current ? std::optional(std::move(value)) : std::nullopt;
+}
+
+// A directory on a path expires as early as names do.
+std::optional<EntryValue> NameLookup::DecodePathValue(const names::Entry& entry, Duration max_age) {
+  if (!entry.value) return std::nullopt;
+  EntryValue value = decoder_.DecodeValue(*entry.value);
+  const bool is_current =
+      IsDirectory(value.metadata) && scheduler_.GetTime() - value.read_time < max_age;
+  return is_current ? std::optional(std::move(value)) : std::nullopt;
 }
 
 }  // namespace godwit::files

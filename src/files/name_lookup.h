@@ -51,10 +51,11 @@ class NameLookup {
   Task<Result<LookupResult>> LookUpName(const Tree& tree, const Directory& directory,
                                         const std::string& name, LookupOptions options);
 
-  // Returns the entry's cached value, unless it is too old for a stat or listing.
-  std::optional<EntryValue> DecodeValue(const names::Entry& entry, Duration max_age);
+  // Returns the entry's cached value, unless a stat or listing must read it from the storage.
+  std::optional<EntryValue> DecodeValue(const names::Entry& entry);
 
  private:
+  std::optional<EntryValue> DecodePathValue(const names::Entry& entry, Duration max_age);
   Task<Result<LookupResult>> AskMaster(const Tree& tree, const Directory& directory,
                                        const std::string& name, LookupOptions options);
 

@@ -19,8 +19,7 @@ std::optional<FileTime> PlanCreationTime(TunnelCache& tunnels, const NamingJob& 
   if (job.is_hard_link || !IsRegularFile(job.source) || job.source.metadata->link_count > 1)
     return std::nullopt;
   std::optional<FileTime> time;
-  if (!job.target.metadata)
-    time = tunnels.FindCreationTime(job.target.parent.GetKey(), job.new_name);
+  if (!job.target.metadata) time = tunnels.FindCreationTime(job.target.parent, job.new_name);
   if (job.is_replacing && IsRegularFile(job.target)) time = GetCreationTime(job.target);
   return time == GetCreationTime(job.source) ? std::nullopt : time;
 }
@@ -69,7 +68,11 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   context.modifications.ReleaseClaims(handle);  // It would overlap the source's.
   std::vector<EntryClaim> claims = co_await ClaimEntries(context, job);
   for (Directory* parent : {&job.source.parent, &job.target.parent}) {
-    const Status status = co_await context.resolver.OpenDirectory(job.tree, *parent);
+    Status status = Status::kSuccess;
+    if (parent == &job.source.parent || parent->GetKey() != job.source.parent.GetKey())
+      status = co_await context.resolver.VerifyDirectory(job.tree, *parent);
+    if (status == Status::kSuccess)
+      status = co_await context.resolver.OpenDirectory(job.tree, *parent);
     if (status != Status::kSuccess) co_return status;
   }
 
@@ -88,8 +91,7 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
     if (value) claims[1].SetValue(*value);
     if (!job.is_hard_link) claims[0].SetAbsent();
     if (!job.is_hard_link && IsRegularFile(job.source))
-      context.tunnels.AddName(job.source.parent.GetKey(), job.source.GetName(),
-                              GetCreationTime(job.source));
+      context.tunnels.AddName(job.source.parent, job.source.GetName(), GetCreationTime(job.source));
   } else if (IsRemovalError(changed.error())) {
     context.directory_descriptors.DiscardDescriptor(job.source.parent.path);
     context.directory_descriptors.DiscardDescriptor(job.target.parent.path);

@@ -29,6 +29,36 @@ bool IsOnOtherVolume(const Tree& tree, const FileMetadata& file) {
   return file.is_mount_point && !tree.root->HasDevice(file.device);
 }
 
+// Removes the first name from `path`, and returns it. It is empty between two separators.
+std::string_view TakeFirstName(std::string_view& path) {
+  const std::string_view name = path.substr(0, path.find('/'));
+  path.remove_prefix(std::min(path.size(), name.size() + 1));
+  return name;
+}
+
+// Resolves the absolute, escaped `path` until it enters the share at `root`. Returns the rest,
+// which can contain ".." after its first name. Only the names of `root` are known to be no symbolic
+// links, so no other name outside the share is followed.
+Result<std::string> EnterShare(std::string_view root, std::string_view path) {
+  std::string directory;
+  std::string rest;
+  while (!path.empty()) {
+    const std::string_view name = TakeFirstName(path);
+    if (name.empty() || name == ".") continue;
+    if (name == ".." && rest.empty()) {
+      directory.resize(GetParentPath(directory).size());
+    } else if (directory != root) {
+      directory = JoinPath(directory, name);
+      if (!IsAtOrBelow(root, directory)) return Fail(Status::kAccessDenied);
+    } else {
+      if (name != ".." && !IsValidName(name)) return Fail(Status::kAccessDenied);
+      rest.append("/").append(name);
+    }
+  }
+  if (directory != root) return Fail(Status::kAccessDenied);
+  return rest;
+}
+
 }  // namespace
 
 bool IsUnreachable(const Result<Location>& location) {
@@ -53,7 +83,10 @@ class PathResolver::Walk {
 
   Task<Result<Location>> FindEntry() {
     while (true) {
-      Status status = co_await EnterDirectories(GetParentPath(path_).size());
+      Status status = Status::kSuccess;
+      if (link_count_ > 0) status = co_await ResolveParentReference();
+      if (status == Status::kSuccess)
+        status = co_await EnterDirectories(GetParentPath(path_).size());
       if (status == Status::kSuccess) status = co_await LookUpLastName();
       if (status == Status::kSuccess) co_return std::move(location_);
       if (!ShouldRestart(status)) co_return Fail(status);
@@ -220,13 +253,28 @@ class PathResolver::Walk {
   }
 
   // Replaces the first `size` bytes of `path_`, which name a link in `directory_`, with its target.
-  Status FollowLink(std::string target, std::size_t size) {
-    const std::string& root_path = tree_.root->path;
-    if (!target.starts_with('/')) target = JoinPath(directory_.path, target);
-    if (!IsAtOrBelow(target, root_path)) return Status::kAccessDenied;
-    const auto normalized = NormalizePath("." + EscapeName(target.substr(root_path.size())));
-    if (!normalized || ++link_count_ > kMaxSymbolicLinkCount) return Status::kAccessDenied;
-    path_.replace(0, size, *normalized);
+  Status FollowLink(const std::string& target, std::size_t size) {
+    if (++link_count_ > kMaxSymbolicLinkCount) return Status::kAccessDenied;
+    return ReplacePrefix(size,
+                         target.starts_with('/') ? target : JoinPath(directory_.path, target));
+  }
+
+  // Removes the first ".." that a link's target has put in `path_`, and then returns kRetry. It
+  // names the parent of what precedes it on the storage, which can be another link.
+  Task<Status> ResolveParentReference() {
+    const std::size_t position = JoinPath(path_, "").find("/../");
+    if (position == std::string::npos) co_return Status::kSuccess;
+    const Status status = co_await EnterDirectories(position);
+    if (status != Status::kSuccess) co_return status;
+    if (position > 0) co_return ReplacePrefix(position + 3, GetParentPath(directory_.path));
+    co_return ReplacePrefix(path_.size(), tree_.root->path + path_);
+  }
+
+  // Replaces the first `size` bytes of `path_` with the absolute, stored `path`.
+  Status ReplacePrefix(std::size_t size, std::string_view path) {
+    const auto prefix = EnterShare(EscapeName(tree_.root->path), EscapeName(path));
+    if (!prefix) return prefix.error();
+    path_.replace(0, size, *prefix);
     is_restart_planned_ = true;
     return Status::kRetry;
   }
@@ -301,12 +349,24 @@ Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory)
     directory.descriptor = *std::move(descriptor);
     co_return Status::kSuccess;
   }
-  if (descriptor.error() == Status::kRetry && IsBelow(directory.path, tree.root->path)) {
-    std::ignore = co_await Walk(*this, tree, directory.path.substr(tree.root->path.size()), {},
-                                /*is_for_user=*/false)
-                      .FindDirectory(/*bypasses_cache=*/true);
-  }
+  if (descriptor.error() == Status::kRetry) co_await RefreshPath(tree, directory);
   co_return descriptor.error();
+}
+
+Task<Status> PathResolver::VerifyDirectory(const Tree& tree, const Directory& directory) {
+  const Status status = co_await descriptors_.VerifyPath(tree, directory);
+  if (status == Status::kRetry) {
+    descriptors_.DiscardDescriptor(directory.path);
+    co_await RefreshPath(tree, directory);
+  }
+  co_return status;
+}
+
+Task<> PathResolver::RefreshPath(const Tree& tree, const Directory& directory) {
+  if (!IsBelow(directory.path, tree.root->path)) co_return;
+  std::ignore = co_await Walk(*this, tree, directory.path.substr(tree.root->path.size()), {},
+                              /*is_for_user=*/false)
+                    .FindDirectory(/*bypasses_cache=*/true);
 }
 
 Task<bool> PathResolver::IsUnchanged(const Location& location) {

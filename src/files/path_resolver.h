@@ -69,6 +69,10 @@ class PathResolver {
   // next lookup then does not find it there.
   Task<Status> OpenDirectory(const Tree& tree, Directory& directory);
 
+  // Fails as OpenDirectory does, but compares the path on the storage: a cached descriptor follows
+  // a directory that was moved directly, even out of the share. Precedes each change of an entry.
+  Task<Status> VerifyDirectory(const Tree& tree, const Directory& directory);
+
   // Returns true if no node has changed the entry since ResolvePath, so that `location` still
   // describes it. False proves nothing. It takes at most one round trip.
   Task<bool> IsUnchanged(const Location& location);
@@ -81,6 +85,8 @@ class PathResolver {
   class Walk;
 
   Task<Result<Directory>> ReadOuterDirectory(const Tree& tree, std::string path);
+  // Reads every name of the directory's path from the storage, which corrects the caches.
+  Task<> RefreshPath(const Tree& tree, const Directory& directory);
 
   Storage& storage_;
   records::LockService& locks_;

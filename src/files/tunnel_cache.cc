@@ -15,21 +15,29 @@ bool IsTemporaryName(std::string_view name) {
 
 }  // namespace
 
-void TunnelCache::AddName(records::RecordKey directory, std::string_view name,
+void TunnelCache::AddName(const Directory& directory, std::string_view name,
                           FileTime creation_time) {
   if (IsTemporaryName(name)) return;
-  const Key key{directory, HashName(name)};
+  const Key key = MakeKey(directory, name);
   Entry& entry = entries_[key];
   entry = {creation_time, entry.addition_count + 1};
   expiries_.emplace_back(scheduler_.GetTime() + kLifetime, key);
   RemoveExpiredNames();
 }
 
-std::optional<FileTime> TunnelCache::FindCreationTime(records::RecordKey directory,
+std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory,
                                                       std::string_view name) {
   RemoveExpiredNames();
-  const auto entry = entries_.find({directory, HashName(name)});
+  const auto entry = entries_.find(MakeKey(directory, name));
   return entry == entries_.end() ? std::nullopt : std::optional(entry->second.creation_time);
+}
+
+// Another directory can get the inode number. Without birth times, only its path differs.
+TunnelCache::Key TunnelCache::MakeKey(const Directory& directory, std::string_view name) {
+  const auto birth_time = directory.metadata.birth_time.time_since_epoch().count();
+  const std::uint64_t seed =
+      birth_time != 0 ? static_cast<std::uint64_t>(birth_time) : HashName(directory.path);
+  return {directory.GetKey(), HashName(name, seed)};
 }
 
 void TunnelCache::RemoveExpiredNames() {

@@ -7,7 +7,7 @@
 
 #include "base/file_time.h"
 #include "effects/scheduler.h"
-#include "records/record_key.h"
+#include "files/location.h"
 
 namespace godwit::files {
 
@@ -18,17 +18,18 @@ class TunnelCache {
  public:
   explicit TunnelCache(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  void AddName(records::RecordKey directory, std::string_view name, FileTime creation_time);
-  std::optional<FileTime> FindCreationTime(records::RecordKey directory, std::string_view name);
+  void AddName(const Directory& directory, std::string_view name, FileTime creation_time);
+  std::optional<FileTime> FindCreationTime(const Directory& directory, std::string_view name);
 
  private:
-  using Key = std::pair<records::RecordKey, std::uint64_t>;  // With the hash of the name.
+  using Key = std::pair<records::RecordKey, std::uint64_t>;  // See MakeKey.
 
   struct Entry {
     FileTime creation_time;
     std::size_t addition_count = 0;  // Its elements in `expiries_`.
   };
 
+  static Key MakeKey(const Directory& directory, std::string_view name);
   void RemoveExpiredNames();
 
   Scheduler& scheduler_;

@@ -36,7 +36,7 @@ def assert_change_is_visible(session):
 
 def test_refresh_reaches_every_node(fresh_cluster, sessions):
     change_directly(fresh_cluster)
-    assert list_names(sessions[1], "") == ["old"]
+    assert "new" not in list_names(sessions[1], "")
     fresh_cluster.run_cli("share", "refresh", "data")
     for session in sessions:
         assert_change_is_visible(session)

@@ -16,7 +16,10 @@ class CachedEntriesTest : public FileClusterTest {
     for (Client* client : {&first, &second}) EXPECT_EQ(client->Stat("DIRECTORY/FILE"), kSuccess);
     EXPECT_EQ(first.Stat("directory/absent"), kObjectNameNotFound);
     volume.SetFaultInjector([this](const FileCall& call) {
-      if (call.path.starts_with("/share/directory")) ++call_count;
+      // The directory's own times and path are always read from the storage.
+      const bool is_scan =
+          call.path == "/share/directory" && call.operation == FileOperation::kList;
+      if (is_scan || call.path.starts_with("/share/directory/")) ++call_count;
       return std::nullopt;
     });
   }

@@ -155,14 +155,14 @@ TEST_F(FileClusterTest, FollowsOnlySymbolicLinksInsideTheShare) {
   EXPECT_EQ(second.TryOpen("directory/relative", MakeOptions("r")), kSharingViolation);
 }
 
-TEST_F(FileClusterTest, OpenTakesTwoJobsAndCloseNone) {
+TEST_F(FileClusterTest, OpenForWritingTakesThreeJobsAndCloseNone) {
   volume.WriteFile("/share/directory/file", "");
   ASSERT_EQ(first.Stat("directory/file"), kSuccess);
   RunUntilIdle();
   const int job_count = GetJobCount(0);
   const std::size_t descriptor_count = first.process.GetDescriptorCount();
   EXPECT_EQ(first.TryOpen("directory/file", MakeOptions("rw", "", kOpenIf)), kSuccess);
-  EXPECT_EQ(GetJobCount(0), job_count + 2);
+  EXPECT_EQ(GetJobCount(0), job_count + 3);
   RunUntilIdle();
   EXPECT_EQ(first.process.GetDescriptorCount(), descriptor_count);
 }

@@ -12,7 +12,7 @@ using RangeLocks = boost::container::small_vector<locking::RangeLock, 1>;
 
 Result<RangeLocks> ParseLocks(std::span<const LockElement> elements) {
   RangeLocks locks;
-  for (const auto& [range, flags] : elements) {
+  for (const auto& [range, flags, prefers_shared] : elements) {
     const std::uint32_t mode = flags & ~LockElement::kFailImmediately;
     const bool is_blocking = mode == flags;
     if ((mode != LockElement::kShared && mode != LockElement::kExclusive) ||
@@ -48,13 +48,13 @@ Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const Lock
   while (handle.io_count > 0) co_await context.handles.WaitForProgress();
 
   Status status = Status::kSuccess;
-  for (const auto& [range, flags] : elements) {
+  for (const auto& [range, flags, prefers_shared] : elements) {
     if (flags != LockElement::kUnlock) {
       status = Status::kInvalidParameter;
     } else if (!range.IsValid()) {
       status = Status::kInvalidLockRange;
     } else {
-      status = co_await context.locks.Unlock(GetDataClaim(handle), range);
+      status = co_await context.locks.Unlock(GetDataClaim(handle), range, prefers_shared);
     }
     if (status != Status::kSuccess) break;
   }

@@ -1,4 +1,4 @@
-// FileService::Rename and FileService::CreateHardLink.
+// FileService::Rename, FileService::PublishFile and FileService::CreateHardLink.
 
 #include <set>
 
@@ -21,6 +21,7 @@ struct NamingRequest {
   std::string path;
   bool can_replace = false;
   bool is_hard_link = false;
+  bool can_replace_open_file = true;
 };
 
 locking::LinkName GetLinkName(const Location& location) {
@@ -192,11 +193,14 @@ class NamingAttempt {
   // They learn that name before it exists, and so find the content whenever this node dies.
   Task<Status> ReplaceTarget() {
     const records::OpenRequest request{
-        .mode = {Access::kDelete, Access::kAll},
+        .mode = {Access::kDelete, request_.can_replace_open_file ? Access::kAll : Access::kNone},
         .name = target_.GetNameHash(),
         .is_replacing = true,
         .lease = {.intent = records::OpenIntent::kReplacement, .wait = attempts_.GetBreakWait()}};
     const auto grant = co_await context_.locks.Open(target_.GetFileKey(), request);
+    if (!grant && grant.error() == Status::kAccessDenied && !request_.can_replace_open_file) {
+      co_return Status::kSharingViolation;
+    }
     if (!grant && grant.error() == Status::kOtherLinkConflict) {
       co_return co_await attempts_.HandleOtherLinkConflict(target_.GetFileKey(), request);
     }
@@ -335,9 +339,9 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
     const auto nested = co_await context.volumes.EnterVolume(service, request.tree, request.path);
     if (!nested) co_return nested.error();
     if (nested->path.empty()) co_return Status::kAccessDenied;
-    co_return co_await AddName(
-        service, context, handle,
-        {*nested->tree, nested->path, request.can_replace, request.is_hard_link});
+    co_return co_await AddName(service, context, handle,
+                               {*nested->tree, nested->path, request.can_replace,
+                                request.is_hard_link, request.can_replace_open_file});
   }
   auto path = NormalizePath(request.path);
   if (!path) co_return path.error();
@@ -375,6 +379,22 @@ Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool
                  {.tree = caller != nullptr ? *caller : *handle.tree,
                   .path = std::string(new_path),
                   .can_replace = can_replace});
+}
+
+Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
+                                      const Tree* caller) {
+  const HandleTable::Call call(context_->handles, handle);
+  Status status = co_await SetDeletePending(handle, false);
+  if (status == Status::kSuccess) {
+    status = co_await AddName(*this, *context_, handle,
+                              {.tree = *caller,
+                               .path = std::string(new_path),
+                               .can_replace = can_replace,
+                               .can_replace_open_file = false});
+    if (status == Status::kSuccess || status == Status::kUnexpectedIoError) co_return status;
+  }
+  std::ignore = co_await SetDeletePending(handle, true);
+  co_return status;
 }
 
 Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,

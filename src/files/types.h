@@ -178,6 +178,7 @@ struct LockElement {
 
   locking::ByteRange range;
   std::uint32_t flags = 0;
+  bool prefers_shared = false;  // For kUnlock; see records::LockService::Unlock.
 };
 
 struct ListOptions {

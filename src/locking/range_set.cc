@@ -52,8 +52,9 @@ void RangeSet::AppendEntriesOf(absl::FunctionRef<bool(EntryId owner)> is_selecte
   }
 }
 
-std::optional<RangeEntry> RangeSet::FindLock(ByteRange range) const {
-  for (const RangeMode mode : {kExclusive, kShared}) {
+std::optional<RangeEntry> RangeSet::FindLock(ByteRange range, bool prefers_shared) const {
+  for (const RangeMode mode :
+       {prefers_shared ? kShared : kExclusive, prefers_shared ? kExclusive : kShared}) {
     if (const IndexEntry* entry = GetIndex(mode).FindExact(range)) return entry->ToRangeEntry(mode);
   }
   return std::nullopt;

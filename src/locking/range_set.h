@@ -49,8 +49,8 @@ class RangeSet {
   void AppendEntriesOf(absl::FunctionRef<bool(EntryId owner)> is_selected,
                        std::vector<RangeEntry>& entries) const;
 
-  // Returns a lock on exactly `range`, an exclusive one if there is one.
-  std::optional<RangeEntry> FindLock(ByteRange range) const;
+  // Returns a lock on exactly `range`, an exclusive one first unless `prefers_shared` is set.
+  std::optional<RangeEntry> FindLock(ByteRange range, bool prefers_shared = false) const;
 
   // Returns true if a single lock contains `range`.
   bool HasCoveringLock(ByteRange range) const;

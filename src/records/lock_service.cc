@@ -44,8 +44,9 @@ Task<ProbeResult> ExecuteProbe(Router& router, RefusalVerifier& verifier, Record
   co_return probe;
 }
 
-std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::ByteRange range) {
-  return handle.ranges ? handle.ranges->FindLock(range) : std::nullopt;
+std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::ByteRange range,
+                                            bool prefers_shared) {
+  return handle.ranges ? handle.ranges->FindLock(range, prefers_shared) : std::nullopt;
 }
 
 }  // namespace
@@ -195,8 +196,9 @@ Task<Status> LockService::Close(HandleClaim& handle,
   co_return status;
 }
 
-Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range) {
-  const auto entry = FindLock(handle, range);
+Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range,
+                                 bool prefers_shared) {
+  const auto entry = FindLock(handle, range, prefers_shared);
   if (!entry) co_return Status::kRangeNotLocked;
   std::optional<wire::Operation> release = ranges_.PrepareRelease(handle, *entry);
   if (release) std::ignore = co_await router_.Execute(handle.file->key, *std::move(release));

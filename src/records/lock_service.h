@@ -127,10 +127,10 @@ class LockService {
   Task<Result<Version>> Lock(HandleClaim& handle, std::span<const locking::RangeLock> locks,
                              LockWait* wait = nullptr);
 
-  // Releases one lock on exactly `range`, an exclusive one first, or fails with kRangeNotLocked.
-  // A lock whose request is still pending does not count.
+  // Releases one lock on exactly `range`, an exclusive one first unless `prefers_shared` is set, or
+  // fails with kRangeNotLocked. A lock whose request is still pending does not count.
   // Requires: the handle has no I/O in progress, since that may rely on the lock.
-  Task<Status> Unlock(HandleClaim& handle, locking::ByteRange range);
+  Task<Status> Unlock(HandleClaim& handle, locking::ByteRange range, bool prefers_shared = false);
 
   // Keeps conflicting locks from being granted during one read or write, or fails with
   // kFileLockConflict. Takes no message if the handle's own lock or share mode already does so.

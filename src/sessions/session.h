@@ -76,6 +76,13 @@ struct NewName {
   std::string_view path;
   bool can_replace = false;
   bool is_link = false;
+  bool is_publication = false;  // With a handle only; see FileService::PublishFile.
+};
+
+// The options of an open that only the native protocol has.
+struct NativeOpenOptions {
+  std::optional<RequestId> request_id;  // For Session::CancelOpen.
+  bool is_temporary = false;            // The file is delete-pending when the open completes.
 };
 
 // Lets a lock request wait; see records::LockWait.
@@ -145,7 +152,12 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // As of the tree's last use. False for an unknown tree.
   bool IsTreeWritable(TreeId tree_id) const;
 
-  Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options);
+  Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options,
+                                NativeOpenOptions native_options = {});
+  // Makes an open fail with kCancelled if it has not started, or if it needs a lease break.
+  void CancelOpen(RequestId request_id);
+  // Makes each open that waits for a lease break fail with kRetry, so that the session can move.
+  void InterruptWaitingOpens();
   Task<Status> Close(HandleId handle_id);
   // For an administrator. It also ends the client's caching.
   Task<Status> ForceClose(HandleId handle_id);
@@ -296,6 +308,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     TreeId tree_id{};
     records::BreakWait* break_wait = nullptr;
+    std::optional<RequestId> request_id;
+    std::optional<Status> interruption;  // Replaces kCancelled as its status.
   };
 
   struct Waiter {

@@ -28,9 +28,16 @@ Task<Status> Session::AddName(HandleId handle_id, NewName name) {
   if (!tree) co_return tree.error();
   audit::Event event = MakeEvent(name.is_link ? "link" : "rename", handle_id);
   event.new_path = name.path;
-  const auto method = name.is_link ? &FileService::CreateHardLink : &FileService::Rename;
-  co_return RecordChange(std::move(event), co_await CallOnHandle(handle_id, method, name.path,
-                                                                 name.can_replace, tree->get()));
+  auto method = name.is_link ? &FileService::CreateHardLink : &FileService::Rename;
+  std::optional<audit::Event> cancellation;
+  if (name.is_publication) {
+    method = &FileService::PublishFile;
+    cancellation = MakeEvent("cancel_delete", handle_id);
+  }
+  const Status status =
+      co_await CallOnHandle(handle_id, method, name.path, name.can_replace, tree->get());
+  if (cancellation) std::ignore = RecordChange(*std::move(cancellation), status);
+  co_return RecordChange(std::move(event), status);
 }
 
 Task<Status> Session::AddName(TreeId tree_id, std::string_view path, NewName name) {

@@ -9,9 +9,15 @@
 namespace godwit::sessions {
 
 Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
-                                       files::OpenOptions options) {
+                                       files::OpenOptions options,
+                                       NativeOpenOptions native_options) {
+  records::BreakWait own_wait(GetId());
+  if (options.break_wait == nullptr) options.break_wait = &own_wait;
+  PendingOpen pending{{}, tree_id, options.break_wait, native_options.request_id};
+  pending_opens_.push_back(pending);
   const auto tree = co_await FindTree(tree_id);
   if (!tree) co_return Fail(tree.error());
+  if (pending.interruption) co_return Fail(*pending.interruption);
   if (handles_.size() >= context_.limits.max_handle_count ||
       !charge_.CheckAvailable(Resource::kHandles, 1)) {
     co_return Fail(Status::kInsufficientResources);
@@ -19,20 +25,24 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   const OperationTracker::Scope change(path_changes_);
   options.session = GetId();
   std::optional<audit::Event> deletion;
-  if (options.is_delete_on_close) {
+  if (options.is_delete_on_close || native_options.is_temporary) {
     deletion = MakeEvent("delete", tree_id, path);
     if (!options.stream_name.empty()) deletion->path.append(":").append(options.stream_name);
-    deletion->detail = "on close";
+    if (options.is_delete_on_close) deletion->detail = "on close";
   }
-  records::BreakWait own_wait(GetId());
-  if (options.break_wait == nullptr) options.break_wait = &own_wait;
-  PendingOpen pending{{}, tree_id, options.break_wait};
-  pending_opens_.push_back(pending);
   Result<files::OpenResult> opened = Fail(Status::kInvalidParameter);
   if (!co_await WouldCreateFileForUsedKey(**tree, path, options)) {
     ShareStatistics::Operation operation = StartOperation(tree_id, options.break_wait);
     opened = co_await context_.files.Open(**tree, path, options);
     operation.Complete();
+  }
+  if (opened && native_options.is_temporary) {
+    const Status status = co_await context_.files.SetDeletePending(*opened->handle, true);
+    if (status != Status::kSuccess) {
+      std::ignore = co_await context_.files.Close(*opened->handle);
+      std::ignore = co_await context_.files.DeletePath(**tree, path);
+      opened = Fail(status);
+    }
   }
   if (opened && options.lease != nullptr &&
       GetLeases().MayGainWriteCaching(*opened->handle->claim, *options.lease)) {
@@ -44,8 +54,9 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
 
   const bool is_connected = trees_.contains(tree_id);
   if (!opened) {
-    const bool is_interrupted = !is_connected && opened.error() == Status::kCancelled;
-    co_return Fail(is_interrupted ? Status::kNetworkNameDeleted : opened.error());
+    if (opened.error() != Status::kCancelled) co_return Fail(opened.error());
+    co_return Fail(is_connected ? pending.interruption.value_or(Status::kCancelled)
+                                : Status::kNetworkNameDeleted);
   }
   if (!is_connected) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");
@@ -73,6 +84,22 @@ Task<bool> Session::WouldCreateFileForUsedKey(const files::Tree& tree, std::stri
   }
   const auto info = co_await context_.files.StatPath(tree, path);
   co_return !info && info.error() == Status::kObjectNameNotFound;
+}
+
+void Session::CancelOpen(RequestId request_id) {
+  for (PendingOpen& open : pending_opens_) {
+    if (open.request_id != request_id) continue;
+    open.interruption = Status::kCancelled;
+    open.break_wait->Cancel();
+  }
+}
+
+void Session::InterruptWaitingOpens() {
+  for (PendingOpen& open : pending_opens_) {
+    if (open.interruption || !open.break_wait->IsPending()) continue;
+    open.interruption = Status::kRetry;
+    open.break_wait->Cancel();
+  }
 }
 
 void Session::CancelBreakWaits(TreeId tree_id) {

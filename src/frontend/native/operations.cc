@@ -85,6 +85,11 @@ Task<Status> OpenFile(Session& session, Exchange& exchange) {
                     ToInteger(locking::Access::kAll))) {
     co_return Status::kInvalidParameter;
   }
+  if (request.temporary() && (request.disposition() != proto::OpenRequest::CREATE ||
+                              (request.access() & proto::ACCESS_RIGHT_DELETE) == 0)) {
+    exchange.GetResponse().set_error_message("temporary=true requires CREATE and delete access");
+    co_return Status::kInvalidParameter;
+  }
   const auto opened = co_await session.Open(
       TreeId{request.tree_id()}, request.path(),
       {.access = files::AccessMask{request.access()} & ~files::AccessMask::kStreamData,
@@ -93,7 +98,8 @@ Task<Status> OpenFile(Session& session, Exchange& exchange) {
        .kind = kKinds[kind],
        .is_delete_on_close = request.delete_on_close(),
        .is_write_through = request.write_through(),
-       .needs_versions = request.fencing_tokens()});
+       .needs_versions = request.fencing_tokens()},
+      {RequestId{exchange.GetRequest().id()}, request.temporary()});
   if (!opened) co_return opened.error();
   proto::OpenResponse& response = *exchange.GetResponse().mutable_open();
   response.set_handle_id(ToInteger(opened->handle_id));
@@ -157,7 +163,8 @@ Task<Status> LockRanges(Session& session, Exchange& exchange) {
 Task<Status> UnlockRanges(Session& session, const proto::UnlockRequest& request) {
   LockElements elements;
   for (const auto& range : request.ranges()) {
-    elements.push_back({{range.offset(), range.length()}, LockElement::kUnlock});
+    elements.push_back(
+        {{range.offset(), range.length()}, LockElement::kUnlock, request.prefers_shared()});
   }
   const auto result = co_await session.ChangeLocks(HandleId{request.handle_id()},
                                                    {elements.data(), elements.size()});
@@ -235,7 +242,10 @@ Task<Status> ListDirectory(Session& session, Exchange& exchange) {
 }
 
 Task<Status> AddName(Session& session, const proto::RenameRequest& request, bool is_link) {
-  const sessions::NewName name{request.new_path(), request.replace(), is_link};
+  if (request.publish() && (is_link || request.handle_id() == 0)) {
+    return ReturnStatus(Status::kInvalidParameter);
+  }
+  const sessions::NewName name{request.new_path(), request.replace(), is_link, request.publish()};
   return request.handle_id() != 0
              ? session.AddName(HandleId{request.handle_id()}, name)
              : session.AddName(TreeId{request.tree_id()}, request.path(), name);
@@ -279,6 +289,7 @@ Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
       return UnlockRanges(session, request.unlock());
     case proto::Request::kCancel:
       session.CancelLock(RequestId{request.cancel().request_id()});
+      session.CancelOpen(RequestId{request.cancel().request_id()});
       return ReturnStatus(Status::kSuccess);
     case proto::Request::kStat:
       return StatPath(session, exchange);

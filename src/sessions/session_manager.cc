@@ -4,6 +4,7 @@
 
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
+#include "membership/timing.h"
 #include "sessions/durable/durable_service.h"
 
 namespace godwit::sessions {
@@ -43,6 +44,15 @@ void SessionManager::HandleMessage(NodeId sender, const SessionMessenger::Messag
 }
 
 void SessionManager::HandleView(const cluster_log::View& view) {
+  const auto has_departed = [&](Member member) {
+    return !view.HasMember(member) && std::ranges::find(view.evicted, member) == view.evicted.end();
+  };
+  // A node that joins does not know who has left just before.
+  if (!IsMember() || std::ranges::any_of(view_.members, has_departed) ||
+      std::ranges::any_of(view_.evicted, has_departed)) {
+    departed_lease_end_time_ =
+        context_.environment.scheduler.GetTime() + membership::kLeaseDuration;
+  }
   view_ = view;
   messenger_.HandleView(view);
   durable_service_->HandleView(view);

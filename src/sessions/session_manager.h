@@ -120,6 +120,9 @@ class SessionManager {
 
   // Whether this node is in the latest view that it knows.
   bool IsMember() const;
+  // Until then, a client can rely on the lease of a node that has left the cluster. A proof of
+  // death releases that node's locks earlier.
+  Time GetDepartedLeaseEndTime() const { return departed_lease_end_time_; }
 
  private:
   friend class SessionMessenger;
@@ -150,6 +153,7 @@ class SessionManager {
   Context context_;
   Dependencies dependencies_;
   cluster_log::View view_;
+  Time departed_lease_end_time_ = Time::min();
   boost::unordered_flat_map<SessionId, SessionPointer> sessions_;
   std::set<SessionId> revoked_ids_;
   std::deque<SessionId> revocation_order_;  // Of `revoked_ids_`.

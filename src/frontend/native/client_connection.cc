@@ -139,6 +139,11 @@ Task<> ClientConnection::ServeSessionRequest(RequestPointer decoded) {
   if (status == Status::kSuccess) {
     status = co_await RunInWindow(*session, exchange, decoded->payload_size);
   }
+  if (const Time end_time = server_.sessions.GetDepartedLeaseEndTime();
+      exchange.GetResponse().has_echo() && end_time > server_.loop.GetTime()) {
+    exchange.GetResponse().mutable_echo()->set_departed_lease_remaining_ms(
+        static_cast<std::uint32_t>((end_time - server_.loop.GetTime()) / 1ms + 1));
+  }
   if (status == Status::kInsufficientResources && exchange.GetResponse().error_message().empty()) {
     exchange.GetResponse().set_error_message(session->DescribeLimits());
   }
@@ -293,7 +298,11 @@ Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
   const std::string& token = request.session_resume().resume_token();
   auto session =
       co_await server_.sessions.FindResumableSession(token, request.acknowledged_sequence_number());
-  if (session == Fail(Status::kRetry)) {
+  if (const auto logoff = server_.logoff_statuses.find(token);
+      session == Fail(Status::kSessionLost) && logoff != server_.logoff_statuses.end()) {
+    if (!logoff->second) co_return Status::kRetry;
+    exchange.GetResponse().set_logoff_status(ToInteger(*logoff->second));
+  } else if (session == Fail(Status::kRetry)) {
     exchange.GetResponse().set_is_node_joining(!server_.sessions.IsMember());
     SetRedirect(server_.sessions.GetRedirectForResume(token), exchange.GetResponse());
   } else if (!session && server_.sessions.WasRevoked(token)) {
@@ -313,7 +322,15 @@ Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
 
 Task<> ClientConnection::LogOff(Exchange& exchange) {
   is_logging_off_ = true;
+  const std::string token = session_->GetResumeToken();
+  server_.logoff_statuses[token] = std::nullopt;
   const Status status = co_await server_.sessions.EndSession(session_);
+  server_.logoff_statuses[token] = status;
+  server_.logoff_order.push_back(token);
+  if (server_.logoff_order.size() > server_.limits.max_connection_count) {
+    server_.logoff_statuses.erase(server_.logoff_order.front());
+    server_.logoff_order.pop_front();
+  }
   is_logging_off_ = is_changing_session_ = false;
   if (!transport_) co_return;
   AwaitAuthentication();
@@ -322,7 +339,7 @@ Task<> ClientConnection::LogOff(Exchange& exchange) {
 }
 
 // A logoff syncs the written files. Without answers to its echoes, the client would try to resume
-// meanwhile, find no session, and report saved data as lost. Any other request waits.
+// meanwhile, and give up after its timeout. Any other request waits.
 void ClientConnection::HandleRequestDuringLogoff(RequestPointer decoded) {
   Exchange& exchange = decoded->exchange;
   if (exchange.GetRequest().has_echo()) {

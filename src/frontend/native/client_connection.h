@@ -2,7 +2,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -110,6 +112,10 @@ struct ServerContext {
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
   absl::btree_set<ConnectionId> unauthenticated_ids;
   boost::unordered_flat_map<int, LatencyHistogram*> latency_histograms;  // By operation.
+  // The statuses of the latest logoffs by resume token, for a client that has missed the response.
+  // One that is in progress has none.
+  boost::unordered_flat_map<std::string, std::optional<Status>> logoff_statuses;
+  std::deque<std::string> logoff_order;
   std::string encoding_buffer;
   TaskScope requests;
 };

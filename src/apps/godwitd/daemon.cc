@@ -12,6 +12,7 @@
 #include "frontend/smb/server.h"
 #include "node/node.h"
 #include "platform/network/public_addresses.h"
+#include "platform/network/socket.h"
 #include "platform/network/tcp_datagram_transport.h"
 #include "platform/network/tcp_reliable_transport.h"
 #include "platform/runtime/allocator.h"
@@ -277,6 +278,12 @@ class Daemon {
   // Proves this incarnation's death in advance, so that peers on other hosts neither wait for its
   // lease nor fence its host. Requires: the record loop has stopped.
   void LeaveCluster() {
+    // The proof releases the clients' locks, on which they rely until their connections end.
+    platform::ShutDownSockets([this](const platform::Endpoint& local) {
+      return (local.GetPort() == client_endpoint_.GetPort() ||
+              smb_ports_.contains(local.GetPort())) &&
+             !connection_registry_.GetUsage(local.GetAddress()).connections.empty();
+    });
     if (!host_.CompleteWrites([this] { node_.PublishOwnDeath([this] { ExitNormally(); }); })) {
       host_.ExitProcess("exiting without proof of death");
     }

@@ -1,6 +1,7 @@
 #include "platform/network/socket.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
@@ -61,6 +62,19 @@ bool IsLocalAddress(const Endpoint& endpoint) {
   const Endpoint any_port = Endpoint::Parse(endpoint.GetAddress(), 0).value();
   const UniqueDescriptor socket = CreateTcpSocket(any_port);
   return bind(*socket, any_port.GetSocketAddress(), any_port.GetSocketAddressSize()) == 0;
+}
+
+void ShutDownSockets(Function<bool(const Endpoint&)> is_selected) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const int descriptor = std::stoi(entry.path().filename());
+    int protocol = 0;
+    socklen_t size = sizeof(protocol);
+    if (getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 &&
+        protocol == IPPROTO_TCP && is_selected(Endpoint::GetLocalEndpoint(descriptor))) {
+      shutdown(descriptor, SHUT_RDWR);
+    }
+  }
 }
 
 }  // namespace godwit::platform

@@ -5,6 +5,7 @@
 
 #include <sys/socket.h>
 
+#include "base/function.h"
 #include "platform/network/endpoint.h"
 #include "platform/runtime/unique_descriptor.h"
 
@@ -38,5 +39,9 @@ template <typename Value>
 void SetSocketOption(int socket, int level, int name, Value value) {
   setsockopt(socket, level, name, &value, sizeof(value));
 }
+
+// Ends the traffic of each TCP socket of this process whose local endpoint `is_selected`, whichever
+// thread owns it. The descriptors stay open.
+void ShutDownSockets(Function<bool(const Endpoint&)> is_selected);
 
 }  // namespace godwit::platform

@@ -176,6 +176,7 @@ Task<> HandoverService::RunMoves() {
     const bool is_early = join_start_time_ || context_.scheduler.GetTime() < failback_time_;
     if (moves.empty() || (placement_.IsServing() && is_early)) {
       planned_counts_.clear();
+      source_.ClearFailureCounts();
       continue;
     }
     if (!co_await ExecuteMoves(std::move(moves))) {
@@ -184,23 +185,29 @@ Task<> HandoverService::RunMoves() {
   }
 }
 
+// A round has only sessions with the fewest failures, so one that cannot move keeps no other back.
 Moves HandoverService::PlanMoves() {
-  Moves moves;
-  std::size_t handle_count = 0;
+  std::map<int, std::vector<std::pair<Session*, NodeId>>> candidates;  // By failure count.
   dependencies_.sessions.VisitSessions([&](Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
     // A quiesced session is on its way here.
-    if (!attachment.is_transferable || session.IsQuiesced() || handle_count >= kRoundHandleCount)
-      return;
-    const std::uint64_t hash = ToInteger(session.GetId());
-    const NodeId home = session.GetHomeNode();
-    const auto destination = placement_.FindDestination(home, attachment.server_address, hash);
-    if (!destination) return;
-    const bool is_spread =
-        destination != home && planned_counts_[*destination]++ >= kSpreadThreshold;
-    handle_count += session.GetHandleCount();
-    moves[is_spread ? *placement_.SelectServingPeer(hash) : *destination].emplace_back(&session);
+    if (!attachment.is_transferable || session.IsQuiesced()) return;
+    if (const auto destination = placement_.FindDestination(
+            session.GetHomeNode(), attachment.server_address, ToInteger(session.GetId()))) {
+      candidates[source_.GetFailureCount(session)].emplace_back(&session, *destination);
+    }
   });
+  Moves moves;
+  if (candidates.empty()) return moves;
+  std::size_t handle_count = 0;
+  for (const auto& [session, destination] : candidates.begin()->second) {
+    if (handle_count >= kRoundHandleCount) break;
+    const bool is_spread =
+        destination != session->GetHomeNode() && planned_counts_[destination]++ >= kSpreadThreshold;
+    handle_count += session->GetHandleCount();
+    moves[is_spread ? *placement_.SelectServingPeer(ToInteger(session->GetId())) : destination]
+        .emplace_back(session);
+  }
   return moves;
 }
 

@@ -12,7 +12,8 @@ using sessions::SessionPointer;
 constexpr Duration kProbeTimeout = 1s;
 
 constexpr Duration kQuiescePollInterval = 1ms;
-// Doubles with each failure, so that one slow request neither delays nor prevents the move.
+// Doubles with each failure of a session, so that slow requests do not prevent its move. An idle
+// session waits for the others of its round no longer than the first timeout.
 constexpr Duration kFirstQuiesceTimeout = 500ms;
 constexpr int kMaxDoublingCount = 5;
 
@@ -37,6 +38,7 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
     }
   }
   co_await WaitForDecisions();
+  for (const SessionPointer& session : refused_sessions_) ++failure_counts_[session->GetId()];
   co_return std::exchange(refused_sessions_, {});
 }
 
@@ -64,16 +66,22 @@ Task<> Source::QuiesceSessions(Moves& moves) {
   for (const SessionPointer& session : busy_sessions) context_.transfer.SetQuiesced(*session, true);
   context_.counters.Increment("handover.quiesced");
 
-  const Time deadline =
-      context_.scheduler.GetTime() +
-      kFirstQuiesceTimeout * (1 << std::min(quiesce_failure_count_, kMaxDoublingCount));
+  int doubling_count = kMaxDoublingCount;
+  for (const SessionPointer& session : busy_sessions) {
+    doubling_count = std::min(doubling_count, GetFailureCount(*session));
+  }
+  const Time start_time = context_.scheduler.GetTime();
+  Time deadline = start_time + kFirstQuiesceTimeout * (1 << doubling_count);
   while (!busy_sessions.empty() && context_.scheduler.GetTime() < deadline) {
-    std::erase_if(busy_sessions, [this](const auto& session) {
+    const std::size_t idle_count = std::erase_if(busy_sessions, [&](const SessionPointer& session) {
+      // A lease break can outlast a stop. The client repeats such an open at the destination.
+      if (doubling_count > 0) session->InterruptWaitingOpens();
       return context_.transfer.PrepareExport(*session);
     });
+    if (idle_count > 0) deadline = start_time + kFirstQuiesceTimeout;
     if (!busy_sessions.empty()) co_await SleepFor(context_.scheduler, kQuiescePollInterval);
   }
-  quiesce_failure_count_ = busy_sessions.empty() ? 0 : quiesce_failure_count_ + 1;
+  for (const SessionPointer& session : busy_sessions) ++failure_counts_[session->GetId()];
   ContinueSessions(busy_sessions);
   for (auto& [destination, sessions] : moves) {
     std::erase_if(sessions, [](const auto& session) { return !session->IsQuiesced(); });
@@ -190,8 +198,10 @@ void Source::YieldSessions(NodeId destination) {
 void Source::CompleteTransfer(NodeId destination) {
   const SessionList sessions = std::move(transfers_.extract(destination).mapped().sessions);
   const std::string address = context_.GetClientAddress(destination);
-  for (const SessionPointer& session : sessions)
+  for (const SessionPointer& session : sessions) {
+    failure_counts_.erase(session->GetId());
     context_.transfer.DiscardSession(*session, address);
+  }
   Message message;
   message.mutable_release();
   context_.SendMessage(destination, transfer_id_, std::move(message));
@@ -219,6 +229,11 @@ std::set<sessions::SessionId> Source::ListYieldedSessions() const {
     for (const SessionPointer& session : transfer.sessions) ids.insert(session->GetId());
   }
   return ids;
+}
+
+int Source::GetFailureCount(const sessions::Session& session) const {
+  const auto entry = failure_counts_.find(session.GetId());
+  return entry == failure_counts_.end() ? 0 : entry->second;
 }
 
 std::vector<NodeId> Source::ListDestinations() const {

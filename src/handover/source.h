@@ -32,6 +32,10 @@ class Source {
 
   std::set<sessions::SessionId> ListYieldedSessions() const;
 
+  // Returns how often `session` has stayed because it was busy or refused.
+  int GetFailureCount(const sessions::Session& session) const;
+  void ClearFailureCounts() { failure_counts_.clear(); }
+
  private:
   enum class State : std::uint8_t { kCopied, kCommitted, kYielded };
 
@@ -60,7 +64,7 @@ class Source {
   std::map<NodeId, Transfer> transfers_;
   std::set<NodeId> probed_nodes_;  // Those that have not answered.
   SessionList refused_sessions_;
-  int quiesce_failure_count_ = 0;  // Consecutive.
+  std::map<sessions::SessionId, int> failure_counts_;
   PollTimer poll_timer_;
 };
 

@@ -67,6 +67,15 @@ struct MountInfo {
   friend bool operator==(const MountInfo&, const MountInfo&) = default;
 };
 
+// A line of /proc/self/mountinfo.
+struct MountEntry {
+  std::uint64_t id = 0;
+  std::uint64_t parent_id = 0;
+  std::uint64_t device = 0;  // The subvolumes of one mount have other device numbers.
+  std::string path;          // Absolute and normalized, so "/" is "".
+  MountInfo info;
+};
+
 struct Credentials {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
@@ -161,6 +170,8 @@ class FileSystem {
   // Limited by the quotas of the current user and group.
   virtual SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) = 0;
   virtual SystemResult<MountInfo> GetMountInfo(Descriptor file) = 0;
+  // Touches none of the mounts.
+  virtual SystemResult<std::vector<MountEntry>> ListMounts() = 0;
   // Succeeds if the current credentials may write `file`, or create names in it if it is a
   // directory.
   virtual SystemResult<> CheckWriteAccess(Descriptor file) = 0;

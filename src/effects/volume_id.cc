@@ -49,6 +49,14 @@ SystemResult<VolumeIdentity> StoreVolumeId(FileSystem& file_system, const std::s
   return is_read_only ? SystemResult<VolumeIdentity>() : Fail(stored.error());
 }
 
+void RemoveVolumeId(FileSystem& file_system, const std::string& path, std::uint64_t id) {
+  const auto opened = file_system.OpenRoot(path);
+  if (!opened) return;
+  const ScopedDescriptor directory(file_system, *opened);
+  if (!file_system.RemoveExtendedAttribute(*directory, "", GetAttributeKey(id).c_str()))
+    std::ignore = file_system.UnlinkFile(*directory, GetFileName(id));
+}
+
 SystemResult<bool> IsOnVolume(FileSystem& file_system, Descriptor directory, std::uint64_t device,
                               const VolumeIdentity& identity) {
   if (identity.id == 0) return true;

@@ -8,6 +8,7 @@
 // store IDs at the same time therefore never overwrite each other's.
 
 #include <cstdint>
+#include <set>
 #include <string>
 
 #include "effects/file_system.h"
@@ -24,9 +25,31 @@ struct VolumeIdentity {
   friend bool operator==(const VolumeIdentity&, const VolumeIdentity&) = default;
 };
 
+// The absolute paths that the cluster has recorded.
+struct RootPaths {
+  std::set<std::string, std::less<>> shares;
+  std::set<std::string, std::less<>> nested_volumes;  // Mount points inside shares.
+};
+
+// Asks every node which of `file_system_ids` its clients use on the device of a directory.
+struct VolumeUseQuery {
+  std::string path;
+  VolumeIdentity volume;
+  std::uint64_t inode = 0;
+  std::set<std::uint32_t> file_system_ids;
+};
+
+struct VolumeUse {
+  std::set<std::uint32_t> ids_on_device;
+  std::set<std::uint32_t> ids_on_other_devices;
+};
+
 // Stores `id` durably in the directory at `path`, unless the daemon may not write there.
 SystemResult<VolumeIdentity> StoreVolumeId(FileSystem& file_system, const std::string& path,
                                            std::uint64_t id, const std::string& cluster_directory);
+
+// Removes an ID that no record has. One that remains is harmless.
+void RemoveVolumeId(FileSystem& file_system, const std::string& path, std::uint64_t id);
 
 // Returns true if `directory`, which is on `device`, belongs to the volume.
 SystemResult<bool> IsOnVolume(FileSystem& file_system, Descriptor directory, std::uint64_t device,

@@ -68,6 +68,7 @@ godwit_add_library(files
     transfer_monitor.cc
     tunnel_cache.cc
     unsynced_files.cc
+    volume_users.cc
     volume_verifier.cc
   DEPENDS godwit::access godwit::effects godwit::entries_proto godwit::files_proto
           godwit::namespace godwit::notification godwit::records

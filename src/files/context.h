@@ -60,20 +60,21 @@ struct Context {
   DescriptorBudget budget{environment,
                           options.max_idle_descriptor_count + options.operation_descriptor_count};
   DescriptorCloser closer{environment.scheduler, storage, budget};
-  ShareRoots roots{environment, storage, closer, poll, options.admit_mount};
+  ShareRoots roots{environment, storage, closer, poll, options.admit_mount, options.volumes};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
   AppendQueues appends{environment.scheduler};
   TransferMonitor transfers{environment};
   DirectoryDescriptors directory_descriptors{environment.scheduler, storage, closer,
                                              options.max_directory_descriptor_count};
-  EntryReader reader{environment.scheduler, storage, closer, directory_descriptors};
+  EntryReader reader{environment.scheduler, storage, closer, directory_descriptors,
+                     options.volumes};
   RecordFiller filler{environment, names, reader};
   NameLookup lookup{environment.scheduler, storage, locks, names, claims, decoder,
                     directory_descriptors, reader,  filler};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
   PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths};
-  NestedVolumes volumes{storage, resolver, options.list_shares};
+  NestedVolumes volumes{resolver, roots, options.volumes};
   LinkLocator locator{environment, storage, closer, locks, resolver, budget};
   LostWrites lost_writes{environment, poll, [this](records::RecordKey file, Status status) {
                            descriptors.FailWriters(file, status);

@@ -148,6 +148,7 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
       [&](FileSystem& file_system) { return job.ReadSpellings(file_system, spellings); });
   if (kept_file) *file = OwnedDescriptor(closer_, *kept_file);
   if (!entries) co_return Fail(ToDirectoryStatus(directory, entries.error()));
+  MarkMissingMounts(tree, directory, *entries);
   co_return *std::move(entries);
 }
 
@@ -180,6 +181,7 @@ Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
   for (const SystemResult<>& read : co_await RunConcurrently(scheduler_, std::move(parts))) {
     if (!read) co_return Fail(ToDirectoryStatus(directory, read.error()));
   }
+  for (auto& result : results) MarkMissingMounts(tree, directory, result);
   co_return results;
 }
 
@@ -195,6 +197,21 @@ Task<Result<std::vector<names::ScannedName>>> EntryReader::ScanDirectory(const T
   const Status status = co_await ConfirmMountSession(storage_, *tree.root);
   if (status != Status::kSuccess) co_return Fail(status);
   co_return *std::move(scanned);
+}
+
+// The directory below a mount that this host lacks must be neither served nor cached.
+void EntryReader::MarkMissingMounts(const Tree& tree, const Directory& directory,
+                                    std::vector<StoredEntry>& entries) const {
+  const auto& mount_paths = volumes_.get_root_paths().nested_volumes;
+  if (mount_paths.empty()) return;
+  for (StoredEntry& entry : entries) {
+    FileMetadata& metadata = entry.value.metadata;
+    if (IsDirectory(metadata) && tree.root->HasDevice(metadata.device) &&
+        mount_paths.contains(JoinPath(directory.path, entry.name))) {
+      metadata.is_mount_point = true;
+      metadata.device = 0;
+    }
+  }
 }
 
 // The descriptor can be the cause of the error, so the next request gets a new one.

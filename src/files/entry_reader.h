@@ -7,6 +7,7 @@
 
 #include "files/directory_descriptors.h"
 #include "files/entry_value.h"
+#include "files/volume_callbacks.h"
 
 namespace godwit::files {
 
@@ -20,8 +21,12 @@ struct StoredEntry {
 class EntryReader {
  public:
   EntryReader(Scheduler& scheduler, Storage& storage, DescriptorCloser& closer,
-              DirectoryDescriptors& descriptors)
-      : scheduler_(scheduler), storage_(storage), closer_(closer), descriptors_(descriptors) {}
+              DirectoryDescriptors& descriptors, const VolumeCallbacks& volumes)
+      : scheduler_(scheduler),
+        storage_(storage),
+        closer_(closer),
+        descriptors_(descriptors),
+        volumes_(volumes) {}
 
   // Returns those of `spellings` that exist, with their permissions. If it opens the only one,
   // which it does on FUSE, and that is a regular file, the empty `*file` gets that descriptor.
@@ -40,12 +45,15 @@ class EntryReader {
                                                               int scan_count);
 
  private:
+  void MarkMissingMounts(const Tree& tree, const Directory& directory,
+                         std::vector<StoredEntry>& entries) const;
   Status ToDirectoryStatus(const Directory& directory, std::errc error);
 
   Scheduler& scheduler_;
   Storage& storage_;
   DescriptorCloser& closer_;
   DirectoryDescriptors& descriptors_;
+  const VolumeCallbacks& volumes_;
 };
 
 }  // namespace godwit::files

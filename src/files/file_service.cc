@@ -66,7 +66,7 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
   } else if (message.has_write_loss()) {
     context_->lost_writes.HandleMessage(sender, message);
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||
-             message.has_storage_error()) {
+             message.has_storage_error() || message.has_find_volume_use()) {
     context_->roots.HandleMessage(sender, message);
   } else {
     context_->barriers.HandleRequest(sender, message);
@@ -127,6 +127,10 @@ Task<Result<std::uint64_t, std::string>> FileService::DiagnoseShare(TreeOptions 
                        options.volume};
   const auto diagnosis = co_await context_->roots.DiagnoseShare(std::move(address), should_probe);
   co_return diagnosis.map_error([](const ShareError& error) { return error.message; });
+}
+
+Task<Result<VolumeUse, std::string>> FileService::FindVolumeUse(VolumeUseQuery query) {
+  return context_->roots.GetUsers().FindVolumeUse(std::move(query));
 }
 
 void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {

@@ -17,6 +17,7 @@
 #include "files/share_directory.h"
 #include "files/tree.h"
 #include "files/types.h"
+#include "files/volume_callbacks.h"
 #include "godwit/proto/files.pb.h"
 #include "records/lock_service.h"
 
@@ -43,7 +44,7 @@ struct FileServiceOptions {
   // Below each share's root, except on CephFS, which has its own. Empty if there is none.
   std::string snapshot_directory;
   MountGuard admit_mount;
-  ShareLister list_shares;  // Can be empty.
+  VolumeCallbacks volumes;
 };
 
 // What an open without data access, queries of its handle and its close would have returned.
@@ -76,6 +77,7 @@ class FileService {
   // Repeats those checks, the last only with `should_probe`. Returns the root's inode number, or
   // the cause of a failure.
   Task<Result<std::uint64_t, std::string>> DiagnoseShare(TreeOptions options, bool should_probe);
+  Task<Result<VolumeUse, std::string>> FindVolumeUse(VolumeUseQuery query);  // See VolumeUsers.
   // Forgets this node's cached names and attributes of a volume. Until every node has done so, this
   // one can cache an outdated path again, so a refresh takes two rounds.
   void DiscardCachedEntries(std::uint32_t file_system_id);

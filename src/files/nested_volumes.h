@@ -1,16 +1,15 @@
 #pragma once
 
-#include <map>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "files/path_resolver.h"
-#include "files/share_directory.h"
+#include "files/volume_callbacks.h"
 
 namespace godwit::files {
 
 class FileService;
+class ShareRoots;
 
 // A client's path, relative to the root of `tree`.
 struct TreePath {
@@ -22,26 +21,17 @@ struct TreePath {
 // need another file system ID. An operation whose path gives kNotSameDevice continues in that tree.
 class NestedVolumes {
  public:
-  NestedVolumes(Storage& storage, PathResolver& resolver, ShareLister list_shares)
-      : storage_(storage), resolver_(resolver), list_shares_(std::move(list_shares)) {}
+  NestedVolumes(PathResolver& resolver, ShareRoots& roots, const VolumeCallbacks& callbacks)
+      : resolver_(resolver), roots_(roots), callbacks_(callbacks) {}
 
   // Returns the tree of the first volume that `path` enters, and the rest of `path`. Fails with
   // kNotSameDevice if it enters none, and with kAccessDenied if this node cannot serve the volume.
   Task<Result<TreePath>> EnterVolume(FileService& service, const Tree& tree, std::string_view path);
 
  private:
-  struct Selection {
-    std::uint64_t device = 0;
-    std::vector<ShareAddress> shares;
-    std::uint32_t file_system_id = 0;
-  };
-
-  Task<std::uint32_t> SelectFileSystemId(std::string mount_path, std::uint64_t device);
-
-  Storage& storage_;
   PathResolver& resolver_;
-  ShareLister list_shares_;
-  std::map<std::string, Selection> selections_;  // By mount point.
+  ShareRoots& roots_;
+  const VolumeCallbacks& callbacks_;
 };
 
 }  // namespace godwit::files

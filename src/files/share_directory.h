@@ -1,8 +1,6 @@
 #pragma once
 
-#include <functional>
 #include <string>
-#include <vector>
 
 #include "effects/volume_id.h"
 #include "files/owned_descriptor.h"
@@ -17,9 +15,6 @@ struct ShareAddress {
 
   friend bool operator==(const ShareAddress&, const ShareAddress&) = default;
 };
-
-// Returns the addresses of all shares.
-using ShareLister = std::function<Task<std::vector<ShareAddress>>()>;
 
 // Why this node cannot serve a share.
 struct ShareError {

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMonitorInterval = 1s;
 // Between the searches for a partner, while a mount is not verified.
 constexpr Duration kVerificationInterval = 30s;
-// After the last attempt to connect. The share may have been removed since.
+// After the last attempt to connect.
 constexpr Duration kErrorLifetime = 600s;
 
 void SetMount(ShareRoot& root, Mount mount) {
@@ -22,11 +22,18 @@ void SetMount(ShareRoot& root, Mount mount) {
 }  // namespace
 
 Task<Result<std::shared_ptr<const ShareRoot>>> ShareRoots::OpenRoot(ShareAddress address) {
-  Entry& entry = entries_[address.path];
-  entry.address = address;
+  Entry& entry = entries_[{address.path, address.file_system_id}];
+  // A root in use is monitored for a volume ID, even if another share of its path has none.
+  if (address.volume.id != 0 || entry.root.expired()) entry.address = address;
+  entry.was_recorded = IsRecorded(address.path);
   entry.request_time = environment_.scheduler.GetTime();
-  const auto root = co_await RefreshRoot(address);
-  SetError(address.path, root ? "" : root.error().message);
+  const auto root = co_await RefreshRoot(entry, address);
+  SetError(entry, root ? "" : root.error().message);
+  for (auto other = entries_.lower_bound({address.path, 0});
+       root && other != entries_.end() && other->first.first == address.path; ++other) {
+    other->second.is_superseded = &other->second != &entry;
+    SetError(other->second, "");
+  }
   if (NeedsMonitoring(entry) && monitored_ids_.insert(address.file_system_id).second) {
     tasks_.Spawn(MonitorVolume(address.file_system_id));
   }
@@ -38,6 +45,10 @@ Task<ShareResult<std::uint64_t>> ShareRoots::DiagnoseShare(ShareAddress address,
                                                            bool should_probe) {
   const auto directory = co_await OpenShareDirectory(storage_, closer_, address);
   if (!directory) co_return Fail(directory.error());
+  if (auto verified = co_await callbacks_.verify_volume(address, directory->metadata.device);
+      !verified) {
+    co_return Fail(verified.error());
+  }
   if (should_probe) {
     const auto mount =
         co_await AdmitMount(address, *directory, VolumeVerifier::Purpose::kDiagnosis);
@@ -46,11 +57,11 @@ Task<ShareResult<std::uint64_t>> ShareRoots::DiagnoseShare(ShareAddress address,
   co_return directory->metadata.inode;
 }
 
-Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const ShareAddress& address) {
+Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& entry,
+                                                                      ShareAddress address) {
   auto directory = co_await OpenShareDirectory(storage_, closer_, address);
   if (!directory) co_return Fail(directory.error());
   const FileMetadata metadata = directory->metadata;
-  Entry& entry = entries_.at(address.path);
   const auto is_current = [&](const std::shared_ptr<ShareRoot>& root) {
     return root && root->device == metadata.device && root->inode == metadata.inode;
   };
@@ -61,11 +72,19 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
     co_return root;
   }
 
+  if (auto verified = co_await callbacks_.verify_volume(address, metadata.device); !verified)
+    co_return Fail(verified.error());
   entry.verification_time = now;
   auto mount = co_await AdmitMount(address, *directory, VolumeVerifier::Purpose::kService);
   if (!mount) co_return Fail(mount.error());
   std::shared_ptr<ShareRoot> root = entry.root.lock();
   if (root && root->device != metadata.device) {
+    // A local file system keeps its device number while a descriptor of it is open.
+    if (root->mount.info.is_local || root->inode != metadata.inode) {
+      co_return Fail(ShareError{
+          "the directory is on another volume than the one that its clients use, and needs "
+          "`godwit share set NAME --adopt-directory`"});
+    }
     SetMount(*root, *mount);
     const auto moved = co_await MoveRoot(*root, *directory);
     if (!moved) co_return Fail(ToShareError(moved.error()));
@@ -76,6 +95,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(const Shar
                              .previous_device = metadata.device,
                              .inode = metadata.inode});
     entry.root = root;
+    users_.AddRoot(root, address.file_system_id);
   }
   SetMount(*root, std::move(*mount));
   co_return root;
@@ -95,7 +115,6 @@ Task<SystemResult<>> ShareRoots::MoveRoot(ShareRoot& root, const ShareDirectory&
   environment_.logger.info("path={:?} was mounted again", root.path);
   environment_.counters.Increment("files.remounts");
   root.previous_device = root.device.exchange(directory.metadata.device);
-  root.inode = directory.metadata.inode;
   root.has_moved = true;
   const SystemResult<> replaced = co_await storage_.Run([&](FileSystem& file_system) {
     return file_system.ReplaceDescriptor(*root.descriptor, *directory.descriptor);
@@ -108,17 +127,16 @@ Task<SystemResult<>> ShareRoots::MoveRoot(ShareRoot& root, const ShareDirectory&
 Task<> ShareRoots::MonitorVolume(std::uint32_t file_system_id) {
   for (bool is_needed = true; std::exchange(is_needed, false);) {
     co_await SleepFor(environment_.scheduler, kMonitorInterval);
-    for (auto& [path, entry] : entries_) {
+    for (auto& [key, entry] : entries_) {
       if (entry.address.file_system_id != file_system_id) continue;
       if (const auto root = entry.root.lock()) root->previous_device = root->device.load();
       if (!NeedsMonitoring(entry)) {
-        SetError(path, "");
+        SetError(entry, "");
         continue;
       }
       is_needed = true;
-      const ShareAddress address = entry.address;
-      const auto root = co_await RefreshRoot(address);
-      SetError(path, root ? "" : root.error().message);
+      const auto root = co_await RefreshRoot(entry, entry.address);
+      SetError(entry, root || entry.is_superseded ? "" : root.error().message);
     }
   }
   monitored_ids_.erase(file_system_id);
@@ -126,10 +144,16 @@ Task<> ShareRoots::MonitorVolume(std::uint32_t file_system_id) {
 
 // A local file system cannot fail and return while a descriptor of it is open.
 bool ShareRoots::NeedsMonitoring(const Entry& entry) const {
+  if (entry.is_superseded) return false;
   const auto root = entry.root.lock();
   if (root && (!root->mount.info.is_local || root->previous_device != root->device)) return true;
-  return !entry.error.empty() &&
+  return !entry.error.empty() && (!entry.was_recorded || IsRecorded(entry.address.path)) &&
          environment_.scheduler.GetTime() < entry.request_time + kErrorLifetime;
+}
+
+bool ShareRoots::IsRecorded(const std::string& path) const {
+  const RootPaths& paths = callbacks_.get_root_paths();
+  return paths.shares.contains(path) || paths.nested_volumes.contains(path);
 }
 
 bool ShareRoots::IsServing(std::uint32_t file_system_id) const {
@@ -140,7 +164,7 @@ bool ShareRoots::IsServing(std::uint32_t file_system_id) const {
 
 bool ShareRoots::HasRootAtOrBelow(std::string_view directory) const {
   return std::ranges::any_of(entries_, [directory](const auto& entry) {
-    return !entry.second.root.expired() && IsAtOrBelow(entry.first, directory);
+    return !entry.second.root.expired() && IsAtOrBelow(entry.first.first, directory);
   });
 }
 
@@ -152,30 +176,47 @@ std::string ShareRoots::GetStorageError(NodeId node) const {
 
 void ShareRoots::HandleView() {
   std::erase_if(storage_errors_, [this](const auto& entry) { return !poll_.IsLive(entry.first); });
-  if (std::ranges::any_of(entries_, [](const auto& entry) { return !entry.second.error.empty(); }))
+  const auto has_error = [](const auto& entry) { return !entry.second.error.empty(); };
+  if (std::ranges::any_of(entries_, has_error) || !registration_error_.first.empty())
     PublishError();
 }
 
 void ShareRoots::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
+  if (message.has_find_volume_use()) return users_.HandleRequest(sender, message);
   if (!message.has_storage_error()) return verifier_.HandleMessage(sender, message);
   const auto& members = poll_.GetLiveMembers();
   const auto member = std::ranges::find(members, sender, &Member::id);
   if (member != members.end()) storage_errors_[*member] = message.storage_error();
 }
 
-void ShareRoots::SetError(const std::string& path, std::string error) {
-  if (std::exchange(entries_.at(path).error, error) == error) return;
-  if (!error.empty()) environment_.logger.warn("cannot serve share path={:?}: {}", path, error);
+void ShareRoots::SetError(Entry& entry, std::string error) {
+  if (std::exchange(entry.error, error) == error) return;
+  if (!error.empty())
+    environment_.logger.warn("cannot serve share path={:?}: {}", entry.address.path, error);
   PublishError();
+}
+
+void ShareRoots::SetRegistrationError(const std::string& path, const std::string& error) {
+  if (error.empty() ? registration_error_.first != path
+                    : registration_error_ == std::pair(path, error)) {
+    return;
+  }
+  registration_error_ = {error.empty() ? "" : path, error};
+  PublishError();
+  if (error.empty()) return;
+  environment_.logger.warn("cannot serve the volume at path={:?}: {}", path, error);
+  registration_error_timer_.Start(kErrorLifetime, [this, path] { SetRegistrationError(path, ""); });
 }
 
 void ShareRoots::PublishError() {
   proto::FilesMessage message;
   message.set_storage_error("");
-  for (const auto& [path, entry] : entries_) {
-    if (!entry.error.empty())
-      message.set_storage_error(fmt::format("cannot serve {:?}: {}", path, entry.error));
-  }
+  const auto add_error = [&](const std::string& path, const std::string& error) {
+    if (!error.empty())
+      message.set_storage_error(fmt::format("cannot serve {:?}: {}", path, error));
+  };
+  add_error(registration_error_.first, registration_error_.second);
+  for (const auto& [key, entry] : entries_) add_error(key.first, entry.error);
   for (const Member member : poll_.GetView().members) poll_.SendMessage(member.id, message);
 }
 

@@ -9,6 +9,8 @@
 #include "files/mount_guard.h"
 #include "files/tree.h"
 #include "files/types.h"
+#include "files/volume_callbacks.h"
+#include "files/volume_users.h"
 #include "files/volume_verifier.h"
 
 namespace godwit::files {
@@ -44,12 +46,13 @@ struct ShareRoot {
 class ShareRoots {
  public:
   ShareRoots(Environment environment, Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
-             MountGuard admit_mount)
+             MountGuard admit_mount, const VolumeCallbacks& callbacks)
       : environment_(environment),
         storage_(storage),
         closer_(closer),
         poll_(poll),
         admit_mount_(std::move(admit_mount)),
+        callbacks_(callbacks),
         verifier_(environment, storage, closer, poll,
                   [this](std::uint32_t id) { return IsServing(id); }) {}
 
@@ -61,6 +64,10 @@ class ShareRoots {
   Task<ShareResult<std::uint64_t>> DiagnoseShare(ShareAddress address, bool should_probe);
 
   bool HasRootAtOrBelow(std::string_view directory) const;
+  VolumeUsers& GetUsers() { return users_; }
+
+  // Publishes why the volume at a mount point has no file system ID; "" if it has one.
+  void SetRegistrationError(const std::string& path, const std::string& error);
 
   // Describes a share that `node` has recently been unable to serve, or returns "".
   std::string GetStorageError(NodeId node) const;
@@ -69,22 +76,28 @@ class ShareRoots {
   void HandleMessage(NodeId sender, const proto::FilesMessage& message);
 
  private:
+  // A root never changes its file system ID, since its handles' keys have it.
+  using EntryKey = std::pair<std::string, std::uint32_t>;
+
   struct Entry {
     ShareAddress address;
     std::weak_ptr<ShareRoot> root;
     std::string error;
     Time request_time;
     Time verification_time;
+    bool was_recorded = false;   // At `request_time`. The error of a removed share is dropped.
+    bool is_superseded = false;  // Its path has since been served with another file system ID.
   };
 
-  Task<ShareResult<std::shared_ptr<ShareRoot>>> RefreshRoot(const ShareAddress& address);
+  Task<ShareResult<std::shared_ptr<ShareRoot>>> RefreshRoot(Entry& entry, ShareAddress address);
   Task<ShareResult<Mount>> AdmitMount(const ShareAddress& address, const ShareDirectory& directory,
                                       VolumeVerifier::Purpose purpose);
   Task<SystemResult<>> MoveRoot(ShareRoot& root, const ShareDirectory& directory);
   Task<> MonitorVolume(std::uint32_t file_system_id);
   bool NeedsMonitoring(const Entry& entry) const;
+  bool IsRecorded(const std::string& path) const;
   bool IsServing(std::uint32_t file_system_id) const;
-  void SetError(const std::string& path, std::string error);
+  void SetError(Entry& entry, std::string error);
   void PublishError();
 
   Environment environment_;
@@ -92,8 +105,12 @@ class ShareRoots {
   DescriptorCloser& closer_;
   MemberPoll& poll_;
   MountGuard admit_mount_;
+  const VolumeCallbacks& callbacks_;
   VolumeVerifier verifier_;
-  std::map<std::string, Entry> entries_;  // By path. Never erased: one exists per configured share.
+  VolumeUsers users_{storage_, closer_, poll_};
+  std::map<EntryKey, Entry> entries_;  // Never erased: one exists per configured share.
+  std::pair<std::string, std::string> registration_error_;  // The latest, with its path.
+  Timer registration_error_timer_{environment_.scheduler};
   std::set<std::uint32_t> monitored_ids_;
   std::map<Member, std::string> storage_errors_;
   TaskScope tasks_;

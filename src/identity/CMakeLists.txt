@@ -22,5 +22,9 @@ godwit_add_library(identity
     user.cc
     user_authenticator.cc
     users.cc
+    volume_records.cc
+    volume_registry.cc
+    volume_selection.cc
+    volume_survey.cc
   DEPENDS godwit::access godwit::identity_proto godwit::persistent absl::strings OpenSSL::Crypto
           PkgConfig::utf8proc PkgConfig::xxhash)

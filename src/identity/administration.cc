@@ -135,7 +135,8 @@ Task<AdminResult> ListMappings(Registry& registry, const proto::IdMapListRequest
   co_return response;
 }
 
-Task<AdminResult> ExecuteShareSet(Registry& registry, const proto::ShareSetRequest& request) {
+Task<AdminResult> ExecuteShareSet(Registry& registry, VolumeRegistry& volumes,
+                                  const proto::ShareSetRequest& request) {
   const auto existing = (co_await registry.ReadRecords()).FindRecord(kShares, request.name());
   if (!request.create() && !(request.adopt_directory() && existing)) {
     co_return co_await CommitChange(
@@ -144,27 +145,19 @@ Task<AdminResult> ExecuteShareSet(Registry& registry, const proto::ShareSetReque
   const std::string path = request.create() ? request.path() : existing->path();
   auto directory = co_await registry.InspectDirectory(path);
   if (!directory) co_return Fail(directory.error());
-  const DeviceMap share_devices = co_await registry.ReadShareDevices();
-  SystemResult<bool> is_same_volume = false;
-  if (!request.create()) is_same_volume = co_await registry.CheckShareVolume(*existing, *directory);
-  if (!is_same_volume) {
-    co_return FailRequest(Status::kUnexpectedIoError, "cannot read the volume ID of path={:?}: {}",
-                          path, std::make_error_code(is_same_volume.error()).message());
-  }
   const auto change = [&](Records& records) {
-    if (request.create()) return CreateShare(records, request, *directory, share_devices);
-    RequestResult<> result = UpdateShare(records, request);
-    if (result) result = AdoptDirectory(records, request.name(), *directory);
-    if (result && !*is_same_volume)
-      result = ReassignFileSystemId(records, request, *directory, share_devices);
-    return result;
+    return request.create() ? CreateShare(records, request, *directory)
+                            : UpdateShare(records, request);
   };
-  // An invalid request leaves no ID in the directory.
+  // An invalid request touches no volume.
   Records trial_records = co_await registry.ReadRecords();
   RequestResult<> result = change(trial_records);
-  if (result) result = co_await registry.IdentifyDirectory(*directory);
-  if (!result) co_return Fail(result.error());
-  co_return co_await CommitChange(registry, change);
+  if (result && request.create()) {
+    result = co_await volumes.AddShare(request, *directory, change);
+  } else if (result) {
+    result = co_await volumes.AdoptShare(request, *directory, change);
+  }
+  co_return result.map([] { return AdminResponse(); });
 }
 
 Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& request) {
@@ -184,7 +177,8 @@ bool IsIdentityRequest(const AdminRequest& request) {
          request.body_case() <= AdminRequest::kDomainStatus;
 }
 
-Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const AdminRequest& request) {
+Task<AdminResult> ExecuteIdentityRequest(Registry& registry, VolumeRegistry& volumes,
+                                         const AdminRequest& request) {
   switch (request.body_case()) {
     case AdminRequest::kUserSet:
       return ExecuteUserSet(registry, request.user_set());
@@ -225,7 +219,7 @@ Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const AdminRequest&
     case AdminRequest::kIdMapList:
       return ListMappings(registry, request.id_map_list());
     case AdminRequest::kShareSet:
-      return ExecuteShareSet(registry, request.share_set());
+      return ExecuteShareSet(registry, volumes, request.share_set());
     case AdminRequest::kShareAccess:
       return CommitChange(registry, [&](Records& records) {
         return SetShareAccess(records, request.share_access());

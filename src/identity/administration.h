@@ -1,6 +1,7 @@
 #pragma once
 
 #include "identity/registry.h"
+#include "identity/volume_registry.h"
 #include "persistent/administration.h"
 
 namespace godwit::identity {
@@ -11,6 +12,7 @@ using persistent::AdminResult;
 bool IsIdentityRequest(const proto::AdminRequest& request);
 
 // The caller has authorized the user.
-Task<AdminResult> ExecuteIdentityRequest(Registry& registry, const proto::AdminRequest& request);
+Task<AdminResult> ExecuteIdentityRequest(Registry& registry, VolumeRegistry& volumes,
+                                         const proto::AdminRequest& request);
 
 }  // namespace godwit::identity

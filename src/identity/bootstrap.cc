@@ -5,6 +5,7 @@
 
 #include "identity/id_map.h"
 #include "identity/users.h"
+#include "identity/volume_records.h"
 
 namespace godwit::identity {
 namespace {
@@ -23,19 +24,22 @@ Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registr
   if ((co_await registry.ReadRecords()).FindRecord(kSettings, "")) co_return {};
   if (auto validated = ValidatePassword(bootstrap.password); !validated) co_return validated;
 
-  std::vector<std::pair<proto::ShareSetRequest, ShareDirectory>> shares;
+  std::vector<std::tuple<proto::ShareSetRequest, ShareDirectory, VolumeRoot>> shares;
   std::map<std::uint64_t, std::uint32_t> file_system_ids;  // By device.
   for (const auto& [name, path] : bootstrap.shares) {
     auto directory = co_await registry.InspectDirectory(path);
     if (!directory) co_return Fail(directory.error());
-    if (auto identified = co_await registry.IdentifyDirectory(*directory); !identified)
+    file_system_ids.try_emplace(directory->device, file_system_ids.size());
+    VolumeRoot root{.share_name = name,
+                    .path = directory->path,
+                    .file_system_id = file_system_ids.at(directory->device),
+                    .is_mount_point = directory->is_mount_point};
+    if (auto identified = co_await registry.IdentifyDirectory(root.path, root.volume); !identified)
       co_return identified;
     proto::ShareSetRequest share;
     share.set_name(name);
-    file_system_ids.try_emplace(directory->device, file_system_ids.size());
-    share.set_file_system_id(file_system_ids.at(directory->device));
     share.add_write_list(bootstrap.administrator);
-    shares.emplace_back(std::move(share), *directory);
+    shares.emplace_back(std::move(share), *directory, std::move(root));
   }
   proto::UserSetRequest user;
   user.set_name(bootstrap.administrator);
@@ -54,8 +58,9 @@ Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registr
     records.PutRecord(kAllocator, "",
                       CreateAllocator(GenerateDomainSid(dependencies.cryptography)));
     RequestResult<> result = SetUser(records, user, verifier);
-    for (const auto& [share, directory] : shares) {
-      if (result) result = CreateShare(records, share, directory, /*share_devices=*/{});
+    for (const auto& [share, directory, root] : shares) {
+      if (result) result = CreateShare(records, share, directory);
+      if (result) PutRegisteredRoot(records, root, registry.GenerateRandomId());
     }
     return result;
   });

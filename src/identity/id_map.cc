@@ -21,17 +21,6 @@ constexpr int kMaxBlockCount = 128;
 
 std::string_view GetTypeName(UnixIdType type) { return type == UnixIdType::kUser ? "uid" : "gid"; }
 
-proto::IdAllocator ReadAllocator(const Records& records) {
-  if (auto allocator = records.FindRecord(kAllocator, "")) return std::move(*allocator);
-  // Release 0.1.0 wrote these records. They may be a backup, after which it added up to this many
-  // users.
-  constexpr std::uint32_t kMaxEarlierUserCount = 1'000'000;
-  const proto::IdentitySettings settings = records.FindRecord(kSettings, "").value();
-  proto::IdAllocator allocator = CreateAllocator(settings.domain_sid());
-  allocator.set_next_relative_id(settings.next_relative_id() + kMaxEarlierUserCount);
-  return allocator;
-}
-
 std::optional<std::uint32_t> FindIdInRanges(const Records& records, std::string_view sid) {
   const std::size_t separator = sid.rfind('-');
   const std::uint32_t relative_id = ParseInteger<std::uint32_t>(sid.substr(separator + 1)).value();
@@ -123,6 +112,17 @@ proto::IdAllocator CreateAllocator(const std::string& domain_sid) {
   allocator.set_domain_sid(domain_sid);
   allocator.set_next_relative_id(kFirstRelativeId);
   allocator.set_next_unix_id(kFirstAllocatedId + hash % kStartCount);
+  return allocator;
+}
+
+proto::IdAllocator ReadAllocator(const Records& records) {
+  if (auto allocator = records.FindRecord(kAllocator, "")) return std::move(*allocator);
+  // Release 0.1.0 wrote these records. They may be a backup, after which it added up to this many
+  // users.
+  constexpr std::uint32_t kMaxEarlierUserCount = 1'000'000;
+  const proto::IdentitySettings settings = records.FindRecord(kSettings, "").value();
+  proto::IdAllocator allocator = CreateAllocator(settings.domain_sid());
+  allocator.set_next_relative_id(settings.next_relative_id() + kMaxEarlierUserCount);
   return allocator;
 }
 

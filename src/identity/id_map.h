@@ -34,6 +34,8 @@ constexpr Table<proto::IdMapEntry> GetMappingTable(access::UnixIdType type) {
 
 // `domain_sid` is random, and selects the first Unix ID.
 proto::IdAllocator CreateAllocator(const std::string& domain_sid);
+// Requires: the cluster is bootstrapped.
+proto::IdAllocator ReadAllocator(const Records& records);
 
 // The prefix of the SIDs that GenerateSid returns.
 std::string GetLocalDomainSid(const Records& records);

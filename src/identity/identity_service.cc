@@ -22,26 +22,6 @@ Task<RequestResult<>> IdentityService::ApplyBootstrap(Bootstrap bootstrap) {
   co_return result;
 }
 
-Task<> IdentityService::IdentifyShares() {
-  for (const proto::ShareEntry& share : co_await ListShares()) {
-    if (share.volume_id() != 0) continue;
-    auto directory = co_await registry_.InspectDirectory(share.path());
-    const DeviceMap host_devices = co_await dependencies_.storage.Run(
-        [](FileSystem& file_system) { return ReadDevices(file_system, {"/."}); });
-    // Without its volume, the path names a directory of this host's root file system.
-    if (!directory || (share.is_mount_point() && !directory->is_mount_point) ||
-        host_devices.empty() || host_devices.begin()->second == directory->device)
-      continue;
-    if (!co_await registry_.IdentifyDirectory(*directory) || directory->volume.id == 0) continue;
-    std::ignore = co_await registry_.CommitChange([&](Records& records) {
-      const auto current = records.FindRecord(kShares, share.name());
-      return current && current->volume_id() == 0
-                 ? AdoptDirectory(records, share.name(), *directory)
-                 : RequestResult<>();
-    });
-  }
-}
-
 Task<AdminResult> IdentityService::ExecuteRequest(proto::AdminRequest request) {
   if (request.has_domain_join()) co_return co_await membership_.JoinDomain(request.domain_join());
   if (request.has_domain_leave()) co_return co_await membership_.LeaveDomain();
@@ -49,7 +29,7 @@ Task<AdminResult> IdentityService::ExecuteRequest(proto::AdminRequest request) {
   if (auto imported = co_await principals_.ImportAccounts(request); !imported) {
     co_return Fail(imported.error());
   }
-  co_return co_await ExecuteIdentityRequest(registry_, request);
+  co_return co_await ExecuteIdentityRequest(registry_, volumes_, request);
 }
 
 bool IdentityService::IsActive(const User& user) const {
@@ -64,13 +44,10 @@ Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::
   if (dependencies_.is_only_node && co_await AdoptNewMount(*share)) {
     co_return co_await AuthorizeShare(user, std::move(share_name));
   }
-  // Otherwise clients would save their files in the empty directory on this node's local disk.
-  if (share->is_mount_point() && !co_await dependencies_.storage.Run([&](FileSystem& file_system) {
-        return IsMountPoint(file_system, share->path());
-      })) {
-    dependencies_.environment.logger.warn("cannot serve share={:?}: path={:?} is not mounted",
-                                          share->name(), share->path());
-    co_return Fail(Status::kBadNetworkName);
+  // After a failure, VolumeRegistry::VerifyRoot refuses the share and reports the cause.
+  if (!volumes_.IsRegistered(share->name(), share->path()) &&
+      co_await volumes_.ResolveRoot(share->name(), share->path())) {
+    co_return co_await AuthorizeShare(user, std::move(share_name));
   }
   co_return grant;
 }
@@ -89,6 +66,8 @@ Task<bool> IdentityService::AdoptNewMount(const proto::ShareEntry& share) {
 }
 
 Task<std::optional<proto::ShareEntry>> IdentityService::FindShare(std::string name) {
+  if (const auto share = (co_await registry_.ReadRecords()).FindRecord(kShares, name))
+    std::ignore = co_await volumes_.ResolveRoot(share->name(), share->path());
   co_return (co_await registry_.ReadRecords()).FindRecord(kShares, name);
 }
 

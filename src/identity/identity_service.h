@@ -24,9 +24,8 @@ class IdentityService {
   // Logons wait until this completes. It retries storage errors, and fails on invalid settings.
   Task<RequestResult<>> ApplyBootstrap(Bootstrap bootstrap);
 
-  // Gives a volume ID to each share that has none, such as one from an earlier release, if this
-  // node certainly has its volume mounted. A failure leaves the share as it is.
-  Task<> IdentifyShares();
+  VolumeRegistry& GetVolumes() { return volumes_; }
+  void HandleAddedNode() { dependencies_.is_only_node = false; }
 
   // Fails with kLogonFailure, after a delay, or with kRetry under overload.
   Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password) {
@@ -64,6 +63,7 @@ class IdentityService {
 
   Dependencies dependencies_;
   Registry registry_;
+  VolumeRegistry volumes_{dependencies_, registry_};
   AccountMap accounts_{dependencies_.databases};
   ShareAuthorizer authorizer_{accounts_};
   DomainMembership membership_{registry_, dependencies_.domain_backend};

@@ -39,6 +39,9 @@ inline constexpr Table<proto::IdMapEntry> kMappingsByUid{"uid/"};
 inline constexpr Table<proto::IdMapEntry> kMappingsByGid{"gid/"};
 inline constexpr Table<proto::IdRange> kIdRanges{"range/"};  // By `first_id`.
 inline constexpr Table<proto::ShareEntry> kShares{"share/"};
+// By the hexadecimal form of `path`. They have no name, lists or options.
+inline constexpr Table<proto::ShareEntry> kNestedVolumes{"nested-volume/"};
+inline constexpr Table<proto::VolumeState> kVolumeState{"volume-state"};  // Named "".
 
 // Typed access to the reserved database, which collects changes for one transaction. It must not be
 // used across a suspension, during which the store can change.

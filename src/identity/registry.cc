@@ -17,33 +17,28 @@ Task<RequestResult<>> Registry::CommitChange(Change change) {
 }
 
 Task<RequestResult<ShareDirectory>> Registry::InspectDirectory(const std::string& path) {
-  return dependencies_.storage.Run([this, path](FileSystem& file_system) {
+  return dependencies_.storage.Run(MakeRootJobKey(path), [this, path](FileSystem& file_system) {
     return InspectShareDirectory(file_system, path, dependencies_.cluster_directory);
   });
 }
 
-Task<RequestResult<>> Registry::IdentifyDirectory(ShareDirectory& directory) {
-  std::uint64_t id = 0;
-  GetCryptography().GenerateRandomBytes(sizeof(id)).copy(reinterpret_cast<char*>(&id), sizeof(id));
-  const auto volume = co_await dependencies_.storage.Run([&](FileSystem& file_system) {
-    return StoreVolumeId(file_system, directory.path, id | 1, dependencies_.cluster_directory);
+Task<RequestResult<>> Registry::IdentifyDirectory(const std::string& path, VolumeIdentity& volume) {
+  const std::uint64_t id = GenerateRandomId();
+  const auto stored = co_await dependencies_.storage.Run([&](FileSystem& file_system) {
+    return StoreVolumeId(file_system, path, id, dependencies_.cluster_directory);
   });
-  if (!volume) {
+  if (!stored) {
     co_return FailRequest(Status::kUnexpectedIoError, "cannot store a volume ID in path={:?}: {}",
-                          directory.path, std::make_error_code(volume.error()).message());
+                          path, std::make_error_code(stored.error()).message());
   }
-  directory.volume = *volume;
+  volume = *stored;
   co_return {};
 }
 
-Task<DeviceMap> Registry::ReadShareDevices() {
-  std::vector<std::string> paths;
-  (co_await ReadRecords()).ScanRecords(kShares, "", [&](const proto::ShareEntry& share) {
-    paths.push_back(share.path());
-    return true;
-  });
-  co_return co_await dependencies_.storage.Run(
-      [&](FileSystem& file_system) { return ReadDevices(file_system, paths); });
+std::uint64_t Registry::GenerateRandomId() const {
+  std::uint64_t id = 0;
+  GetCryptography().GenerateRandomBytes(sizeof(id)).copy(reinterpret_cast<char*>(&id), sizeof(id));
+  return id | 1;
 }
 
 Task<RequestResult<>> Registry::CommitWithRetries(Change change) {

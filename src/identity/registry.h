@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include <absl/functional/function_ref.h>
@@ -20,7 +21,14 @@ struct Dependencies {
   std::string cluster_directory;            // Without symbolic links. No share may overlap it.
   bool is_only_node = false;                // No other node is configured.
   DomainBackend* domain_backend = nullptr;  // Without one, the node cannot join a domain.
+  // Fails with the cause if a node gives no answer. Empty if the nodes serve no files.
+  std::function<Task<Result<VolumeUse, std::string>>(VolumeUseQuery)> find_volume_use;
 };
+
+// For a job on a share's directory, of which clients can cause any number.
+inline JobKey MakeRootJobKey(std::string_view path) {
+  return {.file = MakePathJobKey(/*file_system_id=*/0, path).file};
+}
 
 // The asynchronous steps around a change of Records: reading, slow preparation, and the commit.
 class Registry {
@@ -37,14 +45,9 @@ class Registry {
   Task<RequestResult<>> CommitChange(Change change);
 
   Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
-  Task<SystemResult<bool>> CheckShareVolume(const proto::ShareEntry& share,
-                                            const ShareDirectory& directory) {
-    return dependencies_.storage.Run(
-        [&](FileSystem& file_system) { return HasShareVolume(file_system, share, directory); });
-  }
-  // Stores a new volume ID in the directory, and in `directory.volume`.
-  Task<RequestResult<>> IdentifyDirectory(ShareDirectory& directory);
-  Task<DeviceMap> ReadShareDevices();
+  // Stores a new volume ID in the directory at `path`, and in `volume`.
+  Task<RequestResult<>> IdentifyDirectory(const std::string& path, VolumeIdentity& volume);
+  std::uint64_t GenerateRandomId() const;  // Never zero.
   PasswordChecker& GetPasswordChecker() { return passwords_; }
   Cryptography& GetCryptography() const { return dependencies_.cryptography; }
 

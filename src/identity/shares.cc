@@ -1,7 +1,6 @@
 #include "identity/shares.h"
 
 #include <algorithm>
-#include <set>
 #include <vector>
 
 #include <absl/strings/str_split.h>
@@ -108,67 +107,12 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
   return {};
 }
 
-void SetVolume(proto::ShareEntry& share, const ShareDirectory& directory) {
-  share.set_is_mount_point(directory.is_mount_point);
-  share.set_volume_id(directory.volume.id);
-  share.set_colocated_path(directory.volume.colocated_path);
-}
-
-// Records and cached directories are keyed by file system ID and inode number. Two IDs for one file
-// would make its locks independent, and one ID for two file systems would confuse their files.
-RequestResult<std::uint32_t> SelectFileSystemId(const Records& records,
-                                                const proto::ShareSetRequest& request,
-                                                const ShareDirectory& directory,
-                                                const DeviceMap& share_devices) {
-  std::optional<proto::ShareEntry> colocated_share;
-  std::optional<std::uint32_t> unverified_id;  // Of a share that may be on the same file system.
-  std::set<std::uint32_t> used_ids;
-  records.ScanRecords(kShares, "", [&](const proto::ShareEntry& other) {
-    if (FoldName(other.name()) == FoldName(request.name())) return true;
-    const auto device = share_devices.find(other.path());
-    const bool is_known = device != share_devices.end();
-    if (is_known ? device->second == directory.device : HasOverlap(other.path(), directory.path)) {
-      colocated_share = other;
-    }
-    if (!is_known) unverified_id = other.file_system_id();
-    used_ids.insert(other.file_system_id());
-    return !colocated_share;
-  });
-  if (colocated_share) {
-    const std::uint32_t id = colocated_share->file_system_id();
-    if (!request.has_file_system_id() || request.file_system_id() == id) return id;
-    return FailRequest(Status::kInvalidParameter,
-                       "path={:?} is on the file system of share={:?}; expected file_system_id={}",
-                       directory.path, colocated_share->name(), id);
-  }
-  if (request.has_file_system_id()) return request.file_system_id();
-  std::uint32_t unused_id = 0;
-  while (used_ids.contains(unused_id)) ++unused_id;
-  return unverified_id.value_or(unused_id);
-}
-
 }  // namespace
 
-bool IsMountPoint(FileSystem& file_system, const std::string& path) {
-  const auto directory = GetMetadataWithoutLinks(file_system, path);
-  const auto parent = GetMetadataWithoutLinks(file_system, path.substr(0, path.rfind('/')) + "/.");
-  return directory && parent && directory->device != parent->device;
-}
-
-DeviceMap ReadDevices(FileSystem& file_system, const std::vector<std::string>& paths) {
-  DeviceMap devices;
-  for (const std::string& path : paths) {
-    const auto metadata = GetMetadataWithoutLinks(file_system, path);
-    if (metadata) devices[path] = metadata->device;
-  }
-  return devices;
-}
-
-SystemResult<bool> HasShareVolume(FileSystem& file_system, const proto::ShareEntry& share,
-                                  const ShareDirectory& directory) {
-  return file_system.OpenRoot(directory.path).and_then([&](Descriptor opened) {
-    return IsOnVolume(file_system, *ScopedDescriptor(file_system, opened), directory.device,
-                      GetVolumeIdentity(share));
+SystemResult<bool> IsMountPoint(FileSystem& file_system, const std::string& path) {
+  return GetMetadataWithoutLinks(file_system, path).and_then([&](const FileMetadata& directory) {
+    return GetMetadataWithoutLinks(file_system, path.substr(0, path.rfind('/')) + "/.")
+        .map([&](const FileMetadata& parent) { return directory.device != parent.device; });
   });
 }
 
@@ -190,18 +134,18 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
   if (metadata && metadata->type != FileType::kDirectory) {
     metadata = Fail(std::errc::not_a_directory);
   }
-  if (metadata) {
-    return ShareDirectory{normalized, metadata->gid, metadata->device,
-                          IsMountPoint(file_system, normalized)};
-  }
+  const auto is_mount_point =
+      metadata.and_then([&](const auto&) { return IsMountPoint(file_system, normalized); });
+  if (is_mount_point)
+    return ShareDirectory{normalized, metadata->gid, metadata->device, *is_mount_point};
   return FailRequest(Status::kInvalidParameter,
                      "path={:?} is invalid: {}; expected an existing directory on the shared "
                      "storage, and no symbolic link in its path",
-                     path, std::make_error_code(metadata.error()).message());
+                     path, std::make_error_code(is_mount_point.error()).message());
 }
 
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
-                            const ShareDirectory& directory, const DeviceMap& share_devices) {
+                            const ShareDirectory& directory) {
   if (auto name = ValidateName("share", request.name()); !name) return name;
   if (FoldName(request.name()) == "ipc$") {
     return FailRequest(Status::kInvalidParameter, "share={:?} is reserved by SMB", request.name());
@@ -209,14 +153,10 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   if (const auto existing = records.FindRecord(kShares, request.name())) {
     return FailRequest(Status::kObjectNameCollision, "share={:?} already exists", existing->name());
   }
-  const auto file_system_id = SelectFileSystemId(records, request, directory, share_devices);
-  if (!file_system_id) return Fail(file_system_id.error());
   proto::ShareEntry share;
   share.set_name(request.name());
   share.set_path(directory.path);
-  share.set_file_system_id(*file_system_id);
   share.set_gid(SquashRootGid(directory.gid));
-  SetVolume(share, directory);
   RequestResult<> result;
   for (const std::string& user : request.read_list()) {
     if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);
@@ -228,36 +168,16 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
 }
 
 RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request) {
-  if (!request.path().empty() || request.has_file_system_id() || !request.read_list().empty() ||
-      !request.write_list().empty()) {
+  if (!request.path().empty() || !request.read_list().empty() || !request.write_list().empty()) {
     return FailRequest(Status::kInvalidParameter,
-                       "path, file_system_id, read_list and write_list require create=true");
+                       "path, read_list and write_list require create=true");
+  }
+  if (request.has_file_system_id() && !request.adopt_directory()) {
+    return FailRequest(Status::kInvalidParameter,
+                       "file_system_id requires create=true or adopt_directory=true");
   }
   return GetShare(records, request.name()).and_then([&](proto::ShareEntry share) {
     return PutWithOptions(records, std::move(share), request);
-  });
-}
-
-RequestResult<> AdoptDirectory(Records& records, std::string_view name,
-                               const ShareDirectory& directory) {
-  auto share = GetShare(records, name);
-  if (!share) return Fail(share.error());
-  if (share->path() != directory.path) {
-    return FailRequest(Status::kRetry, "share={:?} was replaced meanwhile", share->name());
-  }
-  SetVolume(*share, directory);
-  records.PutRecord(kShares, share->name(), *share);
-  return {};
-}
-
-RequestResult<> ReassignFileSystemId(Records& records, const proto::ShareSetRequest& request,
-                                     const ShareDirectory& directory,
-                                     const DeviceMap& share_devices) {
-  auto share = GetShare(records, request.name());
-  if (!share) return Fail(share.error());
-  return SelectFileSystemId(records, request, directory, share_devices).map([&](std::uint32_t id) {
-    share->set_file_system_id(id);
-    records.PutRecord(kShares, share->name(), *share);
   });
 }
 

@@ -4,7 +4,6 @@
 // their records.
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,7 +20,6 @@ struct ShareDirectory {
   std::uint32_t gid = 0;
   std::uint64_t device = 0;
   bool is_mount_point = false;
-  VolumeIdentity volume;  // Set by Registry::IdentifyDirectory.
 };
 
 inline std::chrono::seconds GetMaxCacheAge(const proto::ShareEntry& share) {
@@ -34,18 +32,8 @@ inline VolumeIdentity GetVolumeIdentity(const proto::ShareEntry& share) {
   return {share.volume_id(), share.colocated_path()};
 }
 
-// The device numbers of directories on this host, by path.
-using DeviceMap = std::map<std::string, std::uint64_t>;
-
-// Omits the paths that cannot be opened. Blocks.
-DeviceMap ReadDevices(FileSystem& file_system, const std::vector<std::string>& paths);
-
 // Returns true if the absolute `path` is on another file system than its parent. Blocks.
-bool IsMountPoint(FileSystem& file_system, const std::string& path);
-
-// Returns true if the directory has the share's volume ID, or the share has none. Blocks.
-SystemResult<bool> HasShareVolume(FileSystem& file_system, const proto::ShareEntry& share,
-                                  const ShareDirectory& directory);
+SystemResult<bool> IsMountPoint(FileSystem& file_system, const std::string& path);
 
 // Verifies that `path` is a directory, is reached without a symbolic link, and neither contains
 // `cluster_directory` nor is inside it. Blocks.
@@ -53,18 +41,10 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
                                                     const std::string& path,
                                                     const std::string& cluster_directory);
 
-// `share_devices` describes the existing shares.
+// The caller registers it in the same transaction; see volume_records.h.
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
-                            const ShareDirectory& directory, const DeviceMap& share_devices);
+                            const ShareDirectory& directory);
 RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request);
-// Ties the share to `directory`. Fails if the share no longer has that path.
-RequestResult<> AdoptDirectory(Records& records, std::string_view name,
-                               const ShareDirectory& directory);
-// For a share whose directory is now on another volume: selects its file system ID as for a new
-// one.
-RequestResult<> ReassignFileSystemId(Records& records, const proto::ShareSetRequest& request,
-                                     const ShareDirectory& directory,
-                                     const DeviceMap& share_devices);
 RequestResult<> RemoveShare(Records& records, std::string_view name);
 
 RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request);

@@ -16,6 +16,15 @@ constexpr Duration kVolumeProbeTimeout = 20s;
 constexpr char kMountRemedy[] =
     "mount the same storage at the same path on every node, with the options of docs/storage.md";
 
+files::TreeOptions GetRootTreeOptions(const identity::VolumeRoot& root) {
+  return {.root_path = root.path, .file_system_id = root.file_system_id, .volume = root.volume};
+}
+
+std::string GetRootName(const identity::VolumeRoot& root) {
+  return root.IsNested() ? fmt::format("nested volume {:?}", root.path)
+                         : fmt::format("share {:?}", root.share_name);
+}
+
 // A node whose value differs from the most common one.
 struct Mismatch {
   std::string name;
@@ -91,17 +100,20 @@ void Doctor::AddProblem(Problem::Check check, NodeId node, std::string descripti
 Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
   proto::NodeDiagnosis diagnosis;
   if (diagnose_host_) diagnosis = co_await diagnose_host_();
-  for (const proto::ShareEntry& share : co_await context_.identities.ListShares()) {
-    const auto inode = co_await context_.files.DiagnoseShare(GetDaemonTreeOptions(share), false);
+  for (const identity::VolumeRoot& root :
+       co_await context_.identities.GetVolumes().ListServedRoots()) {
+    const auto inode = co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), false);
     if (inode) {
-      (*diagnosis.mutable_share_inodes())[share.name()] = fmt::to_string(*inode);
+      (*diagnosis.mutable_share_inodes())[GetRootName(root)] = fmt::to_string(*inode);
       continue;
     }
-    *diagnosis.add_problems() =
-        MakeProblem(Problem::STORAGE, context_.environment.self.id,
-                    fmt::format("cannot open {:?}, the directory of share {:?}: {}", share.path(),
-                                share.name(), inode.error()),
-                    "mount the storage, restore the directory, or remove the share");
+    *diagnosis.add_problems() = MakeProblem(
+        Problem::STORAGE, context_.environment.self.id,
+        fmt::format("cannot open {:?}, the directory of {}: {}", root.path, GetRootName(root),
+                    inode.error()),
+        root.IsNested() ? "mount the volume, or run `godwit share set NAME --adopt-directory` for "
+                          "the share that contains it"
+                        : "mount the storage, restore the directory, or remove the share");
   }
   co_return diagnosis;
 }
@@ -109,16 +121,17 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
 Task<proto::NodeDiagnosis> Doctor::ProbeVolumes() {
   proto::NodeDiagnosis diagnosis;
   std::set<std::uint32_t> probed_ids;
-  for (const proto::ShareEntry& share : co_await context_.identities.ListShares()) {
-    if (probed_ids.contains(share.file_system_id())) continue;
+  for (const identity::VolumeRoot& root :
+       co_await context_.identities.GetVolumes().ListServedRoots()) {
+    if (probed_ids.contains(root.file_system_id)) continue;
     // DiagnoseNode reports a directory that cannot be opened.
-    if (!co_await context_.files.DiagnoseShare(GetDaemonTreeOptions(share), false)) continue;
-    probed_ids.insert(share.file_system_id());
-    const auto probed = co_await context_.files.DiagnoseShare(GetDaemonTreeOptions(share), true);
+    if (!co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), false)) continue;
+    probed_ids.insert(root.file_system_id);
+    const auto probed = co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), true);
     if (probed) continue;
     *diagnosis.add_problems() = MakeProblem(
         Problem::STORAGE, context_.environment.self.id,
-        fmt::format("the storage of share {:?} cannot be used: {}", share.name(), probed.error()),
+        fmt::format("the storage of {} cannot be used: {}", GetRootName(root), probed.error()),
         kMountRemedy);
   }
   co_return diagnosis;
@@ -149,7 +162,7 @@ Task<> Doctor::CheckDiagnoses() {
   // A record's key is an inode number, so such nodes would not enforce each other's locks.
   for (const Mismatch& mismatch : FindMismatches(responses, &proto::NodeDiagnosis::share_inodes)) {
     AddProblem(Problem::STORAGE, mismatch.node,
-               fmt::format("the inode number of share {:?} {}", mismatch.name, mismatch.comparison),
+               fmt::format("the inode number of {} {}", mismatch.name, mismatch.comparison),
                kMountRemedy);
   }
 }

@@ -11,17 +11,34 @@ using proto::PeerEnvelope;
 
 namespace {
 
-Task<std::vector<files::ShareAddress>> ListShareAddresses(identity::IdentityService& identities) {
-  std::vector<files::ShareAddress> addresses;
-  for (const proto::ShareEntry& share : co_await identities.ListShares())
-    addresses.push_back({share.path(), share.file_system_id(), identity::GetVolumeIdentity(share)});
-  co_return addresses;
+files::ShareError ToShareError(const persistent::Error& error) {
+  const bool is_failure =
+      error.status == Status::kUnexpectedIoError || error.status == Status::kRetry;
+  return {error.message, is_failure ? Status::kUnexpectedIoError : Status::kBadNetworkName};
+}
+
+Task<files::ShareResult<void>> VerifyVolume(identity::IdentityService& identities,
+                                            files::ShareAddress address, std::uint64_t device) {
+  identity::VolumeRoot root{
+      .path = address.path, .file_system_id = address.file_system_id, .volume = address.volume};
+  const auto verified = co_await identities.GetVolumes().VerifyRoot(std::move(root), device);
+  co_return verified.map_error(ToShareError);
+}
+
+Task<files::ShareResult<files::ShareAddress>> ResolveNestedVolume(
+    identity::IdentityService& identities, std::string path) {
+  const auto root = co_await identities.GetVolumes().ResolveRoot("", std::move(path));
+  if (!root) co_return Fail(ToShareError(root.error()));
+  co_return files::ShareAddress{root->path, root->file_system_id, root->volume};
 }
 
 files::FileServiceOptions AddCallbacks(files::FileServiceOptions options,
                                        ClusterAdministration& administration,
                                        identity::IdentityService& identities) {
-  options.list_shares = std::bind_front(ListShareAddresses, std::ref(identities));
+  options.volumes = {
+      std::bind_front(VerifyVolume, std::ref(identities)),
+      std::bind_front(ResolveNestedVolume, std::ref(identities)),
+      std::bind_front(&identity::VolumeRegistry::GetRootPaths, &identities.GetVolumes())};
   options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
   return options;
 }
@@ -63,7 +80,8 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       database_administration_(environment_.scheduler, databases_),
       identities_({environment_, record_loop.storage, databases_, record_loop.cryptography,
                    options.membership.cluster_directory, options.membership.node_ids.size() == 1,
-                   record_loop.domain_backend}),
+                   record_loop.domain_backend,
+                   std::bind_front(&files::FileService::FindVolumeUse, &files_)}),
       names_(environment_, record_loop.storage, records_.GetBuckets(), lease_,
              dispatcher_.ConnectModule<names::wire::NamesMessage>(PeerEnvelope::NAMES, &names_),
              files::MatchPattern, options.names),
@@ -95,10 +113,11 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
   databases_.SetReservedChangeHandler([this] {
     settings_.HandleReservedChange();
     sessions_.HandleIdentityChange();
+    identities_.GetVolumes().HandleChange();
   });
   files_.SetEvictedLinkFinder(std::bind_front(files::HasEvictedLinkBelow, std::ref(records_)));
   tasks_.Spawn(JoinCluster());
-  tasks_.Spawn(identities_.IdentifyShares());
+  identities_.GetVolumes().HandleChange();
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));
 }
 
@@ -114,6 +133,7 @@ void Node::AddNode(NodeId id, const Options& options) {
   for (const auto& [address, home] : options.addresses.home_nodes) {
     if (home == id) addresses_.AddAddress(address, home);
   }
+  identities_.HandleAddedNode();
   handover_.AddNode(id, options.client_addresses.at(id));
   if (options.smb.port) administration_.SetSmbAddress(id, options.smb.fixed_addresses.at(id));
 }

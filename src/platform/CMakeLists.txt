@@ -18,7 +18,8 @@ godwit_add_library(network
     tls/tls_record_layer.cc
     tls/tls_session.cc
     tls/vectorized_aead.cc
-  DEPENDS godwit::effects absl::btree OpenSSL::SSL PkgConfig::gssapi Threads::Threads)
+  DEPENDS godwit::effects absl::btree absl::strings OpenSSL::SSL PkgConfig::gssapi
+          Threads::Threads)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   target_link_libraries(godwit_network PRIVATE IPSec_MB)
 endif()

@@ -31,7 +31,9 @@ def test_an_unmounted_share_is_not_served_from_the_local_disk(mount_point, start
         connect(cluster).mkdir("second", "after")
     assert not list(mount_point.iterdir())
     log_path = cluster.directory / "nodes/0/godwitd.log"
-    wait_until(lambda: f'"{mount_point}" is not mounted' in log_path.read_text())
+    message = (f'"{mount_point}": '
+               "the directory lacks the share's volume ID: its volume is not mounted")
+    wait_until(lambda: message in log_path.read_text())
 
 
 def test_a_refusing_node_is_restarted_at_growing_intervals(start_cluster, connect):

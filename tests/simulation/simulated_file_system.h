@@ -78,6 +78,9 @@ class SimulatedFileSystem final : public FileSystem {
                                              const std::string& name) override;
   SystemResult<SpaceUsage> GetSpaceUsage(Descriptor file) override;
   SystemResult<MountInfo> GetMountInfo(Descriptor file) override;
+  SystemResult<std::vector<MountEntry>> ListMounts() override {
+    return std::vector{MountEntry{.info = GetMountInfo(Descriptor{}).value()}};
+  }
   SystemResult<> CheckWriteAccess(Descriptor file) override;
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override;
   SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,

@@ -175,8 +175,11 @@ void AddShareCommands(Command root) {
 
   Command set =
       share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000");
-  set.AddFlag("--adopt-directory", SetShareAction(set).should_adopt_directory,
-              "Accept the directory that is now at its path, as after a restore");
+  SetArguments& set_arguments = SetShareAction(set);
+  set.AddFlag("--adopt-directory", set_arguments.should_adopt_directory,
+              "Accept the directory that is now at its path, and the volumes mounted inside it");
+  set.AddOption("--file-system-id ID", set_arguments.file_system_id,
+                "With --adopt-directory: as for `share add`");
 
   Command access =
       share.AddCommand("access", "Change the access of a user or group to a share",

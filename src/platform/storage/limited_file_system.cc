@@ -141,6 +141,7 @@ class LimitedFileSystem final : public FileSystem {
   SystemResult<MountInfo> GetMountInfo(Descriptor file) override {
     return base_->GetMountInfo(file);
   }
+  SystemResult<std::vector<MountEntry>> ListMounts() override { return base_->ListMounts(); }
   SystemResult<> CheckWriteAccess(Descriptor file) override {
     return RunCall(file, [&] { return base_->CheckWriteAccess(file); });
   }

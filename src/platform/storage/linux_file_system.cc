@@ -247,6 +247,8 @@ class LinuxFileSystem final : public FileSystem {
     return ReadMountInfo(status.stx_mnt_id);
   }
 
+  SystemResult<std::vector<MountEntry>> ListMounts() override { return ReadMountTable(); }
+
   SystemResult<> CheckWriteAccess(Descriptor file) override {
     return CheckAccess(file, OpenMode::kWrite);
   }

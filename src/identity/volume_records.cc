@@ -1,0 +1,86 @@
+#include "identity/volume_records.h"
+
+#include <algorithm>
+
+#include <absl/strings/escaping.h>
+
+#include "identity/id_map.h"
+#include "identity/shares.h"
+
+namespace godwit::identity {
+namespace {
+
+// Keys ignore letter case, but paths do not.
+std::string GetNestedRecordName(const VolumeRoot& root) {
+  return absl::BytesToHexString(root.path);
+}
+
+// Returns zero if no record is registered. A restore replaces the state but not the allocator, so
+// their revisions differ if it has undone a registration.
+std::uint64_t GetCurrentEpoch(const Records& records) {
+  const auto state = records.FindRecord(kVolumeState, "");
+  return state && state->revision() == ReadAllocator(records).volume_revision() ? state->epoch()
+                                                                                : 0;
+}
+
+}  // namespace
+
+std::string DescribeRoot(const VolumeRoot& root) {
+  return root.IsNested() ? fmt::format("the volume at path={:?}", root.path)
+                         : fmt::format("share={:?}", root.share_name);
+}
+
+std::vector<VolumeRoot> ListVolumeRoots(const Records& records) {
+  const std::uint64_t epoch = GetCurrentEpoch(records);
+  std::vector<VolumeRoot> roots;
+  for (const Table<proto::ShareEntry> table : {kShares, kNestedVolumes}) {
+    records.ScanRecords(table, "", [&](const proto::ShareEntry& entry) {
+      roots.push_back({.share_name = entry.name(),
+                       .path = entry.path(),
+                       .file_system_id = entry.file_system_id(),
+                       .volume = GetVolumeIdentity(entry),
+                       .is_mount_point = entry.is_mount_point(),
+                       .is_second_mount = entry.is_second_mount(),
+                       .is_registered = epoch != 0 && entry.registration_epoch() == epoch});
+      return true;
+    });
+  }
+  return roots;
+}
+
+std::set<std::uint32_t> ListIssuedFileSystemIds(const Records& records) {
+  const auto allocator = records.FindRecord(kAllocator, "").value_or(proto::IdAllocator());
+  return {allocator.file_system_ids().begin(), allocator.file_system_ids().end()};
+}
+
+void PutRegisteredRoot(Records& records, const VolumeRoot& root, std::uint64_t revision) {
+  const std::uint64_t epoch = GetCurrentEpoch(records);
+  proto::VolumeState state;
+  state.set_epoch(epoch == 0 ? revision : epoch);
+  state.set_revision(revision);
+  records.PutRecord(kVolumeState, "", state);
+
+  proto::IdAllocator allocator = ReadAllocator(records);
+  allocator.set_volume_revision(revision);
+  if (std::ranges::count(allocator.file_system_ids(), root.file_system_id) == 0)
+    allocator.add_file_system_ids(root.file_system_id);
+  records.PutRecord(kAllocator, "", allocator);
+
+  proto::ShareEntry entry;
+  if (!root.IsNested()) entry = records.FindRecord(kShares, root.share_name).value();
+  entry.set_path(root.path);
+  entry.set_file_system_id(root.file_system_id);
+  entry.set_volume_id(root.volume.id);
+  entry.set_colocated_path(root.volume.colocated_path);
+  entry.set_is_mount_point(root.is_mount_point);
+  entry.set_is_second_mount(root.is_second_mount);
+  entry.set_registration_epoch(state.epoch());
+  if (root.IsNested()) return records.PutRecord(kNestedVolumes, GetNestedRecordName(root), entry);
+  records.PutRecord(kShares, root.share_name, entry);
+}
+
+void DeleteNestedRoot(Records& records, const VolumeRoot& root) {
+  records.DeleteRecord(kNestedVolumes, GetNestedRecordName(root));
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,54 @@
+#pragma once
+
+// Locks and cached names are keyed by file system ID and inode number. Two IDs for one file would
+// make its locks independent, and one ID for two file systems would confuse their files. So a
+// directory is served only while its record is registered: a node has compared it with all others.
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "effects/volume_id.h"
+#include "identity/records.h"
+
+namespace godwit::identity {
+
+// The directory of a share, or the mount point of a volume inside a share.
+struct VolumeRoot {
+  bool IsNested() const { return share_name.empty(); }
+  bool HasSameRecord(const VolumeRoot& other) const {
+    return share_name == other.share_name && path == other.path;
+  }
+
+  std::string share_name;
+  std::string path;  // Normalized.
+  std::uint32_t file_system_id = 0;
+  VolumeIdentity volume;
+  bool is_mount_point = false;
+  bool is_second_mount = false;  // Its ID's roots can be on several devices.
+  // False for a record from an earlier release, or from a backup that lacks a later registration.
+  bool is_registered = false;
+
+  friend bool operator==(const VolumeRoot&, const VolumeRoot&) = default;
+};
+
+// Returns `share="NAME"` or `the volume at path="PATH"`.
+std::string DescribeRoot(const VolumeRoot& root);
+
+inline bool IsPathAtOrBelow(std::string_view path, std::string_view directory) {
+  return path.starts_with(directory) &&
+         (path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+// Does not see the changes that `records` has collected.
+std::vector<VolumeRoot> ListVolumeRoots(const Records& records);
+
+// Returns every ID that this cluster has ever registered.
+std::set<std::uint32_t> ListIssuedFileSystemIds(const Records& records);
+
+// `revision` is random and not zero. Requires: the share of `root` exists.
+void PutRegisteredRoot(Records& records, const VolumeRoot& root, std::uint64_t revision);
+void DeleteNestedRoot(Records& records, const VolumeRoot& root);
+
+}  // namespace godwit::identity

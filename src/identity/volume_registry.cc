@@ -1,0 +1,339 @@
+#include "identity/volume_registry.h"
+
+#include <algorithm>
+
+namespace godwit::identity {
+namespace {
+
+constexpr Duration kSecondMountTimeout = 5s;
+
+RequestResult<> ChangeNothing(Records& /*records*/) { return {}; }
+
+auto DescribeFailedCall(const std::string& path, std::errc error) {
+  return FailRequest(Status::kUnexpectedIoError, "cannot examine the volume of path={:?}: {}", path,
+                     std::make_error_code(error).message());
+}
+
+std::optional<std::uint32_t> GetRequestedId(const proto::ShareSetRequest& request) {
+  return request.has_file_system_id() ? std::optional(request.file_system_id()) : std::nullopt;
+}
+
+}  // namespace
+
+const std::vector<VolumeRoot>& VolumeRegistry::GetRoots() {
+  const std::uint64_t version = dependencies_.databases.GetReservedVersion();
+  if (std::exchange(cached_version_, version) == version) return roots_;
+  roots_ = ListVolumeRoots(Records(dependencies_.databases.GetStore()));
+  root_paths_ = {};
+  for (const VolumeRoot& root : roots_)
+    (root.IsNested() ? root_paths_.nested_volumes : root_paths_.shares).insert(root.path);
+  return roots_;
+}
+
+const RootPaths& VolumeRegistry::GetRootPaths() {
+  GetRoots();
+  return root_paths_;
+}
+
+bool VolumeRegistry::IsRegistered(const std::string& share_name, const std::string& path) {
+  const auto root = FindRoot({.share_name = share_name, .path = path});
+  return root && root->is_registered;
+}
+
+std::optional<VolumeRoot> VolumeRegistry::FindRoot(const VolumeRoot& key) {
+  for (const VolumeRoot& root : GetRoots()) {
+    if (root.HasSameRecord(key)) return root;
+  }
+  return std::nullopt;
+}
+
+Task<RequestResult<FileMetadata>> VolumeRegistry::LocateRoot(const VolumeRoot& root) {
+  const auto metadata = co_await dependencies_.storage.Run(
+      MakeRootJobKey(root.path),
+      [&](FileSystem& file_system) { return ProbeRoot(file_system, root); });
+  if (!metadata) co_return DescribeFailedCall(root.path, metadata.error());
+  if (*metadata) co_return **metadata;
+  co_return FailRequest(Status::kBadNetworkName, "the volume of path={:?} is not mounted",
+                        root.path);
+}
+
+Task<RequestResult<>> VolumeRegistry::AddShare(const proto::ShareSetRequest& request,
+                                               const ShareDirectory& directory,
+                                               Registry::Change change) {
+  VolumeRoot root{.share_name = request.name(),
+                  .path = directory.path,
+                  .is_mount_point = directory.is_mount_point};
+  return RegisterRoot({RegistrationMode::kNew, std::move(root), GetRequestedId(request)}, change);
+}
+
+Task<RequestResult<>> VolumeRegistry::AdoptShare(const proto::ShareSetRequest& request,
+                                                 const ShareDirectory& directory,
+                                                 Registry::Change change) {
+  const auto share = (co_await registry_.ReadRecords()).FindRecord(kShares, request.name());
+  Registration registration{RegistrationMode::kAdopted,
+                            {.share_name = share ? share->name() : request.name(),
+                             .path = directory.path,
+                             .is_mount_point = directory.is_mount_point},
+                            GetRequestedId(request)};
+  RequestResult<> result = co_await RegisterRoot(std::move(registration), change);
+  for (const VolumeRoot& root : std::vector(GetRoots())) {
+    if (result && root.IsNested() && IsPathAtOrBelow(root.path, directory.path))
+      result = co_await AdoptNestedRoot(root);
+  }
+  co_return result;
+}
+
+Task<RequestResult<>> VolumeRegistry::AdoptNestedRoot(VolumeRoot root) {
+  const auto current = FindRoot(root);
+  if (!current) co_return {};
+  if (const auto located = co_await LocateRoot(*current)) {
+    if (co_await VerifyRoot(*current, located->device)) co_return {};
+  }
+  root.volume = {};
+  const auto mounted = co_await LocateRoot(root);
+  if (mounted) {
+    Registration registration{RegistrationMode::kAdopted, std::move(root)};
+    co_return co_await RegisterRoot(std::move(registration), ChangeNothing);
+  }
+  if (mounted.error().status != Status::kBadNetworkName) co_return Fail(mounted.error());
+  co_return co_await registry_.CommitChange([&](Records& records) {
+    DeleteNestedRoot(records, root);
+    return RequestResult<>();
+  });
+}
+
+Task<RequestResult<VolumeRoot>> VolumeRegistry::ResolveRoot(std::string share_name,
+                                                            std::string path) {
+  const VolumeRoot key{.share_name = std::move(share_name), .path = path, .is_mount_point = true};
+  while (true) {
+    co_await WaitForLatestRecords();
+    const std::optional<VolumeRoot> root = FindRoot(key);
+    if (root && root->is_registered) co_return *root;
+    if (!root && !key.IsNested())
+      co_return FailRequest(Status::kBadNetworkName, "{} was removed", DescribeRoot(key));
+    if (!resolving_paths_.insert(path).second) {
+      co_await completion_.Wait();
+      continue;
+    }
+    Registration registration{root ? RegistrationMode::kConfirmed : RegistrationMode::kNew,
+                              root.value_or(key)};
+    const RequestResult<> result = co_await RegisterRoot(std::move(registration), ChangeNothing);
+    resolving_paths_.erase(path);
+    completion_.NotifyAll();
+    // Another node can have come first.
+    if (!result && FindRoot(key) == root) co_return Fail(result.error());
+  }
+}
+
+Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t device) {
+  co_await WaitForLatestRecords();
+  std::optional<VolumeRoot> record;
+  for (const VolumeRoot& other : GetRoots()) {
+    if (other.path == root.path && other.file_system_id == root.file_system_id &&
+        (!record || other.is_registered)) {
+      record = other;
+    }
+  }
+  if (record && !record->is_registered) {
+    const auto resolved = co_await ResolveRoot(record->share_name, record->path);
+    if (!resolved) co_return Fail(resolved.error());
+  }
+  if (record && root.volume.id == 0) {
+    if (auto located = co_await LocateRoot(*record); !located) co_return Fail(located.error());
+  }
+  const std::vector<VolumeRoot> roots = GetRoots();
+  const auto survey =
+      co_await dependencies_.storage.Run(MakeRootJobKey(root.path), [&](FileSystem& file_system) {
+        return SurveyRoots(file_system, root, device, roots, SurveyPurpose::kVerification);
+      });
+  if (!survey) co_return DescribeFailedCall(root.path, survey.error());
+  co_return CheckConflicts(root, *survey);
+}
+
+Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
+                                                   Registry::Change change) {
+  VolumeRoot& root = registration.root;
+  const auto directory = co_await LocateRoot(root);
+  if (!directory) co_return Fail(directory.error());
+  const bool needs_volume_id = root.volume.id == 0;
+  RequestResult<> result;
+  if (registration.mode != RegistrationMode::kConfirmed) {
+    result = co_await registry_.IdentifyDirectory(root.path, root.volume);
+  } else if (needs_volume_id) {
+    result = co_await IdentifyUnverifiedRoot(root, directory->device);
+    if (root.is_registered && root.volume.id == 0) co_return result;
+  }
+  if (result) result = co_await CommitRegistration(registration, *directory, change);
+  if (!result && needs_volume_id && root.volume.id != 0) {
+    co_await dependencies_.storage.Run(
+        [&](FileSystem& file_system) { RemoveVolumeId(file_system, root.path, root.volume.id); });
+  }
+  co_return result;
+}
+
+Task<RequestResult<>> VolumeRegistry::IdentifyUnverifiedRoot(VolumeRoot& root,
+                                                             std::uint64_t device) {
+  // Without its volume, the path names a directory of this host's root file system.
+  const VolumeRoot host_root{.path = "/"};
+  const auto host_directory = co_await LocateRoot(host_root);
+  if (!host_directory) co_return Fail(host_directory.error());
+  if (host_directory->device == device) co_return {};
+  co_return co_await registry_.IdentifyDirectory(root.path, root.volume);
+}
+
+// The selection depends on every root, so it is repeated if any has changed before the commit.
+Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& registration,
+                                                         const FileMetadata& directory,
+                                                         Registry::Change change) {
+  while (true) {
+    IdSelection selection{.mode = registration.mode,
+                          .subject = registration.root,
+                          .requested_id = registration.requested_id,
+                          .issued_ids = ListIssuedFileSystemIds(co_await registry_.ReadRecords())};
+    const std::vector<VolumeRoot> roots = GetRoots();
+    const std::optional<VolumeRoot> previous = FindRoot(selection.subject);
+    const bool is_outdated =
+        selection.mode == RegistrationMode::kNew
+            ? previous && previous->IsNested()
+            : !previous || (selection.mode == RegistrationMode::kConfirmed &&
+                            (previous->is_registered != selection.subject.is_registered ||
+                             (previous->is_registered && previous->volume.id != 0)));
+    if (is_outdated) {
+      co_return FailRequest(Status::kRetry, "{} was changed meanwhile",
+                            DescribeRoot(selection.subject));
+    }
+    if (previous) {
+      selection.subject.file_system_id = previous->file_system_id;
+      selection.subject.is_second_mount = previous->is_second_mount;
+    }
+    if (previous && previous->is_registered) {
+      const auto located = co_await LocateRoot(*previous);
+      if (!located && located.error().status != Status::kBadNetworkName)
+        co_return Fail(located.error());
+      selection.is_served = located.has_value();
+    }
+    selection.other_roots = roots;
+    std::erase(selection.other_roots, previous);
+
+    const auto selected = co_await SelectRoots(std::move(selection), directory);
+    bool has_changed = false;
+    const RequestResult<> result =
+        co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
+          has_changed = ListVolumeRoots(records) != roots;
+          if (has_changed) return {};
+          if (auto changed = change(records); !changed) return changed;
+          if (!selected) return Fail(selected.error());
+          const std::uint64_t revision = registry_.GenerateRandomId();
+          for (const VolumeRoot& root : *selected) PutRegisteredRoot(records, root, revision);
+          return {};
+        });
+    if (!has_changed) co_return result;
+  }
+}
+
+Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
+    IdSelection selection, const FileMetadata& directory) {
+  const VolumeRoot& subject = selection.subject;
+  VolumeRoot surveyed_subject = subject;
+  // No root has the ID of one without a record, so no other volume is touched because of it.
+  if (selection.mode == RegistrationMode::kNew) surveyed_subject.file_system_id = UINT32_MAX;
+  auto survey = co_await dependencies_.storage.Run([&](FileSystem& file_system) {
+    return SurveyRoots(file_system, surveyed_subject, directory.device, selection.other_roots,
+                       SurveyPurpose::kSelection);
+  });
+  if (!survey) co_return DescribeFailedCall(subject.path, survey.error());
+  selection.survey = *std::move(survey);
+
+  VolumeUseQuery query{subject.path, subject.volume, directory.inode, selection.ListUnprovenIds()};
+  if (!query.file_system_ids.empty() && dependencies_.find_volume_use) {
+    auto use = co_await dependencies_.find_volume_use(std::move(query));
+    if (!use) {
+      co_return FailRequest(Status::kRetry, "cannot select a file system ID for path={:?}: {}",
+                            subject.path, use.error());
+    }
+    selection.use = *std::move(use);
+  }
+  if (auto candidates = selection.ListSecondMountCandidates(); !candidates.empty()) {
+    auto found = co_await FindSecondMountWithTimeout(subject, std::move(candidates));
+    if (!found) co_return Fail(found.error());
+    selection.second_mount = *std::move(found);
+  }
+  co_return selection.SelectRoots();
+}
+
+Task<RequestResult<std::optional<VolumeRoot>>> VolumeRegistry::FindSecondMountWithTimeout(
+    VolumeRoot subject, std::vector<VolumeRoot> candidates) {
+  using Outcome = std::optional<RequestResult<std::optional<VolumeRoot>>>;
+  const auto run_job = [](VolumeRegistry& self, VolumeRoot root, std::vector<VolumeRoot> others,
+                          std::shared_ptr<Outcome> outcome) -> Task<> {
+    const std::uint64_t probe_id = self.registry_.GenerateRandomId();
+    *outcome =
+        co_await self.dependencies_.storage.Run(MakeRootJobKey("/"), [&](FileSystem& file_system) {
+          return FindSecondMount(file_system, root, others, probe_id);
+        });
+    self.completion_.NotifyAll();
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  tasks_.Spawn(run_job(*this, subject, std::move(candidates), outcome));
+  Timer timer(dependencies_.environment.scheduler);
+  timer.Start(kSecondMountTimeout, [this] { completion_.NotifyAll(); });
+  while (!*outcome && timer.IsPending()) co_await completion_.Wait();
+  if (*outcome) co_return **outcome;
+  co_return FailRequest(Status::kUnexpectedIoError,
+                        "cannot compare path={:?} with the other mounts of its type: one gave no "
+                        "answer within {} s",
+                        subject.path, kSecondMountTimeout / 1s);
+}
+
+bool VolumeRegistry::IsInsideShare(const std::string& path) {
+  return std::ranges::any_of(GetRootPaths().shares, [&](const std::string& share_path) {
+    return path != share_path && IsPathAtOrBelow(path, share_path);
+  });
+}
+
+Task<std::vector<VolumeRoot>> VolumeRegistry::ListServedRoots() {
+  co_await WaitForLatestRecords();
+  co_await RegisterNestedMounts();
+  std::vector<VolumeRoot> roots = GetRoots();
+  std::erase_if(roots, [this](const VolumeRoot& root) {
+    return root.IsNested() && !IsInsideShare(root.path);
+  });
+  co_return roots;
+}
+
+void VolumeRegistry::HandleChange() {
+  if (!std::exchange(is_examining_, true)) tasks_.Spawn(RegisterInBackground());
+}
+
+// A failure is repeated and reported when a client or `godwit doctor` needs the root.
+Task<> VolumeRegistry::RegisterInBackground() {
+  // The change that is being announced is not completely applied yet.
+  co_await SleepFor(dependencies_.environment.scheduler, Duration{});
+  co_await WaitForLatestRecords();
+  while (examined_roots_ != GetRoots()) {
+    const bool is_first = !std::exchange(examined_roots_, GetRoots());
+    for (const VolumeRoot& root : *examined_roots_) {
+      if (!root.is_registered) {
+        std::ignore = co_await ResolveRoot(root.share_name, root.path);
+      } else if (is_first && root.volume.id == 0) {
+        Registration registration{RegistrationMode::kConfirmed, root};
+        std::ignore = co_await RegisterRoot(std::move(registration), ChangeNothing);
+      }
+    }
+    co_await RegisterNestedMounts();
+  }
+  is_examining_ = false;
+}
+
+// A host that lacks one of these mounts learns of it before a client has entered the volume.
+Task<> VolumeRegistry::RegisterNestedMounts() {
+  const auto mounts = co_await dependencies_.storage.Run(
+      [](FileSystem& file_system) { return file_system.ListMounts(); });
+  if (!mounts) co_return;
+  for (const MountEntry& mount : *mounts) {
+    if (IsInsideShare(mount.path) && mount.info.type != "autofs")
+      std::ignore = co_await ResolveRoot("", mount.path);
+  }
+}
+
+}  // namespace godwit::identity

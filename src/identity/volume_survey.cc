@@ -1,0 +1,138 @@
+#include "identity/volume_survey.h"
+
+#include <algorithm>
+
+#include "identity/shares.h"
+
+namespace godwit::identity {
+namespace {
+
+using std::errc;
+
+// The daemon cannot serve a directory that it may not open.
+bool IsAbsenceError(errc error) {
+  return error == errc::no_such_file_or_directory || error == errc::not_a_directory ||
+         error == errc::too_many_symbolic_link_levels || error == errc::permission_denied;
+}
+
+// Returns the default if the table does not cover `path`, as in a chroot.
+MountEntry FindMount(const std::vector<MountEntry>& mounts, std::string_view path) {
+  std::vector<const MountEntry*> ancestors;
+  for (const MountEntry& mount : mounts) {
+    if (IsPathAtOrBelow(path, mount.path)) ancestors.push_back(&mount);
+  }
+  std::ranges::sort(ancestors, {},
+                    [](auto* mount) { return std::pair(mount->path.size(), mount); });
+  // A mount whose parent has been covered is not reachable.
+  const MountEntry* current = nullptr;
+  for (const MountEntry* mount : ancestors) {
+    if (current == nullptr || mount->parent_id == current->id) current = mount;
+  }
+  return current == nullptr ? MountEntry() : *current;
+}
+
+// Returns true if the directory at `path` is also at `mount_path` plus some end of `path`.
+SystemResult<bool> IsReachableThroughMount(FileSystem& file_system, const std::string& path,
+                                           const std::string& mount_path, std::uint64_t probe_id) {
+  const auto original = ProbeRoot(file_system, {.path = path});
+  if (!original || !*original) return original.map([](const auto&) { return false; });
+  for (std::size_t start = path.size();; start = path.rfind('/', start - 1)) {
+    VolumeRoot alias{.path = mount_path + path.substr(start)};
+    auto found = ProbeRoot(file_system, alias);
+    if (found && *found && (*found)->inode == (*original)->inode) {
+      const auto stored = StoreVolumeId(file_system, path, probe_id, /*cluster_directory=*/"");
+      if (!stored) return Fail(stored.error());
+      alias.volume.id = probe_id;
+      found = ProbeRoot(file_system, alias);
+      RemoveVolumeId(file_system, path, probe_id);
+      if (found && *found) return true;
+    }
+    if (!found) return Fail(found.error());
+    if (start == 0) return false;
+  }
+}
+
+}  // namespace
+
+SystemResult<std::optional<FileMetadata>> ProbeRoot(FileSystem& file_system,
+                                                    const VolumeRoot& root) {
+  std::optional<FileMetadata> metadata;
+  auto is_present = file_system.OpenRoot(root.path).and_then([&](Descriptor opened) {
+    const ScopedDescriptor directory(file_system, opened);
+    return file_system.GetMetadata(opened).and_then([&](const FileMetadata& value) {
+      metadata = value;
+      return IsOnVolume(file_system, opened, value.device, root.volume);
+    });
+  });
+  if (is_present == true && root.is_mount_point && (root.volume.id == 0 || root.IsNested()))
+    is_present = IsMountPoint(file_system, root.path);
+  if (!is_present && !IsAbsenceError(is_present.error())) return Fail(is_present.error());
+  return is_present == true ? metadata : std::nullopt;
+}
+
+SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot& subject,
+                                       std::uint64_t device, std::span<const VolumeRoot> roots,
+                                       SurveyPurpose purpose) {
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return Fail(mounts.error());
+  const MountEntry own_mount = FindMount(*mounts, subject.path);
+  const auto is_on_own_mount = [&](const VolumeRoot& root) {
+    return FindMount(*mounts, root.path).device == own_mount.device;
+  };
+  std::set<std::uint32_t> related_ids = {subject.file_system_id};
+  for (const VolumeRoot& root : roots) {
+    if (purpose == SurveyPurpose::kSelection && is_on_own_mount(root))
+      related_ids.insert(root.file_system_id);
+  }
+  // The other mounts of such an ID are expected, and can block independently.
+  for (const VolumeRoot& root : roots) {
+    if (root.is_second_mount) related_ids.erase(root.file_system_id);
+  }
+
+  VolumeSurvey survey;
+  for (const VolumeRoot& root : roots) {
+    const bool is_on_mount = is_on_own_mount(root);
+    if (!is_on_mount && !related_ids.contains(root.file_system_id)) continue;
+    // Only a local mount has subvolumes, which are other devices.
+    if (purpose == SurveyPurpose::kVerification && is_on_mount && !own_mount.info.is_local &&
+        root.file_system_id == subject.file_system_id) {
+      continue;
+    }
+    const auto metadata = ProbeRoot(file_system, root);
+    if (!metadata) {
+      survey.push_back({root, is_on_mount, metadata.error()});
+    } else if (*metadata) {
+      survey.push_back({root, (*metadata)->device == device});
+    }
+  }
+  return survey;
+}
+
+RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
+                                                         const VolumeRoot& subject,
+                                                         std::span<const VolumeRoot> candidates,
+                                                         std::uint64_t probe_id) {
+  const auto fail = [&](std::string_view other, errc error) {
+    return FailRequest(Status::kUnexpectedIoError, "cannot compare path={:?} with {}: {}",
+                       subject.path, other, std::make_error_code(error).message());
+  };
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return fail("the mount table", mounts.error());
+  const MountEntry own_mount = FindMount(*mounts, subject.path);
+  if (own_mount.info.is_local) return std::nullopt;
+  for (const VolumeRoot& root : candidates) {
+    const MountEntry mount = FindMount(*mounts, root.path);
+    if (mount.device == own_mount.device || mount.info.type != own_mount.info.type) continue;
+    auto is_same = IsReachableThroughMount(file_system, subject.path, mount.path, probe_id);
+    if (is_same == false)
+      is_same = IsReachableThroughMount(file_system, root.path, own_mount.path, probe_id);
+    if (!is_same) return fail(DescribeRoot(root), is_same.error());
+    if (!*is_same) continue;
+    const auto metadata = ProbeRoot(file_system, root);
+    if (!metadata) return fail(DescribeRoot(root), metadata.error());
+    if (*metadata) return root;
+  }
+  return std::nullopt;
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,47 @@
+#pragma once
+
+// Finds out on which of this host's devices the volume roots are. These functions block. They
+// consult the mount table first, so that they touch no unrelated volume, which might not answer.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "identity/volume_records.h"
+
+namespace godwit::identity {
+
+// Returns the directory's metadata, or nullopt if it is missing or not on the root's volume.
+SystemResult<std::optional<FileMetadata>> ProbeRoot(FileSystem& file_system,
+                                                    const VolumeRoot& root);
+
+// A root whose volume this host has or may have, relative to the subject of a survey.
+struct SurveyedRoot {
+  VolumeRoot root;
+  // After an error, it says only that the mount table shows the same file system.
+  bool is_on_same_device = false;
+  std::optional<std::errc> error;
+};
+
+using VolumeSurvey = std::vector<SurveyedRoot>;
+
+enum class SurveyPurpose : std::uint8_t {
+  kSelection,
+  kVerification,  // Omits the roots that agree with the subject in ID and network mount.
+};
+
+// Probes those of `roots` that are on the file system of `subject`, which is on `device`, and
+// those that have the ID of the subject or of one of them.
+SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot& subject,
+                                       std::uint64_t device, std::span<const VolumeRoot> roots,
+                                       SurveyPurpose purpose);
+
+// Returns one of `candidates` that is on the same network storage as `subject`, through another
+// mount. The proof is that the random `probe_id`, stored through one mount, appears in the other.
+// Touches every mount of the subject's type that has a candidate.
+RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
+                                                         const VolumeRoot& subject,
+                                                         std::span<const VolumeRoot> candidates,
+                                                         std::uint64_t probe_id);
+
+}  // namespace godwit::identity

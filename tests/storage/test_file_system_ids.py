@@ -1,0 +1,256 @@
+"""One file has one key on every node, and no key names two files."""
+
+import concurrent.futures
+import errno
+import subprocess
+
+import pytest
+
+from local_cluster import get_program_path, wait_until
+from slow_storage import SlowStorage
+from volume_mounts import (bind_directory, get_file_system_ids, get_outcome, get_storage_problems,
+                           mount_tmpfs)
+
+
+@pytest.fixture
+def create_volume(fuse_support, tmp_path, exit_stack):
+    """A function (name, directory_name...) that mounts a volume. Each directory has `file`."""
+    def create(name, *directory_names):
+        volume = mount_tmpfs(exit_stack, tmp_path / name)
+        for directory_name in directory_names:
+            (volume / directory_name).mkdir()
+            (volume / directory_name / "file").write_text(name)
+        return volume
+    return create
+
+
+def add_share(cluster, name, path, *arguments, **options):
+    return cluster.run_cli("share", "add", name, path, "--write=admin", *arguments, **options)
+
+
+def open_exclusively(session, share, path="file"):
+    return session.open(share, path, "rw", share_mode="")
+
+
+def test_a_missing_directory_lends_its_id_to_no_other_volume(
+        create_volume, start_cluster, connect):
+    first, second = create_volume("first", "hr"), create_volume("second", "public")
+    cluster = start_cluster(2)
+    (first / "project").mkdir()
+    add_share(cluster, "hr", first / "hr")
+    add_share(cluster, "project", first / "project")
+    (first / "project").rmdir()
+    add_share(cluster, "public", second / "public")
+    with open_exclusively(connect(cluster, 0), "hr"):
+        assert get_outcome(open_exclusively, connect(cluster, 1), "public") == "SUCCESS"
+
+
+def test_concurrent_additions_get_different_ids(
+        fuse_support, tmp_path, start_cluster, exit_stack):
+    cluster = start_cluster(2)
+    storage = exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / "slow"))
+    local = mount_tmpfs(exit_stack, tmp_path / "local")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with storage.add_rule("setxattr", block=True) as rule:
+            addition = executor.submit(add_share, cluster, "slow", storage.mount_point)
+            rule.wait_until_blocked()
+            add_share(cluster, "local", local, "--node=1")
+        addition.result()
+    assert len(set(get_file_system_ids(cluster).values())) == 3
+
+
+def test_the_id_of_a_removed_share_is_not_reused(create_volume, start_cluster, connect):
+    old, new = create_volume("old", "cad"), create_volume("new", "cad")
+    cluster = start_cluster(2)
+    add_share(cluster, "cad", old / "cad")
+    old_id = get_file_system_ids(cluster)["cad"]
+    with open_exclusively(connect(cluster, 0), "cad"):
+        cluster.run_cli("share", "remove", "cad")
+        refusal = add_share(cluster, "cad", new / "cad", f"--file-system-id={old_id}", check=False)
+        assert "was used by a removed share" in refusal.stderr
+        add_share(cluster, "cad", new / "cad")
+        assert open_exclusively(connect(cluster, 1), "cad").read(0, 9) == b"new"
+
+
+@pytest.mark.parametrize("new_name", ["cad", "renamed"])
+def test_a_share_that_is_added_again_keeps_its_locks(
+        create_volume, start_cluster, connect, new_name):
+    old, volume = create_volume("old"), create_volume("volume", "cad")
+    cluster = start_cluster(2)
+    add_share(cluster, "old", old)
+    add_share(cluster, "cad", volume / "cad")
+    cluster.run_cli("share", "remove", "old")
+    with open_exclusively(connect(cluster, 1), "cad"):
+        cluster.run_cli("share", "remove", "cad")
+        add_share(cluster, "new", (volume / "cad").rename(volume / new_name))
+        assert get_outcome(open_exclusively, connect(cluster, 0), "new") == "SHARING_VIOLATION"
+
+
+def test_a_restore_keeps_the_ids_of_open_files(create_volume, start_cluster, connect, tmp_path):
+    first, second = create_volume("first", "cad"), create_volume("second", "hr")
+    cluster = start_cluster(2)
+    add_share(cluster, "cad", first / "cad")
+    cluster.run_cli("db", "backup", tmp_path / "backup")
+    cluster.run_cli("share", "remove", "cad")
+    add_share(cluster, "hr", second / "hr")
+    add_share(cluster, "cad", first / "cad")
+    with open_exclusively(connect(cluster, 0), "cad"), open_exclusively(connect(cluster, 0), "hr"):
+        cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
+        add_share(cluster, "hr", second / "hr")
+        for share in ["cad", "hr"]:
+            assert get_outcome(open_exclusively, connect(cluster, 1), share) == "SHARING_VIOLATION"
+
+
+def test_a_copy_on_another_volume_is_refused_until_it_is_adopted(
+        create_volume, start_cluster, connect, exit_stack):
+    first, second = create_volume("first", "hr", "public"), create_volume("second", "public")
+    cluster = start_cluster(2)
+    add_share(cluster, "hr", first / "hr")
+    add_share(cluster, "public", first / "public")
+    with open_exclusively(connect(cluster, 0), "hr"):
+        subprocess.run(["cp", "--archive", first / "public", second], check=True)
+        bind_directory(exit_stack, second / "public", first / "public")
+        session = connect(cluster, 1)
+        assert get_outcome(session.listdir, "public") == "BAD_NETWORK_NAME"
+        wait_until(lambda: "different file systems" in cluster.get_node_status(1).get(
+            "storage_error", ""))
+        assert "different file systems" in get_storage_problems(cluster)[0]["description"]
+
+        # That would give the open file of `hr` a second key.
+        assert cluster.run_cli("share", "set", "hr", "--adopt-directory", check=False).returncode
+        cluster.run_cli("share", "set", "public", "--adopt-directory")
+        assert get_outcome(open_exclusively, session, "public") == "SUCCESS"
+        assert get_outcome(open_exclusively, session, "hr") == "SHARING_VIOLATION"
+    assert get_storage_problems(cluster) == []
+    wait_until(lambda: "storage_error" not in cluster.get_node_status(1))
+
+
+def test_shares_that_are_copied_to_one_volume_get_one_id(
+        create_volume, start_cluster, connect, exit_stack):
+    first, second = create_volume("first", "cad"), create_volume("second", "hr")
+    cluster = start_cluster(2)
+    add_share(cluster, "cad", first / "cad")
+    add_share(cluster, "hr", second / "hr")
+    subprocess.run(["cp", "--archive", second / "hr", first], check=True)
+    (first / "hr/link").hardlink_to(first / "cad/file")
+    bind_directory(exit_stack, first / "hr", second / "hr")
+    assert get_outcome(connect(cluster).listdir, "hr") == "BAD_NETWORK_NAME"
+    cluster.run_cli("share", "set", "hr", "--adopt-directory")
+    with open_exclusively(connect(cluster, 0), "cad"):
+        assert get_outcome(
+            open_exclusively, connect(cluster, 1), "hr", "link") == "SHARING_VIOLATION"
+
+
+def test_a_second_mount_of_network_storage_has_the_same_locks(
+        mount_slow_storage, start_cluster, connect):
+    first, second = mount_slow_storage(), mount_slow_storage()
+    (first.mount_point / "cad").mkdir()
+    (first.mount_point / "cad/file").touch()
+    cluster = start_cluster(2)
+    add_share(cluster, "all", first.mount_point)
+    with first.add_rule("opendir", error=errno.EIO):
+        assert add_share(cluster, "cad", second.mount_point / "cad", check=False).returncode != 0
+    add_share(cluster, "cad", second.mount_point / "cad")
+    with open_exclusively(connect(cluster, 0), "all", "cad/file"):
+        assert get_outcome(open_exclusively, connect(cluster, 1), "cad") == "SHARING_VIOLATION"
+    assert get_storage_problems(cluster) == []
+
+
+def test_a_failed_call_gives_a_nested_volume_no_second_id(
+        fuse_support, start_cluster, connect, tmp_path, exit_stack):
+    cluster = start_cluster(2)
+    storage = exit_stack.enter_context(
+        SlowStorage(tmp_path / "backing", cluster.share_directory / "volume"))
+    (storage.mount_point / "cad").mkdir()
+    (storage.mount_point / "cad/file").touch()
+    add_share(cluster, "cad", storage.mount_point / "cad")
+    session = connect(cluster, 1)
+    with storage.add_rule("opendir", path="cad", error=errno.EIO):
+        get_outcome(session.stat, "data", "volume")
+    with open_exclusively(connect(cluster, 0), "cad"):
+        assert get_outcome(
+            open_exclusively, session, "data", "volume/cad/file") == "SHARING_VIOLATION"
+
+
+def test_a_volume_at_two_mount_points_has_one_id(
+        create_volume, start_cluster, connect, exit_stack):
+    volume = create_volume("volume", "cad")
+    cluster = start_cluster(2)
+    for name in ["a", "b"]:
+        bind_directory(exit_stack, volume / "cad", cluster.share_directory / name)
+    with open_exclusively(connect(cluster, 0), "data", "a/file"):
+        other = connect(cluster, 1)
+        assert get_outcome(open_exclusively, other, "data", "b/file") == "SHARING_VIOLATION"
+        add_share(cluster, "cad", volume / "cad")
+        assert get_outcome(open_exclusively, other, "cad") == "SHARING_VIOLATION"
+
+
+@pytest.mark.parametrize("was_entered", [True, False])
+def test_the_directory_below_a_missing_nested_mount_is_not_served(
+        fuse_support, start_cluster, connect, exit_stack, was_entered):
+    cluster = start_cluster(2)
+    path = mount_tmpfs(exit_stack, cluster.share_directory / "volume")
+    if was_entered:
+        connect(cluster).listdir("data", "volume")
+    else:
+        assert get_storage_problems(cluster) == []
+    cluster.stop()
+    subprocess.run(["umount", path], check=True)
+    path.chmod(0o777)
+    cluster.start()
+    session = connect(cluster, 0)
+    assert session.listdir("data") == ["volume"]
+    assert get_outcome(session.mkdir, "data", "volume/new") == "ACCESS_DENIED"
+    assert get_outcome(session.delete, "data", "volume") == "ACCESS_DENIED"
+    wait_until(lambda: "not mounted" in cluster.get_node_status(0).get("storage_error", ""))
+    assert "not mounted" in get_storage_problems(cluster)[0]["description"]
+
+    cluster.run_cli("share", "set", "data", "--adopt-directory")
+    session.mkdir("data", "volume/new")
+    assert get_storage_problems(cluster) == []
+    wait_until(lambda: "storage_error" not in cluster.get_node_status(0), timeout=5)
+
+
+def test_a_replaced_nested_volume_is_served_once_it_is_adopted(
+        fuse_support, start_cluster, connect, exit_stack):
+    cluster = start_cluster(2)
+    path = mount_tmpfs(exit_stack, cluster.share_directory / "volume")
+    (path / "file").write_text("old")
+    with open_exclusively(connect(cluster, 0), "data", "volume/file") as old_file:
+        (mount_tmpfs(exit_stack, path) / "file").write_text("new")
+        session = connect(cluster, 1)
+        assert get_outcome(session.listdir, "data", "volume") == "ACCESS_DENIED"
+        cluster.run_cli("share", "set", "data", "--adopt-directory")
+        assert open_exclusively(session, "data", "volume/file").read(0, 9) == b"new"
+        assert old_file.read(0, 9) == b"old"
+
+
+@pytest.mark.parametrize("share, directory", [("cad", ""), ("data", "volume/")])
+def test_open_directories_never_move_below_a_nested_mount(
+        fuse_support, start_cluster, connect, tmp_path, share, directory):
+    cluster = start_cluster(1)
+    path = cluster.share_directory / "volume"
+    session = connect(cluster)
+    with SlowStorage(tmp_path / "backing", path):
+        add_share(cluster, "cad", path)
+        session.listdir("cad")
+        session.listdir("data", "volume")
+    path.chmod(0o777)
+    wait_until(lambda: "storage_error" in cluster.get_node_status(0), timeout=10)
+    assert get_outcome(session.mkdir, share, directory + "during") != "SUCCESS"
+    with SlowStorage(tmp_path / "backing", path):
+        wait_until(lambda: "storage_error" not in cluster.get_node_status(0))
+        session.mkdir(share, directory + "after")
+    assert [entry.name for entry in (tmp_path / "backing").iterdir()] == ["after"]
+
+
+def test_a_node_that_gets_a_peer_adopts_no_mount(
+        fuse_support, start_cluster, connect, exit_stack):
+    cluster = start_cluster(1)
+    cluster.run_cli("cluster", "add-node", "--dir", cluster.directory, "--host", "127.0.0.2")
+    peer = exit_stack.enter_context(subprocess.Popen(
+        [get_program_path("godwitd"), "--config", cluster.directory / "nodes/1/godwitd.toml"]))
+    exit_stack.callback(peer.kill)
+    wait_until(lambda: cluster.get_active_node_ids() == {0, 1})
+    mount_tmpfs(exit_stack, cluster.share_directory)
+    assert get_outcome(connect(cluster, 0).listdir, "data") == "BAD_NETWORK_NAME"

@@ -9,6 +9,11 @@ from godwit._errors import Error, Status, make_error
 WAIT_FOREVER_MS = 0xFFFFFFFF
 
 _REPEATABLE_DISPOSITIONS = (messages.OpenRequest.OPEN, messages.OpenRequest.OPEN_IF)
+# These failures of a repeated change do not show the outcome of its earlier copy.
+_INCONCLUSIVE_STATUSES = (
+    Status.ACCESS_DENIED, Status.DISK_FULL, Status.FILE_NOT_AVAILABLE,
+    Status.INSUFFICIENT_RESOURCES, Status.LOGON_FAILURE, Status.UNEXPECTED_IO_ERROR, None,
+)
 _LENGTH_DELIMITED_WIRE_TYPE = 2
 _DATA_TAG = bytes([messages.Request.DATA_FIELD_NUMBER << 3 | _LENGTH_DELIMITED_WIRE_TYPE])
 
@@ -31,6 +36,7 @@ class Call:
     is_queued = False
     is_cancelled = False
     is_abandoned = False
+    has_earlier_copy = False  # It is a change that a lost session has transmitted too.
 
     def __init__(
         self, request: messages.Request, handle_epoch: int | None, data: bytes | memoryview = b""
@@ -49,11 +55,25 @@ class Call:
         """Returns the successful response, or raises the failure."""
         assert self.outcome is not None
         if isinstance(self.outcome, Error):
-            raise type(self.outcome)(str(self.outcome), self.outcome.status)
-        if self.outcome.status != Status.SUCCESS:
+            error = type(self.outcome)(str(self.outcome), self.outcome.status)
+        elif self.outcome.status != Status.SUCCESS:
             detail = f"{self._describe_request()} {self.outcome.error_message}"
-            raise make_error(self.outcome.status, detail.rstrip())
-        return self.outcome
+            error = make_error(self.outcome.status, detail.rstrip())
+        else:
+            return self.outcome
+        if self.has_earlier_copy and error.status in _INCONCLUSIVE_STATUSES:
+            detail = f"the outcome in the lost session is unknown; the repetition got {error}"
+            raise make_error(Status.USER_SESSION_DELETED, detail)
+        raise error
+
+    def is_modifying_open(self) -> bool:
+        """Returns True for an open that can create, truncate or delete its file."""
+        body = self.request.open
+        return bool(body.disposition != messages.OpenRequest.OPEN or body.delete_on_close)
+
+    def is_settled(self) -> bool:
+        """Returns True once the request, and any request that undoes it, has its outcome."""
+        return self.outcome is not None and (self.undo_call is None or self.undo_call.is_settled())
 
     def has_started(self, unanswered_calls: "dict[int, Call]") -> bool:
         return (
@@ -72,9 +92,12 @@ class Call:
             body = self.request.open
             return body.disposition in _REPEATABLE_DISPOSITIONS and not body.delete_on_close
         if operation == "admin":
-            return any(field.GetOptions().Extensions[admin_messages.idempotency]
-                       for field, _ in self.request.admin.ListFields())
+            return bool(self._get_idempotency() != admin_messages.NOT_IDEMPOTENT)
         return operation in ("echo", "get_acl", "list", "stat", "tree_connect")
+
+    def record_session_loss(self) -> None:
+        if self.is_transmitted and self._get_idempotency() == admin_messages.IDEMPOTENT:
+            self.has_earlier_copy = True
 
     def deduct_elapsed_time(self) -> None:
         """Shortens a lock timeout, so that a retry does not extend it."""
@@ -92,8 +115,18 @@ class Call:
         if self.request.HasField("lock"):
             body = self.request.lock
             ranges = [{"offset": each.offset, "length": each.length} for each in body.ranges]
-            return messages.Request(unlock={"handle_id": body.handle_id, "ranges": ranges})
+            # A shared lock can lie on the range of an earlier exclusive one, which must remain.
+            return messages.Request(unlock={
+                "handle_id": body.handle_id,
+                "ranges": ranges,
+                "prefers_shared": not all(each.is_exclusive for each in body.ranges),
+            })
         return None
+
+    def _get_idempotency(self) -> int:
+        for field, _ in self.request.admin.ListFields():
+            return int(field.GetOptions().Extensions[admin_messages.idempotency])
+        return int(admin_messages.NOT_IDEMPOTENT)
 
     def _describe_request(self) -> str:
         request = self.request.admin if self.request.HasField("admin") else self.request

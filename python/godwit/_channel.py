@@ -1,9 +1,11 @@
 """Requests over a session that outlives its connections. docs/protocol.md has the rules."""
 
+import atexit
 import contextlib
 import os
 import threading
 import time
+import weakref
 from collections.abc import Callable
 
 import godwit.proto.client_pb2 as messages
@@ -13,14 +15,17 @@ from godwit._connection import MAX_FRAME_SIZE, Connection
 from godwit._errors import Error, SessionLost, Status, make_error
 from godwit._reader_role import ReaderRole
 from godwit._session_state import SessionState
-from godwit._setup import SETUP_REQUEST_ID, Attachment, Reconnection, shuffle_addresses
+from godwit._setup import SETUP_REQUEST_ID, Attachment, LoggedOff, Reconnection, shuffle_addresses
 
 _ECHO_INTERVAL = 1.0
 _SILENCE_TIMEOUT = 2.0
 _TIMER_INTERVAL = 0.25
-_LOGOFF_RESUME_TIMEOUT = 1.0
+_LOGOFF_RESUME_TIMEOUT = 1.0  # For a session without handles.
+_LOGOFF_REFUSAL_TIMEOUT = 3.0  # While every address refuses connections.
 _FIRST_RETRY_DELAY = 0.005
 _MAX_RETRY_DELAY = 0.2
+
+_channels: "weakref.WeakSet[Channel]" = weakref.WeakSet()
 
 
 class Channel:
@@ -43,7 +48,6 @@ class Channel:
         self._config = config
         self._timeout = timeout
         self._retry = retry
-        self._process_id = os.getpid()
         self._mutex = threading.RLock()  # No signal keeps Condition.wait from taking an RLock back.
         self._state_change = threading.Condition(self._mutex)
         self._reader = ReaderRole(self._state_change)
@@ -51,6 +55,7 @@ class Channel:
         self._address = attachment.connection.address
         self._reconnection: Reconnection | None = None
         self._has_session = True
+        self._is_release_confirmed = False  # A node has reported the end of the latest session.
         self._state = SessionState()
         self._calls: dict[int, Call] = {}  # Unanswered, in request ID order.
         self._last_request_id = SETUP_REQUEST_ID
@@ -58,6 +63,7 @@ class Channel:
         self._echo: Call | None = None
         self._silence_start_time = 0.0
         self._silence_timeout = _SILENCE_TIMEOUT
+        _channels.add(self)
         threading.Thread(target=self._run_monitor, name="godwit-monitor", daemon=True).start()
 
     def submit(
@@ -68,7 +74,8 @@ class Channel:
 
     def execute(self, request: messages.Request, handle_epoch: int | None = None) -> Call:
         """Returns the completed call. If the wait is interrupted, by KeyboardInterrupt for
-        example, any handle or lock that the request acquires is released."""
+        example, any handle or lock that the request acquires is released. An open that can modify
+        its file is awaited even then, so that it has no effect after the exception."""
         call = Call(request, handle_epoch)
         try:
             with self._mutex:
@@ -80,6 +87,9 @@ class Channel:
                 call.is_abandoned = True
                 self._undo(call)
                 self._cancel(call)
+                must_wait = call.is_modifying_open() and call.has_started(self._calls)
+            if must_wait:
+                self.wait_until(call.is_settled)
             raise
 
     def wait_until(self, predicate: Callable[[], bool], timeout: float | None = None) -> bool:
@@ -112,13 +122,26 @@ class Channel:
         with self._mutex:
             self._state.record_reported_loss(handle_id)
 
+    def has_unsaved_writes(self, handle_id: int | None = None) -> bool:
+        with self._mutex:
+            return self._state.has_unsaved_writes(handle_id)
+
+    def check_epoch(self, epoch: int) -> None:
+        """Raises if the handles of `epoch` are known to be lost."""
+        with self._mutex:
+            if epoch != self.epoch:
+                cause = self._state.get_loss_cause(epoch)
+                raise type(cause)(str(cause), cause.status)
+
     def close(self) -> None:
-        """Logs off. Raises if written data was not saved, also because a session was lost."""
+        """Logs off. Raises if written data was not saved, also because a session was lost, and if
+        no node has confirmed the release of the open handles."""
         logoff = Call(messages.Request(logoff={}), self.epoch)
         try:
             with self._mutex:
                 if has_session := self._has_session and not self.is_closed:
                     logoff.handle_epoch = self.epoch
+                    has_handles = self._state.has_handles()
                     self._start(logoff)
             if has_session:
                 self.wait_until(lambda: logoff.outcome is not None or self._has_resume_stalled())
@@ -128,16 +151,31 @@ class Channel:
         with self._mutex:
             if message := self._state.take_loss_message():
                 raise make_error(Status.USER_SESSION_DELETED, message)
-        if has_session:
-            with contextlib.suppress(SessionLost):
-                logoff.get_response()
+        if not has_session:
+            return
+        if has_handles and isinstance(logoff.outcome, Error) and not self._is_release_confirmed:
+            message = "no node answered the logoff, so the handles and locks may still be held"
+            raise make_error(Status.USER_SESSION_DELETED, message)
+        with contextlib.suppress(SessionLost):
+            logoff.get_response()
 
     def close_from_finalizer(self) -> None:
         """Ends the session without taking the mutex, which the interrupted code may hold."""
         self.is_closed = True
-        # A forked process shares the socket with the session's owner.
-        if (connection := self._connection) and os.getpid() == self._process_id:
+        if connection := self._connection:
             connection.shut_down()
+
+    def detach_after_fork(self) -> None:
+        """Closes this object in a child process, and leaves the session to the parent."""
+        self.is_closed = True
+        self._mutex = threading.RLock()  # A thread of the parent may have held it.
+        self._state_change = threading.Condition(self._mutex)
+        self._reader = ReaderRole(self._state_change)
+        self._state = SessionState()
+        self._reconnection = None
+        if self._connection is not None:
+            self._connection.close_descriptors()
+            self._connection = None
 
     # Sending.
 
@@ -179,7 +217,13 @@ class Channel:
 
     def _cancel(self, call: Call) -> None:
         call.is_cancelled = True
-        if call.request.HasField("lock") and self._calls.get(call.request.id) is call:
+        if self._calls.get(call.request.id) is not call or call.outcome is not None:
+            return
+        if not call.is_transmitted:
+            call.outcome = messages.Response(status=Status.CANCELLED)
+            del self._calls[call.request.id]
+            self._reader.wake_all_threads()
+        elif call.request.WhichOneof("body") in ("lock", "open"):
             self._start(Call(messages.Request(cancel={"request_id": call.request.id}), self.epoch))
 
     def _undo(self, call: Call) -> None:
@@ -248,6 +292,7 @@ class Channel:
             call.is_queued = True
             return
         if status == Status.USER_SESSION_DELETED:
+            self._is_release_confirmed = True
             return self._lose_session(make_error(status, "the server ended the session"))
         if self._silence_timeout > _SILENCE_TIMEOUT and not call.request.HasField("echo"):
             self._silence_timeout = _SILENCE_TIMEOUT
@@ -318,10 +363,13 @@ class Channel:
             self._reconnection = None
 
     def _has_resume_stalled(self) -> bool:
-        return (
-            self._reconnection is not None
-            and time.monotonic() >= self._reconnection.start_time + _LOGOFF_RESUME_TIMEOUT
-        )
+        if self._reconnection is None:
+            return False
+        if self._state.has_handles():
+            deadline = self._reconnection.last_contact_time + _LOGOFF_REFUSAL_TIMEOUT
+        else:
+            deadline = self._reconnection.start_time + _LOGOFF_RESUME_TIMEOUT
+        return time.monotonic() >= deadline
 
     def _finish_reconnection(self, reconnection: Reconnection, outcome: Attachment | Error) -> None:
         with self._mutex:
@@ -329,11 +377,20 @@ class Channel:
                 if reconnection is self._reconnection:
                     # Another node could still enforce the lost session's handles for a moment.
                     self._address = reconnection.loss_reporter or self._address
+                    self._is_release_confirmed = reconnection.loss_reporter is not None
+                    if isinstance(outcome, LoggedOff):
+                        self._complete_logoff(outcome.logoff_status)
+                        outcome = SessionLost(str(outcome), outcome.status)
                     self._lose_session(outcome)
             elif reconnection is self._reconnection:
                 self._adopt(outcome)
             else:
                 outcome.connection.close()
+
+    def _complete_logoff(self, status: int) -> None:
+        for call in list(self._calls.values()):
+            if call.request.HasField("logoff") and status != Status.USER_SESSION_DELETED:
+                self._handle_response(call, messages.Response(id=call.request.id, status=status))
 
     def _adopt(self, attachment: Attachment) -> None:
         self._cancel_reconnection()
@@ -343,6 +400,7 @@ class Channel:
         self._connection, self.session = attachment
         self._address = attachment.connection.address
         self._has_session = True
+        self._is_release_confirmed = False
         for call in list(self._calls.values()):
             self._transmit(call, call.encode_head())
         self._send_echo()
@@ -375,6 +433,7 @@ class Channel:
         self._queue_tree_connects()
         for call in calls:
             if can_continue and call.can_move_to_new_session():
+                call.record_session_loss()
                 self._start(call)
             else:
                 call.outcome = cause
@@ -392,3 +451,20 @@ class Channel:
     def _shut_down(self) -> None:
         self.is_closed = True
         self._lose_session(make_error(Status.USER_SESSION_DELETED, "the session is closed"))
+
+
+def _close_channels_at_exit() -> None:
+    """The kernel would reset a connection with unread input, and the node would await a resume."""
+    for channel in list(_channels):
+        channel.close_from_finalizer()
+
+
+def _detach_channels_after_fork() -> None:
+    """A child's descriptors would keep the sessions alive after the end of their process."""
+    for channel in list(_channels):
+        channel.detach_after_fork()
+
+
+# At the import, so that the program's own exit handlers, which are registered later, run first.
+atexit.register(_close_channels_at_exit)
+os.register_at_fork(after_in_child=_detach_channels_after_fork)

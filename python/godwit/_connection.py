@@ -132,15 +132,16 @@ class Connection:
 
     def close(self) -> None:
         self.shut_down()
-        self._close_sockets()
+        self.close_descriptors()
 
     def reset(self) -> None:
         """Closes with a TCP reset, after which the server keeps the session for a resume."""
         with contextlib.suppress(OSError):  # It is already closed.
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        self._close_sockets()
+        self.close_descriptors()
 
-    def _close_sockets(self) -> None:
+    def close_descriptors(self) -> None:
+        """Leaves the connection intact if another process shares it."""
         self._socket.close()
         if self._probe_listener:
             self._probe_listener.close()

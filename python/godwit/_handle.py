@@ -11,7 +11,7 @@ import godwit.proto.client_pb2 as messages
 from godwit._call import WAIT_FOREVER_MS, Call
 from godwit._channel import Channel
 from godwit._decoder import MAX_IO_SIZE
-from godwit._errors import Error, SessionLost, Status
+from godwit._errors import Error, SessionLost, Status, make_error
 from godwit._values import (
     DirectoryEntry,
     FencingToken,
@@ -45,7 +45,7 @@ class PendingLock:
     def result(self, timeout: float | None = None) -> FencingToken | None:
         """Waits for the final answer, and returns or raises as `Handle.lock` does."""
         self._wait_until(self._has_outcome, timeout)
-        return decode_fencing_token(self.handle._get_response(self._call).lock)
+        return self.handle._get_grant(self._call)
 
     def done(self) -> bool:
         """Returns True if the final answer has arrived."""
@@ -80,12 +80,20 @@ class Handle:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        """Closes the handle, without replacing an exception or reporting a loss twice."""
-        is_failure_known = exception_type is not None or self._has_reported_loss
+        """Closes the handle. A failure replaces the block's exception only if written data is
+        unsaved, and a loss is not reported twice."""
+        is_failure_ignored = self._has_reported_loss or (
+            exception_type is not None and not self._channel.has_unsaved_writes(self.id)
+        )
         try:
-            self.close()
+            if (call := self._execute_close()) is None:
+                return
+            if exception_type is GeneratorExit:
+                # The garbage collector discards this exception, so Session.close repeats it.
+                call.get_response()
+            self._get_response(call)
         except Error:
-            if not is_failure_known:
+            if not is_failure_ignored:
                 raise
 
     @property
@@ -105,9 +113,8 @@ class Handle:
     def close(self) -> None:
         """Saves written data, and releases the locks and the share mode. Does nothing if the
         handle or its session was closed before."""
-        if not self._is_closed and not self._channel.is_closed:
-            self._is_closed = True
-            self._execute(messages.Request(close={"handle_id": self.id}))
+        if call := self._execute_close():
+            self._get_response(call)
 
     def read(self, offset: int, length: int) -> bytes:
         """Returns `length` bytes, or fewer at the end of the file. Each MiB is one request."""
@@ -166,8 +173,8 @@ class Handle:
         self, ranges: Iterable[tuple[int, int, bool]], timeout: float | None = 0
     ) -> FencingToken | None:
         """Locks every (offset, length, exclusive), or none. Only a single range can wait."""
-        response = self._execute(self._make_lock_request(ranges, timeout))
-        return decode_fencing_token(response.lock)
+        request = self._make_lock_request(ranges, timeout)
+        return self._get_grant(self._channel.execute(request, self._epoch))
 
     def unlock(self, offset: int, length: int) -> None:
         """Releases one lock on exactly this range."""
@@ -226,8 +233,12 @@ class Handle:
 
     def scandir(self, page_size: int = 0) -> Iterator[DirectoryEntry]:
         """Yields this directory's entries, fetching `page_size` at a time; 0 is the maximum."""
-        body = messages.ListRequest(handle_id=self.id, max_entry_count=page_size)
-        for entry in list_entries(self._execute, body):
+
+        def fetch_page(cursor: bytes) -> messages.Response:
+            body = {"handle_id": self.id, "max_entry_count": page_size, "cursor": cursor}
+            return self._execute(messages.Request(list=body))
+
+        for entry in list_entries(fetch_page):
             yield DirectoryEntry(entry.name, decode_file_info(entry.info))
 
     def _make_lock_request(
@@ -249,9 +260,25 @@ class Handle:
     def _execute(self, request: messages.Request) -> messages.Response:
         return self._get_response(self._channel.execute(request, self._epoch))
 
-    def _get_response(self, call: Call) -> messages.Response:
+    def _execute_close(self) -> Call | None:
+        if self._is_closed or self._channel.is_closed:
+            return None
+        self._is_closed = True
+        return self._channel.execute(messages.Request(close={"handle_id": self.id}), self._epoch)
+
+    def _get_grant(self, call: Call) -> FencingToken | None:
+        """Raises also if the lock was granted, but has ended with its handle since."""
+        response = self._get_response(call, requires_live_session=True)
+        if self._is_closed:
+            raise make_error(Status.FILE_CLOSED, f"lock handle_id={self.id}")
+        return decode_fencing_token(response.lock)
+
+    def _get_response(self, call: Call, requires_live_session: bool = False) -> messages.Response:
         try:
-            return call.get_response()
+            response = call.get_response()
+            if requires_live_session:
+                self._channel.check_epoch(self._epoch)
+            return response
         except SessionLost:
             self._has_reported_loss = True
             self._channel.record_reported_loss(self.id)
@@ -288,11 +315,12 @@ def _split_transfer(length: int) -> Iterator[tuple[int, int]]:
 
 
 def list_entries(
-    execute: Callable[[messages.Request], messages.Response], body: messages.ListRequest
+    fetch_page: Callable[[bytes], messages.Response]
 ) -> Iterator[messages.ListResponse.Entry]:
+    """`fetch_page` takes the cursor."""
+    cursor = b""
     while True:
-        page = execute(messages.Request(list=body)).list
+        page = fetch_page(cursor).list
         yield from page.entries
-        if not page.next_cursor:
+        if not (cursor := page.next_cursor):
             return
-        body.cursor = page.next_cursor

@@ -80,7 +80,7 @@ class Session:
     def __init__(self, channel: Channel) -> None:
         self._channel = channel
         self._tree_ids: dict[str, int] = {}
-        self._connected_shares: set[str] = set()
+        self._tree_epochs: dict[str, int] = {}  # By connected share; see Call.
         self._unused_tree_ids = itertools.count(1)
         weakref.finalize(self, channel.close_from_finalizer).atexit = False
 
@@ -88,11 +88,13 @@ class Session:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        """Closes the session, without replacing an exception."""
+        """Closes the session. A failure replaces the block's exception only if written data is
+        unsaved."""
+        is_failure_ignored = exception_type is not None and not self._channel.has_unsaved_writes()
         try:
             self.close()
         except Error:
-            if exception_type is None:
+            if not is_failure_ignored:
                 raise
 
     @property
@@ -108,7 +110,7 @@ class Session:
     def close(self) -> None:
         """Closes all handles and ends the session. Raises if written data was not saved: the
         storage's error, or `SessionLost` for unflushed writes of a handle that was lost and has not
-        raised that itself."""
+        raised that itself. Raises `SessionLost` also if no node confirms the release."""
         self._channel.close()
 
     def open(
@@ -159,15 +161,11 @@ class Session:
 
     def listdir(self, share: str, path: str = "") -> list[str]:
         """Returns the names in a directory, without "." and ".."."""
-        body = messages.ListRequest(tree_id=self.connect_tree(share), path=path)
-        return [entry.name for entry in list_entries(self.call, body)]
+        return [entry.name for entry in self._list_entries(share, path, page_size=0)]
 
     def scandir(self, share: str, path: str = "", page_size: int = 0) -> Iterator[DirectoryEntry]:
         """Yields a directory's entries, fetching `page_size` at a time; 0 is the maximum."""
-        body = messages.ListRequest(
-            tree_id=self.connect_tree(share), path=path, max_entry_count=page_size
-        )
-        for entry in list_entries(self.call, body):
+        for entry in self._list_entries(share, path, page_size):
             yield DirectoryEntry(entry.name, decode_file_info(entry.info))
 
     def mkdir(self, share: str, path: str) -> None:
@@ -261,24 +259,40 @@ class Session:
 
     def connect_tree(self, share: str) -> int:
         """Returns the tree ID of `share`. The other methods call this when they need it."""
-        if share not in self._connected_shares:
+        if self._tree_epochs.get(share) != self._channel.epoch:
             tree_id = self._tree_ids.setdefault(share, next(self._unused_tree_ids))
-            self.call(messages.Request(tree_connect={"tree_id": tree_id, "share": share}))
-            self._connected_shares.add(share)
+            request = messages.Request(tree_connect={"tree_id": tree_id, "share": share})
+            call = self._channel.execute(request)
+            call.get_response()
+            self._tree_epochs[share] = call.response_epoch
         return self._tree_ids[share]
 
     def disconnect_tree(self, share: str) -> None:
         """Closes this session's handles in `share`."""
         call = self._execute_in_share(share, "tree_disconnect")
-        self._connected_shares.discard(share)
+        self._tree_epochs.pop(share, None)
         call.get_response()
 
     def _execute_in_share(self, share: str, operation: str, **fields: object) -> Call:
-        fields["tree_id"] = self.connect_tree(share)
-        call = self._channel.execute(messages.Request(**{operation: fields}))
-        if call.outcome is not None and call.outcome.status == Status.NETWORK_NAME_DELETED:
-            self._connected_shares.discard(share)
-        return call
+        while True:
+            fields["tree_id"] = self.connect_tree(share)
+            epoch = self._tree_epochs.get(share)
+            call = self._channel.execute(messages.Request(**{operation: fields}))
+            if call.outcome is None or call.outcome.status != Status.NETWORK_NAME_DELETED:
+                return call
+            self._tree_epochs.pop(share, None)
+            # In a new session, the request has followed a tree_connect that failed or is retried.
+            if epoch in (None, call.response_epoch):
+                return call
+
+    def _list_entries(
+        self, share: str, path: str, page_size: int
+    ) -> Iterator[messages.ListResponse.Entry]:
+        def fetch_page(cursor: bytes) -> messages.Response:
+            fields = {"path": path, "max_entry_count": page_size, "cursor": cursor}
+            return self._execute_in_share(share, "list", **fields).get_response()
+
+        return list_entries(fetch_page)
 
 
 def _encode_mask(parameter: str, letters: str, bits: Mapping[str, int]) -> int:

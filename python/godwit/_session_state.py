@@ -1,19 +1,20 @@
-"""What a channel knows about its session's trees and written files."""
+"""What a channel knows about its session's trees and handles."""
 
 import dataclasses
 
 import godwit.proto.client_pb2 as messages
 from godwit._errors import Error, Status, UserRevoked, make_error
 
-_WRITE_ACCESS = messages.ACCESS_RIGHT_WRITE_DATA | messages.ACCESS_RIGHT_APPEND_DATA
 _MAX_REPORTED_PATH_COUNT = 10
 
 
 @dataclasses.dataclass
-class _WritableFile:
+class _OpenFile:
     tree_id: int
     path: str
-    # The latest request ID when the last unsaved write was answered; a later flush saves it.
+    is_write_through: bool
+    # The latest request ID when the last unsaved write, creation or truncation was answered; a
+    # later flush saves it.
     unsaved_request_id: int | None = None
 
 
@@ -22,7 +23,7 @@ class SessionState:
 
     def __init__(self) -> None:
         self.shares: dict[int, str] = {}  # By tree ID.
-        self._files: dict[int, _WritableFile] = {}  # By handle ID.
+        self._files: dict[int, _OpenFile] = {}  # By handle ID.
         self._lost_paths: dict[int, str] = {}  # By handle ID; their writes were not saved.
         self._revocations: dict[int | None, Error] = {}  # By epoch.
 
@@ -38,11 +39,15 @@ class SessionState:
         elif response.status != Status.SUCCESS:
             return
         elif operation == "open":
-            if (body := request.open).access & _WRITE_ACCESS and not body.write_through:
-                self._files[response.open.handle_id] = _WritableFile(body.tree_id, body.path)
+            body = request.open
+            is_unsaved = not body.delete_on_close and response.open.action != response.open.OPENED
+            self._files[response.open.handle_id] = _OpenFile(
+                body.tree_id, body.path, body.write_through, request.id if is_unsaved else None
+            )
         elif operation == "write" or request.set_info.HasField("size"):
             if file := self._files.get(getattr(request, operation).handle_id):
-                file.unsaved_request_id = last_request_id
+                is_saved = file.is_write_through and operation == "write"
+                file.unsaved_request_id = None if is_saved else last_request_id
         elif operation == "flush":
             file = self._files.get(request.flush.handle_id)
             if file and request.id > (file.unsaved_request_id or 0):
@@ -55,6 +60,17 @@ class SessionState:
             self._files = {
                 key: file for key, file in self._files.items() if file.tree_id != tree_id
             }
+
+    def has_handles(self) -> bool:
+        return bool(self._files)
+
+    def has_unsaved_writes(self, handle_id: int | None) -> bool:
+        """Includes lost writes that no exception has reported. None selects every handle."""
+        if handle_id is None:
+            return any(map(self.has_unsaved_writes, [*self._lost_paths, *self._files]))
+        if file := self._files.get(handle_id):
+            return file.unsaved_request_id is not None
+        return handle_id in self._lost_paths
 
     def record_session_loss(self, epoch: int, cause: Error) -> None:
         if isinstance(cause, UserRevoked):

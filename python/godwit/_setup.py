@@ -41,6 +41,14 @@ class _Redirect(Retry):
         self.address = parse_address(address)
 
 
+class LoggedOff(SessionLost):
+    """The session to resume has ended by its own logoff, whose response was lost."""
+
+    def __init__(self, logoff_status: int) -> None:
+        super().__init__("the session was logged off", Status.USER_SESSION_DELETED)
+        self.logoff_status = logoff_status
+
+
 def shuffle_addresses(addresses: Collection[Address]) -> list[Address]:
     # SystemRandom leaves the application's seeded generator unchanged.
     return random.SystemRandom().sample(list(addresses), len(addresses))
@@ -66,7 +74,7 @@ def start_session(
                 try:
                     return _attach(config, address, request, logon_timeout)
                 except _Redirect as redirect:
-                    return _attach(config, redirect.address, request, logon_timeout)
+                    return _follow_redirect(config, redirect, request, logon_timeout)
             except (OSError, Retry) as error:
                 failures[address] = error
         if time.monotonic() >= deadline or (
@@ -75,6 +83,16 @@ def start_session(
             causes = (f"{host}:{port}: {error}" for (host, port), error in failures.items())
             raise ConnectionFailed(f"cannot start a session: {'; '.join(causes)}")
         time.sleep(_ATTEMPT_INTERVAL)
+
+
+def _follow_redirect(
+    config: Config, redirect: _Redirect, request: messages.Request, timeout: float
+) -> Attachment:
+    try:
+        return _attach(config, redirect.address, request, timeout)
+    except OSError as error:
+        # The redirecting node names another target once it knows of the failure.
+        raise Retry(f"{redirect}: {error}", Status.FILE_NOT_AVAILABLE) from error
 
 
 def _is_transient(error: Exception) -> bool:
@@ -103,6 +121,8 @@ def _attach(
                 response = connection.wait_for_response(timeout)
             if response.HasField("session_moved"):
                 raise _Redirect(response.session_moved.address)
+            if response.HasField("logoff_status"):
+                raise LoggedOff(response.logoff_status)
             if response.is_user_revoked:
                 raise UserRevoked(response.error_message, Status.USER_SESSION_DELETED)
             if response.status == Status.USER_SESSION_DELETED:
@@ -129,6 +149,8 @@ class Reconnection:
     ) -> None:
         self.start_time = time.monotonic()
         self.loss_reporter: Address | None = None  # The node that knew the session to be lost.
+        # Of the latest attempt that was not refused by a host without a running node.
+        self.last_contact_time = self.start_time
         self._config = config
         self._timeout = timeout
         self._report = report
@@ -174,6 +196,10 @@ class Reconnection:
             except (OSError, Error) as error:
                 if isinstance(error, _Redirect):
                     self._session_address = error.address
+                elif address == self._session_address:
+                    self._session_address = None  # The redirecting node is asked again.
+                if not isinstance(error, ConnectionRefusedError):
+                    self.last_contact_time = time.monotonic()
                 if time.monotonic() >= self.start_time + self._timeout:
                     message = f"cannot resume within timeout={self._timeout} s: {error}"
                     return self._report(self, ConnectionFailed(message))

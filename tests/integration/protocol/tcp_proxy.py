@@ -4,6 +4,7 @@ import contextlib
 import select
 import socket
 import threading
+import time
 
 from protocol.raw_client import reset_socket
 
@@ -42,6 +43,7 @@ class Relay:
 
     def __init__(self, client, server):
         self.is_reset = False
+        self.is_suspended = False  # It then forwards nothing, not even a close.
         self.drops_responses = False
         self.has_dropped_response = False
         self._server = server
@@ -61,6 +63,9 @@ class Relay:
 
     def _forward_data(self):
         for source in select.select(list(self._peers), [], [], 0.005)[0]:
+            if self.is_suspended:
+                time.sleep(0.005)
+                return True
             if not (data := source.recv(65536)):
                 return False
             if source is self._server and self.drops_responses:

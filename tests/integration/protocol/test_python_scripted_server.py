@@ -116,3 +116,11 @@ def test_resume_follows_redirect(cluster, exit_stack, server, connect_to_server)
     assert new_server.accept_session(node_id=7).session_resume.resume_token == b"token"
     assert new_server.answer_request().HasField("echo")
     assert client.node_id == 7
+
+
+def test_failure_of_repeated_commit_has_unknown_outcome(executor, server, connect_to_server):
+    future = executor.submit(connect_to_server().commit, "settings", put={b"key": b"value"})
+    server.answer_request(status=Status.USER_SESSION_DELETED)
+    server.accept_session(node_id=1)
+    assert server.answer_request(status=Status.DISK_FULL).HasField("admin")
+    assert isinstance(future.exception(), godwit.SessionLost)

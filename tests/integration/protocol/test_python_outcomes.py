@@ -1,0 +1,208 @@
+"""What the Python client reports after a failure is what has happened."""
+
+import contextlib
+import errno
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+
+import pytest
+
+import godwit
+from local_cluster import BUILD_DIRECTORY, wait_until
+from protocol.raw_client import get_node_address
+from protocol.tcp_proxy import TcpProxy
+
+
+@pytest.fixture
+def connect_through_proxy(exit_stack):
+    """A function (cluster) that returns a proxy for node 0, and a session through it."""
+
+    def start_session(cluster, **options):
+        host, port = get_node_address(cluster, 0)
+        proxy = TcpProxy((host, port))
+        exit_stack.callback(proxy.close)
+        config_path = cluster.directory / f"client_{proxy.port}.toml"
+        text = re.sub(r"public_addresses = \[[^]]*\]", "", cluster.config_path.read_text())
+        config_path.write_text(text.replace(f"{host}:{port}", f"127.0.0.1:{proxy.port}"))
+        return proxy, godwit.connect(config_path, node=0, **options)
+
+    return start_session
+
+
+def test_handle_block_reports_lost_writes_despite_exception(fresh_cluster, connect):
+    session = connect(fresh_cluster, 0)
+    with pytest.raises(godwit.SessionLost) as failure:
+        with session.open("data", "file", "w", "", "create") as handle:
+            handle.write(0, b"line")
+            fresh_cluster.kill_node(0)
+            raise EOFError
+    assert isinstance(failure.value.__context__, EOFError)
+
+
+def test_session_block_reports_lost_writes_despite_exception(fresh_cluster):
+    with pytest.raises(godwit.SessionLost, match="data/file"), fresh_cluster.connect(0) as session:
+        session.open("data", "file", "w", "", "create").write(0, b"line")
+        fresh_cluster.kill_node(0)
+        raise EOFError
+
+
+def test_blocks_keep_exception_if_data_is_saved(fresh_cluster):
+    with pytest.raises(EOFError), fresh_cluster.connect(0) as session:
+        with session.open("data", "file", "w", "", "create") as handle:
+            handle.flush()
+            fresh_cluster.kill_node(0)
+            raise EOFError
+
+
+def test_close_repeats_loss_that_ended_a_generator(fresh_cluster):
+    session = fresh_cluster.connect(0)
+
+    def write_records():
+        with session.open("data", "file", "w", "", "create") as handle:
+            yield handle.write(0, b"record")
+
+    writer = write_records()
+    next(writer)
+    fresh_cluster.kill_node(0)
+    with contextlib.suppress(godwit.SessionLost):  # As the garbage collector does.
+        writer.close()
+    with pytest.raises(godwit.SessionLost, match="data/file"):
+        session.close()
+
+
+def test_close_reports_lost_creation_and_truncation(fresh_cluster):
+    session = fresh_cluster.connect(0)
+    for name in ("truncated", "opened"):
+        session.open("data", name, "w", "", "create").close()
+    for name, disposition in [("truncated", "overwrite"), ("opened", "open_if"), ("new", "create")]:
+        session.open("data", name, "w", "", disposition)
+    fresh_cluster.kill_node(0)
+    with pytest.raises(godwit.SessionLost, match=r": 'data/new', 'data/truncated'$"):
+        session.close()
+
+
+def test_pending_lock_reports_no_grant_after_loss(fresh_cluster, connect):
+    session = connect(fresh_cluster, 0)
+    pending = session.open("data", "file", "rw", "rw", "create").lock_async(0, 1)
+    wait_until(pending.done)
+    fresh_cluster.kill_node(0)
+    session.stat("data", "file")
+    with pytest.raises(godwit.SessionLost):
+        pending.result()
+
+
+def test_interrupted_shared_lock_leaves_exclusive_lock(fresh_cluster, connect):
+    handle, other_handle = (
+        connect(fresh_cluster, node_id).open("data", "file", "rw", "rw", "open_if")
+        for node_id in (0, 1))
+    handle.lock(0, 10)
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    fresh_cluster.pause_node(0)
+    threading.Timer(0.2, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1]).start()
+    with pytest.raises(KeyboardInterrupt):
+        handle.lock(0, 10, exclusive=False)
+    signal.signal(signal.SIGUSR1, previous_handler)
+    fresh_cluster.resume_node(0)
+
+    def count_locks():
+        handle.stat()
+        return fresh_cluster.run_cli("who", "data/file", "--json").stdout.count('"offset"')
+
+    handle.stat()
+    wait_until(lambda: count_locks() == 1)
+    with pytest.raises(godwit.LockNotGranted):
+        other_handle.lock(0, 10, exclusive=False)
+    handle.write(0, b"data")  # A shared lock would forbid it.
+
+
+def test_close_waits_for_the_release_through_an_outage(cluster, connect_through_proxy, exit_stack,
+                                                       path, is_file_open):
+    proxy, client = connect_through_proxy(cluster)
+    client.open("data", path, "rw", "rw", "create").flush()
+    proxy.close()
+    proxy.relays[0].is_suspended = True
+    proxy.reset_connections()
+    addresses = get_node_address(cluster, 0), ("127.0.0.1", proxy.port)
+    timer = threading.Timer(2, lambda: exit_stack.callback(TcpProxy(*addresses).close))
+    timer.start()
+    client.close()
+    assert not is_file_open()
+    timer.join()
+
+
+def test_close_raises_if_the_release_is_unconfirmed(cluster, connect_through_proxy, path):
+    proxy, client = connect_through_proxy(cluster, timeout=2)
+    client.open("data", path, "rw", "rw", "create").flush()
+    proxy.close()
+    proxy.relays[0].is_suspended = True
+    proxy.reset_connections()
+    with pytest.raises(godwit.SessionLost, match="may still be held"):
+        client.close()
+
+
+@pytest.mark.parametrize("error", [0, errno.ENOSPC])
+def test_logoff_status_survives_a_reset(start_slow_cluster, connect_through_proxy, error):
+    cluster, storage = start_slow_cluster(1)
+    proxy, client = connect_through_proxy(cluster)
+    client.open("data", "file", "w", "", "create").write(0, b"saved")
+    relay = proxy.relays[0]
+
+    def reset_after_response():
+        wait_until(lambda: relay.has_dropped_response)
+        relay.is_reset = True
+
+    proxy.drop_responses()
+    threading.Thread(target=reset_after_response).start()
+    if error:
+        storage.add_rule("fsync", path="data/file", error=error)
+    with pytest.raises(godwit.Error, match="DISK_FULL") if error else contextlib.nullcontext():
+        client.close()
+    assert relay.is_reset
+
+
+@pytest.mark.parametrize("ending", [
+    "os.fork() or sys.stdin.read()",
+    "os.fork() or sys.stdin.read(); os._exit(0)",
+    "handle.lock_async(10, 10); time.sleep(0.1)",
+])
+def test_session_ends_with_its_process(cluster, session, path, ending):
+    program = f"""import os, sys, time, godwit
+handle = godwit.connect(sys.argv[1]).open("data", sys.argv[2], "rw", "rw")
+handle.lock(0, 10)
+{ending}"""
+    handle = session.open("data", path, "rw", "rw", "create")
+    with subprocess.Popen(
+        [sys.executable, "-c", program, cluster.config_path, path], stdin=subprocess.PIPE,
+        env=os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")}
+    ) as process:
+        assert process.wait() == 0
+        handle.lock(0, 10, timeout=7)  # A session whose connection is reset remains for 10 s.
+
+
+def test_listing_connects_share_again_after_failed_attempt(fresh_cluster, connect):
+    (directory := fresh_cluster.directory / "storage/other").mkdir()
+    fresh_cluster.run_cli("share", "add", "other", directory, "--write", "admin")
+    session = connect(fresh_cluster, 0)
+    session.listdir("other")
+    fresh_cluster.run_cli("share", "access", "other", "admin", "none")
+    fresh_cluster.kill_node(0)
+    with pytest.raises(godwit.Error):
+        session.listdir("other")
+    fresh_cluster.run_cli("share", "access", "other", "admin", "write")
+    assert session.listdir("other") == []
+
+
+def test_failed_redirect_is_revised(fresh_cluster, connect, exit_stack):
+    fresh_cluster.run_cli("node", "drain", 0)
+    with fresh_cluster.connect(0) as session:
+        target_id = session.node_id
+    fresh_cluster.pause_node(target_id)
+    command = exit_stack.enter_context(subprocess.Popen([
+        BUILD_DIRECTORY / "bin/godwit", "--config", fresh_cluster.config_path, "--node", "0",
+        "ls", "data"]))
+    assert connect(fresh_cluster, 0).node_id != target_id
+    assert command.wait() == 0

@@ -1,0 +1,98 @@
+"""Native opens that wait for the lease of an SMB client which does not answer."""
+
+import concurrent.futures
+import signal
+import threading
+import time
+
+import pytest
+
+import godwit
+from smb.leasing_client import LeasingClient
+from smb.raw_client import Status
+from smb.samba_programs import get_credentials, get_smb_address
+
+
+@pytest.fixture
+def holder(fresh_cluster):
+    """An SMB client of node 1. Its `handle` has a lease on the file "leased"."""
+    client = LeasingClient(get_smb_address(fresh_cluster, 1))
+    assert client.log_on(*get_credentials(fresh_cluster)) == Status.SUCCESS
+    assert client.connect_tree() == Status.SUCCESS
+    client.handle = client.open_leased("leased")
+    assert client.handle.caching == "RHW"
+    return client
+
+
+def test_interrupted_open_does_not_truncate_later(fresh_cluster, connect, holder):
+    session = connect(fresh_cluster, 0)
+    thread_id = threading.get_ident()
+
+    def interrupt_at_break():
+        notification = holder.receive_break()
+        signal.pthread_kill(thread_id, signal.SIGUSR1)
+        return notification
+
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with concurrent.futures.ThreadPoolExecutor() as pool, pytest.raises(KeyboardInterrupt):
+        notification = pool.submit(interrupt_at_break)
+        session.open("data", "leased", "w", "rwd", "overwrite")
+    signal.signal(signal.SIGUSR1, previous_handler)
+    assert holder.write_data(holder.handle.file_id, 0, b"saved") == Status.SUCCESS
+    holder.acknowledge_break(notification.result())
+    time.sleep(1)  # An open that still waited would complete meanwhile.
+    assert session.stat("data", "leased").size == 5
+
+
+@pytest.fixture
+def pool(exit_stack):
+    executor = concurrent.futures.ThreadPoolExecutor(32)
+    exit_stack.callback(executor.shutdown, wait=False)
+    return executor
+
+
+def open_handles(session, path, count):
+    return [session.open("data", path, "rw", "rw", "open_if") for _ in range(count)]
+
+
+def test_stop_moves_all_sessions(fresh_cluster, connect, holder, pool):
+    """The waiting session has more handles than one round moves."""
+    sessions = [connect(fresh_cluster, 0) for _ in range(20)]
+    handles = [open_handles(session, "file", 100)[0] for session in sessions]
+    waiting_session = connect(fresh_cluster, 0)
+    handles.append(open_handles(waiting_session, "assembly", 1100)[0])
+    for index, handle in enumerate(handles):
+        handle.lock(index, 1)
+    waiting_open = pool.submit(waiting_session.open, "data", "leased", "r", "rwd")
+    notification = holder.receive_break()
+    fresh_cluster.terminate_node(0)
+    for index, handle in enumerate(handles):
+        handle.unlock(index, 1)
+    holder.acknowledge_break(notification)
+    assert isinstance(waiting_open.result(), godwit.Handle)
+
+
+def test_blocked_session_stalls_no_other_in_drain(start_slow_cluster, connect, pool):
+    cluster, storage = start_slow_cluster()
+    sessions = [connect(cluster, 0) for _ in range(24)]
+    for session in sessions:
+        open_handles(session, "file", 600)
+    blocked_handles = [
+        open_handles(connect(cluster, 0), f"blocked{index}", 1)[0] for index in range(2)]
+
+    def measure_latency_until_moved(session):
+        max_latency = 0
+        while session.node_id == 0:
+            start_time = time.monotonic()
+            session.echo()
+            max_latency = max(max_latency, time.monotonic() - start_time)
+            time.sleep(0.05)
+        return max_latency
+
+    with storage.add_rule("write", path="data/blocked*", block=True) as rule:
+        for handle in blocked_handles:
+            pool.submit(handle.write, 0, b"data")
+        rule.wait_until_blocked(len(blocked_handles))
+        drain = pool.submit(cluster.run_cli, "--node", 2, "--timeout", 100, "node", "drain", 0)
+        assert max(pool.map(measure_latency_until_moved, sessions, timeout=90)) < 3.5
+    drain.result()

@@ -1,8 +1,21 @@
 #include "client/call.h"
 
+#include <fmt/format.h>
+
 #include "client/session.h"
 
 namespace godwit::client {
+namespace {
+
+// Returns true for the failures of a repeated change that do not show the outcome of its earlier
+// copy.
+bool IsInconclusive(Status status) {
+  return status == Status::kAccessDenied || status == Status::kDiskFull ||
+         status == Status::kRetry || status == Status::kInsufficientResources ||
+         status == Status::kLogonFailure || status == Status::kUnexpectedIoError;
+}
+
+}  // namespace
 
 Call::Call(Session& session, proto::Request request, CallOptions options)
     : session_(session),
@@ -23,7 +36,24 @@ std::coroutine_handle<> Call::Finish(proto::Response& response) {
   hook_.unlink();
   state_ = State::kFinished;
   response_ = std::move(response);
+  if (const auto status = static_cast<Status>(response_.status());
+      has_earlier_copy_ && IsInconclusive(status)) {
+    response_.set_status(ToInteger(Status::kSessionLost));
+    response_.set_error_message(
+        fmt::format("the outcome in the lost session is unknown; the repetition got {} {}",
+                    GetStatusName(status), response_.error_message()));
+  }
+  session_.finished_calls_.push_back(*this);
   return awaiting_task_;
+}
+
+proto::Response Call::TakeResponse() {
+  // The session's destructor unlinks its calls.
+  if (hook_.is_linked()) {
+    hook_.unlink();
+    session_.HandleAwaitedCall(*this);
+  }
+  return std::move(response_);
 }
 
 void Call::FinishWithError(const Error& error) {

@@ -50,7 +50,8 @@ class [[nodiscard]] Call {
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
 
-  // Ends a lock request with kCancelled, unless it is granted first.
+  // Ends a lock request, or an open that waits for a lease break, with kCancelled, unless it
+  // succeeds first.
   void Cancel();
 
   bool IsFinished() const { return state_ == State::kFinished; }
@@ -60,12 +61,13 @@ class [[nodiscard]] Call {
   struct Awaiter {
     bool await_ready() const { return call.IsFinished(); }
     void await_suspend(std::coroutine_handle<> task) { call.awaiting_task_ = task; }
-    proto::Response await_resume() { return std::move(call.response_); }
+    proto::Response await_resume() { return call.TakeResponse(); }
 
     Call& call;
   };
 
-  // Gives the final response, once.
+  // Gives the final response, once. A handle or lock that was lost since its grant gives
+  // kSessionLost.
   Awaiter operator co_await() { return {*this}; }
 
  private:
@@ -79,6 +81,7 @@ class [[nodiscard]] Call {
   std::coroutine_handle<> Finish(proto::Response& response);
   // Resumes the task later, because it may destroy the session.
   void FinishWithError(const Error& error);
+  proto::Response TakeResponse();
 
   Session& session_;
   proto::Request request_;
@@ -89,6 +92,7 @@ class [[nodiscard]] Call {
   std::uint32_t epoch_ = 0;
   State state_ = State::kUnsent;
   bool is_cancelled_ = false;
+  bool has_earlier_copy_ = false;  // It is a change that a lost session has sent too.
   std::coroutine_handle<> awaiting_task_ = std::noop_coroutine();
   Timer resume_timer_;
   Hook hook_;

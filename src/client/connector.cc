@@ -67,9 +67,16 @@ platform::Endpoint Connector::SelectOtherAddress() {
 bool Connector::FollowRedirect(const std::string& address) {
   const auto endpoint = platform::Endpoint::Parse(address);
   if (!endpoint || endpoint == options_.preferred_address) return false;
+  if (!redirecting_address_) redirecting_address_ = options_.preferred_address;
   options_.preferred_address = endpoint;
   // Two nodes with different views can briefly name each other.
   preferred_attempts_.ScheduleAttempt(std::exchange(is_redirected_, true) ? kRetryDelay : 0s);
+  return true;
+}
+
+bool Connector::RevertRedirect() {
+  if (options_.can_use_other_addresses || !redirecting_address_) return false;
+  options_.preferred_address = std::exchange(redirecting_address_, std::nullopt);
   return true;
 }
 
@@ -160,6 +167,7 @@ bool Connector::AttemptSequence::CreateKerberosToken(std::string& token) {
 
 void Connector::AttemptSequence::FailAttempt(std::string_view cause) {
   connector_.last_failure_ = fmt::format("{}: {}", channel_->GetAddress().ToString(), cause);
+  connector_.RevertRedirect();
   if (!connector_.options_.can_use_other_addresses || connector_.other_attempts_.has_started_) {
     return ScheduleAttempt(kRetryDelay);
   }
@@ -177,6 +185,9 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
   } else if (status == Status::kRetry) {
     const bool is_redirected = connector_.FollowRedirect(response.session_moved().address());
     if (is_redirected && IsPreferred()) return;
+    if (response.is_node_joining() && connector_.RevertRedirect()) {
+      return ScheduleAttempt(kOtherAddressDelay);
+    }
     // Only for one pass: if all nodes are joining, further handshakes would delay their start.
     if (response.is_node_joining() && !IsPreferred() &&
         connector_.skipped_address_count_++ < connector_.GetAddressCount()) {
@@ -189,6 +200,10 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     connector_.has_ticket_expired_ = true;
     SendSessionRequest();
   } else if (status == Status::kSessionLost && !connector_.options_.resume_token.empty()) {
+    if (response.has_logoff_status() &&
+        connector_.handler_.HandleLoggedOff(response.logoff_status())) {
+      return;
+    }
     connector_.SwitchToNewSession(*this, response.error_message());
   } else {
     connector_.handler_.HandleConnectFailure({status, response.error_message()});

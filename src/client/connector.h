@@ -25,6 +25,9 @@ class Connector {
     // said so, because that node already knows that the old handles are released. `cause` can be
     // empty.
     virtual void HandleResumeRefused(const std::string& cause) = 0;
+    // The session to resume has ended by its logoff. Destroys the connector and returns true if
+    // that request is unanswered.
+    virtual bool HandleLoggedOff(std::uint32_t logoff_status) = 0;
     // These two must destroy the connector.
     virtual void HandleConnected(std::unique_ptr<Channel> channel,
                                  const proto::SessionResponse& session) = 0;
@@ -77,6 +80,9 @@ class Connector {
   platform::Endpoint SelectOtherAddress();
   // Returns false if `address` is empty or already is the preferred one.
   bool FollowRedirect(const std::string& address);
+  // After a failure at a redirect's target, makes the only permitted address the preferred one
+  // again, whose node may name another target. Returns false if that changes nothing.
+  bool RevertRedirect();
   void SwitchToNewSession(AttemptSequence& refused_attempts, const std::string& cause);
 
   platform::EventLoop& loop_;
@@ -86,6 +92,7 @@ class Connector {
   std::size_t next_address_index_;
   std::size_t skipped_address_count_ = 0;  // Of nodes that were joining.
   std::size_t protocol_error_count_ = 0;
+  std::optional<platform::Endpoint> redirecting_address_;  // The first preferred one.
   bool is_redirected_ = false;
   bool has_ticket_expired_ = false;  // Of the session to resume.
   std::string last_failure_ = "no answer";

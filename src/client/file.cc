@@ -55,8 +55,9 @@ Task<Result<void, Error>> File::Write(std::uint64_t offset, std::string_view dat
 Task<Result<void, Error>> File::ReadChunks(std::uint64_t offset, std::uint64_t length,
                                            ChunkConsumer consumer) const {
   std::list<Call> reads;
-  while (length > 0 || !reads.empty()) {
-    while (length > 0 && reads.size() < kPipelineDepth) {
+  do {
+    // An empty transfer has one request, to check the handle.
+    while (reads.empty() || (length > 0 && reads.size() < kPipelineDepth)) {
       const auto chunk_size = static_cast<std::uint32_t>(std::min(length, kMaxTransferSize));
       proto::Request request;
       request.mutable_read()->set_handle_id(handle_.id);
@@ -73,7 +74,7 @@ Task<Result<void, Error>> File::ReadChunks(std::uint64_t offset, std::uint64_t l
     const auto result = CheckResponse(response).and_then(
         [&] { return consumer(std::move(*response.mutable_data())); });
     if (!result || is_last_chunk) co_return result;
-  }
+  } while (length > 0 || !reads.empty());
   co_return {};
 }
 
@@ -84,7 +85,8 @@ Task<Result<void, Error>> File::WriteChunks(std::uint64_t offset, ChunkProducer 
     PendingWrite& write = writes.emplace_back();
     const auto chunk = producer(write.buffer);
     if (!chunk) result = Fail(chunk.error());
-    if (!chunk || chunk->empty()) {
+    // An empty transfer has one request, to check the handle.
+    if (!chunk || (chunk->empty() && writes.size() > 1)) {
       writes.pop_back();
       break;
     }
@@ -93,6 +95,7 @@ Task<Result<void, Error>> File::WriteChunks(std::uint64_t offset, ChunkProducer 
     request.mutable_write()->set_offset(offset);
     write.call.emplace(*session_, std::move(request),
                        CallOptions{.handle = handle_, .data = *chunk});
+    if (chunk->empty()) break;
     offset += chunk->size();
     if (writes.size() < kPipelineDepth) continue;
     result = CheckResponse(co_await *writes.front().call);
@@ -143,6 +146,7 @@ Task<Result<Time, Error>> File::ConfirmLease() const {
   proto::Request request;
   request.mutable_echo();
   const auto response = co_await Call(*session_, std::move(request), {.handle = handle_});
+  if (is_closed_ && !IsLost()) co_return Fail(Error{Status::kFileClosed});
   co_return CheckResponse(response).map(
       [&] { return send_time + response.echo().lease_remaining_ms() * 1ms; });
 }
@@ -169,7 +173,17 @@ Task<Result<void, Error>> File::Rename(std::string new_path, bool should_replace
   return SendRequest(std::move(request));
 }
 
+Task<Result<void, Error>> File::Publish(std::string new_path) const {
+  proto::Request request;
+  request.mutable_rename()->set_handle_id(handle_.id);
+  request.mutable_rename()->set_new_path(std::move(new_path));
+  request.mutable_rename()->set_replace(true);
+  request.mutable_rename()->set_publish(true);
+  return SendRequest(std::move(request));
+}
+
 Task<Result<void, Error>> File::Close() const {
+  is_closed_ = true;
   proto::Request request;
   request.mutable_close()->set_handle_id(handle_.id);
   return SendRequest(std::move(request));

@@ -61,6 +61,9 @@ class File {
   Task<Result<proto::QueryInfoResponse, Error>> QueryInfo() const;
   Task<Result<void, Error>> SetInfo(proto::SetInfoRequest changes) const;
   Task<Result<void, Error>> Rename(std::string new_path, bool should_replace = false) const;
+  // For a file that was opened with OpenOptions::temporary: keeps it under `new_path`, where it
+  // replaces a file that is not open.
+  Task<Result<void, Error>> Publish(std::string new_path) const;
   // Success confirms that the written data is saved.
   Task<Result<void, Error>> Close() const;
 
@@ -70,6 +73,7 @@ class File {
   Session* session_;
   Handle handle_;
   proto::OpenResponse open_response_;
+  mutable bool is_closed_ = false;
 };
 
 LockResult GetLockResult(const proto::Response& response);

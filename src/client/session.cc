@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "client/request_properties.h"
+#include "platform/network/admin_idempotency.h"
 #include "platform/tls/random.h"
 
 namespace godwit::client {
@@ -92,9 +93,23 @@ void Session::CancelCall(Call& call) {
   if (channel_) SendCancel(call);
 }
 
+void Session::HandleAwaitedCall(Call& call) {
+  const std::optional<Handle>& handle = call.options_.handle;
+  const proto::Request& request = call.request_;
+  const bool is_grant = request.has_lock() || request.has_open() || (request.has_echo() && handle);
+  if (is_grant && call.epoch_ != epoch_ && HasStatus(call.response_, Status::kSuccess)) {
+    call.response_.clear_body();
+    call.response_.set_status(ToInteger(Status::kSessionLost));
+    call.response_.set_error_message(GetLossError().message);
+  }
+  if (handle && HasStatus(call.response_, Status::kSessionLost)) {
+    unsaved_writes_.RecordReportedLoss(handle->id);
+  }
+}
+
 void Session::SubmitCall(Call& call) {
   if (call.options_.handle && call.options_.handle->epoch != epoch_) {
-    return FailWithLoss(call);
+    return call.FinishWithError(GetLossError());
   }
   if (!channel_) {
     call.state_ = Call::State::kUnsent;
@@ -306,6 +321,17 @@ void Session::HandleConnected(std::unique_ptr<Channel> channel,
   SubmitCalls(unsent_calls_);
 }
 
+bool Session::HandleLoggedOff(std::uint32_t logoff_status) {
+  const auto call = std::ranges::find_if(
+      sent_calls_, [](const Call& sent) { return sent.request_.has_logoff(); });
+  if (call == sent_calls_.end()) return false;
+  proto::Response response;
+  response.set_id(call->request_.id());
+  response.set_status(logoff_status);
+  HandleResponse(response);
+  return true;
+}
+
 void Session::HandleConnectFailure(Error error) {
   FailAllCalls(error);
   if (!resume_token_.empty()) HandleLoss();
@@ -314,20 +340,24 @@ void Session::HandleConnectFailure(Error error) {
 void Session::HandleLoss(const std::string& cause) {
   loss_cause_ = cause;
   ++loss_count_;
-  ReportEvent(SessionEvent::kLost);
+  // Closing the channel can release the locks, so that follows the event.
+  std::unique_ptr<Channel> channel = std::move(channel_);
   StartNextEpoch();
+  ReportEvent(SessionEvent::kLost);
+  channel.reset();
   sent_calls_.remove_and_dispose_if([](const Call& call) { return !IsSafeToRepeat(call.request_); },
-                                    [this](Call* call) { FailWithLoss(*call); });
+                                    [this](Call* call) { call->FinishWithError(GetLossError()); });
+  for (Call& call : sent_calls_) {
+    call.has_earlier_copy_ = platform::GetIdempotency(call.request_.admin()) == proto::IDEMPOTENT;
+  }
   unsent_calls_.splice(unsent_calls_.begin(), retrying_calls_);
   unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);
   SubmitCalls(unsent_calls_);
 }
 
-void Session::FailWithLoss(Call& call) {
-  if (call.options_.handle) unsaved_writes_.RecordReportedLoss(call.options_.handle->id);
-  call.FinishWithError({Status::kSessionLost, loss_cause_.empty()
-                                                  ? "the session and its handles were lost"
-                                                  : loss_cause_});
+Error Session::GetLossError() const {
+  return {Status::kSessionLost,
+          loss_cause_.empty() ? "the session and its handles were lost" : loss_cause_};
 }
 
 void Session::StartNextEpoch() {

@@ -53,7 +53,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   Task<Result<void, Error>> Connect();
   // Returns when everything is released. Unfinished calls fail with kSessionLost. Fails if written
   // data was not saved: with the storage's error, or with kSessionLost for unflushed writes of a
-  // lost handle on which no call has failed so.
+  // lost handle on which no awaited call has failed so.
   Task<Result<void, Error>> LogOff();
   // Sends a request of admin.proto. A commit without a transaction ID gets a random one.
   Task<Result<proto::AdminResponse, Error>> SendAdminRequest(proto::AdminRequest request);
@@ -80,6 +80,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
 
   void StartCall(Call& call);
   void CancelCall(Call& call);
+  void HandleAwaitedCall(Call& call);
   void SubmitCall(Call& call);
   void SubmitCalls(Call::List& calls);
   void ScheduleRetry(Call& call, Duration elapsed_time);
@@ -99,7 +100,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void StartConnector();
   void ResumeAfterDisconnect();
   void HandleLoss(const std::string& cause = "");
-  void FailWithLoss(Call& call);
+  Error GetLossError() const;
   void StartNextEpoch();
   void FailAllCalls(const Error& error);
   void ReportEvent(SessionEvent event);
@@ -107,6 +108,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void HandleResponse(proto::Response& response) override;
   void HandleClosed(const platform::CloseReason& reason) override;
   void HandleResumeRefused(const std::string& cause) override { HandleLoss(cause); }
+  bool HandleLoggedOff(std::uint32_t logoff_status) override;
   void HandleConnected(std::unique_ptr<Channel> channel,
                        const proto::SessionResponse& session) override;
   void HandleConnectFailure(Error error) override;
@@ -129,10 +131,11 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   std::unique_ptr<Channel> channel_;
   std::unique_ptr<Connector> connector_;
 
-  // Each unfinished call is in one of these.
+  // Each call is in one of these until it is awaited.
   Call::List sent_calls_;      // In the order of their IDs.
   Call::List unsent_calls_;    // They wait for a channel.
   Call::List retrying_calls_;  // They wait for retry_timer_.
+  Call::List finished_calls_;
   UnsavedWrites unsaved_writes_;
   std::vector<Tree> trees_;  // Indexed by tree ID - 1.
 

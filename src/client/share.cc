@@ -17,6 +17,7 @@ Task<Result<File, Error>> Share::Open(std::string path, OpenOptions options) con
   open.set_delete_on_close(options.delete_on_close);
   open.set_write_through(options.write_through);
   open.set_fencing_tokens(options.fencing_tokens);
+  open.set_temporary(options.temporary);
   Call call(*session_, std::move(request));
   proto::Response response = co_await call;
   co_return CheckResponse(response).map(

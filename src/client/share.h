@@ -21,6 +21,7 @@ struct OpenOptions {
   // round trip between nodes on a shared file; turn it on if the lock protects a resource outside
   // the cluster. See journal/delegations.md.
   bool fencing_tokens = false;
+  bool temporary = false;  // The new file is deleted at its close, unless File::Publish keeps it.
 };
 
 // The operations on the paths of one share. Paths are UTF-8, relative to the share's root and

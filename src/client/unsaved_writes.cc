@@ -14,13 +14,21 @@ void UnsavedWrites::RecordResponse(const proto::Request& request, const proto::R
     unsaved_request_ids_.clear();
   } else if (response.status() != 0) {
     return;
-  } else if (request.open().write_through()) {
-    write_through_handle_ids_.insert(response.open().handle_id());
+  } else if (request.has_open()) {
+    const std::uint64_t handle_id = response.open().handle_id();
+    if (request.open().write_through()) write_through_handle_ids_.insert(handle_id);
+    if (response.open().action() != proto::OpenResponse::OPENED &&
+        !request.open().delete_on_close() && !request.open().temporary()) {
+      unsaved_request_ids_[handle_id] = request.id();
+    }
   } else if (request.has_write() || request.set_info().has_size()) {
     const std::uint64_t handle_id =
         request.has_write() ? request.write().handle_id() : request.set_info().handle_id();
-    if (write_through_handle_ids_.contains(handle_id)) return;
-    unsaved_request_ids_[handle_id] = last_request_id;
+    if (request.has_write() && write_through_handle_ids_.contains(handle_id)) {
+      unsaved_request_ids_.erase(handle_id);
+    } else {
+      unsaved_request_ids_[handle_id] = last_request_id;
+    }
   } else if (request.has_flush()) {
     const auto entry = unsaved_request_ids_.find(request.flush().handle_id());
     if (entry != unsaved_request_ids_.end() && request.id() > entry->second) {

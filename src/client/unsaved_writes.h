@@ -10,7 +10,7 @@
 
 namespace godwit::client {
 
-// The handles whose acknowledged writes no flush or close has saved yet.
+// The handles whose acknowledged writes, creation or truncation no flush or close has saved yet.
 class UnsavedWrites {
  public:
   // `last_request_id` is the latest that the session has sent.

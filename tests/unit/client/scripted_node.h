@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <optional>
 
 #include "base/status.h"
 #include "godwit/proto/client.pb.h"
@@ -44,6 +45,7 @@ class ScriptedNode {
 
   std::deque<proto::Request> requests;
   Status resume_status = Status::kSuccess;
+  std::optional<Status> logoff_status;
   bool is_silent = false;
   bool is_joining = false;
   int tree_connect_count = 0;
@@ -75,6 +77,7 @@ class ScriptedNode {
       resume_count += request.has_session_resume() ? 1 : 0;
       response.set_status(request.has_session_resume() ? ToInteger(resume_status) : 0);
       response.set_is_node_joining(is_joining);
+      if (logoff_status) response.set_logoff_status(ToInteger(*logoff_status));
       response.mutable_session()->set_resume_token("token");
       if (response.status() == 0) session_peer_ = &peer;
     } else if (request.has_tree_connect()) {

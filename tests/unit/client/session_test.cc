@@ -70,6 +70,29 @@ class SessionTest : public testing::Test {
     return {session, request};
   }
 
+  // Node 0 reports the loss, and has the next session.
+  void LoseSession() {
+    const std::uint32_t loss_count = session.GetLossCount();
+    node.resume_status = Status::kSessionLost;
+    node.ResetConnection();
+    RunUntil([&] { return session.GetLossCount() > loss_count; });
+    ASSERT_TRUE(RunTask(loop, session.Connect()));
+  }
+
+  // Runs LogOff. `handle_request` gets its request at node 0.
+  Status LogOff(const std::function<void(const proto::Request&)>& handle_request) {
+    std::optional<Status> status;
+    const auto store_status = [&]() -> Task<> {
+      const auto result = co_await session.LogOff();
+      status = result ? Status::kSuccess : result.error().status;
+    };
+    TaskScope tasks;
+    tasks.Spawn(store_status());
+    handle_request(ReceiveRequest(node));
+    RunUntil([&] { return status.has_value(); });
+    return *status;
+  }
+
   void SetUp() override {
     other_node.resume_status = Status::kRetry;
     session.SetEventHandler([this](SessionEvent event) { events.push_back(event); });
@@ -136,6 +159,53 @@ TEST_F(SessionTest, LogOffReportsUnflushedWritesOfALostSession) {
     execute(request, Status::kSessionLost);
     EXPECT_EQ(RunTask(loop, session.LogOff()).has_value(), is_flushed);
   }
+}
+
+TEST_F(SessionTest, LogOffReportsLostCreationThatNoAwaitedCallHasReported) {
+  proto::Request request;
+  request.mutable_open()->set_disposition(proto::OpenRequest::CREATE);
+  Call open(session, request);
+  proto::Response response;
+  response.set_id(ReceiveRequest(node).id());
+  response.mutable_open()->set_action(proto::OpenResponse::CREATED);
+  node.SendResponse(response);
+  ASSERT_EQ(WaitForStatus(open), Status::kSuccess);
+  LoseSession();
+  const Call unawaited_lock = file.StartLock({});
+  EXPECT_EQ(LogOff([&](const auto& logoff) { node.SendStatus(logoff, Status::kSuccess); }),
+            Status::kSessionLost);
+}
+
+TEST_F(SessionTest, LogOffGetsItsStatusAfterReset) {
+  for (const Status status : {Status::kSuccess, Status::kDiskFull}) {
+    ASSERT_TRUE(RunTask(loop, session.Connect()));
+    node.resume_status = Status::kSessionLost;
+    node.logoff_status = status;
+    EXPECT_EQ(LogOff([&](const auto& /*logoff*/) { node.ResetConnection(); }), status);
+  }
+}
+
+TEST_F(SessionTest, ReportsNoSuccessForHandleThatIsKnownToBeLost) {
+  Call lock = file.StartLock({});
+  node.SendStatus(ReceiveRequest(node), Status::kSuccess);
+  RunUntil([&] { return lock.IsFinished(); });
+  bool is_lost_in_handler = false;
+  session.SetEventHandler([&](SessionEvent /*event*/) { is_lost_in_handler = file.IsLost(); });
+  LoseSession();
+  EXPECT_TRUE(is_lost_in_handler);
+  EXPECT_EQ(GetStatus(lock), Status::kSessionLost);
+  EXPECT_FALSE(RunTask(loop, file.Read(0, 0)));
+  EXPECT_FALSE(RunTask(loop, file.Write(0, "")));
+}
+
+TEST_F(SessionTest, FailureOfRepeatedCommitHasUnknownOutcome) {
+  proto::Request request;
+  request.mutable_admin()->mutable_database_commit();
+  Call commit(session, request);
+  ReceiveRequest(node);
+  LoseSession();
+  node.SendStatus(ReceiveRequest(node), Status::kDiskFull);
+  EXPECT_EQ(WaitForStatus(commit), Status::kSessionLost);
 }
 
 TEST_F(SessionTest, RetriesWithNewIdAndRemainingLockTimeout) {

@@ -27,6 +27,7 @@ godwit_add_executable(godwit
     errors.cc
     file_commands.cc
     group_commands.cc
+    guard_process.cc
     guarded_process.cc
     id_map_commands.cc
     import_commands.cc
@@ -44,7 +45,9 @@ godwit_add_executable(godwit
     node_commands.cc
     output.cc
     process.cc
+    process_tree.cc
     progress_line.cc
+    remote_directory.cc
     remote_path.cc
     session_commands.cc
     session_output.cc

@@ -105,7 +105,7 @@ CommandTask QueryLog(Context& context, const Arguments& arguments) {
   } while (!query->position().segment().empty());
   PrintEvents(events, context.is_json);
   if (is_truncated) {
-    fmt::print(stderr, "These are the newest {} events; see --limit and --until.\n", events.size());
+    PrintDiagnostic("These are the newest {} events; see --limit and --until.\n", events.size());
   }
   co_return {};
 }

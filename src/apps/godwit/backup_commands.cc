@@ -81,9 +81,9 @@ CommandTask RestoreBackup(Context& context, const RestoreArguments& arguments) {
   });
   if (!uploaded) co_return uploaded;
   if (!arguments.includes_identities) {
-    fmt::print(stderr,
-               "Restored the databases. Users, ID mappings and shares are unchanged; "
-               "--with-identities restores them too.\n");
+    PrintDiagnostic(
+        "Restored the databases. Users, ID mappings and shares are unchanged; "
+        "--with-identities restores them too.\n");
   }
   co_return {};
 }

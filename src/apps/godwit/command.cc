@@ -134,7 +134,7 @@ int Command::RunProgram(int argument_count, char** arguments, void (*define_comm
     result = FailLocally(error.what());
   }
   if (result) return program.exit_code;
-  fmt::print(stderr, "godwit: {}\n", DescribeError(result.error()));
+  PrintDiagnostic("godwit: {}\n", DescribeError(result.error()));
   return GetExitCode(result.error().status);
 }
 

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <cstdio>
 #include <string>
 #include <string_view>
+
+#include <fmt/format.h>
 
 #include "client/error.h"
 
@@ -21,6 +24,13 @@ inline constexpr int kIncompleteExitCode = 9;
 inline constexpr int kProblemExitCode = 10;
 
 int GetExitCode(Status status);
+
+// Prints to standard error. Unlike fmt::print, it ignores a failure, which must not end a command.
+template <typename... Arguments>
+void PrintDiagnostic(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  const std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
+  std::fwrite(text.data(), 1, text.size(), stderr);
+}
 
 // Returns the error's message, or else the meaning of its status.
 std::string DescribeError(const Error& error);

@@ -5,6 +5,7 @@
 
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
+#include "apps/godwit/remote_directory.h"
 #include "apps/godwit/remote_path.h"
 #include "client/file_times.h"
 
@@ -105,16 +106,14 @@ struct MakeDirectoryArguments {
 };
 
 CommandTask MakeDirectoryAndParents(client::Share share, std::string path) {
-  const auto is_directory = [](const auto& info) { return info && info->is_directory(); };
-  if (is_directory(co_await share.Stat(path))) co_return {};
+  if (const auto info = co_await share.Stat(path); info && info->is_directory()) {
+    co_return co_await EnsureDirectory(share, path);
+  }
   if (const std::size_t slash_index = path.rfind('/'); slash_index != std::string::npos) {
     const auto parent = co_await MakeDirectoryAndParents(share, path.substr(0, slash_index));
     if (!parent) co_return parent;
   }
-  const auto result = co_await share.MakeDirectory(path);
-  // Another client may have created it meanwhile.
-  if (!result && is_directory(co_await share.Stat(path))) co_return {};
-  co_return result;
+  co_return co_await EnsureDirectory(share, path);
 }
 
 CommandTask MakeDirectories(Context& context, const MakeDirectoryArguments& arguments) {

@@ -4,7 +4,9 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include "apps/godwit/guard_process.h"
 #include "apps/godwit/process.h"
+#include "apps/godwit/process_tree.h"
 #include "platform/runtime/signals.h"
 
 namespace godwit::cli {
@@ -22,7 +24,7 @@ GuardedProcess::GuardedProcess(const client::File& file)
       has_terminal_(tcgetpgrp(STDIN_FILENO) == getpgrp()),
       deadline_timer_(loop_),
       renewal_timer_(loop_),
-      exit_waiters_(loop_) {
+      state_change_(loop_) {
   file_.GetSession().SetEventHandler([this](auto event) { HandleSessionEvent(event); });
 }
 
@@ -32,18 +34,17 @@ GuardedProcess::~GuardedProcess() {
 }
 
 Task<Result<int, Error>> GuardedProcess::RunCommand(std::vector<std::string> command) {
-  auto lease_end_time = co_await file_.ConfirmLease();
-  while (lease_end_time && *lease_end_time < loop_.GetTime() + 2 * kTerminationTime) {
-    co_await SleepFor(loop_, kRenewalInterval);
-    lease_end_time = co_await file_.ConfirmLease();
-  }
+  const auto lease_end_time = co_await WaitForExclusiveLease();
   if (!lease_end_time) co_return Fail(lease_end_time.error());
   if (auto started = StartGroup(command); !started) co_return Fail(started.error());
   SetDeadline(*lease_end_time);
   tasks_.Spawn(RenewDeadline());
 
-  while (group_) co_await exit_waiters_.Wait();
-  if (has_terminal_) tcsetpgrp(STDIN_FILENO, getpgrp());
+  while (is_running_) co_await state_change_.Wait();
+  if (IsLauncherAlive()) kill(launcher_, GetGuardSignal());
+  while (IsLauncherAlive() && !has_launcher_answered_) co_await state_change_.Wait();
+  if (!IsLauncherAlive()) _exit(EXIT_FAILURE);  // The end of the connection releases the lock.
+  setpgid(0, launcher_group_);
   platform::UnblockAllSignals();
   if (!is_terminated_) co_return GetShellExitCode(wait_status_);
   co_return Fail(Error{
@@ -51,13 +52,32 @@ Task<Result<int, Error>> GuardedProcess::RunCommand(std::vector<std::string> com
       fmt::format("terminated {:?} because the lock could not be confirmed", command.front())});
 }
 
+Task<Result<Time, Error>> GuardedProcess::WaitForExclusiveLease() {
+  proto::Request request;
+  request.mutable_echo();
+  const proto::Response response =
+      co_await client::Call(file_.GetSession(), std::move(request), {.handle = file_.GetHandle()});
+  if (auto checked = client::CheckResponse(response); !checked) co_return Fail(checked.error());
+  co_await SleepFor(loop_, response.echo().departed_lease_remaining_ms() * 1ms);
+
+  auto lease_end_time = co_await file_.ConfirmLease();
+  while (lease_end_time && *lease_end_time < loop_.GetTime() + 2 * kTerminationTime) {
+    co_await SleepFor(loop_, kRenewalInterval);
+    lease_end_time = co_await file_.ConfirmLease();
+  }
+  co_return lease_end_time;
+}
+
 CommandResult GuardedProcess::StartGroup(std::vector<std::string> command) {
   // Job control must not stop this process while the group runs on.
   platform::BlockSignals({SIGTSTP, SIGTTIN, SIGTTOU});
   const sigset_t handled_signals =
-      platform::MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM});
+      platform::MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, GetGuardSignal()});
   sigprocmask(SIG_BLOCK, &handled_signals, nullptr);
   signal(SIGCHLD, SIG_DFL);
+  const auto launcher = ForkGuard(has_terminal_);
+  if (!launcher) return Fail(launcher.error());
+  launcher_ = *launcher;
   signals_ = platform::UniqueDescriptor(signalfd(-1, &handled_signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!signals_.IsOpen()) return FailSystemCall("start", command.front());
   loop_.WatchDescriptor(*signals_, EPOLLIN, *this);
@@ -67,12 +87,15 @@ CommandResult GuardedProcess::StartGroup(std::vector<std::string> command) {
     // The shell waits only for godwit, so Ctrl-Z would leave the terminal blocked.
     signal(SIGTSTP, SIG_IGN);
   };
-  return StartProcess(std::move(command), take_terminal).map([&](pid_t pid) { group_ = pid; });
+  return StartProcess(std::move(command), take_terminal).map([&](pid_t pid) {
+    group_ = pid;
+    is_running_ = true;
+  });
 }
 
 Task<> GuardedProcess::RenewDeadline() {
   const auto lease_end_time = co_await file_.ConfirmLease();
-  if (is_terminated_) co_return;
+  if (is_terminated_ || !is_running_) co_return;
   if (lease_end_time) SetDeadline(*lease_end_time);
   renewal_timer_.Start(kRenewalInterval, [this] { tasks_.Spawn(RenewDeadline()); });
 }
@@ -80,41 +103,82 @@ Task<> GuardedProcess::RenewDeadline() {
 void GuardedProcess::SetDeadline(Time lease_end_time) {
   lease_end_time_ = std::max(lease_end_time_, lease_end_time);
   deadline_timer_.Start(lease_end_time_ - kTerminationTime - loop_.GetTime(), [this] {
-    TerminateGroup(SIGTERM);
-    deadline_timer_.Start(lease_end_time_ - loop_.GetTime(), [this] { TerminateGroup(SIGKILL); });
+    TerminateProcesses(SIGTERM);
+    deadline_timer_.Start(lease_end_time_ - loop_.GetTime(),
+                          [this] { TerminateProcesses(SIGKILL); });
   });
 }
 
 void GuardedProcess::HandleSessionEvent(client::SessionEvent event) {
   switch (event) {
     case client::SessionEvent::kDisconnected:
-      return SignalGroup(SIGSTOP);
+      is_stopped_ = true;
+      return SignalProcesses(SIGSTOP);
     case client::SessionEvent::kResumed:
-      return SignalGroup(SIGCONT);
+      is_stopped_ = false;
+      return SignalProcesses(SIGCONT);
     case client::SessionEvent::kLost:
-      return TerminateGroup(SIGKILL);
+      return TerminateProcesses(SIGKILL);
   }
 }
 
 void GuardedProcess::HandleEvents(std::uint32_t /*events*/) {
   for (signalfd_siginfo info{}; read(*signals_, &info, sizeof(info)) > 0;) {
-    if (info.ssi_signo != SIGCHLD) SignalGroup(static_cast<int>(info.ssi_signo));
+    HandleSignal(static_cast<int>(info.ssi_signo));
   }
-  siginfo_t exit_info{};
-  if (group_) waitid(P_PID, *group_, &exit_info, WEXITED | WNOHANG | WNOWAIT);
-  if (exit_info.si_pid == 0) return;
-  if (is_terminated_) SignalGroup(SIGKILL);
-  waitpid(*std::exchange(group_, std::nullopt), &wait_status_, 0);
-  exit_waiters_.NotifyAll();
+  ReapChildren();
+  state_change_.NotifyAll();
 }
 
-void GuardedProcess::SignalGroup(int signal_number) {
+void GuardedProcess::HandleSignal(int signal_number) {
+  if (signal_number == SIGCHLD) return;
+  if (signal_number == GetGuardSignal()) {
+    has_launcher_answered_ = !is_running_;
+    if (!IsLauncherAlive()) TerminateProcesses(SIGKILL);
+  } else if (group_) {
+    forwarded_signal_ = signal_number;
+    killpg(*group_, signal_number);
+  } else {
+    SignalProcesses(signal_number);
+  }
+}
+
+// A command that exits by itself ends with its first process. After an interruption, the others may
+// still be at work, so it ends with the last one.
+void GuardedProcess::ReapChildren() {
+  if (!is_running_) return;
+  const std::optional<pid_t> group = group_;
+  pid_t pid = 0;
+  for (int status = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+    if (pid != group_) continue;
+    group_.reset();
+    wait_status_ = status;
+  }
+  if (group_) return;
+  const bool is_interrupted = is_terminated_ || forwarded_signal_ || WIFSIGNALED(wait_status_);
+  if (pid < 0 || !is_interrupted) {
+    if (is_stopped_) SignalProcesses(SIGCONT);
+    is_running_ = false;
+    state_change_.NotifyAll();
+  } else if (is_terminated_) {
+    SignalProcesses(SIGKILL);
+  } else if (group) {
+    SignalDescendants(SIGTERM, forwarded_signal_ == SIGTERM ? group : std::nullopt);
+  }
+}
+
+// The group is first, because listing the other descendants takes milliseconds.
+void GuardedProcess::SignalProcesses(int signal_number) {
+  if (!is_running_) return;
   if (group_) killpg(*group_, signal_number);
+  SignalDescendants(signal_number, group_);
 }
 
-void GuardedProcess::TerminateGroup(int signal_number) {
+void GuardedProcess::TerminateProcesses(int signal_number) {
+  ReapChildren();  // The command can have ended while this process was paused.
+  if (!is_running_) return;
   is_terminated_ = true;
-  SignalGroup(signal_number);
+  SignalProcesses(signal_number);
 }
 
 }  // namespace godwit::cli

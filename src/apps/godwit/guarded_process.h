@@ -4,46 +4,63 @@
 #include <string>
 #include <vector>
 
+#include <unistd.h>
+
 #include "apps/godwit/errors.h"
 #include "client/file.h"
 #include "effects/wait_queue.h"
 
 namespace godwit::cli {
 
-// A process group that runs only while a handle's locks are known to be held.
+// A command that runs, with all of its descendants, only while a handle's locks are known to be
+// held.
 //
-// A silent node keeps its locks until its lease ends, so the group gets SIGTERM shortly before that
-// and SIGKILL at it. A node that exits loses them within milliseconds, so the end of the connection
-// stops the group at once; it continues if the session resumes, and is otherwise killed.
+// A silent node keeps its locks until its lease ends, so the processes get SIGTERM shortly before
+// that and SIGKILL at it. A node that exits loses them within milliseconds, so the end of the
+// connection stops the processes at once; they continue if the session resumes, and are otherwise
+// killed. A client that is cut off does not see that end, so no command starts before such a lease
+// has ended.
 class GuardedProcess final : private platform::EventLoop::Watcher {
  public:
   explicit GuardedProcess(const client::File& file);
   ~GuardedProcess() override;
 
   // Returns the command's exit code, or an error if it had to be terminated. Meanwhile the signals
-  // that would end this process go to the group, which also gets the terminal.
+  // that would end this process go to the command's group, which also gets the terminal. It
+  // returns in a child process; see guard_process.h.
   Task<Result<int, Error>> RunCommand(std::vector<std::string> command);
 
  private:
+  // Returns the end of the lease under which the command can start.
+  Task<Result<Time, Error>> WaitForExclusiveLease();
   CommandResult StartGroup(std::vector<std::string> command);
   Task<> RenewDeadline();
   void SetDeadline(Time lease_end_time);
   void HandleSessionEvent(client::SessionEvent event);
   void HandleEvents(std::uint32_t events) override;
-  void SignalGroup(int signal_number);
-  void TerminateGroup(int signal_number);
+  void HandleSignal(int signal_number);
+  void ReapChildren();
+  void SignalProcesses(int signal_number);
+  void TerminateProcesses(int signal_number);
+  bool IsLauncherAlive() const { return getppid() == launcher_; }
 
   const client::File& file_;
   platform::EventLoop& loop_;
   platform::UniqueDescriptor signals_;
   const bool has_terminal_;
+  const pid_t launcher_group_ = getpgrp();
+  pid_t launcher_ = 0;
   std::optional<pid_t> group_;  // Until its leader is reaped, so the ID is never a reused one.
   int wait_status_ = 0;
+  std::optional<int> forwarded_signal_;  // The latest.
+  bool is_running_ = false;
+  bool is_stopped_ = false;
   bool is_terminated_ = false;
+  bool has_launcher_answered_ = false;
   Time lease_end_time_;
   Timer deadline_timer_;
   Timer renewal_timer_;
-  WaitQueue exit_waiters_;
+  WaitQueue state_change_;
   TaskScope tasks_;
 };
 

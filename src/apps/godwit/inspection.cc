@@ -53,8 +53,8 @@ Task<Result<Report, Error>> FetchReport(Context& context, proto::InspectRequest 
 
 void WarnOfSilentNodes(Context& context, const NodeIds& node_ids) {
   if (node_ids.empty()) return;
-  fmt::print(stderr, "godwit: the result is incomplete: no answer from node {}\n",
-             fmt::join(node_ids, ", "));
+  PrintDiagnostic("godwit: the result is incomplete: no answer from node {}\n",
+                  fmt::join(node_ids, ", "));
   context.exit_code = kIncompleteExitCode;
 }
 

@@ -32,12 +32,23 @@ CommandResult WriteBytes(int descriptor, std::string_view data, const std::strin
   return {};
 }
 
+bool IsStream(const std::filesystem::path& path) {
+  std::error_code ignored_error;
+  return is_other(status(path, ignored_error));
+}
+
 Result<FileReplacement, Error> FileReplacement::Create(const std::filesystem::path& path,
                                                        mode_t mode) {
-  if (path.empty() || is_other(status(path))) {
+  if (path.empty() || IsStream(path)) {
     return FailUsage(fmt::format("{:?} is invalid; expected a regular file", path.string()));
   }
-  const std::filesystem::path target = weakly_canonical(absolute(path));
+  std::error_code error;
+  std::filesystem::path target = absolute(path, error);
+  if (!error) target = weakly_canonical(target, error);
+  if (error) {
+    errno = error.value();
+    return FailSystemCall("create", path);
+  }
   FileReplacement replacement;
   replacement.path_ = target;
   replacement.temporary_path_ = target.parent_path() / ".godwit-XXXXXX";
@@ -65,23 +76,29 @@ CommandResult FileReplacement::Commit() {
   return {};
 }
 
-void DeleteOnSignal(const std::string& path) {
+Result<FileReplacement, Error> FileReplacement::CreateWithSignalCleanup(
+    const std::filesystem::path& path, mode_t mode) {
   static char deleted_path[PATH_MAX];  // Has no destructor that a signal could follow.
-  // A handler that ran during the copy would delete a path that is part old and part new.
-  const sigset_t signals = platform::MakeSignalSet({SIGHUP, SIGINT, SIGTERM});
-  sigset_t previous_mask;
-  sigprocmask(SIG_BLOCK, &signals, &previous_mask);
-  deleted_path[path.copy(deleted_path, PATH_MAX - 1)] = '\0';
-  sigprocmask(SIG_SETMASK, &previous_mask, nullptr);
   const auto handle_signal = [](int signal_number) {
     unlink(deleted_path);
     signal(signal_number, SIG_DFL);
     raise(signal_number);
   };
-  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+  const auto signal_numbers = {SIGALRM, SIGHUP,  SIGINT,  SIGPIPE, SIGQUIT,
+                               SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ};
+  for (const int signal_number : signal_numbers) {
     // An ignored signal stays so, as nohup requires.
     if (signal(signal_number, handle_signal) == SIG_IGN) signal(signal_number, SIG_IGN);
   }
+  // The handler must not run before it has the whole path of the new file.
+  const sigset_t signals = platform::MakeSignalSet(signal_numbers);
+  sigset_t previous_mask;
+  sigprocmask(SIG_BLOCK, &signals, &previous_mask);
+  auto replacement = Create(path, mode);
+  if (replacement)
+    deleted_path[replacement->temporary_path_.copy(deleted_path, PATH_MAX - 1)] = '\0';
+  sigprocmask(SIG_SETMASK, &previous_mask, nullptr);
+  return replacement;
 }
 
 CommandResult WritePrivateFile(const std::filesystem::path& path, std::string_view contents) {

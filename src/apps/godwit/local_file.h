@@ -18,11 +18,18 @@ CommandResult ReadBytes(int descriptor, std::size_t size, std::string& buffer,
                         const std::string& name);
 CommandResult WriteBytes(int descriptor, std::string_view data, const std::string& name);
 
+// Returns true for a pipe, a socket or a device, and false if `path` cannot be examined.
+bool IsStream(const std::filesystem::path& path);
+
 // New contents for a local path. They are written to a temporary file beside it, which Commit syncs
 // and renames, and which the destructor otherwise deletes. A symbolic link is followed.
 class FileReplacement {
  public:
   static Result<FileReplacement, Error> Create(const std::filesystem::path& path, mode_t mode);
+  // The same, but a signal that ends the process deletes the temporary file first. That applies to
+  // the latest call's file only.
+  static Result<FileReplacement, Error> CreateWithSignalCleanup(const std::filesystem::path& path,
+                                                                mode_t mode);
   FileReplacement(FileReplacement&&) = default;
   ~FileReplacement();
 
@@ -37,10 +44,6 @@ class FileReplacement {
   std::string temporary_path_;
   platform::UniqueDescriptor file_;  // Open while the temporary file exists.
 };
-
-// Makes SIGHUP, SIGINT and SIGTERM delete `path` before they end the process. It replaces the
-// previous call's path.
-void DeleteOnSignal(const std::string& path);
 
 // Creates or atomically replaces a file that only its owner can read.
 CommandResult WritePrivateFile(const std::filesystem::path& path, std::string_view contents);

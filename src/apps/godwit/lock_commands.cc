@@ -23,7 +23,7 @@ Result<client::LockOptions, Error> GetLockOptions(const LockArguments& arguments
   if (arguments.wait_seconds) timeout = ConvertSeconds("--wait", *arguments.wait_seconds);
   if (!timeout) return Fail(timeout.error());
   const auto report_wait = [&arguments] {
-    if (arguments.is_verbose) fmt::print(stderr, "godwit: waiting for {:?}\n", arguments.path);
+    if (arguments.is_verbose) PrintDiagnostic("godwit: waiting for {:?}\n", arguments.path);
   };
   return client::LockOptions{.offset = arguments.offset,
                              .length = arguments.length.value_or(UINT64_MAX - arguments.offset),

@@ -24,8 +24,7 @@ Result<pid_t, Error> StartProcess(std::vector<std::string> command, Callback pre
   platform::UnblockAllSignals();
   execvp(command.front().c_str(), platform::MakeArgumentVector(command).data());
   const int error = errno;
-  fmt::print(stderr, "godwit: cannot run {:?}: {}\n", command.front(),
-             platform::DescribeErrno(error));
+  PrintDiagnostic("godwit: cannot run {:?}: {}\n", command.front(), platform::DescribeErrno(error));
   _exit(error == ENOENT ? 127 : 126);
 }
 

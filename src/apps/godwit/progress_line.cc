@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "apps/godwit/errors.h"
 #include "platform/runtime/clock.h"
 
 namespace godwit::cli {
@@ -29,9 +30,9 @@ void ProgressLine::AddBytes(std::uint64_t size) {
   next_update_time_ = now + kUpdateInterval;
   is_visible_ = true;
   const double size_mib = static_cast<double>(transferred_size_) / (1 << 20);
-  fmt::print(stderr, "{}{:.0f} MiB, {:.1f} MiB/s", kEraseLine, size_mib,
-             1000 * size_mib / ToMilliseconds(now - start_time_));
-  if (total_size_ > 0) fmt::print(stderr, ", {}%", 100 * transferred_size_ / total_size_);
+  PrintDiagnostic("{}{:.0f} MiB, {:.1f} MiB/s", kEraseLine, size_mib,
+                  1000 * size_mib / ToMilliseconds(now - start_time_));
+  if (total_size_ > 0) PrintDiagnostic(", {}%", 100 * transferred_size_ / total_size_);
 }
 
 }  // namespace godwit::cli

@@ -23,10 +23,10 @@ void ShowHandles(Context& context, const Report& report) {
   PrintHandles(report, context.is_json);
   for (const Report::Session& session : report.sessions()) {
     if (!session.is_truncated()) continue;
-    fmt::print(stderr,
-               "godwit: the result is incomplete: session {:016x} has too many entries to list "
-               "(handle_count={} lock_count={})\n",
-               session.id(), session.handle_count(), session.lock_count());
+    PrintDiagnostic(
+        "godwit: the result is incomplete: session {:016x} has too many entries to list "
+        "(handle_count={} lock_count={})\n",
+        session.id(), session.handle_count(), session.lock_count());
     context.exit_code = kIncompleteExitCode;
   }
 }

@@ -7,6 +7,7 @@
 #include "apps/godwit/local_file.h"
 #include "apps/godwit/progress_line.h"
 #include "apps/godwit/remote_path.h"
+#include "platform/storage/thread_pool_storage.h"
 #include "platform/tls/random.h"
 
 namespace godwit::cli {
@@ -22,19 +23,25 @@ struct TransferArguments {
   bool is_recursive = false;
 };
 
-// For standard output, pipes and devices, which cannot be replaced. A write to one can block for
-// any time, and a node resets a connection whose receive buffer stays full, so no read is in
-// flight during a write.
+// For standard output, pipes and devices, which cannot be replaced. A call on one can block for any
+// time, so it runs in another thread, while the loop keeps the session.
 CommandTask DownloadToStream(const client::File& file, const std::string& path,
                              ProgressLine& progress) {
-  const UniqueDescriptor stream(path == kStandardStream ? dup(STDOUT_FILENO)
-                                                        : open(path.c_str(), O_WRONLY));
-  if (!stream.IsOpen()) co_return FailSystemCall("open", path);
+  platform::ThreadPoolStorage worker(file.GetSession().GetLoop(), nullptr);
+  UniqueDescriptor stream;
+  const auto opened = co_await worker.Run([&](FileSystem& /*file_system*/) -> CommandResult {
+    stream = UniqueDescriptor(path == kStandardStream ? dup(STDOUT_FILENO)
+                                                      : open(path.c_str(), O_WRONLY));
+    if (!stream.IsOpen()) return FailSystemCall("open", path);
+    return {};
+  });
+  if (!opened) co_return opened;
   for (std::uint64_t offset = 0;; offset += kStreamBatchSize) {
     const auto data = co_await file.Read(offset, kStreamBatchSize);
     if (!data) co_return Fail(data.error());
     progress.AddBytes(data->size());
-    auto written = WriteBytes(*stream, *data, path);
+    auto written = co_await worker.Run(
+        [&](FileSystem& /*file_system*/) { return WriteBytes(*stream, *data, path); });
     if (!written || data->size() < kStreamBatchSize) co_return written;
   }
 }
@@ -52,12 +59,11 @@ mode_t GetReplacementMode(const std::filesystem::path& path) {
 // Reads to the end of the file, because another node's cached size can be outdated.
 CommandTask DownloadToPath(const client::File& file, std::filesystem::path path) {
   ProgressLine progress(file.GetOpenResponse().info().size());
-  if (path == kStandardStream || is_other(status(path))) {
+  if (path == kStandardStream || IsStream(path)) {
     co_return co_await DownloadToStream(file, path, progress);
   }
-  auto output = FileReplacement::Create(path, GetReplacementMode(path));
+  auto output = FileReplacement::CreateWithSignalCleanup(path, GetReplacementMode(path));
   if (!output) co_return Fail(output.error());
-  DeleteOnSignal(output->GetTemporaryPath());
   const auto result = co_await file.ReadChunks(0, INT64_MAX, [&](const std::string& chunk) {
     progress.AddBytes(chunk.size());
     return output->AppendBytes(chunk);
@@ -68,7 +74,7 @@ CommandTask DownloadToPath(const client::File& file, std::filesystem::path path)
 CommandTask RunGet(Context& context, const TransferArguments& arguments) {
   const RemotePath source = RemotePath::Parse(arguments.source);
   std::filesystem::path destination = arguments.destination;
-  if (is_directory(destination))
+  if (std::error_code ignored_error; is_directory(destination, ignored_error))
     destination /= source.path.empty() ? source.share : source.GetFileName();
   if (arguments.is_recursive) {
     const auto info = co_await source.GetShare(context.session).Stat(source.path);
@@ -81,16 +87,27 @@ CommandTask RunGet(Context& context, const TransferArguments& arguments) {
   co_return co_await DownloadFile(context.session, source, destination);
 }
 
-CommandTask SetDeletePending(const client::File& file, bool is_pending) {
-  proto::SetInfoRequest changes;
-  changes.set_is_delete_pending(is_pending);
-  return file.SetInfo(std::move(changes));
+// A read of a pipe or a device can block for any time; see DownloadToStream.
+CommandTask UploadStream(int input, const std::string& input_name, const client::File& file,
+                         ProgressLine& progress) {
+  platform::ThreadPoolStorage worker(file.GetSession().GetLoop(), nullptr);
+  std::string buffer;
+  for (std::uint64_t offset = 0;; offset += kStreamBatchSize) {
+    CommandResult result = co_await worker.Run([&](FileSystem& /*file_system*/) {
+      return ReadBytes(input, kStreamBatchSize, buffer, input_name);
+    });
+    if (result) result = co_await file.Write(offset, buffer);
+    if (!result || buffer.size() < kStreamBatchSize) co_return result;
+    progress.AddBytes(buffer.size());
+  }
 }
 
 CommandTask UploadContents(int input, const std::string& input_name, const client::File& file) {
   struct stat attributes{};
   fstat(input, &attributes);
   ProgressLine progress(attributes.st_size);
+  if (!S_ISREG(attributes.st_mode))
+    co_return co_await UploadStream(input, input_name, file, progress);
   co_return co_await file.WriteChunks(0, [&](std::string& buffer) {
     return ReadBytes(input, client::kMaxTransferSize, buffer, input_name).map([&] {
       progress.AddBytes(buffer.size());
@@ -99,7 +116,7 @@ CommandTask UploadContents(int input, const std::string& input_name, const clien
   });
 }
 
-// The final rename would also refuse an open file, but late and only with "access denied".
+// The final rename would also refuse an open file, but only after the upload.
 CommandTask CheckNotInUse(client::Session& session, const RemotePath& remote) {
   const auto file = co_await remote.GetShare(session).Open(
       remote.path,
@@ -118,13 +135,12 @@ CommandTask UploadToPath(client::Session& session, int input, const std::string&
       destination.GetSibling(name).path,
       {.access = proto::ACCESS_RIGHT_WRITE_DATA | proto::ACCESS_RIGHT_DELETE,
        .share_access = proto::SHARE_ACCESS_NONE,
-       .disposition = proto::OpenRequest::CREATE});
+       .disposition = proto::OpenRequest::CREATE,
+       .temporary = true});
   if (!file) co_return Fail(file.error());
-  CommandResult result = co_await SetDeletePending(*file, true);
-  if (result) result = co_await UploadContents(input, input_name, *file);
+  CommandResult result = co_await UploadContents(input, input_name, *file);
   if (result) result = co_await file->Flush();
-  if (result) result = co_await SetDeletePending(*file, false);
-  if (result) result = co_await file->Rename(destination.path, true);
+  if (result) result = co_await file->Publish(destination.path);
   if (result) co_return co_await file->Close();
   // By name, because a rename that reports a storage error may have taken effect.
   std::ignore = co_await file->Close();
@@ -157,8 +173,8 @@ CommandTask RunPut(Context& context, const TransferArguments& arguments) {
   const std::string& source = arguments.source;
   const auto destination = co_await ResolveDestination(context.session, arguments);
   if (!destination) co_return FailOperation("put", arguments.destination, destination.error());
-  if (arguments.is_recursive && source != kStandardStream &&
-      std::filesystem::is_directory(source)) {
+  if (std::error_code ignored_error; arguments.is_recursive && source != kStandardStream &&
+                                     std::filesystem::is_directory(source, ignored_error)) {
     co_return co_await UploadTree(context, source, *destination);
   }
   co_return co_await UploadFile(context.session, source, *destination);
@@ -174,6 +190,8 @@ CommandTask DownloadFile(client::Session& session, const RemotePath& source,
                     .kind = proto::OpenRequest::REGULAR_FILE});
   if (!file) co_return FailOperation("get", source.ToString(), file.error());
   const auto result = co_await DownloadToPath(*file, destination);
+  // Its status does not concern the copy: each read has succeeded or failed by itself.
+  std::ignore = co_await file->Close();
   if (!result) co_return FailOperation("get", source.ToString(), result.error());
   co_return {};
 }

@@ -4,7 +4,8 @@
 #include <fmt/format.h>
 
 #include "apps/godwit/file_transfer.h"
-#include "identity/names.h"
+#include "apps/godwit/remote_directory.h"
+#include "files/names.h"
 
 namespace godwit::cli {
 namespace {
@@ -16,7 +17,7 @@ CommandResult ReportEntry(Context& context, const CommandResult& result) {
   if (result || GetExitCode(result.error().status) == GetExitCode(Status::kSessionLost)) {
     return result;
   }
-  fmt::print(stderr, "godwit: {}\n", DescribeError(result.error()));
+  PrintDiagnostic("godwit: {}\n", DescribeError(result.error()));
   context.exit_code = kIncompleteExitCode;
   return {};
 }
@@ -26,10 +27,7 @@ tl::unexpected<Error> FailEntry(std::string_view verb, const Path& path, std::st
 }
 
 CommandTask CreateDirectoryIfAbsent(client::Session& session, const RemotePath& remote) {
-  const client::Share share = remote.GetShare(session);
-  const auto info = co_await share.Stat(remote.path);
-  if (info && info->is_directory()) co_return {};
-  const auto created = co_await share.MakeDirectory(remote.path);
+  const auto created = co_await EnsureDirectory(remote.GetShare(session), remote.path);
   if (!created) co_return FailOperation("create", remote.ToString(), created.error());
   co_return {};
 }
@@ -90,10 +88,14 @@ CommandTask UploadTree(Context& context, Path source, RemotePath destination) {
   std::map<std::string, Path> paths_by_folded_name;
   for (const Path& path : paths) {
     const auto [first, is_new] =
-        paths_by_folded_name.emplace(identity::FoldName(path.filename().string()), path);
+        paths_by_folded_name.emplace(files::FoldName(path.filename().string()), path);
     CommandResult result;
     if (is_new) {
       result = co_await UploadEntry(context, path, destination);
+      // A refused name occupies nothing, although it can be equivalent to a valid one.
+      if (!result && result.error().status == Status::kObjectNameInvalid) {
+        paths_by_folded_name.erase(first);
+      }
     } else {
       result = FailEntry("put", path,
                          fmt::format("it would replace {:?}, because a share ignores letter case",

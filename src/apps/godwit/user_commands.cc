@@ -98,12 +98,12 @@ CommandTask ResealPasswords(Context& context) {
       });
   if (!result) co_return Fail(result.error());
   for (const std::string& user : result->reseal().unreadable_users()) {
-    fmt::print(stderr, "No secret of this node decrypts the password of user={:?}; set it again.\n",
-               user);
+    PrintDiagnostic("No secret of this node decrypts the password of user={:?}; set it again.\n",
+                    user);
     context.exit_code = kIncompleteExitCode;
   }
   if (result->reseal().has_unreadable_keytab()) {
-    fmt::print(stderr, "No secret of this node decrypts the domain's keys; join it again.\n");
+    PrintDiagnostic("No secret of this node decrypts the domain's keys; join it again.\n");
     context.exit_code = kIncompleteExitCode;
   }
   co_return {};

@@ -40,7 +40,7 @@ void StopNode(pid_t node) {
 std::optional<int> RunNode(const SupervisorOptions& options) {
   const auto node = StartProcess(options.command);
   if (!node) {
-    fmt::print(stderr, "supervisor: {}\n", node.error().message);
+    PrintDiagnostic("supervisor: {}\n", node.error().message);
     return EXIT_FAILURE;
   }
   int wait_status = 0;

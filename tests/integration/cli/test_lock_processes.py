@@ -1,0 +1,119 @@
+"""No process of a `godwit lock` command runs under another client's lock."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+import godwit
+from local_cluster import get_program_path, wait_until
+from protocol.raw_client import get_node_address
+from protocol.tcp_proxy import TcpProxy
+
+SHELL = ["sh", "-c", '"$@"; exit $?', "sh"]
+WORKER = ["sh", "-c", "echo $$; exec sleep 60"]
+
+
+def get_process_state(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    return "Z"
+
+
+def has_ended(pid):
+    return get_process_state(pid) in "ZX"
+
+
+@pytest.fixture
+def start_worker(start_cli):
+    """A function (config_path, path, *prefix) that returns `godwit lock` and its worker's ID."""
+
+    def start_command(config_path, path, *prefix):
+        process = start_cli(config_path, "--node", 0, "lock", path, "--", *prefix, *WORKER)
+        return process, int(process.stdout.readline())
+
+    return start_command
+
+
+@pytest.mark.parametrize("prefix", [
+    SHELL,
+    [*SHELL, "timeout", "60"],
+    ["sh", "-c", '(setsid "$@" &); sleep 60', "sh"],
+    pytest.param(["setpriv", "--reuid=65534"],
+                 marks=pytest.mark.skipif(os.geteuid() != 0, reason="setpriv needs root")),
+])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_descendants_end_before_the_release(cluster, shared_session, test_directory, start_worker,
+                                            prefix, signal_number):
+    path = f"{test_directory}/lock"
+    process, worker_pid = start_worker(cluster.config_path, f"data/{path}", *prefix)
+    with shared_session.open("data", path, "rw", "rw") as handle:
+        process.send_signal(signal_number)
+        handle.lock(0, 1, timeout=30)
+        assert has_ended(worker_pid)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_other_process_groups_end_with_the_node(fresh_cluster, start_worker, is_nested):
+    inner_lock = [get_program_path("godwit"), "--config", fresh_cluster.config_path, "--node", 1,
+                  "lock", "data/inner", "--", *SHELL]
+    process, worker_pid = start_worker(fresh_cluster.config_path, "data/lock",
+                                       *(inner_lock if is_nested else [*SHELL, "timeout", "60"]))
+    fresh_cluster.kill_node(0)
+    assert process.wait() == 7
+    assert has_ended(worker_pid)
+
+
+def test_command_ends_with_the_node_while_godwit_is_paused(fresh_cluster, start_worker):
+    process, worker_pid = start_worker(fresh_cluster.config_path, "data/lock")
+    process.send_signal(signal.SIGSTOP)
+    fresh_cluster.kill_node(0)
+    wait_until(lambda: has_ended(worker_pid), 15)
+    process.send_signal(signal.SIGCONT)
+    assert process.wait() == 7
+
+
+def test_next_command_waits_for_holder_that_misses_the_crash(fresh_cluster, start_worker,
+                                                             exit_stack):
+    """The holder's connection stays open and silent, as behind a failed network."""
+    host, port = get_node_address(fresh_cluster, 0)
+    proxy = TcpProxy((host, port))
+    exit_stack.callback(proxy.close)
+    config_path = fresh_cluster.directory / "proxied.toml"
+    config_path.write_text(fresh_cluster.config_path.read_text().replace(
+        f"{host}:{port}", f"127.0.0.1:{proxy.port}"))
+    _, worker_pid = start_worker(config_path, "data/lock")
+    proxy.relays[0].is_suspended = True
+    fresh_cluster.kill_node(0)
+    result = fresh_cluster.run_cli(
+        "--node", 1, "lock", "data/lock", "--", "sh", "-c", f"cat /proc/{worker_pid}/stat; true")
+    assert result.stdout.rpartition(")")[2].split()[:1] in ([], ["Z"])
+
+
+def test_command_that_ends_during_a_pause_keeps_its_exit_code(cluster, remote_directory, start_cli):
+    process = start_cli(cluster.config_path, "lock", f"{remote_directory}/lock", "--",
+                        "sh", "-c", "echo $$ $PPID; cat")
+    command_pid, parent_pid = map(int, process.stdout.readline().split())
+    os.kill(parent_pid, signal.SIGSTOP)
+    process.stdin.close()
+    wait_until(lambda: has_ended(command_pid))
+    time.sleep(3.5)  # Beyond the lease that it has confirmed.
+    os.kill(parent_pid, signal.SIGCONT)
+    assert process.wait() == 0
+
+
+def test_stopping_node_disconnects_before_its_locks_are_released(start_slow_cluster, connect,
+                                                                 start_worker):
+    cluster, storage = start_slow_cluster()
+    _, worker_pid = start_worker(cluster.config_path, "data/lock")
+    waiter = connect(cluster, 1).open("data", "lock", "rw", "rw").lock_async(0, 1)
+    assert waiter.wait_until_queued()
+    with storage.add_rule("flush", path="*.dead", block=True, max_count=1) as rule:
+        os.kill(cluster.get_node_status(0)["pid"], signal.SIGINT)
+        rule.wait_until_blocked()
+        with contextlib.suppress(TimeoutError, godwit.Error):
+            waiter.result(1)
+        assert get_process_state(worker_pid) in "TZX"

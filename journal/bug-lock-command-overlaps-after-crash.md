@@ -14,3 +14,4 @@ that is another program still needs the fencing token.
 
 **Tests.** `test_next_command_waits_for_holder_that_misses_the_crash` in
 `tests/integration/cli/test_lock_processes.py`.
+`test_other_client_waits_for_holder_that_misses_the_crash` is expected to fail, and shows the case that remains.

@@ -217,13 +217,14 @@ class Channel:
 
     def _cancel(self, call: Call) -> None:
         call.is_cancelled = True
-        if self._calls.get(call.request.id) is not call or call.outcome is not None:
+        is_unanswered = self._calls.get(call.request.id) is call and call.outcome is None
+        if not is_unanswered or call.request.WhichOneof("body") not in ("lock", "open"):
             return
         if not call.is_transmitted:
             call.outcome = messages.Response(status=Status.CANCELLED)
             del self._calls[call.request.id]
             self._reader.wake_all_threads()
-        elif call.request.WhichOneof("body") in ("lock", "open"):
+        else:
             self._start(Call(messages.Request(cancel={"request_id": call.request.id}), self.epoch))
 
     def _undo(self, call: Call) -> None:

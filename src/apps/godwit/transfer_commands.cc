@@ -73,7 +73,9 @@ CommandTask DownloadToPath(const client::File& file, std::filesystem::path path)
 
 CommandTask RunGet(Context& context, const TransferArguments& arguments) {
   const RemotePath source = RemotePath::Parse(arguments.source);
-  std::filesystem::path destination = arguments.destination;
+  // Following that link would replace the file to which standard output is redirected.
+  std::filesystem::path destination =
+      arguments.destination == "/dev/stdout" ? kStandardStream : arguments.destination;
   if (std::error_code ignored_error; is_directory(destination, ignored_error))
     destination /= source.path.empty() ? source.share : source.GetFileName();
   if (arguments.is_recursive) {

@@ -3,11 +3,12 @@
 import errno
 import os
 import signal
+import subprocess
 import time
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import get_program_path, wait_until
 
 MIB = 1 << 20
 
@@ -136,3 +137,13 @@ def test_transfers_resume_while_their_pipe_is_idle(proxy, start_cli, remote_dire
     first_byte = get.stdout.read(1)
     wait_for_resume()
     assert first_byte + get.communicate()[0] == bytes(MIB // 2)
+
+
+def test_get_appends_to_redirected_standard_output(cluster, remote_directory, storage_directory,
+                                                   tmp_path):
+    (storage_directory / "file").write_text("new")
+    (tmp_path / "log").write_text("old ")
+    with (tmp_path / "log").open("a") as log:
+        subprocess.run([get_program_path("godwit"), "--config", cluster.config_path, "get",
+                        f"{remote_directory}/file", "/dev/stdout"], stdout=log, check=True)
+    assert (tmp_path / "log").read_text() == "old new"

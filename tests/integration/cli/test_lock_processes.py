@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import pty
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -76,9 +78,9 @@ def test_command_ends_with_the_node_while_godwit_is_paused(fresh_cluster, start_
     assert process.wait() == 7
 
 
-def test_next_command_waits_for_holder_that_misses_the_crash(fresh_cluster, start_worker,
-                                                             exit_stack):
-    """The holder's connection stays open and silent, as behind a failed network."""
+@pytest.fixture
+def disconnected_worker_pid(fresh_cluster, start_worker, exit_stack):
+    """Of a holder whose node is killed while its connection stays open and silent."""
     host, port = get_node_address(fresh_cluster, 0)
     proxy = TcpProxy((host, port))
     exit_stack.callback(proxy.close)
@@ -88,9 +90,23 @@ def test_next_command_waits_for_holder_that_misses_the_crash(fresh_cluster, star
     _, worker_pid = start_worker(config_path, "data/lock")
     proxy.relays[0].is_suspended = True
     fresh_cluster.kill_node(0)
-    result = fresh_cluster.run_cli(
-        "--node", 1, "lock", "data/lock", "--", "sh", "-c", f"cat /proc/{worker_pid}/stat; true")
+    return worker_pid
+
+
+def test_next_command_waits_for_holder_that_misses_the_crash(fresh_cluster,
+                                                             disconnected_worker_pid):
+    result = fresh_cluster.run_cli("--node", 1, "lock", "data/lock", "--", "sh", "-c",
+                                   f"cat /proc/{disconnected_worker_pid}/stat; true")
     assert result.stdout.rpartition(")")[2].split()[:1] in ([], ["Z"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a proof of death releases locks before the node's lease has ended")
+def test_other_client_waits_for_holder_that_misses_the_crash(fresh_cluster, connect, request):
+    handle = connect(fresh_cluster, 1).open("data", "lock", "rw", "rw", "open_if")
+    worker_pid = request.getfixturevalue("disconnected_worker_pid")
+    handle.lock(0, 1, timeout=30)
+    assert get_process_state(worker_pid) in "TZX"
 
 
 def test_command_that_ends_during_a_pause_keeps_its_exit_code(cluster, remote_directory, start_cli):
@@ -117,3 +133,29 @@ def test_stopping_node_disconnects_before_its_locks_are_released(start_slow_clus
         with contextlib.suppress(TimeoutError, godwit.Error):
             waiter.result(1)
         assert get_process_state(worker_pid) in "TZX"
+
+
+def test_descendants_end_with_the_guard(cluster, remote_directory, start_cli):
+    process = start_cli(cluster.config_path, "lock", f"{remote_directory}/lock", "--",
+                        "sh", "-c", "sleep 60 & echo $! $PPID; wait")
+    worker_pid, guard_pid = map(int, process.stdout.readline().split())
+    os.kill(guard_pid, signal.SIGKILL)
+    assert process.wait() == 128 + signal.SIGKILL
+    assert has_ended(worker_pid)
+
+
+def test_command_gets_the_terminal_and_returns_it(cluster, remote_directory, exit_stack):
+    terminal, device = (exit_stack.enter_context(open(end, "r+b", 0)) for end in pty.openpty())
+    script = '"$@" sh -c "read line; echo got-\\$line; exec sleep 60"; echo code-$?; read line'
+    shell = subprocess.Popen(
+        ["setsid", "--ctty", "sh", "-c", script, "sh", get_program_path("godwit"), "--config",
+         cluster.config_path, "lock", f"{remote_directory}/lock", "--"],
+        stdin=device, stdout=device, stderr=device)
+    exit_stack.callback(shell.kill)
+    for keys, expected_output in [(b"first\n", b"got-first"), (b"\x03", b"code-130")]:
+        terminal.write(keys)
+        output = b""
+        while expected_output not in output:
+            output += terminal.read(100)
+    terminal.write(b"second\n")
+    assert shell.wait(30) == 0

@@ -33,6 +33,16 @@ def connect_through_proxy(exit_stack):
     return start_session
 
 
+@contextlib.contextmanager
+def interrupt_soon():
+    """Ends its block, which must wait, by KeyboardInterrupt."""
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    threading.Timer(0.2, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1]).start()
+    with pytest.raises(KeyboardInterrupt):
+        yield
+    signal.signal(signal.SIGUSR1, previous_handler)
+
+
 def test_handle_block_reports_lost_writes_despite_exception(fresh_cluster, connect):
     session = connect(fresh_cluster, 0)
     with pytest.raises(godwit.SessionLost) as failure:
@@ -100,12 +110,9 @@ def test_interrupted_shared_lock_leaves_exclusive_lock(fresh_cluster, connect):
         connect(fresh_cluster, node_id).open("data", "file", "rw", "rw", "open_if")
         for node_id in (0, 1))
     handle.lock(0, 10)
-    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
     fresh_cluster.pause_node(0)
-    threading.Timer(0.2, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1]).start()
-    with pytest.raises(KeyboardInterrupt):
+    with interrupt_soon():
         handle.lock(0, 10, exclusive=False)
-    signal.signal(signal.SIGUSR1, previous_handler)
     fresh_cluster.resume_node(0)
 
     def count_locks():
@@ -132,6 +139,21 @@ def test_close_waits_for_the_release_through_an_outage(cluster, connect_through_
     client.close()
     assert not is_file_open()
     timer.join()
+
+
+def test_interrupted_close_completes_after_an_outage(cluster, connect_through_proxy, exit_stack,
+                                                     path, is_file_open):
+    proxy, client = connect_through_proxy(cluster)
+    exit_stack.callback(client.close)
+    handle = client.open("data", path, "rw", "rw", "create")
+    proxy.close()
+    proxy.reset_connections()
+    wait_until(lambda: client._channel._connection is None)
+    with interrupt_soon():
+        handle.close()
+    exit_stack.callback(TcpProxy(get_node_address(cluster, 0), ("127.0.0.1", proxy.port)).close)
+    wait_until(lambda: not is_file_open(), 8)
+    client.close()
 
 
 def test_close_raises_if_the_release_is_unconfirmed(cluster, connect_through_proxy, path):

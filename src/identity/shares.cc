@@ -190,6 +190,14 @@ RequestResult<> RemoveShare(Records& records, std::string_view name) {
 RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request) {
   auto share = GetShare(records, request.share());
   if (!share) return Fail(share.error());
+  if (request.kind() != proto::ShareAccessRequest::ANY) {
+    const bool expects_user = request.kind() == proto::ShareAccessRequest::USER;
+    const bool is_user = FindByName(records, kUsers, request.user()).has_value();
+    if (is_user != expects_user && FindAccount(records, request.user())) {
+      return FailRequest(Status::kObjectNameNotFound, "name={:?} is not a {}", request.user(),
+                         expects_user ? "user" : "group");
+    }
+  }
   return MoveToList(records, *share, request.user(), request.access()).map([&] {
     records.PutRecord(kShares, share->name(), *share);
   });

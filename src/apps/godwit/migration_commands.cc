@@ -65,13 +65,18 @@ void PrintOmissions(const Plan& plan, bool needs_action, std::string_view headin
   }
 }
 
+std::string JoinNames(const std::vector<migration::ListEntry>& entries) {
+  std::vector<std::string> names(entries.size());
+  std::ranges::transform(entries, names.begin(), &migration::ListEntry::name);
+  return fmt::to_string(fmt::join(names, ","));
+}
+
 void PrintPlan(const Plan& plan) {
   Table shares = {{"SHARE", "PATH", "GROUP", "GUESTS", "WRITE", "READ"}};
   for (const SharePlan& share : plan.shares) {
     shares.push_back({share.header.section, share.path, share.group,
-                      GetGuestAccessName(share.guest_access),
-                      fmt::to_string(fmt::join(share.write_list, ",")),
-                      fmt::to_string(fmt::join(share.read_list, ","))});
+                      GetGuestAccessName(share.guest_access), JoinNames(share.write_list),
+                      JoinNames(share.read_list)});
   }
   PrintTable(std::move(shares));
   for (const auto& [parameter, range] : plan.ranges) {
@@ -172,14 +177,15 @@ class Applier {
   }
 
   // One request per name, so that an unknown one does not keep the others out.
-  Task<> ApplyList(const migration::Parameter& header, std::vector<std::string>& names,
+  Task<> ApplyList(const migration::Parameter& header, std::vector<migration::ListEntry>& entries,
                    proto::ShareAccessRequest::Access access) {
-    for (std::string& name : std::exchange(names, {})) {
+    for (migration::ListEntry& entry : std::exchange(entries, {})) {
       AdminRequest request;
       request.mutable_share_access()->set_share(header.section);
-      request.mutable_share_access()->set_user(name);
+      request.mutable_share_access()->set_user(entry.name);
+      request.mutable_share_access()->set_kind(entry.kind);
       request.mutable_share_access()->set_access(access);
-      if (co_await TryChange(request, header)) names.push_back(std::move(name));
+      if (co_await TryChange(request, header)) entries.push_back(std::move(entry));
     }
   }
 

@@ -40,6 +40,7 @@ def parse_shares(output):
     ("valid users = a|read list = @g|read only = no", "", "a", "no"),
     ("read list = &netgroup|read only = no|guest ok = yes", "", "*", "yes"),
     ("valid users = @g|write list = a", "", "g", "no"),
+    ("valid users = @g|write list = g", "", "g", "no"),
     ("valid users = %U *|read only = no", "", "", "no"),
 ])
 def test_lists_never_allow_more_than_in_samba(lines, write_list, read_list, guests):
@@ -77,6 +78,41 @@ def test_share_with_another_restriction_needs_consent(line):
     text = f"[global]\n{line}\n[s]\npath = /s"
     assert parse_shares(run_plan(text).stdout) == {}
     assert "s" in parse_shares(run_plan(text, "--ignore", line.split(" =")[0]).stdout)
+
+
+def test_copy_keeps_the_lines_that_precede_it():
+    text = """
+        [first]|path = /first|read only = no|guest ok = yes
+        [second]|path = /second|write list = b
+        [own]|path = /own|valid users = a|read only = yes|copy = first
+        [twice]|path = /twice|copy = first|copy = second
+        [restricted]|veto files = /*.key/|copy = first"""
+    shares = parse_shares(run_plan(text.replace("|", "\n")).stdout)
+    assert {name: (share["PATH"], share["WRITE"], share["READ"], share["GUESTS"])
+            for name, share in shares.items() if name not in ("first", "second")} == {
+        "own": ("/own", "", "a", "no"), "twice": ("/twice", "b", "*", "no")}
+
+
+@pytest.mark.parametrize("text", [
+    "[s]|path = /s|-valid = no",
+    "smb encrypt = required|[s]|path = /s|smb encrypt = desired",
+    "hosts deny = 10.|[s]|path = /s|hosts deny =",
+    "[s]|path = /s|[global]|hosts allow = 10.",
+    "[s]|path = /s|[global]|include = registry"])
+def test_share_cannot_lift_a_restriction_of_the_server(text):
+    assert parse_shares(run_plan(text.replace("|", "\n")).stdout) == {}
+
+
+def test_apply_tells_users_from_groups(start_cluster):
+    cluster = start_cluster(1)
+    (cluster.directory / "storage/s").mkdir()
+    cluster.run_cli("user", "import", "-", input="name,groups\nalice,staff\nbob,payroll")
+    text = f"[s]\npath = {cluster.directory}/storage/s\nvalid users = payroll @bob alice @staff"
+    result = cluster.run_cli("migrate", "apply", "-", input=text, check=False)
+    shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert [sorted(share["read_list"]) for share in shares if share["name"] == "s"] == [
+        ["alice", "staff"]]
+    assert result.returncode == 9 and '"payroll" is not a user' in result.stdout
 
 
 def test_spelling_does_not_change_the_plan():

@@ -69,7 +69,8 @@ std::string_view ResolveSynonym(std::string_view key) {
 
 bool IsShareParameter(std::string_view key) {
   return HasKey(
-      "path readonly guestok validusers readlist writelist forcegroup available printable", key);
+      "path readonly guestok validusers readlist writelist forcegroup available -valid printable",
+      key);
 }
 
 bool CanRestrictAccess(std::string_view key) {
@@ -77,6 +78,10 @@ bool CanRestrictAccess(std::string_view key) {
       "hostsallow hostsdeny invalidusers vetofiles dontdescend serversmbencrypt include vfsobjects "
       "preexecclose rootpreexecclose",
       key);
+}
+
+bool AppliesToServer(std::string_view key) {
+  return HasKey("hostsallow hostsdeny serversmbencrypt include", key);
 }
 
 bool RestrictsAccess(const Parameter& parameter) {

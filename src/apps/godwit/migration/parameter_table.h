@@ -16,6 +16,8 @@ bool IsShareParameter(std::string_view key);
 // Returns whether some value of the parameter limits access in a way that no share's lists can.
 bool CanRestrictAccess(std::string_view key);
 bool RestrictsAccess(const Parameter& parameter);
+// Returns whether the global value applies to every share, whatever the share's own is.
+bool AppliesToServer(std::string_view key);
 
 // Returns why a parameter is not carried over, and what replaces it.
 std::string_view ExplainOmission(const Parameter& parameter);

@@ -58,11 +58,12 @@ class Planner {
 
   CommandResult AddParameter(const Parameter& parameter) {
     const bool is_global = parameter.section == kGlobalSection;
-    ShareParameters& parameters = is_global ? defaults_ : FindOrAddShare(parameter).parameters;
+    Share* share = is_global ? nullptr : &FindOrAddShare(parameter);
+    ShareParameters& parameters = is_global ? defaults_ : share->parameters;
     if (parameter.IsHeader()) return {};
     const std::string key(ResolveSynonym(parameter.key));
-    const bool is_flag =
-        key == "readonly" || key == "guestok" || key == "available" || key == "printable";
+    const bool is_flag = key == "readonly" || key == "guestok" || key == "available" ||
+                         key == "-valid" || key == "printable";
     if (is_flag && !ParseBoolean(parameter).has_value()) return FailValue(parameter, "yes or no");
 
     if (options_.ignored_keys.contains(key)) {
@@ -72,7 +73,10 @@ class Planner {
     } else if (key == "copy" && !is_global) {
       const auto source = share_indexes_.find(identity::FoldName(parameter.value));
       if (source == share_indexes_.end()) return FailValue(parameter, "an earlier share's name");
-      parameters = shares_[source->second].parameters;
+      // The share's own lines stay, also those that precede this one.
+      ShareParameters copied = shares_[source->second].parameters;
+      std::erase_if(parameters, [&](const auto& entry) { return !share->IsOwn(*entry.second); });
+      parameters.merge(copied);
     } else if (is_global && key.starts_with(kIdMapPrefix) && absl::StrContains(key, ':')) {
       const std::size_t end = key.find(':');
       const std::string domain = key.substr(kIdMapPrefix.size(), end - kIdMapPrefix.size());
@@ -98,6 +102,10 @@ class Planner {
 
  private:
   struct Share {
+    bool IsOwn(const Parameter& parameter) const {
+      return identity::FoldName(parameter.section) == identity::FoldName(header->section);
+    }
+
     const Parameter* header;
     ShareParameters parameters;
   };
@@ -127,6 +135,16 @@ class Planner {
     return rules;
   }
 
+  const Parameter* FindRestriction(const ShareParameters& parameters) const {
+    for (const auto& [key, parameter] : parameters) {
+      if (RestrictsAccess(*parameter)) return parameter;
+    }
+    for (const auto& [key, parameter] : globals_) {
+      if (AppliesToServer(key) && RestrictsAccess(*parameter)) return parameter;
+    }
+    return nullptr;
+  }
+
   void PlanShare(const Share& share, const NameRules& rules) {
     const auto& [header, parameters] = share;
     const std::string name = identity::FoldName(header->section);
@@ -135,7 +153,9 @@ class Planner {
     if (name == "printers" || GetFlag(parameters, "printable", false)) {
       return Omit(*header, "Godwit serves no printers");
     }
-    if (!GetFlag(parameters, "available", true)) return Omit(*header, "it is not available");
+    if (!GetFlag(parameters, "available", true) || !GetFlag(parameters, "-valid", true)) {
+      return Omit(*header, "it is not available");
+    }
     if (name == "homes" || absl::StrContains(path, '%')) {
       return Omit(*header,
                   "a share has one fixed path; export the parent directory, and protect each "
@@ -143,8 +163,7 @@ class Planner {
                   /*needs_action=*/true);
     }
     if (!path.starts_with('/')) return Omit(*header, "it has no absolute path", true);
-    for (const auto& [key, parameter] : parameters) {
-      if (!RestrictsAccess(*parameter)) continue;
+    if (const Parameter* parameter = FindRestriction(parameters)) {
       return Omit(*header,
                   fmt::format("without `{0}` it would allow more than Samba does; replace that "
                               "restriction, then add --ignore {0:?}",
@@ -156,9 +175,9 @@ class Planner {
     PlanShareLists(parameters, GetFlag(parameters, "readonly", true), rules, plan, plan_.omissions);
     // The guest account is an ordinary user to Samba's lists.
     if (GetFlag(parameters, "guestok", false) && GetValue(globals_, "restrictanonymous") != "2") {
-      if (std::ranges::count(plan.write_list, identity::kEveryUser) > 0) {
+      if (std::ranges::count(plan.write_list, identity::kEveryUser, &ListEntry::name) > 0) {
         plan.guest_access = GuestAccess::kWrite;
-      } else if (std::ranges::count(plan.read_list, identity::kEveryUser) > 0) {
+      } else if (std::ranges::count(plan.read_list, identity::kEveryUser, &ListEntry::name) > 0) {
         plan.guest_access = GuestAccess::kRead;
       } else {
         Omit(*FindParameter(parameters, "guestok"),

@@ -19,11 +19,16 @@ struct Options {
 
 enum class GuestAccess : std::uint8_t { kNone, kRead, kWrite };
 
+struct ListEntry {
+  std::string name;
+  proto::ShareAccessRequest::Kind kind = proto::ShareAccessRequest::ANY;
+};
+
 struct SharePlan {
   Parameter header;
   std::string path;
-  std::vector<std::string> write_list;
-  std::vector<std::string> read_list;
+  std::vector<ListEntry> write_list;
+  std::vector<ListEntry> read_list;
   GuestAccess guest_access = GuestAccess::kNone;
   std::string group;  // Empty to keep the default.
 };

@@ -13,19 +13,30 @@ namespace {
 
 constexpr std::string_view kGroupPrefixes = "@+&";
 
-struct Principal {
-  std::string name;
-  bool may_be_group = false;
+using Request = proto::ShareAccessRequest;
+
+struct Principal : ListEntry {
+  std::pair<std::string, Request::Kind> GetKey() const { return {identity::FoldName(name), kind}; }
 };
 
-struct NameList {
-  bool HasName(const Principal& principal) const {
-    return principals.contains(identity::FoldName(principal.name));
-  }
+// To Samba a name without a prefix is only a user, and one with a prefix only a group.
+Request::Kind GetKind(std::string_view element) {
+  if (element.starts_with("S-1-")) return Request::ANY;
+  return kGroupPrefixes.find(element.front()) == std::string_view::npos ? Request::USER
+                                                                        : Request::GROUP;
+}
 
-  const Parameter* parameter = nullptr;         // Null if the list is absent or empty.
-  std::map<std::string, Principal> principals;  // By folded name.
-  bool has_unknown_members = false;             // It has a group, or an entry that was omitted.
+// True for a group, and for a domain's user, which has several spellings.
+bool MayHaveOtherNames(const Principal& principal) {
+  return principal.kind != Request::USER || absl::StrContains(principal.name, '\\');
+}
+
+struct NameList {
+  bool HasName(const Principal& principal) const { return principals.contains(principal.GetKey()); }
+
+  const Parameter* parameter = nullptr;  // Null if the list is absent or empty.
+  std::map<std::pair<std::string, Request::Kind>, Principal> principals;
+  bool has_unknown_members = false;  // It has a group, or an entry that was omitted.
 };
 
 NameList ReadNameList(const ShareParameters& parameters, std::string_view key,
@@ -45,10 +56,9 @@ NameList ReadNameList(const ShareParameters& parameters, std::string_view key,
       list.has_unknown_members = true;
       continue;
     }
-    const bool may_be_group = kGroupPrefixes.find(element.front()) != std::string_view::npos ||
-                              absl::StrContains(name, '\\') || name.starts_with("S-1-");
-    list.principals[identity::FoldName(name)] = {name, may_be_group};
-    list.has_unknown_members |= may_be_group;
+    const Principal principal{{name, GetKind(element)}};
+    list.principals[principal.GetKey()] = principal;
+    list.has_unknown_members |= MayHaveOtherNames(principal);
   }
   return list;
 }
@@ -71,9 +81,9 @@ void PlanShareLists(const ShareParameters& parameters, bool is_read_only, const 
   const NameList readers = ReadNameList(parameters, "readlist", share_name, rules, omissions);
   const NameList writers = ReadNameList(parameters, "writelist", share_name, rules, omissions);
   if (valid.parameter == nullptr) {
-    const std::string every_user(identity::kEveryUser);
+    const Principal every_user{{std::string(identity::kEveryUser)}};
     valid.principals = writers.principals;
-    valid.principals[every_user] = {every_user, /*may_be_group=*/true};
+    valid.principals[every_user.GetKey()] = every_user;
   }
   const auto omit_write_access = [&](const NameList& list, const Principal& principal,
                                      std::string_view cause) {
@@ -84,16 +94,16 @@ void PlanShareLists(const ShareParameters& parameters, bool is_read_only, const 
                          /*needs_action=*/true});
   };
 
-  for (const auto& [folded_name, principal] : valid.principals) {
+  for (const auto& [key, principal] : valid.principals) {
     bool can_write = writers.HasName(principal);
     if (!can_write && !is_read_only && !readers.HasName(principal)) {
-      const bool may_overlap = principal.may_be_group || readers.has_unknown_members;
+      const bool may_overlap = MayHaveOtherNames(principal) || readers.has_unknown_members;
       can_write = readers.parameter == nullptr || !may_overlap;
       if (!can_write) omit_write_access(readers, principal, "this list may overlap it");
     }
-    (can_write ? share.write_list : share.read_list).push_back(principal.name);
+    (can_write ? share.write_list : share.read_list).push_back(principal);
   }
-  for (const auto& [folded_name, principal] : writers.principals) {
+  for (const auto& [key, principal] : writers.principals) {
     if (valid.HasName(principal)) continue;
     omit_write_access(writers, principal, "`valid users` does not name it");
   }

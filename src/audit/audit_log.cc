@@ -51,6 +51,7 @@ void AuditLog::RecordEvent(Event event) {
     work_.NotifyAll();
   } else {
     environment_.counters.Increment("audit.events_dropped");
+    if (!first_loss_time_) first_loss_time_ = environment_.scheduler.GetWallTime();
     ScheduleSync();
   }
 }
@@ -140,10 +141,12 @@ void AuditLog::QueueGapEvent() {
     if (count == 0) return;
     events_.push_back({.type = kGapType,
                        .detail = fmt::format("{} {}", std::exchange(count, 0), description),
-                       .time = environment_.scheduler.GetWallTime()});
+                       .time = environment_.scheduler.GetWallTime(),
+                       .since = first_loss_time_});
   };
   queue_count(dropped_count_, "events were dropped, because the storage did not take them");
   queue_count(suppressed_count_, "failed or anonymous logons were omitted");
+  first_loss_time_.reset();
 }
 
 }  // namespace godwit::audit

@@ -55,6 +55,7 @@ class AuditLog {
   std::size_t unsynced_size_ = 0;  // Of the earlier events.
   std::uint64_t dropped_count_ = 0;
   std::uint64_t suppressed_count_ = 0;
+  std::optional<WallTime> first_loss_time_;  // Of the events in these two counts.
   Time anonymous_window_end_;
   int anonymous_count_ = 0;  // In the current window.
   WaitQueue work_;

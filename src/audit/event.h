@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,8 @@ struct Event {
   std::string detail;
   Status status = Status::kSuccess;
   WallTime time;  // AuditLog sets it.
+  // A gap lasts from then until `time`. Without it, any earlier event can be missing.
+  std::optional<WallTime> since;
 };
 
 }  // namespace godwit::audit

@@ -55,6 +55,7 @@ std::string EncodeEvent(NodeId node, const Event& event) {
   add_field("path", absl::StrReplaceAll(event.path, {{"\\", "/"}}));
   add_field("new_path", absl::StrReplaceAll(event.new_path, {{"\\", "/"}}));
   add_field("detail", event.detail);
+  if (event.since) line["since"] = FormatTime(*event.since);
   if (event.status != Status::kSuccess) line["status"] = GetStatusName(event.status);
   return serialize(line) + '\n';
 }

@@ -17,7 +17,7 @@ inline constexpr char kDirectoryName[] = "audit";  // In the cluster directory.
 
 // The last line of a segment, unless it is still written or its writer has crashed.
 inline constexpr std::string_view kEndType = "segment_end";
-// Says which events the log lacks. Every query returns those of its time range.
+// Says which events the log lacks. Every query returns those that overlap its time range.
 inline constexpr std::string_view kGapType = "gap";
 
 // Bounds a line, in which a byte of a field can take six.

@@ -1,14 +1,16 @@
 #include "audit/log_reader.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "audit/log_format.h"
 #include "files/names.h"
+#include "identity/names.h"
 
 namespace godwit::audit {
 namespace {
@@ -21,13 +23,26 @@ std::string GetField(const boost::json::object& line, const char* key) {
   return value != nullptr && value->is_string() ? std::string(value->get_string()) : "";
 }
 
-// The result ends in '/', so it is a prefix of exactly the results for the paths below it.
+// Takes SHARE/PATH as a client has spelled it. The result ends in '/', so it is a prefix of exactly
+// the results for the paths below it.
 std::string FoldPath(const std::string& path) {
-  std::string folded;
+  std::vector<std::string> names;
   for (const auto name : absl::StrSplit(path, absl::ByAnyChar("/\\"), absl::SkipEmpty())) {
-    folded += files::FoldName(std::string(name)) + '/';
+    if (names.empty()) {
+      names.push_back(identity::FoldName(std::string(name)) + '/');
+    } else if (name == "..") {
+      if (names.size() > 1) names.pop_back();
+    } else if (name != ".") {
+      names.push_back(files::FoldName(std::string(name)) + '/');
+    }
   }
-  return folded;
+  return absl::StrJoin(names, "");
+}
+
+// The name of a failed logon can be invalid, and then has no folded form.
+std::string FoldUser(std::string_view name) {
+  const std::string folded = identity::FoldName(identity::RemoveLocalDomain(name).value_or(name));
+  return folded.empty() ? files::FoldName(name) : folded;
 }
 
 class Filter {
@@ -35,21 +50,25 @@ class Filter {
   explicit Filter(const proto::AuditQueryRequest& query)
       : query_(query),
         path_(FoldPath(query.path())),
-        user_(files::FoldName(query.user())),
+        user_(FoldUser(query.user())),
         since_(FormatTime(WallTime(Duration(query.since())))),
         until_(
             FormatTime(query.has_until() ? WallTime(Duration(query.until())) : WallTime::max())) {}
 
   bool IsTooOld(const std::string& time) const { return time < since_; }
 
+  bool Overlaps(const std::string& start_time, const std::string& end_time) const {
+    return !IsTooOld(end_time) && start_time <= until_;
+  }
+
   bool Matches(const boost::json::object& line) const {
     const std::string time = GetField(line, "time");
     const std::string type = GetField(line, "type");
-    if (IsTooOld(time) || time > until_ || type == kEndType) return false;
-    if (type == kGapType) return true;
+    if (type == kGapType) return Overlaps(GetField(line, "since"), time);
+    if (!Overlaps(time, time) || type == kEndType) return false;
     return (query_.type().empty() || type == query_.type()) &&
-           (user_.empty() || user_ == files::FoldName(GetField(line, "user")) ||
-            user_ == GetField(line, "sid")) &&
+           (user_.empty() || user_ == FoldUser(GetField(line, "user")) ||
+            user_ == FoldUser(GetField(line, "sid"))) &&
            (path_.empty() || MatchesPath(line, "path") || MatchesPath(line, "new_path"));
   }
 
@@ -68,31 +87,32 @@ class Filter {
   std::string until_;
 };
 
-// Omits those that cannot have a match. A segment ends before its node's next one starts.
-std::vector<Segment> SelectSegments(std::vector<Segment> segments, const Filter& filter,
-                                    const std::string& first_name) {
-  std::vector<Segment> selected;
-  std::set<NodeId> complete_nodes;
-  for (Segment& segment : segments) {
-    if (complete_nodes.contains(segment.writer.id)) continue;
-    if (filter.IsTooOld(segment.start_time)) complete_nodes.insert(segment.writer.id);
-    if (first_name.empty() || segment.GetName() <= first_name)
-      selected.push_back(std::move(segment));
+struct SelectedSegment : Segment {
+  std::string end_time;  // The start of its node's next segment.
+};
+
+// Omits those that cannot have a match.
+std::vector<SelectedSegment> SelectSegments(const std::vector<Segment>& segments,
+                                            const Filter& filter, const std::string& first_name) {
+  std::vector<SelectedSegment> selected;
+  std::map<NodeId, std::string> next_start_times;
+  for (const Segment& segment : segments) {
+    std::string& next_start_time =
+        next_start_times.try_emplace(segment.writer.id, FormatTime(WallTime::max())).first->second;
+    if (filter.IsTooOld(next_start_time)) continue;
+    if (first_name.empty() || segment.GetName() <= first_name) {
+      selected.push_back({segment, next_start_time});
+    }
+    next_start_time = segment.start_time;
   }
   return selected;
-}
-
-boost::json::object MakeGap(const Segment& segment, const std::string& time, const char* detail) {
-  return {{"time", time},
-          {"node", ToInteger(segment.writer.id)},
-          {"type", kGapType},
-          {"detail", detail}};
 }
 
 // Scans the lines of one segment that end before an offset.
 class PageScanner {
  public:
-  PageScanner(const Segment& segment, const Filter& filter, proto::AuditQueryResponse& response)
+  PageScanner(const SelectedSegment& segment, const Filter& filter,
+              proto::AuditQueryResponse& response)
       : segment_(segment), filter_(filter), response_(response), last_time_(segment.start_time) {}
 
   // Returns the offset before which further matches can be.
@@ -118,8 +138,7 @@ class PageScanner {
   // For the last page of a segment whose writer has exited.
   void CheckEnd() {
     if (last_type_ == kEndType) return;
-    AddIfMatching(
-        MakeGap(segment_, last_time_, "the node has crashed, so its last events may be missing"));
+    AddGap("the node has crashed, so its last events may be missing");
   }
 
  private:
@@ -131,15 +150,24 @@ class PageScanner {
       last_type_ = GetField(value.get_object(), "type");
       AddIfMatching(value.get_object());
     } else if (std::exchange(last_type_, kGapType) != kGapType) {
-      AddIfMatching(MakeGap(segment_, last_time_, "lines of the log are damaged"));
+      AddGap("lines of the log are damaged");
     }
+  }
+
+  // The missing events follow the last line, by any time up to the segment's end.
+  void AddGap(const char* detail) {
+    if (!filter_.Overlaps(last_time_, segment_.end_time)) return;
+    response_.add_lines(serialize(boost::json::object{{"time", last_time_},
+                                                      {"node", ToInteger(segment_.writer.id)},
+                                                      {"type", kGapType},
+                                                      {"detail", detail}}));
   }
 
   void AddIfMatching(const boost::json::object& line) {
     if (filter_.Matches(line)) response_.add_lines(serialize(line));
   }
 
-  const Segment& segment_;
+  const SelectedSegment& segment_;
   const Filter& filter_;
   proto::AuditQueryResponse& response_;
   std::string last_time_;
@@ -150,14 +178,14 @@ SystemResult<proto::AuditQueryResponse> ReadPage(FileSystem& file_system, Descri
                                                  const proto::AuditQueryRequest& query,
                                                  std::span<const Member> members) {
   const Filter filter(query);
-  const auto segments = ListSegments(file_system, directory).map([&](std::vector<Segment> all) {
-    return SelectSegments(std::move(all), filter, query.position().segment());
+  const auto segments = ListSegments(file_system, directory).map([&](const auto& all) {
+    return SelectSegments(all, filter, query.position().segment());
   });
   if (!segments) return Fail(segments.error());
   proto::AuditQueryResponse response;
   if (segments->empty()) return response;
 
-  const Segment& segment = segments->front();
+  const SelectedSegment& segment = segments->front();
   const auto opened = file_system.OpenFile(directory, segment.GetName(), OpenMode::kRead);
   if (!opened) return Fail(opened.error());
   const ScopedDescriptor file(file_system, *opened);

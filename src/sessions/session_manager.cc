@@ -14,6 +14,10 @@ constexpr Duration kServingClockInterval = 100ms;
 constexpr Duration kAnswerDeliveryTime = 1s;
 constexpr std::size_t kSecretSize = 16;
 
+Task<> CloseRevokedHandle(SessionPointer session, HandleId id) {
+  std::ignore = co_await session->ForceClose(id);
+}
+
 }  // namespace
 
 SessionManager::SessionManager(const Context& context, Dependencies dependencies)
@@ -76,8 +80,10 @@ Task<> SessionManager::RevokeSession(SessionPointer session) {
     revocation_order_.pop_front();
   }
   // An administrator's own request, such as a restore, can remove it. The answer is delivered
-  // first.
+  // first, but its handles end now, and no share admits it any more.
   if (session->admin_request_count_ > 0) {
+    for (const HandleId id : session->ListHandleIds())
+      tasks_.Spawn(CloseRevokedHandle(session, id));
     while (session->admin_request_count_ > 0) co_await session->state_change_.Wait();
     co_await SleepFor(context_.environment.scheduler, kAnswerDeliveryTime);
   }
@@ -97,15 +103,20 @@ Task<Result<User, AdminError>> SessionManager::AuthenticateWithTicket(std::strin
   co_return Fail(AdminError{Status::kLogonFailure, std::move(logon.error())});
 }
 
+Task<Result<access::TokenPointer>> SessionManager::GetShareToken(User user, std::string share) {
+  const auto options = co_await context_.policy.AuthorizeShare(user, std::move(share));
+  co_return options.map(&files::TreeOptions::token);
+}
+
 void SessionManager::ReportLogonFailure(std::string_view protocol, const LogonAttempt& attempt,
-                                        std::string_view cause) {
+                                        std::string_view cause, Status status) {
   constexpr std::size_t kMaxLoggedNameSize = 64;
   context_.environment.counters.Increment("sessions.logon_failures");
   context_.policy.RecordEvent({.type = "logon",
                                .user = attempt.name.substr(0, kMaxLoggedNameSize),
                                .client_address = attempt.client_address,
                                .detail = std::string(cause),
-                               .status = Status::kLogonFailure});
+                               .status = status});
   context_.environment.logger.info("{} logon failed: user={:?} client={}{}", protocol,
                                    attempt.name.substr(0, kMaxLoggedNameSize),
                                    attempt.client_address,
@@ -122,9 +133,15 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   if (!IsServing() || redirect_resolver.FindRedirectTarget(attachment.server_address)) {
     return Fail(Status::kRetry);
   }
-  if (!context_.policy.IsUserActive(user)) return Fail(Status::kLogonFailure);
+  const auto refuse_logon = [&](std::string_view cause, Status status) {
+    ReportLogonFailure("authenticated", {user.name, attachment.client_address}, cause, status);
+    return Fail(status);
+  };
+  if (!context_.policy.IsUserActive(user)) {
+    return refuse_logon("the user was removed or disabled", Status::kLogonFailure);
+  }
   if (!ResourceCharge(context_.budget, user).CheckAvailable(Resource::kSessions, 1)) {
-    return Fail(Status::kInsufficientResources);
+    return refuse_logon("the user has too many sessions", Status::kInsufficientResources);
   }
   SessionPointer session = AddSession(id ? *id : GenerateSessionId(), std::move(user));
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);

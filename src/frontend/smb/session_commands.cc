@@ -30,15 +30,23 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   ClientConnection& connection = exchange.connection;
   ServerContext& server = connection.GetServer();
   SmbSession& session = *exchange.chain.session;
+  const auto refuse_logon = [&](std::string_view cause) {
+    server.sessions.ReportLogonFailure("SMB",
+                                       {step.user->name, connection.GetAttachment().client_address},
+                                       cause, Status::kAccessDenied);
+    return Status::kAccessDenied;
+  };
   // A reauthentication keeps the keys, and cannot change the user.
   if (session.core) {
-    co_return session.core->Reauthenticate(*step.user) ? Status::kSuccess : Status::kAccessDenied;
+    co_return session.core->Reauthenticate(*step.user)
+        ? Status::kSuccess
+        : refuse_logon("the session has another user");
   }
   const bool is_guest = step.user->IsGuest();
   const Negotiation& negotiation = connection.GetNegotiation();
   const bool can_encrypt = !is_guest && negotiation.CanEncrypt();
   if (server.options.encryption_mode == EncryptionMode::kRequired && !can_encrypt) {
-    co_return Status::kAccessDenied;
+    co_return refuse_logon("the client cannot encrypt, which smb.encryption requires");
   }
   // A client that has lost a connection names its old session, whose locks would otherwise remain
   // until that session's node notices the loss too.

@@ -1,0 +1,71 @@
+"""A query of the audit log shows every event of its subject and period, or a gap."""
+
+import datetime
+import unicodedata
+
+from local_cluster import wait_until
+from smb.raw_client import RawClient, Status
+from test_audit import query_log, wait_for_events
+
+
+def get_time():
+    return datetime.datetime.now(datetime.timezone.utc).isoformat()
+
+
+def list_types(cluster, *arguments):
+    return {event["type"] for event in query_log(cluster, *arguments)}
+
+
+def test_every_spelling_of_a_path_or_user_matches(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "add", "büro", cluster.share_directory, "--write", "*")
+    session = connect(cluster)
+    session.mkdir("büro", "hr")
+    for name, share, path in [("a", "büro", "./hr/a"), ("b", "büro", "public/../hr/b"),
+                              ("c", unicodedata.normalize("NFD", "BÜRO"), "hr/c")]:
+        session.open("büro", f"hr/{name}", "w", disposition="create").close()
+        session.delete(share, path)
+    [sid] = {event["sid"] for event in wait_for_events(cluster, 3, "--type", "delete")}
+    for name in "abc":
+        assert list_types(cluster, f"büro/hr/{name}", "--type", "delete") == {"delete"}
+    assert not query_log(cluster, "büro/public", "--type", "delete")
+    for user in ["GODWIT\\admin", "Admin@godwit", sid]:
+        assert len(query_log(cluster, "--user", user, "--type", "delete")) == 3
+
+
+def test_removed_events_are_a_gap_in_their_own_period(start_cluster, connect):
+    cluster = start_cluster(1, arguments=["--set", "audit.max_size_mib=1"])
+    session = connect(cluster)
+    session.open("data", "plan", "w", disposition="create").close()
+    session.delete("data", "plan")
+    wait_for_events(cluster, 1, "data/plan")
+    end_time = get_time()
+    prefix = "./" * 1000
+    session.open("data", "0", "w", disposition="create").close()
+    for index in range(500):  # About 2 MiB of events.
+        session.rename("data", f"{prefix}{index}", f"{prefix}{index + 1}")
+    wait_until(lambda: list_types(cluster, "data/plan") == {"gap"})
+    assert list_types(cluster, "data/plan", "--until", end_time) == {"gap"}
+
+
+def test_crash_is_a_gap_from_the_last_event_until_the_restart(start_cluster):
+    cluster = start_cluster(2)
+    wait_for_events(cluster, 2, "--type", "node_start")
+    cluster.kill_node(0)
+    wait_until(lambda: cluster.get_active_node_ids() == {1})
+    crash_time = get_time()
+    assert list_types(cluster, "data", "--since", crash_time) == {"gap"}
+    cluster.start_node(0)
+    wait_for_events(cluster, 1, "--type", "node_start", "--since", crash_time)
+    assert list_types(cluster, "data", "--since", crash_time) == {"gap"}
+    wait_until(lambda: not list_types(cluster, "data", "--since", get_time()))
+
+
+def test_refused_logon_with_the_right_password_is_recorded(start_cluster):
+    cluster = start_cluster(1, arguments=["--set", "smb.encryption=required"])
+    cluster.run_cli("user", "add", "erik", input="secret")
+    client = RawClient(cluster.get_node_status(0)["smb_address"])
+    assert client.log_on("erik", "secret") == Status.ACCESS_DENIED
+    client.close()
+    [event] = wait_for_events(cluster, 1, "--user", "erik", "--type", "logon")
+    assert event["status"] == "ACCESS_DENIED" and "encrypt" in event["detail"]

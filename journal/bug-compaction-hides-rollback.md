@@ -14,6 +14,9 @@ The node that finds a rollback also reports it in the cluster directory, which s
 keeps the recovery from running on an older replica. What was committed to the rolled-back log before that goes into a backup; it used
 to be discarded.
 
+The first version wrote these files through the record loop's storage, which blocks writes until the node has a lease, so a joiner hung. They go through the
+control loop's.
+
 **Not fixable here.** A replica is written 0.1 s after a commit. If all nodes crash within that time and the storage is then reverted, no
 copy exists. The commit was synced to the storage as promised, and the revert loses the files saved in that time as well.
 

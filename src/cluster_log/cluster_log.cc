@@ -23,12 +23,13 @@ LogError DescribeCompactedEntry(LogErrorCode code, LogIndex index, LogIndex snap
 
 // Reads no entry if the tail has not moved, because a batch without a header is read whole.
 LogResult<Cursor> AdvanceCursor(const EntryReader& reader, Cursor cursor, LogIndex start_index) {
-  const auto tail_index = reader.FindTail(start_index);
+  const auto tail_index =
+      cursor.was_tail ? reader.FindTail(start_index) : reader.FindListedTail(start_index);
   if (!tail_index) return Fail(tail_index.error());
-  if (*tail_index == cursor.tail_index) return cursor;
+  if (*tail_index == cursor.tail_index) return Cursor{*tail_index, cursor.state_index, true};
   const auto latest = reader.ReadLatestState(*tail_index);
   if (!latest) return Fail(latest.error());
-  return Cursor{*tail_index, latest->index};
+  return Cursor{*tail_index, latest->index, true};
 }
 
 LogResult<StateChanges> CollectStateChanges(const EntryReader& reader, Cursor cursor,
@@ -70,7 +71,7 @@ auto ClusterLog::ReadFromStart(LogIndex known_index, Read read) {
   }
 }
 
-LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id) {
+LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id, NodeModes modes) {
   for (const std::string_view name :
        {kEntryDirectory, kSnapshotDirectory, kTemporaryDirectory, kIncarnationDirectory}) {
     const auto created = Directory::OpenOrCreate(file_system_, cluster_directory_, name);
@@ -81,8 +82,9 @@ LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id) {
   if (*snapshot_index > 0) return {};
   const auto entries = Directory::Open(file_system_, cluster_directory_, kEntryDirectory);
   if (!entries) return Fail(entries.error());
-  const auto file = StagedFile::Create(file_system_, cluster_directory_,
-                                       EncodeState({}, {.cluster_id = cluster_id}));
+  const auto file = StagedFile::Create(
+      file_system_, cluster_directory_,
+      EncodeState({}, {.cluster_id = cluster_id, .view = {.modes = std::move(modes)}}));
   if (!file) return Fail(file.error());
   auto published = file->PublishAs(*entries, "0");
   if (!published && published.error().code == LogErrorCode::kConflict) return {};
@@ -91,7 +93,7 @@ LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id) {
 
 LogResult<ClusterState> ClusterLog::ReadState() {
   return ReadFromStart(0, [](const EntryReader& reader, LogIndex start_index) {
-    return reader.FindTail(start_index)
+    return reader.FindListedTail(start_index)
         .and_then([&](LogIndex tail_index) { return reader.ReadLatestState(tail_index); })
         .and_then([&](StateReference state) { return reader.ReadStateEntry(state.index); })
         .map([](LinkedEntry linked) {
@@ -107,7 +109,7 @@ LogResult<StateChanges> ClusterLog::ReadStateChanges(Cursor cursor) {
 }
 
 LogResult<LogIndex> ClusterLog::FindTailIndex(LogIndex known_index) {
-  return ReadFromStart(known_index, std::mem_fn(&EntryReader::FindTail));
+  return ReadFromStart(known_index, std::mem_fn(&EntryReader::FindListedTail));
 }
 
 LogResult<std::optional<Entry>> ClusterLog::ReadEntry(LogIndex index) {
@@ -153,7 +155,8 @@ LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, Cluste
   for (state.index = base.index;;) {
     const auto cursor =
         ReadFromStart(state.index, [&](const EntryReader& reader, LogIndex start_index) {
-          return AdvanceCursor(reader, {base.index, base.index}, start_index);
+          const bool is_retry = state.index != base.index;
+          return AdvanceCursor(reader, {base.index, base.index, is_retry}, start_index);
         });
     if (!cursor) return Fail(cursor.error());
     if (cursor->state_index != base.index)

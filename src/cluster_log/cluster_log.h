@@ -18,6 +18,7 @@ class StagedFile;
 struct Cursor {
   LogIndex tail_index = 0;
   LogIndex state_index = 0;
+  bool was_tail = false;  // Otherwise a lost file can follow `tail_index`, and the read lists.
 };
 
 struct StateChanges {
@@ -42,7 +43,7 @@ class ClusterLog {
 
   // Initializes the cluster directory, which must exist. Leaves an existing cluster unchanged.
   // A daemon never calls this: it could not tell a new cluster from unmounted storage.
-  LogResult<> CreateCluster(std::uint64_t cluster_id);
+  LogResult<> CreateCluster(std::uint64_t cluster_id, NodeModes modes = {});
 
   // Returns a state that was the latest at some moment during the call.
   LogResult<ClusterState> ReadState();
@@ -82,9 +83,10 @@ class ClusterLog {
   // Returns the latest snapshot; without one, index 0 and no data.
   LogResult<Snapshot> ReadSnapshot();
 
-  // Repeats the latest view at `view_index`, appends `payload` as a batch and as its snapshot, and
-  // deletes all earlier entries. Requires: `view_index` is far beyond the tail.
-  LogResult<> ContinueAt(LogIndex view_index, std::string payload);
+  // Repeats the view of `state` at `view_index`, appends `payload` as a batch and as its snapshot,
+  // and deletes all earlier entries. Requires: `view_index` is kRecoveryIndexGap or more beyond the
+  // tail, and `state` is the latest but for its modes.
+  LogResult<> ContinueAt(LogIndex view_index, ClusterState state, std::string payload);
 
  private:
   template <typename Read>

@@ -47,9 +47,7 @@ LogResult<Snapshot> ClusterLog::ReadSnapshot() {
 
 // No reader passes the gap before `view_index` until the snapshot is published, so an interrupted
 // call has no effect.
-LogResult<> ClusterLog::ContinueAt(LogIndex view_index, std::string payload) {
-  auto state = ReadState();
-  if (!state) return Fail(state.error());
+LogResult<> ClusterLog::ContinueAt(LogIndex view_index, ClusterState state, std::string payload) {
   const auto entries = Directory::Open(file_system_, cluster_directory_, kEntryDirectory);
   if (!entries) return Fail(entries.error());
   const auto publish_entry = [&](LogIndex index, const std::string& content) {
@@ -58,9 +56,9 @@ LogResult<> ClusterLog::ContinueAt(LogIndex view_index, std::string payload) {
           return file.PublishAs(*entries, std::to_string(index));
         });
   };
-  const StateReference previous_state{state->index, std::exchange(state->view.generation, {})};
+  const StateReference previous_state{state.index, std::exchange(state.view.generation, {})};
   auto result = entries->DeleteIndexes([&](LogIndex index) { return index >= view_index; });
-  if (result) result = publish_entry(view_index, EncodeState(previous_state, *state));
+  if (result) result = publish_entry(view_index, EncodeState(previous_state, state));
   if (result) {
     result =
         publish_entry(view_index + 1, EncodeBatch({view_index, Generation{view_index}}, payload));

@@ -13,6 +13,10 @@ namespace godwit::cluster_log {
 // Entries are numbered without gaps. Entry 0 is created with the cluster and has an empty view.
 using LogIndex = std::uint64_t;
 
+// The recovery from a rollback skips this many indexes, because other nodes may have seen later
+// entries than the one that recovers. This many take over a year at 100 commits per second.
+inline constexpr LogIndex kRecoveryIndexGap = LogIndex{1} << 32;
+
 // The only incarnation that may hold each public address.
 using AddressAssignment = std::map<std::string, Member>;
 

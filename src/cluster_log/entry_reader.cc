@@ -54,6 +54,17 @@ LogResult<LogIndex> EntryReader::FindTail(LogIndex known_index) const {
   return known_index;
 }
 
+LogResult<LogIndex> EntryReader::FindListedTail(LogIndex known_index) const {
+  const auto indexes = directory_.ListIndexes();
+  if (!indexes) return Fail(indexes.error());
+  LogIndex listed_index = known_index;
+  for (const LogIndex index : *indexes) {
+    // The entries of a recovery belong to the log only once its snapshot is published.
+    if (index > known_index && index < known_index + kRecoveryIndexGap) listed_index = index;
+  }
+  return FindTail(listed_index);
+}
+
 LogError EntryReader::DescribeEntry(LogErrorCode code, LogIndex index,
                                     std::string_view problem) const {
   return {code, fmt::format("log entry {} {}", directory_.GetPath(std::to_string(index)), problem)};

@@ -29,6 +29,9 @@ class EntryReader {
   // kMissing if neither entry `known_index` nor its successor exists.
   LogResult<LogIndex> FindTail(LogIndex known_index) const;
 
+  // Like FindTail, but lists the directory, and so does not take a lost file for the log's end.
+  LogResult<LogIndex> FindListedTail(LogIndex known_index) const;
+
  private:
   explicit EntryReader(Directory directory) : directory_(std::move(directory)) {}
 

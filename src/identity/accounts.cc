@@ -19,13 +19,21 @@ tl::unexpected<persistent::Error> DescribeAbsentAccount(std::string_view kind,
 }
 
 RequestResult<Account> RegisterAccount(Records& records, std::string_view kind,
-                                       const std::string& name, const std::string& sid) {
+                                       const std::string& qualified_name, const std::string& sid) {
+  const std::string name(RemoveLocalDomain(qualified_name).value_or(qualified_name));
   if (auto validated = ValidateName(kind, name); !validated) return Fail(validated.error());
-  if (const auto user = records.FindRecord(kUsers, name)) {
-    return FailRequest(Status::kObjectNameCollision, "user={:?} already exists", user->name());
+  if (RemoveLocalDomain(name)) {
+    return FailRequest(Status::kInvalidParameter, "{}={:?} is invalid; expected at most one domain",
+                       kind, qualified_name);
   }
-  if (const auto group = records.FindRecord(kGroups, name)) {
-    return FailRequest(Status::kObjectNameCollision, "group={:?} already exists", group->name());
+  // Releases before 0.3.0 stored a qualified name as it was.
+  for (const char* suffix : {"", "@godwit", "@workgroup"}) {
+    if (const auto user = records.FindRecord(kUsers, name + suffix)) {
+      return FailRequest(Status::kObjectNameCollision, "user={:?} already exists", user->name());
+    }
+    if (const auto group = records.FindRecord(kGroups, name + suffix)) {
+      return FailRequest(Status::kObjectNameCollision, "group={:?} already exists", group->name());
+    }
   }
   auto normalized_sid = NormalizeSid(sid.empty() ? GenerateSid(records) : sid);
   if (!normalized_sid) return Fail(normalized_sid.error());

@@ -53,10 +53,18 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_fence_test())
     co_return co_await settings_.TestFencing(request.fence_test().node_id());
   if (request.has_setting_list()) co_return co_await settings_.ListSettings();
-  if (request.has_setting_set()) co_return co_await settings_.SetSetting(request.setting_set());
+  if (request.has_setting_set()) {
+    auto response = co_await settings_.SetSetting(request.setting_set());
+    if (response && request.setting_set().key() == "help_desk_group") {
+      co_await settings_.FindHelpDeskSid(GetPrincipalLookup(), /*should_look_up=*/true);
+    }
+    co_return response;
+  }
   if (request.has_inspect()) {
     auto response = co_await inspector_->InspectCluster(request.inspect());
-    if (response) settings_.AddFencingWarning(*response->mutable_inspect());
+    if (!response) co_return response;
+    settings_.AddFencingWarning(*response->mutable_inspect());
+    settings_.AddSecretProblem(*response->mutable_inspect());
     co_return response;
   }
   if (request.has_share_refresh()) {
@@ -73,8 +81,9 @@ Task<bool> AccessControl::MayAdminister(const sessions::User& user,
                                         const proto::AdminRequest& request) {
   if (co_await identities_.IsAdministrator(user)) co_return true;
   if (!IsHelpDeskRequest(request)) co_return false;
-  std::string group_name = co_await settings_.GetHelpDeskGroup();
-  co_return !group_name.empty() && co_await identities_.IsInGroup(user, std::move(group_name));
+  std::string sid =
+      co_await settings_.FindHelpDeskSid(GetPrincipalLookup(), /*should_look_up=*/false);
+  co_return !sid.empty() && co_await identities_.IsInGroup(user, std::move(sid));
 }
 
 }  // namespace godwit::node

@@ -46,7 +46,8 @@ Result<cluster_log::ModeChange, sessions::AdminError> PlanModeChange(
       if (view.IsExcluded(id)) return change_to(view.GetMode(id));
       return change_to(request.mode() == Request::DRAINED ? kDrained : kDrainedByForce);
     case Request::BANNED:
-      return change_to(kBanned);
+      // A removed node's certificate is refused too, which only `node enable` undoes.
+      return change_to(std::max(kBanned, view.GetMode(id)));
     case Request::REMOVED:
       return change_to(kRemoved);
     default:

@@ -1,14 +1,17 @@
 #include "node/cluster_settings.h"
 
+#include "identity/records.h"
 #include "inspection/report.h"
 
 namespace godwit::node {
 namespace {
 
 using persistent::FailRequest;
+using persistent::kFenceTestPrefix;
+using persistent::kSettingPrefix;
 
-constexpr std::string_view kSettingPrefix = "config/";
-constexpr std::string_view kFenceTestPrefix = "fence-test/";  // Followed by the node's ID.
+// The value of a setting that was unset. A restore would bring a deleted key back.
+constexpr std::string_view kUnsetValue{"\0", 1};
 
 auto FailWithoutDaemon() { return FailRequest(Status::kNotSupported, "this node has no daemon"); }
 
@@ -21,10 +24,21 @@ void ClusterSettings::HandleReservedChange() {
   daemon_->ApplySettings(applied_values_);
 }
 
-Task<std::string> ClusterSettings::GetHelpDeskGroup() {
+Task<std::string> ClusterSettings::FindHelpDeskSid(identity::PrincipalLookup& principals,
+                                                   bool should_look_up) {
   if (daemon_ == nullptr) co_return "";
   co_await databases_.WaitUntilReadable(persistent::kReservedDatabase, kSettingPrefix);
-  co_return daemon_->GetEffectiveSettings()["help_desk_group"];
+  const std::string name = daemon_->GetEffectiveSettings()["help_desk_group"];
+  if (name.empty()) co_return "";
+  const std::string key = std::string(persistent::kHelpDeskPrefix) + identity::FoldName(name);
+  const std::string stored_sid =
+      (co_await databases_.ReadValue(persistent::kReservedDatabase, key)).value_or("");
+  if (!stored_sid.empty() && !should_look_up) co_return stored_sid;
+  const auto group = (co_await principals.FindPrincipals({name})).front();
+  const bool is_group = group && group->type == identity::PrincipalType::kGroup;
+  std::string sid = is_group ? access::FormatSid(group->sid) : "";
+  if (sid != stored_sid && !co_await WriteEntry(key, sid)) sid.clear();
+  co_return sid;
 }
 
 Task<sessions::AdminResult> ClusterSettings::ListSettings() {
@@ -53,7 +67,7 @@ Task<sessions::AdminResult> ClusterSettings::SetSetting(const proto::SettingSetR
                           fmt::join(keys, ", "));
   }
   const std::string stored_key = std::string(kSettingPrefix) + key;
-  if (!request.has_value()) co_return co_await WriteEntry(stored_key, std::nullopt);
+  if (!request.has_value()) co_return co_await WriteEntry(stored_key, std::string(kUnsetValue));
   if (const auto checked = daemon_->CheckSetting(key, request.value()); !checked) {
     co_return FailRequest(Status::kInvalidParameter, "{}", checked.error());
   }
@@ -88,27 +102,44 @@ void ClusterSettings::AddFencingWarning(proto::InspectResponse& report) const {
       "run `godwit node drain ID` and `godwit fence test ID` for each");
 }
 
+void ClusterSettings::AddSecretProblem(proto::InspectResponse& report) const {
+  // A wrong secret affects all passwords, and this runs on the record loop.
+  constexpr int kMaxExaminedCount = 500;
+  if (report.examined_node_ids().empty()) return;
+  int examined_count = 0;
+  const auto check_password = [&](const proto::UserRecord& user) {
+    if (!user.has_password() || cryptography_.UnsealNtHash(user.password().sealed_nt_hash())) {
+      return ++examined_count < kMaxExaminedCount;
+    }
+    *report.add_problems() = inspection::MakeProblem(
+        inspection::Problem::CONFIGURATION, databases_.GetNodeId(),
+        fmt::format("no line of cluster.secret_file decrypts the password of user={:?}, so its SMB "
+                    "logons fail",
+                    user.name()),
+        "install the secret under which it was set; if that is lost, set again each password that "
+        "`godwit user reseal` names");
+    return false;
+  };
+  identity::Records(databases_.GetStore()).ScanRecords(identity::kUsers, "", check_password);
+}
+
 SettingValues ClusterSettings::ReadEntries(std::string_view prefix) const {
   SettingValues values;
   databases_.GetStore().ScanEntries(persistent::kReservedDatabase, prefix, std::nullopt,
                                     [&](std::string_view key, const std::string& value) {
-                                      values.emplace(key.substr(prefix.size()), value);
+                                      if (value != kUnsetValue)
+                                        values.emplace(key.substr(prefix.size()), value);
                                       return true;
                                     });
   return values;
 }
 
-Task<sessions::AdminResult> ClusterSettings::WriteEntry(std::string key,
-                                                        std::optional<std::string> value) {
+Task<sessions::AdminResult> ClusterSettings::WriteEntry(std::string key, std::string value) {
   proto::DatabaseCommitRequest commit;
   commit.set_database(std::string(persistent::kReservedDatabase));
-  if (value) {
-    proto::DatabaseEntry& entry = *commit.add_puts();
-    entry.set_key(std::move(key));
-    entry.set_value(std::move(*value));
-  } else {
-    commit.add_deletes(std::move(key));
-  }
+  proto::DatabaseEntry& entry = *commit.add_puts();
+  entry.set_key(std::move(key));
+  entry.set_value(std::move(value));
   // Rewriting the revision, unchanged, makes every member call HandleReservedChange.
   proto::DatabaseCommitRequest::Comparison& comparison = *commit.add_comparisons();
   proto::DatabaseEntry& revision = *commit.add_puts();

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "identity/cryptography.h"
+#include "identity/principal_lookup.h"
 #include "node/cluster_administration.h"
 #include "node/daemon_control.h"
 #include "persistent/database_service.h"
@@ -24,8 +25,9 @@ class ClusterSettings {
   // every member when its command returns.
   void HandleReservedChange();
 
-  // Returns an empty name if there is none.
-  Task<std::string> GetHelpDeskGroup();
+  // Returns the SID of the help desk's group, or "" if there is none. The first group that is found
+  // under that name keeps the role when another takes its name, unless `should_look_up`.
+  Task<std::string> FindHelpDeskSid(identity::PrincipalLookup& principals, bool should_look_up);
 
   Task<sessions::AdminResult> ListSettings();
   Task<sessions::AdminResult> SetSetting(const proto::SettingSetRequest& request);
@@ -33,12 +35,13 @@ class ClusterSettings {
   Task<sessions::AdminResult> TestFencing(std::uint32_t node_id);
   // Warns of the examined nodes that have passed no test with their present agent and parameters.
   void AddFencingWarning(proto::InspectResponse& report) const;
+  // Reports a stored password that this node's secrets do not decrypt.
+  void AddSecretProblem(proto::InspectResponse& report) const;
 
  private:
   // Returns the entries whose keys begin with `prefix`, without it.
   SettingValues ReadEntries(std::string_view prefix) const;
-  // Without `value`, deletes the entry.
-  Task<sessions::AdminResult> WriteEntry(std::string key, std::optional<std::string> value);
+  Task<sessions::AdminResult> WriteEntry(std::string key, std::string value);
 
   persistent::DatabaseService& databases_;
   identity::Cryptography& cryptography_;

@@ -69,6 +69,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
           dispatcher_.ConnectModule<proto::AddressesMessage>(PeerEnvelope::ADDRESSES, &addresses_)),
       databases_({.environment = environment_,
                   .storage = record_loop.storage,
+                  .unleased_storage = control_storage_,
                   .lease = lease_,
                   .replica = record_loop.replica,
                   .cluster_directory = options.membership.cluster_directory,

@@ -12,6 +12,7 @@
 #include "namespace/name_service.h"
 #include "node/access_control.h"
 #include "node/peer_dispatcher.h"
+#include "node/storage_proxy.h"
 #include "records/record_manager.h"
 #include "recovery/recovery.h"
 #include "sessions/session_manager.h"
@@ -124,6 +125,8 @@ class Node {
   records::RecordManager records_;
   recovery::Recovery recovery_;
   addresses::AddressService addresses_;
+  StorageProxy control_storage_{environment_.scheduler, control_loop_.environment.scheduler,
+                                control_loop_.storage};
   persistent::DatabaseService databases_;
   persistent::Administration database_administration_;
   identity::IdentityService identities_;

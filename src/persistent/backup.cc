@@ -13,6 +13,11 @@ std::string EncodeBackup(const Store& store) {
 // A snapshot file is accepted too, so only the mutations are used.
 RequestResult<std::string> ExtractMutations(const std::string& backup, std::string_view first_key) {
   auto contents = cluster_log::DecodeFile(backup).and_then(DecodeBatch);
+  // A log entry has the same envelope, and its fields can parse as those of a batch.
+  if (contents && (contents->has_erase_from() ||
+                   !Batch::GetReflection()->GetUnknownFields(*contents).empty())) {
+    contents = Fail(std::string("is neither a backup nor a snapshot"));
+  }
   if (!contents) {
     return FailRequest(Status::kInvalidParameter, "the backup file {}; nothing was restored",
                        contents.error());

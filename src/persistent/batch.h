@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -28,8 +29,15 @@ inline constexpr std::string_view kReservedDatabase;
 // Greater than every stored key of the reserved database, and not greater than any other.
 inline constexpr std::string_view kFirstOrdinaryKey = "\x01";
 
-// A key of the reserved database that keeps its value through a restore.
 inline constexpr std::string_view kRetainedKey = "retained";
+inline constexpr std::string_view kSettingPrefix = "config/";
+inline constexpr std::string_view kFenceTestPrefix = "fence-test/";  // Followed by the node's ID.
+inline constexpr std::string_view kHelpDeskPrefix = "help-desk/";  // Followed by the group's name.
+inline constexpr std::string_view kDomainKey = "domain";
+// Keys of the reserved database that keep their values through a restore, which supplies only the
+// absent ones.
+inline constexpr std::array kRetainedPrefixes{kSettingPrefix, kDomainKey, kFenceTestPrefix,
+                                              kHelpDeskPrefix, kRetainedKey};
 // The key of the reserved database that a transaction writes to have its change announced.
 inline constexpr std::string_view kRevisionKey = "settings";
 

@@ -22,6 +22,7 @@ inline constexpr Duration kLogRetryInterval = 200ms;
 struct Dependencies {
   Environment environment;
   Storage& storage;
+  Storage& unleased_storage;  // Unlike `storage`, it writes before the node has a lease.
   membership::NodeLease& lease;
   Replica& replica;
   std::string cluster_directory;

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "cluster_log/cluster_log.h"
 #include "persistent/batch_builder.h"
+#include "persistent/rollback.h"
 
 namespace godwit::persistent {
 namespace {
@@ -45,6 +46,19 @@ LogResult<> AppendBatch(ClusterLog log, cluster_log::LogIndex index, Generation 
     if (!was_appended) result.error().code = LogErrorCode::kOutcomeUnknown;
   }
   return result;
+}
+
+// They follow the backup's mutations in the log entry, and so override them.
+void AddRetainedEntries(const Store& store, Batch& batch) {
+  for (const std::string_view prefix : kRetainedPrefixes) {
+    store.ScanEntries(kReservedDatabase, prefix, std::nullopt,
+                      [&](std::string_view key, const std::string& value) {
+                        Batch::Mutation& mutation = *batch.add_mutations();
+                        mutation.set_key(BuildStoredKey(kReservedDatabase, key));
+                        mutation.set_value(value);
+                        return true;
+                      });
+  }
 }
 
 Message BuildApplyStep(cluster_log::LogIndex index, bool is_prepared_batch) {
@@ -124,15 +138,9 @@ Coordinator::Group Coordinator::BuildGroup() const {
   group.batch = std::move(builder).BuildBatch();
   if (first.has_restore() && !group.batch.outcomes().empty()) {
     group.batch.set_erase_from(first.restore().erase_from());
-    // It follows the backup's mutations in the log entry, and so overrides them.
-    const std::string key = BuildStoredKey(kReservedDatabase, kRetainedKey);
-    if (const std::string* value = store.FindValue(key);
-        value != nullptr && key >= group.batch.erase_from()) {
-      Batch::Mutation& mutation = *group.batch.add_mutations();
-      mutation.set_key(key);
-      mutation.set_value(*value);
-    }
+    if (IsReservedKey(group.batch.erase_from())) AddRetainedEntries(store, group.batch);
   }
+  *group.batch.mutable_previous_position() = store.GetPosition();
   Batch::Position& position = *group.batch.mutable_position();
   position.set_index(participant_.GetAppliedIndex() + 1);
   position.set_writer(ToInteger(context_.environment.self.incarnation));
@@ -236,10 +244,12 @@ Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
   bool is_outcome_unknown = false;
   for (int attempt = 1;; ++attempt) {
     auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
-      // Concatenated Protocol Buffers parse as one merged message.
-      return AppendBatch({file_system, context_.cluster_directory}, group.batch.position().index(),
-                         group.generation,
-                         group.restored_mutations + group.batch.SerializeAsString());
+      const cluster_log::LogIndex index = group.batch.position().index();
+      return CheckRollbackReports(file_system, context_.cluster_directory, index).and_then([&] {
+        // Concatenated Protocol Buffers parse as one merged message.
+        return AppendBatch({file_system, context_.cluster_directory}, index, group.generation,
+                           group.restored_mutations + group.batch.SerializeAsString());
+      });
     });
     if (appended || !IsCurrent(group)) co_return appended;
     const auto& [code, message, system_error] = appended.error();

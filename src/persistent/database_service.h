@@ -40,6 +40,7 @@ class DatabaseService {
   Task<> WaitUntilAllReadable();
 
   // Changes by whole batches, and only while the calling task is suspended.
+  NodeId GetNodeId() const { return context_.environment.self.id; }
   const Store& GetStore() const { return participant_.GetStore(); }
 
   // Changes before a change of kRevisionKey can be visible on any node.

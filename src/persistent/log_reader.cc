@@ -112,6 +112,22 @@ LogResult<BatchPointer> ReadBatch(FileSystem& file_system, const std::string& cl
   return DecodeStoredBatch(content->payload, "log entry", index, cluster_directory);
 }
 
+LogResult<> CheckPredecessor(const Batch& batch, const Store& store,
+                             const std::string& cluster_directory) {
+  const Batch::Position& expected = batch.previous_position();
+  const Batch::Position& actual = store.GetPosition();
+  if (!batch.has_previous_position() ||
+      (expected.index() == actual.index() && expected.writer() == actual.writer())) {
+    return {};
+  }
+  return Fail(LogError{
+      LogErrorCode::kDamaged,
+      fmt::format("log entry {} in {:?} follows the batch with index={} writer={:016x}, which was "
+                  "lost or replaced; this node's last batch has index={} writer={:016x}",
+                  batch.position().index(), cluster_directory, expected.index(), expected.writer(),
+                  actual.index(), actual.writer())});
+}
+
 LogResult<Store> ReadStore(FileSystem& file_system, const std::string& cluster_directory,
                            LogIndex last_index) {
   Store store;
@@ -122,6 +138,8 @@ LogResult<Store> ReadStore(FileSystem& file_system, const std::string& cluster_d
     }
     if (!batch) return Fail(batch.error());
     if (!*batch) continue;
+    const auto checked = CheckPredecessor(**batch, store, cluster_directory);
+    if (!checked) return Fail(checked.error());
     if ((*batch)->has_erase_from()) store = store.CopyBelow((*batch)->erase_from());
     store.ApplyBatch(**batch);
     index = store.GetPosition().index();

@@ -37,6 +37,10 @@ cluster_log::LogResult<BatchPointer> ReadBatch(FileSystem& file_system,
                                                const std::string& cluster_directory,
                                                cluster_log::LogIndex index);
 
+// Fails with kDamaged if `batch` was decided on other data than `store`.
+cluster_log::LogResult<> CheckPredecessor(const Batch& batch, const Store& store,
+                                          const std::string& cluster_directory);
+
 // Returns the data after entry `last_index`. It blocks, and fails if the log is compacted
 // meanwhile.
 cluster_log::LogResult<Store> ReadStore(FileSystem& file_system,

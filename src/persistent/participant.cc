@@ -47,6 +47,12 @@ Participant::Participant(Context& context)
 }
 
 void Participant::HandleView() {
+  if (const LogIndex index = store_.GetPosition().index();
+      index == ToInteger(context_.view.generation)) {
+    return context_.refuse_to_serve(
+        fmt::format("log entry {} in {:?} was lost, and a view has taken its index", index,
+                    context_.cluster_directory));
+  }
   next_step_.reset();
   replica_.HandleView();
   work_.NotifyAll();
@@ -172,6 +178,9 @@ Task<> Participant::ApplyLogThrough(LogIndex index) {
 }
 
 Task<> Participant::ApplyBatch(BatchPointer batch) {
+  if (const auto checked = CheckPredecessor(*batch, store_, context_.cluster_directory); !checked) {
+    co_await context_.RefuseToServe(checked.error().message);
+  }
   if (batch->has_erase_from()) {
     co_await ReplaceStore(co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
       Store store = store_.CopyBelow(batch->erase_from());

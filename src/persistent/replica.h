@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "cluster_log/view.h"
 #include "persistent/batch.h"
 
 namespace godwit::persistent {
@@ -16,6 +17,7 @@ struct LastView {
   std::optional<std::uint64_t> cluster_id;  // Absent in a replica that release 0.1.0 wrote.
   Generation generation{};                  // Zero if there was none.
   Incarnation incarnation{};
+  cluster_log::NodeModes modes;  // Only those that outlast an incarnation.
 
   friend bool operator==(const LastView&, const LastView&) = default;
 };

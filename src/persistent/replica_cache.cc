@@ -12,21 +12,27 @@ constexpr std::uint64_t kMaxBacklogSize = std::uint64_t{256} << 20;
 
 Task<Store> ReplicaCache::LoadStore() {
   VerifiedReplica replica = co_await LoadReplica();
+  const std::string& directory = context_.cluster_directory;
   const auto compare = [&](FileSystem& file_system) {
-    return CompareReplicaWithLog(file_system, context_.cluster_directory,
-                                 replica.store.GetPosition(), replica.last_view);
+    auto result = CompareReplicaWithLog(file_system, directory, replica);
+    if (!result || result->IsRollback()) return result;
+    return CheckRollbackReports(file_system, directory, result->state.index).and_then([&] {
+      return result;
+    });
   };
   auto comparison = co_await context_.storage.Run(compare);
   for (bool has_warned = false; !comparison; comparison = co_await context_.storage.Run(compare)) {
     co_await WaitToRepeatRead(context_, comparison.error(), !std::exchange(has_warned, true));
   }
   if (comparison->IsRollback()) {
-    co_await context_.RefuseToServe(DescribeRollback(context_.cluster_directory, replica));
+    co_await context_.RefuseToServe(co_await context_.unleased_storage.Run(
+        [&](FileSystem& file_system) { return ReportRollback(file_system, directory, replica); }));
   }
   if (comparison->relation == ReplicaRelation::kOtherCluster) replica.last_view = {};
   last_view_ = replica.last_view;
-  last_view_.cluster_id = comparison->cluster_id;
+  last_view_.cluster_id = comparison->state.cluster_id;
   if (comparison->relation != ReplicaRelation::kInLog) {
+    if (comparison->relation != ReplicaRelation::kCompacted) co_await BackUpReplica(replica.store);
     RejectReplica(fmt::format("its latest batch, index={}, was compacted or belongs to another log",
                               replica.store.GetPosition().index()));
     co_await context_.FreeInJob(std::exchange(replica.store, {}));
@@ -34,6 +40,17 @@ Task<Store> ReplicaCache::LoadStore() {
   is_verified_ = true;
   HandleView();
   co_return std::move(replica.store);
+}
+
+Task<> ReplicaCache::BackUpReplica(const Store& store) {
+  if (store.GetPosition().index() == 0) co_return;
+  const auto path = co_await context_.unleased_storage.Run([&](FileSystem& file_system) {
+    return BackUpDiscardedStore(file_system, context_.cluster_directory, store);
+  });
+  if (!path) co_return DisableWrites("it has no backup: " + path.error().message);
+  context_.environment.logger.warn(
+      "the log may lack transactions of the local replica, whose data is now in the backup {:?}",
+      *path);
 }
 
 Task<VerifiedReplica> ReplicaCache::LoadReplica() {
@@ -69,6 +86,7 @@ void ReplicaCache::HandleView() {
   if (!is_verified_ || is_disabled_ || context_.view.generation == Generation{}) return;
   last_view_.generation = context_.view.generation;
   last_view_.incarnation = context_.environment.self.incarnation;
+  last_view_.modes = SelectLastingModes(context_.view.modes);
   if (tasks_.IsEmpty()) tasks_.Spawn(WriteChanges());
 }
 

@@ -31,6 +31,8 @@ class ReplicaCache {
  private:
   Task<VerifiedReplica> LoadReplica();
   Task<> RunLoadJob();
+  // If that fails, the replica is left as it is.
+  Task<> BackUpReplica(const Store& store);
   void RejectReplica(std::string_view reason);
   Task<> WriteChanges();
   void DisableWrites(std::string_view reason);

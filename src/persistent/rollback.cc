@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 
 #include "cluster_log/cluster_log.h"
+#include "cluster_log/rollback_files.h"
+#include "persistent/backup.h"
 #include "persistent/log_reader.h"
 
 namespace godwit::persistent {
@@ -15,32 +17,60 @@ using cluster_log::LogErrorCode;
 using cluster_log::LogIndex;
 using cluster_log::LogResult;
 
-// Other nodes may have seen later entries than the one that recovers. This many take over a year at
-// 100 commits per second.
-constexpr LogIndex kRecoveryIndexGap = LogIndex{1} << 32;
+constexpr std::string_view kRecoveryInstruction =
+    "Stop all nodes, and run `godwitd --config FILE --recover-from-rollback` on the one that "
+    "reports the highest replica_index";
 
 LogIndex GetLastIndex(const VerifiedReplica& replica) {
   return std::max(replica.store.GetPosition().index(), ToInteger(replica.last_view.generation));
 }
 
+// Transaction IDs are random, and every batch has one, so they identify a history even after its
+// entries are compacted.
+bool LacksTransactionOf(const Store& store, const Store& other) {
+  const auto& ids = other.GetTransactionIds();
+  auto first = ids.begin();
+  if (store.GetTransactionIds().size() == kRetainedOutcomeCount) {
+    first = std::ranges::find(ids, store.GetTransactionIds().front());
+  }
+  return !std::all_of(first, ids.end(),
+                      [&](TransactionId id) { return store.FindOutcome(id).has_value(); });
+}
+
+bool HasCommonTransaction(const Store& store, const Store& other) {
+  return std::ranges::any_of(other.GetTransactionIds(),
+                             [&](TransactionId id) { return store.FindOutcome(id).has_value(); });
+}
+
+ReplicaRelation CompareWithSnapshot(const Store& replica, const Store& snapshot) {
+  if (!LacksTransactionOf(snapshot, replica)) {
+    return HasCommonTransaction(snapshot, replica) ? ReplicaRelation::kCompacted
+                                                   : ReplicaRelation::kSuperseded;
+  }
+  return cluster_log::HasRecoveryBetween(replica.GetPosition().index(),
+                                         snapshot.GetPosition().index())
+             ? ReplicaRelation::kSuperseded
+             : ReplicaRelation::kLostBatch;
+}
+
 LogResult<ReplicaRelation> LocateBatch(FileSystem& file_system,
-                                       const std::string& cluster_directory,
-                                       const Batch::Position& position) {
+                                       const std::string& cluster_directory, const Store& replica,
+                                       LogIndex tail_index) {
+  const Batch::Position& position = replica.GetPosition();
   if (position.index() == 0) return ReplicaRelation::kInLog;
-  const auto tail_index = ClusterLog(file_system, cluster_directory).FindTailIndex(0);
-  if (!tail_index) return Fail(tail_index.error());
-  if (*tail_index < position.index()) return ReplicaRelation::kLostBatch;
+  if (tail_index < position.index()) return ReplicaRelation::kLostBatch;
   const auto batch = ReadBatch(file_system, cluster_directory, position.index());
   if (batch) {
     const bool is_same = *batch && (*batch)->position().writer() == position.writer();
     return is_same ? ReplicaRelation::kInLog : ReplicaRelation::kLostBatch;
   }
-  if (batch.error().code == LogErrorCode::kCompacted) return ReplicaRelation::kCompacted;
-  return Fail(batch.error());
+  if (batch.error().code != LogErrorCode::kCompacted) return Fail(batch.error());
+  return ReadStore(file_system, cluster_directory, position.index())
+      .map([&](const Store& snapshot) { return CompareWithSnapshot(replica, snapshot); });
 }
 
 // After a rollback other nodes can append a new view at the same index. It lacks the incarnation.
-LogResult<bool> IsViewLost(ClusterLog log, LastView last_view) {
+LogResult<bool> IsViewLost(ClusterLog log, const LastView& last_view) {
   const auto entry = log.ReadEntry(ToInteger(last_view.generation));
   if (!entry && entry.error().code == LogErrorCode::kCompacted) return false;
   if (!entry) return Fail(entry.error());
@@ -49,7 +79,21 @@ LogResult<bool> IsViewLost(ClusterLog log, LastView last_view) {
          std::ranges::count(state->view.members, last_view.incarnation, &Member::incarnation) == 0;
 }
 
-std::string GetMessage(const cluster_log::LogError& error) { return error.message; }
+// Returns a sentence for the administrator if the rolled-back log has got transactions of its own.
+LogResult<std::string> BackUpDivergedLog(FileSystem& file_system,
+                                         const std::string& cluster_directory,
+                                         const Store& log_store, const Store& replica) {
+  if (log_store.GetPosition().index() == 0 ||
+      (HasCommonTransaction(replica, log_store) && !LacksTransactionOf(replica, log_store))) {
+    return "";
+  }
+  return BackUpDiscardedStore(file_system, cluster_directory, log_store)
+      .map([](const std::string& path) {
+        return fmt::format(
+            "\nThe log had transactions that the replica lacks. Its data is in the backup {:?}.",
+            path);
+      });
+}
 
 }  // namespace
 
@@ -68,42 +112,85 @@ Result<VerifiedReplica, std::string> LoadVerifiedReplica(Replica& replica) {
 
 LogResult<ReplicaComparison> CompareReplicaWithLog(FileSystem& file_system,
                                                    const std::string& cluster_directory,
-                                                   const Batch::Position& position,
-                                                   LastView last_view) {
+                                                   const VerifiedReplica& replica) {
+  const auto& [store, last_view] = replica;
   ClusterLog log(file_system, cluster_directory);
   const auto state = log.ReadState();
   if (!state) return Fail(state.error());
-  if (last_view.cluster_id.value_or(state->cluster_id) != state->cluster_id) {
-    return ReplicaComparison{ReplicaRelation::kOtherCluster, state->cluster_id};
-  }
-  auto relation = LocateBatch(file_system, cluster_directory, position);
+  ReplicaComparison other_cluster{ReplicaRelation::kOtherCluster, *state};
+  if (last_view.cluster_id.value_or(state->cluster_id) != state->cluster_id) return other_cluster;
+  const auto tail_index = log.FindTailIndex(state->index);
+  if (!tail_index) return Fail(tail_index.error());
+  auto relation = LocateBatch(file_system, cluster_directory, store, *tail_index);
   if (!relation) return Fail(relation.error());
+  if (*relation == ReplicaRelation::kLostBatch && !last_view.cluster_id) {
+    const auto log_store = ReadStore(file_system, cluster_directory, *tail_index);
+    if (!log_store) return Fail(log_store.error());
+    if (!HasCommonTransaction(*log_store, store)) return other_cluster;
+  }
   if (*relation != ReplicaRelation::kLostBatch &&
-      ToInteger(last_view.generation) > position.index()) {
+      ToInteger(last_view.generation) > store.GetPosition().index()) {
     const auto is_lost = IsViewLost(log, last_view);
     if (!is_lost) return Fail(is_lost.error());
     if (*is_lost) relation = ReplicaRelation::kLostView;
   }
-  return ReplicaComparison{*relation, state->cluster_id};
+  return ReplicaComparison{*relation, *state};
 }
 
-std::string DescribeRollback(const std::string& cluster_directory, const VerifiedReplica& replica) {
+std::string ReportRollback(FileSystem& file_system, const std::string& cluster_directory,
+                           const VerifiedReplica& replica) {
+  const LogIndex replica_index = GetLastIndex(replica);
+  const auto reported = cluster_log::ReportRollback(file_system, cluster_directory, replica_index);
   return fmt::format(
       "the cluster directory {:?} was rolled back: its log lacks entries that this node has "
-      "applied, up to replica_index={}. Stop all nodes, and run `godwitd --config FILE "
-      "--recover-from-rollback` on the one that reports the highest replica_index",
-      cluster_directory, GetLastIndex(replica));
+      "applied, up to replica_index={}. {}{}",
+      cluster_directory, replica_index, kRecoveryInstruction,
+      reported ? "" : "; other nodes are not told: " + reported.error().message);
+}
+
+LogResult<> CheckRollbackReports(FileSystem& file_system, const std::string& cluster_directory,
+                                 LogIndex log_index) {
+  const auto report = cluster_log::FindRollbackReport(file_system, cluster_directory, log_index);
+  if (!report) return Fail(report.error());
+  if (!*report) return {};
+  return Fail(cluster_log::LogError{
+      LogErrorCode::kDamaged,
+      fmt::format("the cluster directory was rolled back, as another node has reported in {:?}. {}",
+                  (*report)->path, kRecoveryInstruction)});
+}
+
+LogResult<std::string> BackUpDiscardedStore(FileSystem& file_system,
+                                            const std::string& cluster_directory,
+                                            const Store& store) {
+  const std::string name =
+      fmt::format("{}.{:016x}.backup", store.GetPosition().index(), store.GetChecksum());
+  return cluster_log::StoreDiscardedData(file_system, cluster_directory, name, EncodeBackup(store));
+}
+
+cluster_log::NodeModes SelectLastingModes(cluster_log::NodeModes modes) {
+  std::erase_if(modes, [](const auto& entry) {
+    return entry.second == cluster_log::NodeMode::kUnhealthy ||
+           entry.second == cluster_log::NodeMode::kStopping;
+  });
+  return modes;
+}
+
+std::string DescribeRetainedModes(const cluster_log::NodeModes& modes) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, mode] : SelectLastingModes(modes)) ids.push_back(id);
+  if (ids.empty()) return "";
+  return fmt::format("\nNodes [{}] stay drained, banned or removed until `godwit node enable`.",
+                     fmt::join(ids, ","));
 }
 
 Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
                                                      const std::string& cluster_directory,
                                                      Replica& replica) {
-  auto loaded = LoadVerifiedReplica(replica);
+  const auto loaded = LoadVerifiedReplica(replica);
   if (!loaded) {
     return Fail("cannot load the replica, which needs this node to be stopped: " + loaded.error());
   }
-  const auto comparison = CompareReplicaWithLog(file_system, cluster_directory,
-                                                loaded->store.GetPosition(), loaded->last_view);
+  auto comparison = CompareReplicaWithLog(file_system, cluster_directory, *loaded);
   if (!comparison) return Fail(comparison.error().message);
   if (!comparison->IsRollback()) {
     return Fail(fmt::format("this node's replica proves no rollback of {:?}; nothing was changed",
@@ -112,19 +199,44 @@ Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
   ClusterLog log(file_system, cluster_directory);
   const auto tail_index = log.FindTailIndex(0);
   if (!tail_index) return Fail(tail_index.error().message);
-  const LogIndex view_index = std::max(*tail_index, GetLastIndex(*loaded)) + kRecoveryIndexGap;
+  const auto report = cluster_log::FindRollbackReport(file_system, cluster_directory, *tail_index);
+  if (!report) return Fail(report.error().message);
+  if (*report && (*report)->replica_index > GetLastIndex(*loaded)) {
+    return Fail(fmt::format(
+        "this node has replica_index={}, and another has reported replica_index={}; nothing was "
+        "changed. Run this command on that node, or delete {:?} if its disk is lost",
+        GetLastIndex(*loaded), (*report)->replica_index, (*report)->path));
+  }
+  const LogIndex view_index =
+      std::max(*tail_index, GetLastIndex(*loaded)) + cluster_log::kRecoveryIndexGap;
 
   const bool uses_replica = comparison->relation == ReplicaRelation::kLostBatch;
-  const auto store = uses_replica ? std::move(loaded->store)
-                                  : ReadStore(file_system, cluster_directory, *tail_index);
-  if (!store) return Fail(store.error().message);
-  Batch snapshot = store->ExportSnapshot();
+  const auto log_store = ReadStore(file_system, cluster_directory, *tail_index);
+  LogResult<std::string> remark;
+  if (log_store && uses_replica) {
+    remark = BackUpDivergedLog(file_system, cluster_directory, *log_store, loaded->store);
+  } else if (!log_store && uses_replica && log_store.error().code == LogErrorCode::kDamaged) {
+    remark = "\nThe log's own data has no backup: " + log_store.error().message;
+  } else if (!log_store) {
+    remark = Fail(log_store.error());
+  }
+  if (!remark) return Fail(remark.error().message);
+
+  // Either history can have a restriction that the other lacks.
+  cluster_log::NodeModes& modes = comparison->state.view.modes;
+  modes = SelectLastingModes(std::move(modes));
+  for (const auto& [id, mode] : loaded->last_view.modes) modes[id] = std::max(modes[id], mode);
+
+  const Store& store = uses_replica ? loaded->store : *log_store;
+  Batch snapshot = store.ExportSnapshot();
   snapshot.mutable_position()->set_index(view_index + 1);
-  return log.ContinueAt(view_index, snapshot.SerializeAsString()).map_error(GetMessage).map([&] {
-    return fmt::format(
-        "The log continues at index={}, with the persistent data of {} as of index={}.", view_index,
-        uses_replica ? "this node's replica" : "the log", store->GetPosition().index());
-  });
+  const auto continued =
+      log.ContinueAt(view_index, comparison->state, snapshot.SerializeAsString());
+  if (!continued) return Fail(continued.error().message);
+  return fmt::format(
+      "The log continues at index={}, with the persistent data of {} as of index={}.{}{}",
+      view_index, uses_replica ? "this node's replica" : "the log", store.GetPosition().index(),
+      *remark, DescribeRetainedModes(modes));
 }
 
 }  // namespace godwit::persistent

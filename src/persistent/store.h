@@ -35,6 +35,8 @@ class Store {
   // Returns the ordinary databases that have a key and whose names follow `start_after`, in order.
   std::vector<std::string> ListDatabases(std::string_view start_after, std::size_t max_count) const;
   std::optional<Status> FindOutcome(TransactionId id) const;
+  // The latest kRetainedOutcomeCount transactions, oldest first.
+  const std::deque<TransactionId>& GetTransactionIds() const { return outcome_order_; }
 
   const Batch::Position& GetPosition() const { return position_; }
   std::size_t GetDataSize(bool is_reserved) const {

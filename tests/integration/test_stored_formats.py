@@ -60,7 +60,7 @@ def test_cluster_starts_from_version_1_files(start_cluster, sample_directory):
     assert cluster.get_active_node_ids() == {0, 2}
     check_sample_contents(cluster)
     assert "replica" not in read_log(cluster, 0)
-    assert "format_version=99 is unknown; expected format_version<=2" in read_log(cluster, 2)
+    assert "format_version=99 is unknown; expected format_version<=3" in read_log(cluster, 2)
 
 
 def test_restore_accepts_only_a_known_version(start_cluster, sample_directory):

@@ -109,9 +109,10 @@ CommandResult ExtendCluster(const Arguments& arguments) {
             "Node {1} is configured. For a cluster on this host, run:\n"
             "  godwit cluster start-node {1} --dir {0}\n"
             "For a cluster on several hosts:\n"
-            "1. Copy the files of {0}/nodes/ID to /etc/godwit on each host.\n"
-            "2. Run: godwit node reload\n"
-            "3. Start godwitd on the new host.\n",
+            "1. Copy the files of {0}/nodes/{1} to /etc/godwit on the new host.\n"
+            "2. Copy only {0}/nodes/ID/godwitd.toml to each other host.\n"
+            "3. Run: godwit node reload\n"
+            "4. Start godwitd on the new host, and run: godwit doctor\n",
             EscapeText(arguments.directory), id);
       });
 }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "apps/godwitd/daemon.h"
+#include "audit/segment_writer.h"
 #include "cluster_log/cluster_log.h"
 #include "persistent/rollback.h"
 #include "platform/storage/linux_file_system.h"
@@ -31,13 +32,42 @@ int ReportError(const std::string& message, int exit_status) {
   return exit_status;
 }
 
-int CreateCluster(const std::string& directory) {
+// The audit log is in the cluster directory, and shares its losses.
+int RecordAuditGap(FileSystem& file_system, const Configuration& configuration, std::string cause) {
+  const WallTime now = std::chrono::system_clock::now();
+  const audit::Event gap{.type = audit::kGapType, .detail = std::move(cause), .time = now};
+  const auto written =
+      audit::SegmentWriter({configuration.node_id, Incarnation{platform::GenerateRandomInteger()}},
+                           configuration.node.membership.cluster_directory,
+                           configuration.node.audit.max_node_size)
+          .WriteEvents(file_system, {&gap, 1}, audit::SegmentWriter::Durability::kEnded, now);
+  if (written) return EXIT_SUCCESS;
+  return ReportError(
+      "cannot record the gap in the audit log: " + std::make_error_code(written.error()).message(),
+      EXIT_FAILURE);
+}
+
+persistent::LastView ReadLastView(const std::filesystem::path& state_directory) {
+  platform::SqliteReplica replica(state_directory);
+  if (!replica.Exists()) return {};
+  const auto image = replica.LoadImage();
+  return image ? image->last_view : persistent::LastView();
+}
+
+int CreateCluster(const Configuration& configuration) {
+  const std::string& directory = configuration.node.membership.cluster_directory;
   const auto file_system = platform::CreateLinuxFileSystem(nullptr);
-  const auto created = cluster_log::ClusterLog(*file_system, directory)
-                           .CreateCluster(platform::GenerateRandomInteger());
-  if (!created) return ReportError(created.error().message, EXIT_FAILURE);
-  fmt::print("The cluster directory {:?} is initialized.\n", directory);
-  return EXIT_SUCCESS;
+  cluster_log::ClusterLog log(*file_system, directory);
+  const std::uint64_t id = platform::GenerateRandomInteger();
+  // A cluster directory that replaces a lost one must not admit the nodes that were removed.
+  const persistent::LastView last_view = ReadLastView(configuration.state_directory);
+  const auto state =
+      log.CreateCluster(id, last_view.modes).and_then([&] { return log.ReadState(); });
+  if (!state) return ReportError(state.error().message, EXIT_FAILURE);
+  fmt::print("The cluster directory {:?} is initialized.{}\n", directory,
+             persistent::DescribeRetainedModes(state->view.modes));
+  if (state->cluster_id != id || !last_view.cluster_id) return EXIT_SUCCESS;
+  return RecordAuditGap(*file_system, configuration, "the cluster directory was created anew");
 }
 
 int RecoverFromRollback(const Configuration& configuration) {
@@ -47,7 +77,7 @@ int RecoverFromRollback(const Configuration& configuration) {
       *file_system, configuration.node.membership.cluster_directory, replica);
   if (!report) return ReportError(report.error(), EXIT_FAILURE);
   fmt::print("{}\n", *report);
-  return EXIT_SUCCESS;
+  return RecordAuditGap(*file_system, configuration, "the cluster directory was rolled back");
 }
 
 int RemountStorage(const platform::HostOptions& options) {
@@ -79,9 +109,7 @@ int RunCommand(const Arguments& arguments) {
                configuration->cluster_name);
     return EXIT_SUCCESS;
   }
-  if (arguments.should_create_cluster) {
-    return CreateCluster(configuration->node.membership.cluster_directory);
-  }
+  if (arguments.should_create_cluster) return CreateCluster(*configuration);
   if (arguments.should_recover) return RecoverFromRollback(*configuration);
   if (arguments.should_remount) return RemountStorage(configuration->host);
   if (getpid() == 1) {

@@ -23,14 +23,15 @@ constexpr const char* kSettings = R"(
 )";
 
 // The file's user_version, which is 0 in a new file. It covers kSchema and the store's checksum.
-// Version 1 lacks the table last_view.
-constexpr std::uint64_t kFormatVersion = 2;
+// Version 1 lacks the table last_view, and versions 1 and 2 lack node_modes.
+constexpr std::uint64_t kFormatVersion = 3;
 
 constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS outcomes (sequence_number INTEGER PRIMARY KEY, id_high, id_low, status);
   CREATE TABLE IF NOT EXISTS position (id INTEGER PRIMARY KEY, log_index, writer, log_size, checksum);
   CREATE TABLE IF NOT EXISTS last_view (id INTEGER PRIMARY KEY, cluster_id, generation, incarnation);
+  CREATE TABLE IF NOT EXISTS node_modes (node_id INTEGER PRIMARY KEY, mode);
 )";
 
 // Methods return false after an error, which sqlite3_errmsg describes.
@@ -131,10 +132,20 @@ bool WriteOutcomes(sqlite3* database, std::span<const persistent::BatchPointer> 
       .ExecuteWith(persistent::kRetainedOutcomeCount);
 }
 
+bool WriteNodeModes(sqlite3* database, const cluster_log::NodeModes& modes) {
+  Statement insert(database, "INSERT INTO node_modes VALUES (?, ?)");
+  return Statement(database, "DELETE FROM node_modes").ExecuteWith() &&
+         std::ranges::all_of(modes, [&](const auto& entry) {
+           return insert.ExecuteWith(ToInteger(entry.first), ToInteger(entry.second));
+         });
+}
+
 }  // namespace
 
 SqliteReplica::SqliteReplica(const std::filesystem::path& state_directory)
     : path_(state_directory / "replica.sqlite"), database_(nullptr, sqlite3_close) {}
+
+bool SqliteReplica::Exists() const { return access(path_.c_str(), F_OK) == 0; }
 
 Result<persistent::Replica::Image, std::string> SqliteReplica::LoadImage() {
   if (auto opened = OpenDatabase(); !opened) return Fail(opened.error());
@@ -159,8 +170,13 @@ Result<persistent::Replica::Image, std::string> SqliteReplica::LoadImage() {
     image.last_view = {row.GetInteger(1), Generation{row.GetInteger(2)},
                        Incarnation{row.GetInteger(3)}};
   };
+  const auto add_mode = [&](const Statement& row) {
+    image.last_view.modes.emplace(static_cast<NodeId>(row.GetInteger(0)),
+                                  static_cast<cluster_log::NodeMode>(row.GetInteger(1)));
+  };
   sqlite3* const database = database_.get();
   if (Statement(database, "SELECT * FROM last_view").VisitRows(set_last_view) &&
+      Statement(database, "SELECT * FROM node_modes").VisitRows(add_mode) &&
       Statement(database, "SELECT * FROM entries").VisitRows(add_entry) &&
       Statement(database, "SELECT * FROM outcomes ORDER BY sequence_number")
           .VisitRows(add_outcome) &&
@@ -181,22 +197,29 @@ Result<void, std::string> SqliteReplica::DiscardImage() {
 }
 
 Result<void, std::string> SqliteReplica::StoreLastView(persistent::LastView last_view) {
-  if (Statement(database_.get(), "REPLACE INTO last_view VALUES (0, ?, ?, ?)")
-          .ExecuteWith(last_view.cluster_id.value(), ToInteger(last_view.generation),
-                       ToInteger(last_view.incarnation))) {
-    return {};
-  }
-  return Fail(DescribeError(sqlite3_errmsg(database_.get())));
+  sqlite3* const database = database_.get();
+  return RunTransaction([&] {
+    return Statement(database, "REPLACE INTO last_view VALUES (0, ?, ?, ?)")
+               .ExecuteWith(last_view.cluster_id.value(), ToInteger(last_view.generation),
+                            ToInteger(last_view.incarnation)) &&
+           WriteNodeModes(database, last_view.modes);
+  });
 }
 
 Result<void, std::string> SqliteReplica::ApplyBatches(
     std::span<const persistent::BatchPointer> batches, std::uint64_t checksum) {
   sqlite3* const database = database_.get();
   const Batch::Position& position = batches.back()->position();
-  if (Statement(database, "BEGIN").ExecuteWith() && WriteEntries(database, batches) &&
-      WriteOutcomes(database, batches) &&
-      Statement(database, "REPLACE INTO position VALUES (0, ?, ?, ?, ?)")
-          .ExecuteWith(position.index(), position.writer(), position.log_size(), checksum) &&
+  return RunTransaction([&] {
+    return WriteEntries(database, batches) && WriteOutcomes(database, batches) &&
+           Statement(database, "REPLACE INTO position VALUES (0, ?, ?, ?, ?)")
+               .ExecuteWith(position.index(), position.writer(), position.log_size(), checksum);
+  });
+}
+
+Result<void, std::string> SqliteReplica::RunTransaction(absl::FunctionRef<bool()> write) {
+  sqlite3* const database = database_.get();
+  if (Statement(database, "BEGIN").ExecuteWith() && write() &&
       Statement(database, "COMMIT").ExecuteWith()) {
     return {};
   }

@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <memory>
 
+#include <absl/functional/function_ref.h>
+
 #include "persistent/replica.h"
 
 struct sqlite3;
@@ -14,6 +16,8 @@ class SqliteReplica final : public persistent::Replica {
  public:
   explicit SqliteReplica(const std::filesystem::path& state_directory);
 
+  bool Exists() const;
+
   Result<Image, std::string> LoadImage() override;
   Result<void, std::string> DiscardImage() override;
   Result<void, std::string> StoreLastView(persistent::LastView last_view) override;
@@ -22,6 +26,8 @@ class SqliteReplica final : public persistent::Replica {
 
  private:
   Result<void, std::string> OpenDatabase();
+  // `write` returns false after an error.
+  Result<void, std::string> RunTransaction(absl::FunctionRef<bool()> write);
   std::string DescribeError(std::string_view cause) const;
 
   const std::filesystem::path path_;

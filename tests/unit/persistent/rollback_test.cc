@@ -1,6 +1,7 @@
 #include "persistent/rollback.h"
 
 #include "cluster_log/directory.h"
+#include "cluster_log/encoding.h"
 #include "unit/persistent/database_cluster.h"
 
 namespace godwit::persistent {
@@ -88,6 +89,30 @@ TEST_F(RollbackTest, AReadErrorDoesNotDiscardTheProof) {
   simulation.RunFor(60s);
   simulation.GetVolume().SetFaultInjector(nullptr);
   ExpectRefusal(1);
+}
+
+TEST_F(RollbackTest, AViewInPlaceOfAnAppliedBatchStopsTheMembers) {
+  PutValue("key", "new");
+  ASSERT_TRUE(cluster_log::Directory::Open(administrator.GetFileSystem(), kClusterDirectory, "log")
+                  ->DeleteIndexes([&](auto index) { return index > restored_tail_index; }));
+  PublishView({0, 1, 2});
+  simulation.RunFor(1s);
+  for (const int id : {0, 1, 2}) {
+    EXPECT_THAT(GetNode(id).refusal_reason, HasSubstr("a view has taken its index"));
+  }
+}
+
+TEST_F(RollbackTest, ABatchThatFollowsAReplacedOneIsRefused) {
+  PutValue("key", "lost");
+  const std::string lost_path = GetLatestBatchPath();
+  PutValue("other", "later");
+  const cluster_log::ClusterState state = GetLog().ReadState().value();
+  simulation.GetVolume().WriteFile(
+      lost_path, cluster_log::EncodeState({state.index, state.view.generation}, state));
+  replicas[2] = {};
+  DatabaseNode& joiner = StartNode(2);
+  simulation.RunFor(5s);
+  EXPECT_THAT(joiner.refusal_reason, HasSubstr("which was lost or replaced"));
 }
 
 TEST_F(RollbackTest, RecoveryChangesNothingWithoutProof) {

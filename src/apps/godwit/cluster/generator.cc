@@ -1,10 +1,12 @@
 #include "apps/godwit/cluster/generator.h"
 
 #include <boost/algorithm/hex.hpp>
+#include <fmt/format.h>
 
 #include "apps/godwit/cluster/host_names.h"
 #include "apps/godwit/cluster/setting_overrides.h"
 #include "apps/godwit/local_file.h"
+#include "apps/godwit/text_input.h"
 #include "platform/tls/certificates.h"
 #include "platform/tls/random.h"
 
@@ -97,6 +99,24 @@ CommandResult WriteNodeFiles(const ClusterLayout& layout, NodeId id, const Crede
   return {};
 }
 
+// After an incomplete replacement of the secret, any copy can be the retired one.
+CommandResult CheckSecretsAreEqual(const ClusterLayout& layout, const std::vector<NodeId>& ids) {
+  constexpr std::size_t kMaxFileSize = 65536;
+  const std::string first_path = layout.GetNodeDirectory(ids.front()) / kSecretFile;
+  const auto expected = ReadTextFile(first_path, kMaxFileSize);
+  if (!expected) return Fail(expected.error());
+  for (const NodeId id : ids) {
+    const std::string path = layout.GetNodeDirectory(id) / kSecretFile;
+    const auto secrets = ReadTextFile(path, kMaxFileSize);
+    if (!secrets) return Fail(secrets.error());
+    if (*secrets != *expected) {
+      return FailLocally(fmt::format("{:?} and {:?} differ; expected the current secret in both",
+                                     first_path, path));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<NodeDefinition> NodeDefinition::Create(std::string_view address,
@@ -149,14 +169,16 @@ void AppendNodeTable(NodeId id, const NodeDefinition& node, toml::table& configu
                              {"public_addresses", public_addresses}});
 }
 
-CommandResult GenerateNodeCredentials(const ClusterLayout& layout, NodeId id) {
+CommandResult GenerateNodeCredentials(const ClusterLayout& layout, NodeId id,
+                                      const std::vector<NodeId>& other_ids) {
+  if (auto checked = CheckSecretsAreEqual(layout, other_ids); !checked) return checked;
   const std::filesystem::path directory = layout.GetNodeDirectory(id);
   create_directories(directory);
-  // Node 0 can be removed, and then keeps an old authority.
+  // A removed node keeps an old authority.
   copy_file(layout.GetAuthority().certificate, directory / kCaFile,
             std::filesystem::copy_options::overwrite_existing);
   for (const char* name : {kPasswordFile, kSecretFile}) {
-    copy_file(layout.GetNodeDirectory(NodeId{0}) / name, directory / name,
+    copy_file(layout.GetNodeDirectory(other_ids.front()) / name, directory / name,
               std::filesystem::copy_options::overwrite_existing);
   }
   // An earlier attempt with an invalid argument may have left these.

@@ -40,8 +40,9 @@ CommandResult GenerateClusterFiles(const ClusterLayout& layout,
 // Appends `node` to the `[[nodes]]` tables of a node's configuration.
 void AppendNodeTable(NodeId id, const NodeDefinition& node, toml::table& configuration);
 
-// Creates the directory of an added node, with a new certificate and node 0's secrets.
-CommandResult GenerateNodeCredentials(const ClusterLayout& layout, NodeId id);
+// Creates the directory of an added node, with a new certificate and the secrets of `other_ids`.
+CommandResult GenerateNodeCredentials(const ClusterLayout& layout, NodeId id,
+                                      const std::vector<NodeId>& other_ids);
 
 CommandResult AddNodeToClientConfiguration(const ClusterLayout& layout, NodeId id,
                                            const NodeDefinition& node);

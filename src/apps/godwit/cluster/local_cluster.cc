@@ -103,6 +103,27 @@ Result<Configurations, Error> ReadConfigurations(const ClusterLayout& layout) {
   return configurations;
 }
 
+bool HasNodeTable(const toml::table& configuration, NodeId id) {
+  const toml::array* nodes = configuration["nodes"].as_array();
+  return nodes != nullptr && std::ranges::any_of(*nodes, [&](const toml::node& node) {
+           return node.at_path("id").value<std::int64_t>() == ToInteger(id);
+         });
+}
+
+// A retired node's [[nodes]] table was deleted in the others' files, and perhaps in its own. Its
+// file also lacks the nodes that were added since, but theirs lack it too.
+Configurations OmitRetiredNodes(const Configurations& configurations) {
+  Configurations current;
+  for (const auto& [id, configuration] : configurations) {
+    const auto has_deleted_node = [&](const auto& other) {
+      return !HasNodeTable(other.second, id) &&
+             (other.first == id || HasNodeTable(configuration, other.first));
+    };
+    if (std::ranges::none_of(configurations, has_deleted_node)) current.emplace(id, configuration);
+  }
+  return current;
+}
+
 Result<FileReplacement, Error> PrepareConfiguration(const Path& path, NodeId id,
                                                     toml::table configuration,
                                                     const std::vector<std::string>& overrides) {
@@ -203,11 +224,13 @@ CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id)
 Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& host,
                               const std::string& public_address,
                               const std::vector<std::string>& overrides) {
-  auto configurations = ReadConfigurations(layout);
+  auto configurations = ReadConfigurations(layout).map(OmitRetiredNodes);
   if (!configurations) return Fail(configurations.error());
   if (configurations->empty()) return Fail(FailMissingCluster(layout).error());
-  const auto id = static_cast<NodeId>(configurations->size());
-  toml::table& own_configuration = (*configurations)[id] = configurations->at(NodeId{0});
+  const auto id = static_cast<NodeId>(layout.ListNodes().size());
+  std::vector<NodeId> other_ids;
+  for (const auto& [other_id, configuration] : *configurations) other_ids.push_back(other_id);
+  toml::table& own_configuration = (*configurations)[id] = configurations->at(other_ids.front());
   own_configuration.insert_or_assign("node_id", ToInteger(id));
 
   const auto first_peer =
@@ -218,8 +241,8 @@ Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& ho
   for (auto& [other_id, configuration] : *configurations) AppendNodeTable(id, *node, configuration);
 
   CommandResult result =
-      CheckFenceParameters(id, configurations->at(NodeId{0}), overrides)
-          .and_then([&] { return GenerateNodeCredentials(layout, id); })
+      CheckFenceParameters(id, configurations->at(other_ids.front()), overrides)
+          .and_then([&] { return GenerateNodeCredentials(layout, id, other_ids); })
           .and_then([&] { return WriteConfigurations(layout, *configurations, overrides); })
           .and_then([&] { return AddNodeToClientConfiguration(layout, id, *node); });
   for (const NodeId other_id : layout.ListNodes()) {

@@ -1,0 +1,228 @@
+"""A cluster directory that has lost entries, was rolled back or was replaced loses no commit."""
+
+import contextlib
+import re
+import shutil
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+import godwit
+from administration.helpers import read_log
+from local_cluster import run_program, wait_until
+from test_persistent import (commit_to_all_replicas, find_files_with, get_log_directory,
+                             get_state_directory)
+
+
+def run_daemon(cluster, node_id, *arguments, **options):
+    path = cluster.directory / f"nodes/{node_id}/godwitd.toml"
+    return run_program("godwitd", "--config", path, *arguments, timeout=30, **options)
+
+
+def get_cluster_directory(cluster):
+    return get_log_directory(cluster).parent
+
+
+def take_snapshot(cluster):
+    """Returns a function that reverts the cluster directory. The cluster must be stopped."""
+    directory, snapshot = get_cluster_directory(cluster), cluster.directory / "snapshot"
+    shutil.copytree(directory, snapshot)
+
+    def revert():
+        shutil.rmtree(directory)
+        snapshot.rename(directory)
+
+    return revert
+
+
+def recreate_cluster_directory(cluster, node_id):
+    shutil.rmtree(get_cluster_directory(cluster))
+    get_cluster_directory(cluster).mkdir()
+    return run_daemon(cluster, node_id, "--create-cluster")
+
+
+def commit_to_replica(cluster, node_id, value):
+    with cluster.connect(node_id) as session:
+        session.commit("test", put={b"key": value})
+    wait_until(lambda: find_files_with(get_state_directory(cluster, node_id), value))
+
+
+def get_value(cluster):
+    return cluster.run_cli("db", "get", "test", "key").stdout
+
+
+@pytest.mark.parametrize("lost_index", [7, 15])  # The search for the tail tests these.
+def test_missing_entry_is_not_taken_for_the_end(start_cluster, lost_index):
+    cluster = start_cluster(1)
+    for index in range(20):
+        commit_to_replica(cluster, 0, b"value %d" % index)
+    cluster.stop()
+    lost_path = get_log_directory(cluster) / str(lost_index)
+    lost_path.unlink()
+
+    cluster.start()  # Its replica has the entry.
+    assert get_value(cluster) == "value 19"
+    cluster.stop()
+    shutil.rmtree(get_state_directory(cluster, 0))
+    with pytest.raises(AssertionError, match=f"log entry {lost_index} in .* is missing"):
+        cluster.start()
+    assert not lost_path.exists()
+
+
+def test_failover_does_not_fill_a_gap(fresh_cluster):
+    log_directory = get_log_directory(fresh_cluster)
+    master = fresh_cluster.get_status()["recovery_master"]
+    for index in range(8):
+        commit_to_all_replicas(fresh_cluster, b"value %d" % index)
+    # The search for the tail, which begins at the latest view, cannot skip all of these.
+    lost_paths = [path for index in range(5) for path in
+                  find_files_with(log_directory, b"value %d" % index)]
+    for path in lost_paths:
+        path.unlink()
+    fresh_cluster.kill_node(master)
+    wait_until(lambda: master not in fresh_cluster.get_active_node_ids())
+    assert get_value(fresh_cluster) == "value 7"
+    assert not any(path.exists() for path in lost_paths)
+
+
+@pytest.fixture
+def rolled_back_cluster(start_cluster):
+    """Node 0's replica has the value "later", which the log and node 1's replica lack."""
+    cluster = start_cluster(2)
+    commit_to_all_replicas(cluster, b"earlier")
+    cluster.stop()
+    revert = take_snapshot(cluster)
+    cluster.start_node(0)
+    commit_to_replica(cluster, 0, b"later")
+    cluster.stop()
+    revert()
+    return cluster
+
+
+def test_compaction_keeps_the_proof_of_a_rollback(rolled_back_cluster):
+    cluster = rolled_back_cluster
+    cluster.start_node(1)
+    with cluster.connect(1) as session:
+        for index in range(300):
+            session.commit("diverged", put={b"key": b"%d" % index})
+    wait_until(lambda: list(get_cluster_directory(cluster).glob("snapshots/*")))
+    commit_to_replica(cluster, 1, b"diverged value")
+    with pytest.raises(AssertionError, match="was rolled back"):
+        cluster.start_node(0)
+    with cluster.connect(1) as session, pytest.raises(godwit.Error, match="nothing was changed"):
+        session.commit("diverged", put={b"key": b"refused"})
+    cluster.stop()
+
+    report = run_daemon(cluster, 0, "--recover-from-rollback").stdout
+    cluster.start()
+    assert get_value(cluster) == "later"
+    cluster.run_cli("db", "restore", re.search('backup "(.*)"', report)[1])
+    assert get_value(cluster) == "diverged value"
+
+
+def test_reported_rollback_stops_a_node_without_proof(rolled_back_cluster):
+    cluster = rolled_back_cluster
+    assert "was rolled back" in run_daemon(cluster, 0, check=False).stderr
+    with pytest.raises(AssertionError, match="as another node has reported"):
+        cluster.start_node(1)
+    run_daemon(cluster, 0, "--recover-from-rollback")
+    cluster.start()
+    assert get_value(cluster) == "later"
+
+
+def test_recovery_needs_the_latest_reported_replica(start_cluster):
+    cluster = start_cluster(2)
+    cluster.stop()
+    revert = take_snapshot(cluster)
+    cluster.start()
+    commit_to_all_replicas(cluster, b"earlier")
+    cluster.terminate_node(1)
+    commit_to_replica(cluster, 0, b"later")
+    cluster.stop()
+    revert()
+    assert "was rolled back" in run_daemon(cluster, 0, check=False).stderr
+    result = run_daemon(cluster, 1, "--recover-from-rollback", check=False)
+    assert result.returncode == 1 and "another has reported" in result.stderr
+
+    # The administrator decides that node 0 is lost, but it returns.
+    Path(re.search('delete "(.*)"', result.stderr)[1]).unlink()
+    run_daemon(cluster, 1, "--recover-from-rollback")
+    cluster.start()
+    assert get_value(cluster) == "earlier"
+    cluster.run_cli("db", "restore", re.search('backup "(.*)"', read_log(cluster, 0))[1])
+    assert get_value(cluster) == "later"
+
+
+@pytest.mark.parametrize("procedure", ["recover", "recreate"])
+def test_removed_node_stays_removed_and_its_event_leaves_a_gap(fresh_cluster, procedure):
+    cluster = fresh_cluster
+    cluster.stop()
+    revert = take_snapshot(cluster)
+    cluster.start()
+    cluster.run_cli("node", "remove", 2)
+    commit_to_replica(cluster, 0, b"later")
+    cluster.stop()
+    if procedure == "recover":
+        revert()
+        result = run_daemon(cluster, 0, "--recover-from-rollback")
+    else:
+        result = recreate_cluster_directory(cluster, 0)
+    cluster.start()
+    assert cluster.get_active_node_ids() == {0, 1}
+    assert "Nodes [2] stay" in result.stdout
+    assert "the cluster directory was" in cluster.run_cli("audit", "--type", "node_mode").stdout
+    cluster.run_cli("node", "enable", 2)
+    wait_until(lambda: cluster.get_active_node_ids() == {0, 1, 2})
+
+
+@pytest.mark.parametrize("replica_version", [1, 2])
+def test_new_cluster_directory_backs_up_the_old_replica(start_cluster, replica_version):
+    cluster = start_cluster(1)
+    for index in range(10):
+        commit_to_replica(cluster, 0, b"value %d" % index)
+    cluster.stop()
+    path = get_state_directory(cluster, 0) / "replica.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as replica:
+        for table in ["last_view", "node_modes"][replica_version - 1:]:
+            replica.execute(f"DROP TABLE IF EXISTS {table}")
+        replica.execute(f"PRAGMA user_version = {replica_version}")
+    recreate_cluster_directory(cluster, 0)
+    result = run_daemon(cluster, 0, "--recover-from-rollback", check=False)
+    assert "proves no rollback" in result.stderr
+
+    cluster.start()
+    [backup_path] = get_cluster_directory(cluster).glob("discarded/*.backup")
+    assert backup_path.stat().st_mode & 0o777 == 0o600
+    cluster.run_cli("db", "restore", backup_path, "--with-identities")
+    assert get_value(cluster) == "value 9"
+
+
+def test_restore_keeps_the_settings_and_supplies_absent_ones(start_cluster, tmp_path):
+    def list_settings(cluster):
+        return cluster.run_cli("config", "list", "--json").stdout
+
+    cluster, path = start_cluster(1), tmp_path / "backup"
+    cluster.run_cli("config", "set", "help_desk_group", "former")
+    cluster.run_cli("config", "set", "smb.signing", "required")
+    cluster.run_cli("db", "backup", path)
+    saved_settings = list_settings(cluster)
+    cluster.run_cli("config", "unset", "help_desk_group")
+    cluster.run_cli("config", "set", "smb.encryption", "required")
+    expected = list_settings(cluster)
+    cluster.run_cli("db", "restore", path, "--with-identities")
+    assert list_settings(cluster) == expected != saved_settings
+
+    cluster.stop()
+    recreate_cluster_directory(cluster, 0)
+    cluster.start()
+    cluster.run_cli("db", "restore", path, "--with-identities")
+    assert list_settings(cluster) == saved_settings
+
+
+def test_restore_refuses_every_log_entry(start_cluster):
+    cluster = start_cluster(2)
+    commit_to_replica(cluster, 0, b"value")
+    for path in get_log_directory(cluster).iterdir():
+        assert cluster.run_cli("db", "restore", path, check=False).returncode == 2, path
+    assert get_value(cluster) == "value"

@@ -76,6 +76,11 @@ struct MountEntry {
   MountInfo info;
 };
 
+// A write by root could fill the blocks that these file systems reserve for it.
+inline bool HasRootReserve(const MountInfo& mount) {
+  return mount.type.starts_with("ext") || mount.type == "f2fs";
+}
+
 struct Credentials {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
@@ -153,7 +158,7 @@ class FileSystem {
   virtual SystemResult<> CloseFile(Descriptor file) = 0;
 
   // Replaces `file` by a new open of the same file, under the same number, as the current user.
-  // Requires: every write through `file` has been published.
+  // Requires: `file` has no unsynced write, since the result of its close is discarded.
   virtual SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) = 0;
 
   // Makes `file` refer to what `replacement` does, also in other jobs. Both remain open.

@@ -1,5 +1,7 @@
 #include "effects/job_limit.h"
 
+#include <algorithm>
+
 #include <boost/container_hash/hash.hpp>
 
 namespace godwit {
@@ -12,19 +14,28 @@ std::uint64_t HashOnVolume(std::uint32_t file_system_id, const auto& value) {
   return hash | 1;
 }
 
+std::uint64_t GetVolumeKey(std::uint32_t file_system_id) {
+  return std::uint64_t{file_system_id} + 1;
+}
+
 }  // namespace
 
+JobKey MakeVolumeJobKey(std::uint32_t file_system_id) {
+  return {.volume = GetVolumeKey(file_system_id)};
+}
+
 JobKey MakeFileJobKey(std::uint32_t file_system_id, std::uint64_t inode) {
-  return {.file = HashOnVolume(file_system_id, inode)};
+  return {.file = HashOnVolume(file_system_id, inode), .volume = GetVolumeKey(file_system_id)};
 }
 
 JobKey MakeDirectoryJobKey(std::uint32_t file_system_id, std::uint64_t inode) {
-  return {.directory = HashOnVolume(file_system_id, inode)};
+  return {.directory = HashOnVolume(file_system_id, inode), .volume = GetVolumeKey(file_system_id)};
 }
 
 JobKey MakePathJobKey(std::uint32_t file_system_id, std::string_view path) {
   const std::string_view parent = path.substr(0, path.rfind('/') + 1);
-  return {HashOnVolume(file_system_id, path), HashOnVolume(file_system_id, parent)};
+  return {HashOnVolume(file_system_id, path), HashOnVolume(file_system_id, parent),
+          GetVolumeKey(file_system_id)};
 }
 
 void JobLimit::Awaiter::await_suspend(std::coroutine_handle<> caller) {
@@ -43,6 +54,38 @@ void JobLimit::Release(std::uint64_t key) {
   queue->second.pop_front();
   if (queue->second.empty()) queues_.erase(queue);
   task.resume();
+}
+
+bool VolumeJobLimit::Awaiter::await_ready() {
+  if (key == 0) return true;
+  Volume& volume = limit.volumes_[key];
+  return volume.queue.empty() && limit.TryAdmit(volume);
+}
+
+void VolumeJobLimit::Awaiter::await_suspend(std::coroutine_handle<> caller) {
+  task = caller;
+  limit.volumes_.at(key).queue.push_back(*this);
+}
+
+void VolumeJobLimit::Release(std::uint64_t key) {
+  if (key == 0) return;
+  --volumes_.at(key).job_count;
+  --job_count_;
+  for (auto& [volume_key, volume] : volumes_) {
+    while (!volume.queue.empty() && TryAdmit(volume)) {
+      const std::coroutine_handle<> task = volume.queue.front().task;
+      volume.queue.pop_front();
+      task.resume();
+    }
+  }
+}
+
+bool VolumeJobLimit::TryAdmit(Volume& volume) {
+  const std::size_t free_count = thread_count_ - std::min(job_count_, thread_count_);
+  if (volume.job_count > 0 && volume.job_count >= 3 * free_count) return false;
+  ++volume.job_count;
+  ++job_count_;
+  return true;
 }
 
 }  // namespace godwit

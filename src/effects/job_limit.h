@@ -16,8 +16,11 @@ namespace godwit {
 struct JobKey {
   std::uint64_t file = 0;
   std::uint64_t directory = 0;
+  std::uint64_t volume = 0;
 };
 
+// For a job of which clients cannot cause many at once.
+JobKey MakeVolumeJobKey(std::uint32_t file_system_id);
 // For a job on one open file or directory.
 JobKey MakeFileJobKey(std::uint32_t file_system_id, std::uint64_t inode);
 // For a job on several entries of one directory.
@@ -53,6 +56,43 @@ class JobLimit {
   const std::size_t max_count_;
   boost::unordered_flat_map<std::uint64_t, std::size_t> task_counts_;  // Admitted and waiting.
   std::map<std::uint64_t, Queue> queues_;
+};
+
+// Divides threads among volumes. One takes at most three quarters of those that the others leave,
+// so blocked volumes leave some for the others and for jobs without a key. Each volume's tasks are
+// admitted in FIFO order. The key zero has no limit.
+class VolumeJobLimit {
+ public:
+  struct Awaiter : boost::intrusive::list_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Awaiter(VolumeJobLimit& owner, std::uint64_t awaited_key) : limit(owner), key(awaited_key) {}
+
+    bool await_ready();
+    void await_suspend(std::coroutine_handle<> caller);
+    void await_resume() {}
+
+    VolumeJobLimit& limit;
+    std::uint64_t key;
+    std::coroutine_handle<> task;
+  };
+
+  explicit VolumeJobLimit(std::size_t thread_count) : thread_count_(thread_count) {}
+
+  [[nodiscard]] Awaiter Acquire(std::uint64_t key) { return {*this, key}; }
+  // Resumes the tasks that this admits inside this call.
+  void Release(std::uint64_t key);
+
+ private:
+  struct Volume {
+    std::size_t job_count = 0;
+    boost::intrusive::list<Awaiter, boost::intrusive::constant_time_size<false>> queue;
+  };
+
+  bool TryAdmit(Volume& volume);
+
+  const std::size_t thread_count_;
+  std::size_t job_count_ = 0;
+  std::map<std::uint64_t, Volume> volumes_;  // Never erased.
 };
 
 }  // namespace godwit

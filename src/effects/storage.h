@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <coroutine>
 #include <cstdint>
 #include <optional>
@@ -31,6 +32,11 @@ class Storage {
   static constexpr std::size_t kMaxJobsPerFile = 32;
   static constexpr std::size_t kMaxJobsPerDirectory = 128;
 
+  static constexpr std::size_t kMaxThreadCount = 1024;
+
+  // `thread_count` jobs can run at once.
+  explicit Storage(std::size_t thread_count = kMaxThreadCount)
+      : volume_limit_(std::min(thread_count, kMaxThreadCount)) {}
   virtual ~Storage() = default;
 
   // Runs `job`, then `completion` on the event loop. Neither runs inside this call.
@@ -43,11 +49,12 @@ class Storage {
 
   // Returns the result of `job(file_system)`. A job can cost two thread switches, so consecutive
   // calls belong in one job. The job waits without a thread while `key` is at its limit. Every job
-  // that a client can cause any number of times at once needs a key.
+  // on a share's volume that a client can cause needs a key.
   template <typename Callable, typename Value = std::invoke_result_t<Callable&, FileSystem&>>
   Task<Value> Run(JobKey key, JobLength length, Callable job) {
     co_await file_limit_.Acquire(key.file);
     co_await directory_limit_.Acquire(key.directory);
+    co_await volume_limit_.Acquire(key.volume);
     if constexpr (std::is_void_v<Value>) {
       co_await JobAwaiter{{}, *this, length, [&](FileSystem& file_system) { job(file_system); }};
       ReleaseLimits(key);
@@ -76,12 +83,14 @@ class Storage {
   };
 
   void ReleaseLimits(JobKey key) {
+    volume_limit_.Release(key.volume);
     directory_limit_.Release(key.directory);
     file_limit_.Release(key.file);
   }
 
   JobLimit file_limit_{kMaxJobsPerFile};
   JobLimit directory_limit_{kMaxJobsPerDirectory};
+  VolumeJobLimit volume_limit_;
 };
 
 }  // namespace godwit

@@ -67,7 +67,6 @@ godwit_add_library(files
     stream_open.cc
     transfer_monitor.cc
     tunnel_cache.cc
-    unsynced_files.cc
     volume_users.cc
     volume_verifier.cc
   DEPENDS godwit::access godwit::effects godwit::entries_proto godwit::files_proto

@@ -7,17 +7,39 @@
 namespace godwit::files {
 namespace {
 
-SystemResult<> ApplyUpdate(FileSystem& file_system, Descriptor file,
-                           const AttributeUpdate& update) {
-  SystemResult<> result;
-  if (update.access_time || update.modification_time) {
-    result = file_system.SetTimes(file, update.access_time, update.modification_time);
+struct UpdateEffects {
+  bool has_written_attributes = false;
+  bool is_partial = false;  // It has failed, and its new times remain.
+};
+
+SystemResult<> ApplyUpdate(FileSystem& file_system, Descriptor file, const AttributeUpdate& update,
+                           UpdateEffects& effects) {
+  const bool sets_times = update.access_time || update.modification_time;
+  if (!update.modification_time && !ChangesStoredAttributes(update))
+    return sets_times ? file_system.SetTimes(file, update.access_time, {}) : SystemResult<>();
+  const auto previous = ExtendedAttributes::List(file_system, file);
+  if (!previous) return Fail(previous.error());
+  const auto update_attributes = [&](const ExtendedAttributes& attributes) {
+    return UpdateStoredAttributes(attributes, update).map([](const StoredAttributes&) {});
+  };
+  if (!sets_times) return update_attributes(*previous);
+
+  if (update.modification_time) {
+    const SystemResult<bool> has_written = PreserveDerivedAttributes(*previous);
+    if (!has_written) return Fail(has_written.error());
+    effects.has_written_attributes = *has_written;
   }
-  if (!result || !ChangesStoredAttributes(update)) return result;
-  return ExtendedAttributes::List(file_system, file)
-      .and_then([&](const ExtendedAttributes& attributes) {
-        return UpdateStoredAttributes(attributes, update).map([](const StoredAttributes&) {});
-      });
+  const auto set = file_system.SetTimes(file, update.access_time, update.modification_time);
+  if (!set || !ChangesStoredAttributes(update)) return set;
+  // These come second, because they contain the modification time as the storage has rounded it.
+  const SystemResult<> updated = previous->ListAgain().and_then(update_attributes);
+  if (!updated) {
+    const FileMetadata& metadata = previous->GetMetadata();
+    effects.is_partial = !file_system.SetTimes(
+        file, update.access_time ? std::optional(metadata.access_time) : std::nullopt,
+        update.modification_time ? std::optional(metadata.modification_time) : std::nullopt);
+  }
+  return updated;
 }
 
 }  // namespace
@@ -33,6 +55,7 @@ HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
   HandleInfo info{
       .path = EscapeName(path.insert(0, handle.tree->options.path_in_share).erase(0, 1)),
       .key = GetFileKey(handle),
+      .file_id = GetFileId(handle.identity),
       .access = handle.access,
       .share = handle.share,
       .is_directory = handle.is_directory,
@@ -84,20 +107,25 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   }
   const HandleTable::Call call(context_->handles, handle);
   records::ScopedLock lock;
-  if (ChangesStoredAttributes(update))
+  if (ChangesStoredAttributes(update) ||
+      (update.modification_time && handle.identity.birth_time == WallTime{}))
     lock = co_await context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
   const Descriptor file = *(*pin)->descriptor;
   std::optional<FileTime> fixed_time = update.modification_time;
+  UpdateEffects effects;
   const SystemResult<> applied = co_await context_->modifications.RunModification(
       handle, ChangesStoredAttributes(update) ? Modification::kAttributes : Modification::kData,
       context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
-        const SystemResult<> result = ApplyUpdate(file_system, file, update);
+        const SystemResult<> result = ApplyUpdate(file_system, file, update, effects);
         if (!result || fixed_time || update.keeps_modification_time != true) return result;
         return file_system.GetMetadata(file).map(
             [&](const FileMetadata& metadata) { fixed_time = metadata.modification_time; });
       }));
+  if (effects.has_written_attributes) context_->modifications.RecordAttributeChange(handle);
+  if (effects.is_partial || ToStatus(applied) == Status::kUnexpectedIoError)
+    co_await ReportAttributeUpdate(*context_, handle, update);
   if (!applied) co_return ToStatus(applied);
   if (update.keeps_modification_time == false) {
     handle.fixed_modification_time.reset();

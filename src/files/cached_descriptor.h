@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <optional>
 
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 
 #include "files/owned_descriptor.h"
+#include "files/write_checksums.h"
 #include "records/record_key.h"
 
 namespace godwit::files {
@@ -37,8 +40,12 @@ struct CachedDescriptor
       index_hook;
   std::uint64_t write_count = 0;
   std::uint64_t synced_write_count = 0;
+  // On network storage, if the handle denies writing, so that only it can change those ranges.
+  std::unique_ptr<WriteChecksums> unsynced_writes;
   std::uint32_t pin_count = 0;
   std::uint32_t running_write_count = 0;  // Storage jobs, on network storage only.
+  // Received by one write, while others were running whose loss it can be. They fail too.
+  std::optional<std::errc> concurrent_write_error;
   CacheUse cache_use = CacheUse::kForbidden;
   bool has_transferred = false;
   bool is_syncing = false;

@@ -82,20 +82,16 @@ Task<bool> IsBeingDeleted(Context& context, Handle& handle) {
 Task<Status> SyncUndeletedFile(Context& context, Handle& handle) {
   DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
   co_await permit.Acquire();
-  const auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
+  auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
   if (!location) co_return location.error();
-  const Status status = co_await SyncAllWrites(context, handle, *location->descriptor);
+  const Status status = co_await SyncAllWrites(context, handle, std::move(location->descriptor));
   if (status != Status::kSuccess) co_return status;
   co_return ToStatus(co_await context.directory_syncer.SyncNames(location->parent));
 }
 
 // Precedes the release of the share mode, so that the next editor builds on durable data.
 Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
-  if (handle.is_abandoned) {
-    if (handle.cached_descriptor && handle.cached_descriptor->IsDirty())
-      co_await context.unsynced_files.AddFile(GetFileKey(handle));
-    co_return Status::kSuccess;
-  }
+  if (handle.is_abandoned) co_return Status::kSuccess;
   if (co_await IsBeingDeleted(context, handle)) {
     // If the storage has lost a write, a read may have missed it, and only a sync reports that.
     if (!HasAccess(handle, Access::kRead) && !HasAny(handle.share, Access::kRead))
@@ -175,9 +171,15 @@ Task<Status> FileService::Close(Handle& handle) {
   const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
   RenameBarriers::Operation operation(context.barriers);
   operation.ReservePath(GetCandidatePaths(handle, nullptr).front());
-  const Status unlink_status = co_await context.locks.Close(
-      *handle.claim,
-      [&](const locking::LinkState& link) { return RemoveNames(context, handle, link); });
+  const locking::LinkState* own_link = context.locks.FindLinkState(*handle.claim);
+  bool is_deleted = own_link != nullptr && own_link->NeedsUnlink();
+  const Status unlink_status =
+      co_await context.locks.Close(*handle.claim, [&](const locking::LinkState& link) {
+        is_deleted = true;
+        return RemoveNames(context, handle, link);
+      });
+  // The storage frees a file's space when its last descriptor is closed.
+  if (is_deleted) co_await context.closer.WaitForEarlierCloses();
   if (handle.is_abandoned) context.abandoned.RemoveHandle(GetFileKey(handle));
 
   if (sync_status != Status::kSuccess) co_return sync_status;

@@ -23,7 +23,6 @@
 #include "files/share_roots.h"
 #include "files/transfer_monitor.h"
 #include "files/tunnel_cache.h"
-#include "files/unsynced_files.h"
 #include "notification/notifier.h"
 
 namespace godwit::files {
@@ -88,8 +87,8 @@ struct Context {
                               options.max_idle_descriptor_count};
   DescriptorLoan loan{environment.scheduler, options, budget, descriptors, directory_descriptors};
   ModificationClaims modifications{environment, storage, locks, claims};
+  JobLimit connection_limit{Storage::kMaxJobsPerFile};  // Per share.
   TunnelCache tunnels{environment.scheduler};
-  UnsyncedFiles unsynced_files{environment, poll};
   DirectorySyncer directory_syncer{environment, storage};
   RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};

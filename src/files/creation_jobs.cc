@@ -136,6 +136,12 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   auto opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
   // The user may have a right that the kernel does not know of.
   if (opened == Fail(std::errc::permission_denied) && (parent.is_stored || OwnsFilesOfRoot(tree))) {
+    // A local file system, which is always buffered, can have a reserve that root would use.
+    if (tree.root->io_mode == IoMode::kBuffered) {
+      const auto usage = file_system.GetSpaceUsage(*location.parent.descriptor);
+      if (usage && usage->total_bytes > 0 && usage->available_bytes == 0)
+        return Fail(std::errc::no_space_on_device);
+    }
     file_system.SetCredentials(std::nullopt);
     opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
     if (opened && !location.permissions && parent.enforces_posix) {

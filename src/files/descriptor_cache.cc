@@ -41,12 +41,23 @@ DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& lo
 void DescriptorCache::RemoveDescriptor(Handle& handle) {
   if (!handle.cached_descriptor) return;
   idle_entries_.erase(idle_entries_.iterator_to(*handle.cached_descriptor));
-  page_cache_.RemoveDescriptor(*handle.cached_descriptor);
-  handle.cached_descriptor.reset();
+  const std::unique_ptr<CachedDescriptor> entry = std::move(handle.cached_descriptor);
+  page_cache_.RemoveDescriptor(*entry);
+  entry->index_hook.unlink();
+  // Any other handle's descriptor has OpenMode::kPath.
+  if (HasAccess(handle, locking::kDataAccess) || entry->write_count > 0)
+    CloseLater(handle, std::move(entry->descriptor));
+  entry->descriptor = {};
   budget_.RemoveUsage(1);
 }
 
+void DescriptorCache::CloseLater(const Handle& handle, OwnedDescriptor descriptor) {
+  if (descriptor.IsOpen() && !handle.is_directory && !handle.tree->root->mount.info.is_local)
+    tasks_.Spawn(CloseAndReportLoss(GetFileKey(handle), std::move(descriptor)));
+}
+
 Task<> DescriptorCache::CloseDescriptor(Handle& handle) {
+  if (handle.sync_status != Status::kSuccess) co_await DiscardLostData(handle);
   if (handle.cached_descriptor && handle.cached_descriptor->write_count > 0 &&
       !handle.tree->root->mount.info.is_local) {
     // Another node may open the file as soon as the share mode is released.
@@ -54,11 +65,13 @@ Task<> DescriptorCache::CloseDescriptor(Handle& handle) {
       std::ignore = co_await SyncWrites(handle);
     const Pin entry = PinDescriptor(*handle.cached_descriptor);
     if (!entry->IsDirty()) {
+      const records::ScopedLock call = lost_writes_.TrackCall(entry->file);
       const SystemResult<> closed = co_await storage_.Run(
           GetJobKey(handle), [file = entry->descriptor.Release()](FileSystem& file_system) {
             return file_system.CloseFile(file);
           });
-      if (!closed) co_await lost_writes_.ReportLoss(handle, closed.error());
+      if (!closed && !IsMountError(closed.error()))
+        co_await lost_writes_.ReportLoss(handle, closed.error());
     }
   }
   RemoveDescriptor(handle);
@@ -86,7 +99,9 @@ Task<records::ScopedLock> DescriptorCache::SuspendFile(records::RecordKey file) 
 
 Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& handle,
                                                                       bool has_permit) {
-  while (IsCongested() && HasAccess(handle, locking::Access::kWrite)) co_await WaitForSync();
+  while (IsCongested(handle.tree->options.file_system_id) &&
+         HasAccess(handle, locking::Access::kWrite))
+    co_await WaitForSync();
   while (suspended_files_.contains(GetFileKey(handle))) co_await resumption_.Wait();
   if (handle.cached_descriptor && IsOnOldMount(*handle.cached_descriptor))
     co_await SyncAndEvict(handle);
@@ -101,15 +116,19 @@ Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& ha
 }
 
 Task<> DescriptorCache::BeginWrite(CachedDescriptor& entry) {
+  if (entry.unsynced_writes && entry.unsynced_writes->IsFull())
+    std::ignore = co_await SyncWrites(entry.handle);
   while (entry.is_syncing || entry.cache_use == CacheUse::kStarting) {
     if (entry.is_syncing) co_await sync_completion_.Wait();
-    if (entry.cache_use == CacheUse::kStarting) co_await PrepareTransfer(entry, 0);
+    if (entry.cache_use == CacheUse::kStarting) co_await PrepareTransfer(entry, 0, true);
   }
   ++entry.running_write_count;
 }
 
 void DescriptorCache::EndWrite(CachedDescriptor& entry) {
-  if (--entry.running_write_count == 0 && entry.is_syncing) sync_completion_.NotifyAll();
+  if (--entry.running_write_count > 0) return;
+  entry.concurrent_write_error.reset();
+  if (entry.is_syncing) sync_completion_.NotifyAll();
 }
 
 void DescriptorCache::MarkWritten(CachedDescriptor& entry) {
@@ -124,28 +143,50 @@ void DescriptorCache::FailWriters(records::RecordKey file, Status status) {
   }
 }
 
-Task<Status> DescriptorCache::SyncWrites(Handle& handle) {
-  if (!handle.cached_descriptor) co_return handle.sync_status;
-  const Pin entry = PinDescriptor(*handle.cached_descriptor);
-  const std::uint64_t required_count = entry->write_count;
-  // Of concurrent syncs of one descriptor, only one would report a failure.
-  while (entry->is_syncing && entry->synced_write_count < required_count) {
-    co_await sync_completion_.Wait();
+Task<Status> DescriptorCache::SyncWrites(Handle& handle, bool is_forced) {
+  if (!handle.cached_descriptor && !is_forced) co_return handle.sync_status;
+  Result<Pin> pin;
+  if (is_forced) {
+    pin = co_await AcquireDescriptor(handle);
+  } else {
+    pin = PinDescriptor(*handle.cached_descriptor);
   }
-  if (entry->synced_write_count >= required_count) co_return handle.sync_status;
+  if (!pin) co_return pin.error();
+  const Pin& entry = *pin;
+  const std::uint64_t required_count = entry->write_count;
+  const auto needs_sync = [&] { return is_forced || entry->synced_write_count < required_count; };
+  // Of concurrent syncs of one descriptor, only one would report a failure.
+  while (entry->is_syncing && needs_sync()) co_await sync_completion_.Wait();
+  if (!needs_sync()) co_return handle.sync_status;
 
   entry->is_syncing = true;
   while (entry->running_write_count > 0) co_await sync_completion_.Wait();
   const std::uint64_t write_count = entry->write_count;
-  const SystemResult<> synced = co_await storage_.Run(
-      GetJobKey(handle),
-      [&](FileSystem& file_system) { return file_system.SyncFile(*entry->descriptor); });
-  // The kernel has discarded the data, so a later sync would succeed without storing it.
-  if (!synced) co_await lost_writes_.ReportLoss(handle, synced.error());
+  const SystemResult<> synced = co_await SyncFile(handle, *entry->descriptor, entry->IsDirty());
   entry->is_syncing = false;
   entry->synced_write_count = write_count;
+  entry->unsynced_writes.reset();
   sync_completion_.NotifyAll();
-  co_return handle.sync_status;
+  co_return handle.sync_status != Status::kSuccess ? handle.sync_status : ToStatus(synced);
+}
+
+Task<SystemResult<>> DescriptorCache::SyncFile(Handle& handle, Descriptor descriptor,
+                                               bool has_own_writes) {
+  const records::RecordKey file = GetFileKey(handle);
+  const bool is_local = handle.tree->root->mount.info.is_local;
+  records::ScopedLock call;
+  if (!is_local) call = lost_writes_.TrackCall(file);
+  const SystemResult<> synced = co_await storage_.Run(
+      GetJobKey(handle), [=](FileSystem& file_system) { return file_system.SyncFile(descriptor); });
+  if (synced) {
+    call = {};
+    if (!is_local) co_await lost_writes_.WaitForTrackedCalls(file);
+  } else if (has_own_writes || !IsMountError(synced.error())) {
+    co_await lost_writes_.ReportLoss(handle, synced.error());
+  } else {
+    co_await lost_writes_.ReportLoss(file, synced.error());
+  }
+  co_return synced;
 }
 
 DescriptorCache::Pin DescriptorCache::PinDescriptor(CachedDescriptor& entry) {
@@ -157,7 +198,7 @@ void DescriptorCache::EvictIdleDescriptors() {
   while (idle_entries_.size() > max_idle_count_) {
     environment_.counters.Increment("files.descriptor_evictions");
     if (const CachedDescriptor& entry = idle_entries_.front(); entry.IsDirty()) {
-      StartEviction(entry.handle);
+      tasks_.Spawn(EvictDirtyDescriptor(entry.handle));
     } else {
       RemoveDescriptor(entry.handle);
     }
@@ -166,11 +207,36 @@ void DescriptorCache::EvictIdleDescriptors() {
 
 Task<> DescriptorCache::SyncAndEvict(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
-  ++evicting_count_;
-  std::ignore = co_await SyncWrites(handle);
-  --evicting_count_;
+  if (co_await SyncWrites(handle) != Status::kSuccess) co_await DiscardLostData(handle);
   const CachedDescriptor* entry = handle.cached_descriptor.get();
   if (entry != nullptr && entry->pin_count == 0 && !entry->IsDirty()) RemoveDescriptor(handle);
+}
+
+// The kernel keeps the pages that it could not store. Once the loss is forgotten, a sync would
+// confirm data that only reads can see.
+Task<> DescriptorCache::DiscardLostData(Handle& handle) {
+  if (!handle.cached_descriptor || !handle.tree->root->mount.info.is_local) co_return;
+  const Pin entry = PinDescriptor(*handle.cached_descriptor);
+  std::ignore = co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+    return file_system.DiscardCachedData(*entry->descriptor);
+  });
+}
+
+Task<> DescriptorCache::EvictDirtyDescriptor(Handle& handle) {
+  const records::RecordKey file = GetFileKey(handle);
+  auto& counts = evictions_by_volume_[file.file_system_id];
+  ++counts[file.inode];
+  co_await SyncAndEvict(handle);
+  if (--counts[file.inode] == 0) counts.erase(file.inode);
+}
+
+Task<> DescriptorCache::CloseAndReportLoss(records::RecordKey file, OwnedDescriptor descriptor) {
+  const records::ScopedLock call = lost_writes_.TrackCall(file);
+  const SystemResult<> closed =
+      co_await descriptor.Close(MakeFileJobKey(file.file_system_id, file.inode));
+  // The writers may use a new mount. If they use the broken one, their own syncs fail.
+  if (!closed && !IsMountError(closed.error()))
+    co_await lost_writes_.ReportLoss(file, closed.error());
 }
 
 }  // namespace godwit::files

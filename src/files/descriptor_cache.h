@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -53,6 +54,9 @@ class DescriptorCache {
   // The same for a handle that is being closed and has no call. On network storage it first syncs
   // cached writes, and waits for the close of a written descriptor, whose error fails the handle.
   Task<> CloseDescriptor(Handle& handle);
+  // Closes a descriptor of the handle's file in the background. On network storage, the close can
+  // receive the only report of another handle's lost writes, and then fails that handle.
+  void CloseLater(const Handle& handle, OwnedDescriptor descriptor);
   // Syncs and evicts the descriptors of `file`, and delays AcquireDescriptor for its handles until
   // the result is destroyed. A descriptor that a blocked call is using stays open.
   // Requires: the file is on network storage.
@@ -60,8 +64,11 @@ class DescriptorCache {
   // Syncs the handle's descriptor in the background, as one of its calls, and then removes it.
   void StartEviction(Handle& handle) { tasks_.Spawn(SyncAndEvict(handle)); }
 
-  // While descriptors are written faster than the storage syncs them, writers wait.
-  bool IsCongested() const { return evicting_count_ >= kMaxEvictingCount; }
+  // While files are written faster than their volume syncs them, its writers wait.
+  bool IsCongested(std::uint32_t file_system_id) const {
+    const auto entry = evictions_by_volume_.find(file_system_id);
+    return entry != evictions_by_volume_.end() && entry->second.size() >= kMaxEvictingFileCount;
+  }
   WaitQueue::Awaiter WaitForSync() { return sync_completion_.Wait(); }
 
   // Returns a descriptor with the handle's access. `has_permit` states that the caller holds a
@@ -69,8 +76,8 @@ class DescriptorCache {
   Task<Result<Pin>> AcquireDescriptor(Handle& handle, bool has_permit = false);
 
   // See PageCachePolicy.
-  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
-    return page_cache_.PrepareTransfer(entry, length);
+  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length, bool is_write) {
+    return page_cache_.PrepareTransfer(entry, length, is_write);
   }
 
   // On network storage these enclose a write's job. A write can receive the only report of a loss,
@@ -78,13 +85,17 @@ class DescriptorCache {
   Task<> BeginWrite(CachedDescriptor& entry);
   void EndWrite(CachedDescriptor& entry);
 
-  // Records a modification of the file's data, even one that failed, since a part may have applied.
+  // Records a modification of the file's data that its client is told has succeeded.
   void MarkWritten(CachedDescriptor& entry);
   // Fails every handle of `file` that has unsynced writes.
   void FailWriters(records::RecordKey file, Status status);
 
-  // Makes the handle's completed writes durable, and returns its `sync_status`.
-  Task<Status> SyncWrites(Handle& handle);
+  // Makes the handle's completed writes durable, and returns its `sync_status`. With `is_forced` it
+  // syncs the file even without such writes, and also returns the error of that.
+  Task<Status> SyncWrites(Handle& handle, bool is_forced = false);
+  // Syncs the handle's file through the readable or writable `descriptor`, and reports a loss to
+  // its writers. `has_own_writes` states that the handle is one of them.
+  Task<SystemResult<>> SyncFile(Handle& handle, Descriptor descriptor, bool has_own_writes);
 
  private:
   struct FileOfEntry {
@@ -92,13 +103,16 @@ class DescriptorCache {
     const type& operator()(const CachedDescriptor& entry) const { return entry.file; }
   };
 
-  static constexpr std::size_t kMaxEvictingCount = 64;
+  static constexpr std::size_t kMaxEvictingFileCount = 64;
   static constexpr Duration kEvictionDelay = 1ms;
   static constexpr Duration kMaxUnpinTime = 1s;
 
   Pin PinDescriptor(CachedDescriptor& entry);
   void EvictIdleDescriptors();
   Task<> SyncAndEvict(Handle& handle);
+  Task<> DiscardLostData(Handle& handle);
+  Task<> EvictDirtyDescriptor(Handle& handle);
+  Task<> CloseAndReportLoss(records::RecordKey file, OwnedDescriptor descriptor);
 
   Environment environment_;
   Storage& storage_;
@@ -116,7 +130,8 @@ class DescriptorCache {
       boost::intrusive::key_of_value<FileOfEntry>, boost::intrusive::constant_time_size<false>>
       entries_by_file_;
   boost::intrusive::list<CachedDescriptor> idle_entries_;  // Least recently used first.
-  std::size_t evicting_count_ = 0;
+  // The number of running EvictDirtyDescriptor calls, by file system ID and inode.
+  std::map<std::uint32_t, std::map<std::uint64_t, std::size_t>> evictions_by_volume_;
   WaitQueue sync_completion_;
   std::multiset<records::RecordKey> suspended_files_;
   WaitQueue resumption_;

@@ -27,6 +27,7 @@ Task<SystemResult<>> DirectorySyncer::SyncNames(const Directory& directory) {
     queue.next_result.reset();
     environment_.counters.Increment("files.directory_syncs");
     *result = co_await storage_.Run(
+        MakeVolumeJobKey(directory.file_system_id),
         [&](FileSystem& file_system) { return SyncDirectory(file_system, *directory.descriptor); });
     queue.is_syncing = false;
     queue.completion.NotifyAll();

@@ -25,51 +25,49 @@ Task<Status> SyncName(Context& context, Handle& handle) {
     if (!location) co_return location.error();
     synced = co_await context.directory_syncer.SyncNames(location->parent);
   }
-  if (handle.sync_status == Status::kSuccess) handle.sync_status = ToStatus(synced);
+  // A repeated sync could succeed without storing the name, unless a new mount has found it.
+  if (!synced && !IsMountError(synced.error()) && handle.sync_status == Status::kSuccess)
+    handle.sync_status = ToStatus(synced);
   handle.is_name_durable = synced.has_value();
-  co_return handle.sync_status;
+  co_return handle.sync_status != Status::kSuccess ? handle.sync_status : ToStatus(synced);
 }
 
 }  // namespace
 
-Task<Status> SyncHandle(Context& context, Handle& handle) {
+Task<Status> SyncHandle(Context& context, Handle& handle, bool is_forced) {
   // A local file system's journal commits the name with the data, which makes the second sync free.
   if (handle.is_name_durable || handle.sync_status != Status::kSuccess ||
       handle.tree->root->mount.info.is_local) {
-    const Status status = co_await context.descriptors.SyncWrites(handle);
+    const Status status = co_await context.descriptors.SyncWrites(handle, is_forced);
     if (status != Status::kSuccess || handle.is_name_durable) co_return status;
     co_return co_await SyncName(context, handle);
   }
   std::vector<Task<Status>> syncs;
-  syncs.push_back(context.descriptors.SyncWrites(handle));
+  syncs.push_back(context.descriptors.SyncWrites(handle, is_forced));
   syncs.push_back(SyncName(context, handle));
   const std::vector<Status> results =
       co_await RunConcurrently(context.environment.scheduler, std::move(syncs));
-  co_return handle.sync_status != Status::kSuccess ? handle.sync_status : results.back();
+  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
+  co_return results.front() != Status::kSuccess ? results.front() : results.back();
 }
 
-Task<bool> MayHaveUnsyncedWrites(Context& context, const Handle& handle) {
-  using locking::Access;
-  if (handle.is_directory) co_return true;
-  const bool excludes_writers =
-      GetAccessClasses(handle.access) != Access::kNone && !HasAny(handle.share, Access::kWrite);
-  if (!excludes_writers) {
-    // A close syncs before it releases its share mode. No link has this name, so the probe sees
-    // only share modes.
-    const records::OpenRequest request{.mode = {Access::kDelete, Access::kRead | Access::kDelete},
-                                       .name = kDirectoryLinkHash};
-    if (co_await context.locks.ProbeOpen(GetFileKey(handle), request) != Status::kSuccess)
-      co_return true;
+Task<Status> SyncAllWrites(Context& context, Handle& handle, OwnedDescriptor file) {
+  if (handle.is_directory) {
+    co_return ToStatus(co_await context.storage.Run(
+        GetJobKey(handle), [&](FileSystem& file_system) { return file_system.SyncFile(*file); }));
   }
-  co_return context.unsynced_files.HasFile(GetFileKey(handle));
+  const SystemResult<> synced =
+      co_await context.descriptors.SyncFile(handle, *file, /*has_own_writes=*/false);
+  context.descriptors.CloseLater(handle, std::move(file));
+  co_return synced ? context.lost_writes.GetStatus(GetFileKey(handle)) : ToStatus(synced);
 }
 
-Task<Status> SyncAllWrites(Context& context, Handle& handle, Descriptor file) {
-  const SystemResult<> synced = co_await context.storage.Run(
-      GetJobKey(handle), [file](FileSystem& file_system) { return file_system.SyncFile(file); });
-  if (!synced && !handle.is_directory)
-    co_await context.lost_writes.ReportLoss(handle, synced.error());
-  co_return synced ? context.lost_writes.GetStatus(GetFileKey(handle)) : ToStatus(synced);
+Task<Status> SyncThroughNewDescriptor(Context& context, Handle& handle) {
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
+  if (!location) co_return location.error();
+  co_return co_await SyncAllWrites(context, handle, std::move(location->descriptor));
 }
 
 }  // namespace godwit::files

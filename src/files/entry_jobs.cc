@@ -84,7 +84,8 @@ Task<Status> SyncNameOfEmptyParent(Storage& storage, const Tree& tree, const Loc
   if (!location.is_parent_empty || !IsBelow(parent_path, tree.root->path)) {
     co_return Status::kSuccess;
   }
-  const auto synced = co_await storage.Run([&](FileSystem& file_system) {
+  const JobKey key = MakePathJobKey(tree.options.file_system_id, parent_path);
+  const auto synced = co_await storage.Run(key, [&](FileSystem& file_system) {
     return file_system.OpenRoot(ToSystemPath(GetParentPath(parent_path)))
         .and_then([&](Descriptor directory) {
           return file_system.SyncFile(*ScopedDescriptor(file_system, directory));

@@ -124,6 +124,10 @@ class FileCreator {
 
   std::optional<AttributeUpdate> PlanAttributes() const {
     auto update = GetAttributeUpdate(options_, ToFileInfo(*location_.metadata));
+    if (IsCreationTimeDerived(*location_.metadata, {})) {
+      if (!update) update.emplace();
+      update->creation_time = ToFileInfo(*location_.metadata).creation_time;
+    }
     if (is_directory_) return update;
     if (const auto time =
             context_.tunnels.FindCreationTime(location_.parent, location_.GetName())) {

@@ -147,13 +147,17 @@ class FileOpener {
     records::ScopedLock size_change;
     records::ScopedLock attribute_lock;
     if (is_truncating) size_change = co_await context_.locks.ReserveSizeChange(*handle.claim);
-    if (is_truncating && GetAttributeUpdate(options, GetInfo()))
+    const bool can_write =
+        !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite);
+    const bool needs_creation_time =
+        can_write && IsCreationTimeDerived(*location_.metadata, location_.attributes.value());
+    if (needs_creation_time || (is_truncating && GetAttributeUpdate(options, GetInfo())))
       attribute_lock = co_await context_.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
     const Status status = co_await VerifyFile(handle);
     const bool needs_tracking =
-        !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite) &&
-        NeedsModificationTracking(*location_.metadata, location_.attributes.value());
-    if (status != Status::kSuccess || (!is_truncating && !needs_tracking)) co_return status;
+        can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());
+    if (status != Status::kSuccess || (!is_truncating && !needs_tracking && !needs_creation_time))
+      co_return status;
 
     records::ScopedLock end_lock;
     if (is_truncating && HasAny(options.share, Access::kWrite))
@@ -161,8 +165,10 @@ class FileOpener {
     co_return co_await context_.modifications.RunModification(
         handle, Modification::kAttributes,
         context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
-          return is_truncating ? OverwriteFile(file_system, tree_, options, location_)
-                               : StartModificationTracking(file_system, location_);
+          if (needs_creation_time) StoreCreationTime(file_system, location_);
+          if (is_truncating) return OverwriteFile(file_system, tree_, options, location_);
+          return needs_tracking ? StartModificationTracking(file_system, location_)
+                                : Status::kSuccess;
         }));
   }
 

@@ -52,7 +52,6 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->barriers.HandleView();
   context_->roots.HandleView();
   context_->lost_writes.HandleView();
-  context_->unsynced_files.HandleView();
   context_->sweeper.HandleView();
 }
 
@@ -61,8 +60,6 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->poll.HandleResponse(sender, message);
   } else if (message.has_notification()) {
     context_->notifier.HandleMessage(sender, message.notification());
-  } else if (message.has_unsynced_file() || message.has_unsynced_duration()) {
-    context_->unsynced_files.HandleMessage(sender, message);
   } else if (message.has_write_loss()) {
     context_->lost_writes.HandleMessage(sender, message);
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||
@@ -83,10 +80,14 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   }
   operation->ReservePath(content_path);
 
+  // Connections to a blocked volume would otherwise take every permit.
+  const std::uint64_t limit_key = MakePathJobKey(options.file_system_id, root_path).file;
+  co_await context_->connection_limit.Acquire(limit_key);
   DescriptorBudget::Permit permit(context_->budget, 1);
   co_await permit.Acquire();
   ShareAddress address{root_path, options.file_system_id, options.volume};
   auto root = co_await context_->roots.OpenRoot(std::move(address));
+  context_->connection_limit.Release(limit_key);
   if (!root) co_return Fail(root.error());
   auto tree = std::make_unique<Tree>();
   tree->token = SelectToken(options);

@@ -15,6 +15,7 @@ Task<> HiddenLinkSweeper::SweepShare(FileService& service, TreePointer tree) {
                                      tree->root->path, std::make_error_code(error).message());
   };
   const auto links = co_await context_.storage.Run(
+      MakeVolumeJobKey(tree->options.file_system_id),
       [&](FileSystem& file_system) { return ListHiddenLinks(file_system, *tree); });
   if (!links) co_return report_failure(links.error());
 
@@ -27,9 +28,10 @@ Task<> HiddenLinkSweeper::SweepShare(FileService& service, TreePointer tree) {
     Handle& handle = context_.handles.AddHandle(*tree, link, *grant->claim);
     if (context_.locks.FindLinkState(*grant->claim) == nullptr) {
       context_.environment.counters.Increment("files.orphaned_links");
-      const auto removed = co_await context_.storage.Run([&](FileSystem& file_system) {
-        return RemoveHiddenLink(file_system, link.path, handle.identity);
-      });
+      const auto removed =
+          co_await context_.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+            return RemoveHiddenLink(file_system, link.path, handle.identity);
+          });
       if (!removed) report_failure(removed.error());
     }
     std::ignore = co_await service.Close(handle);

@@ -23,38 +23,19 @@ struct DataAccess {
   DataAccess(const CachedDescriptor& entry, bool is_write)
       : file(*entry.descriptor),
         tree(*entry.handle.tree),
-        mode(GetOpenMode(GetAccessClasses(entry.handle.access))),
         is_local(tree.root->mount.info.is_local),
         needs_user(entry.has_set_id_bit || (is_write && HasRootReserve(tree.root->mount.info))),
-        is_cache_valid(is_local || entry.cache_use == CacheUse::kActive),
-        may_reject_direct_io(
-            !is_local && !(tree.root->mount.is_probed && tree.root->io_mode == IoMode::kDirect)) {}
-
-  // A write by root could fill the blocks that these file systems reserve for it.
-  static bool HasRootReserve(const MountInfo& mount) {
-    return mount.type.starts_with("ext") || mount.type == "f2fs";
-  }
+        is_cache_valid(is_local || entry.cache_use == CacheUse::kActive) {}
 
   void SelectCredentials(FileSystem& file_system) const {
     if (needs_user) file_system.SetCredentials(tree.options.credentials);
   }
 
-  // Returns `transfer()`. If the volume was full or read-only when it was probed, this is the first
-  // call that can show that it rejects unaligned direct transfers.
-  auto RunTransfer(FileSystem& file_system, auto transfer) const {
-    SelectCredentials(file_system);
-    const auto result = transfer();
-    if (!may_reject_direct_io || result != Fail(std::errc::invalid_argument)) return result;
-    return file_system.ReopenFile(file, mode, IoMode::kBuffered).and_then(transfer);
-  }
-
   Descriptor file;
   const Tree& tree;
-  OpenMode mode;
   bool is_local;
   bool needs_user;
   bool is_cache_valid;
-  bool may_reject_direct_io;
 };
 
 JobLength GetJobLength(std::size_t size) {
@@ -65,12 +46,11 @@ Task<SystemResult<std::size_t>> ReadData(Context& context, CachedDescriptor& ent
                                          std::uint64_t offset, std::span<char> buffer) {
   const DataAccess access(entry, false);
   const Coherence coherence = access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced;
-  return context.storage.Run(
-      GetJobKey(entry.handle), GetJobLength(buffer.size()), [=](FileSystem& file_system) {
-        return access.RunTransfer(file_system, [&] {
-          return file_system.ReadFile(access.file, offset, buffer, coherence);
-        });
-      });
+  return context.storage.Run(GetJobKey(entry.handle), GetJobLength(buffer.size()),
+                             [=](FileSystem& file_system) {
+                               access.SelectCredentials(file_system);
+                               return file_system.ReadFile(access.file, offset, buffer, coherence);
+                             });
 }
 
 // Follows a write or a change of size. A job that finds another time afterwards has raced with
@@ -80,50 +60,136 @@ Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor&
   const auto& fixed_time = entry.handle.fixed_modification_time;
   while (fixed_time && restored_time != *fixed_time) {
     restored_time = *fixed_time;
+    bool has_written_attribute = false;
     const auto result = co_await context.storage.Run(
         GetJobKey(entry.handle), JobLength::kShort, [&](FileSystem& file_system) {
-          return file_system.SetTimes(*entry.descriptor, std::nullopt, restored_time);
+          return SetTrackedArchiveAttribute(file_system, *entry.descriptor)
+              .and_then([&](bool has_written) {
+                has_written_attribute = has_written;
+                return file_system.SetTimes(*entry.descriptor, std::nullopt, restored_time);
+              });
         });
+    if (has_written_attribute) context.modifications.RecordAttributeChange(entry.handle);
     if (!result) co_return result;
   }
   co_return {};
 }
 
-// Runs `write(file_system, descriptor)`, which changes `size` bytes, in a job. Returns `size`.
+// If the volume was full or read-only when it was probed, a transfer's `error` is the first sign
+// that it rejects unaligned direct transfers. Returns true if the descriptor is now buffered.
+Task<bool> TryDisableDirectIo(Context& context, CachedDescriptor& entry, std::errc error) {
+  Handle& handle = entry.handle;
+  const ShareRoot& root = *handle.tree->root;
+  if (error != std::errc::invalid_argument || root.mount.info.is_local ||
+      (root.mount.is_probed && root.io_mode == IoMode::kDirect) ||
+      co_await context.descriptors.SyncWrites(handle) != Status::kSuccess) {
+    co_return false;
+  }
+  const DataAccess access(entry, false);
+  const OpenMode mode = GetOpenMode(GetAccessClasses(handle.access));
+  co_return co_await context.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+    access.SelectCredentials(file_system);
+    return file_system.ReopenFile(access.file, mode, IoMode::kBuffered).has_value();
+  });
+}
+
+// A write has failed with `error`. Returns that error if it was the report of earlier writes' loss.
+Task<SystemResult<>> VerifyUnsyncedWrites(Context& context, CachedDescriptor& entry,
+                                          std::errc error) {
+  const std::unique_ptr<WriteChecksums> writes = std::move(entry.unsynced_writes);
+  if (!writes || writes->IsEmpty()) co_return {};
+  const Descriptor file = *entry.descriptor;
+  const IoMode io_mode = entry.handle.tree->root->io_mode;
+  const SystemResult<bool> is_intact =
+      co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
+        return file_system.SyncFile(file)
+            .and_then([&] { return file_system.DiscardCachedData(file); })
+            .and_then([&] { return file_system.OpenFile(file, "", OpenMode::kRead, io_mode); })
+            .and_then([&](Descriptor reader) {
+              return writes->CompareData(file_system, *ScopedDescriptor(file_system, reader));
+            });
+      });
+  if (is_intact != true) co_return Fail(error);
+  co_return {};
+}
+
+// On network storage, publishes the write. The client can repeat a write that fails, but not the
+// earlier ones that its error may concern, so their loss fails the handle.
+template <typename Write>
+Task<SystemResult<>> WriteAndPublish(Context& context, CachedDescriptor& entry,
+                                     locking::ByteRange range, std::string_view data, Write write) {
+  co_await context.descriptors.BeginWrite(entry);
+  const records::ScopedLock call = context.lost_writes.TrackCall(entry.file);
+  const DataAccess access(entry, true);
+  const bool needs_checksum = !data.empty() && !HasAny(entry.handle.share, Access::kWrite);
+  if (entry.unsynced_writes)
+    entry.unsynced_writes->RemoveWrites(range.offset, range.offset + range.length);
+  const std::uint64_t earlier_write_count = entry.write_count;
+  std::size_t checksum = 0;
+  SystemResult<> published;
+  SystemResult<> result = co_await context.storage.Run(
+      GetJobKey(entry.handle), GetJobLength(range.length), [&](FileSystem& file_system) {
+        if (needs_checksum) checksum = WriteChecksums::ComputeChecksum(data);
+        access.SelectCredentials(file_system);
+        const SystemResult<> written = write(file_system, access.file);
+        published = file_system.PublishWrites(access.file);
+        return written;
+      });
+
+  // Publishing reports any unsynced write. NFS also fails a buffered write for one that it overlaps
+  // in time.
+  const bool is_buffered =
+      entry.cache_use == CacheUse::kActive || access.tree.root->io_mode == IoMode::kBuffered;
+  if (!published || (!result && is_buffered))
+    entry.concurrent_write_error = published ? result.error() : published.error();
+  SystemResult<> earlier_writes;
+  if (!published && entry.IsDirty()) {
+    earlier_writes = published;
+  } else if (!result && is_buffered && entry.write_count != earlier_write_count) {
+    earlier_writes = result;
+  } else if (!result && result.error() != std::errc::invalid_argument) {
+    earlier_writes = co_await VerifyUnsyncedWrites(context, entry, result.error());
+  }
+  if (!earlier_writes) {
+    co_await context.lost_writes.ReportLoss(entry.handle, earlier_writes.error());
+  } else if (!published) {
+    co_await context.lost_writes.ReportLoss(entry.file, published.error());
+  }
+
+  if (result && entry.concurrent_write_error) result = Fail(*entry.concurrent_write_error);
+  if (result) context.descriptors.MarkWritten(entry);
+  if (result && needs_checksum) {
+    if (!entry.unsynced_writes) entry.unsynced_writes = std::make_unique<WriteChecksums>();
+    entry.unsynced_writes->AddWrite(range.offset, range.length, checksum);
+  }
+  context.descriptors.EndWrite(entry);
+  co_return result;
+}
+
+// Runs `write(file_system, descriptor)`, which changes `range`, in a job. `data` is what it writes,
+// or empty. Returns the range's length.
 template <typename Write>
 Task<SystemResult<std::size_t>> WriteClaimedData(Context& context, CachedDescriptor& entry,
-                                                 std::size_t size, Write write) {
+                                                 locking::ByteRange range, std::string_view data,
+                                                 Write write) {
   const DataAccess access(entry, true);
-  if (!access.is_local) co_await context.descriptors.BeginWrite(entry);
-  const std::uint64_t earlier_write_count = entry.write_count;
-  SystemResult<> published;
-  const SystemResult<> written = co_await context.storage.Run(
-      GetJobKey(entry.handle), GetJobLength(size), [&](FileSystem& file_system) {
-        const auto result =
-            access.RunTransfer(file_system, [&] { return write(file_system, access.file); });
-        if (!access.is_local) published = file_system.PublishWrites(access.file);
-        return result;
-      });
-  if (!access.is_local) {
-    // The client can repeat this write, but not the others that an error may concern. Publishing
-    // reports any unsynced one. NFS also fails a buffered write for one that it overlaps in time.
-    const bool is_concurrent =
-        entry.running_write_count > 1 || entry.write_count != earlier_write_count;
-    const bool is_buffered =
-        entry.cache_use == CacheUse::kActive || access.tree.root->io_mode == IoMode::kBuffered;
-    if (!published && (is_concurrent || entry.IsDirty())) {
-      co_await context.lost_writes.ReportLoss(entry.handle, published.error());
-    } else if (!written && is_concurrent && is_buffered) {
-      co_await context.lost_writes.ReportLoss(entry.handle, written.error());
-    }
-    context.descriptors.EndWrite(entry);
+  SystemResult<> written;
+  if (access.is_local) {
+    written = co_await context.storage.Run(GetJobKey(entry.handle), GetJobLength(range.length),
+                                           [&](FileSystem& file_system) {
+                                             access.SelectCredentials(file_system);
+                                             return write(file_system, access.file);
+                                           });
+    if (written) context.descriptors.MarkWritten(entry);
+  } else {
+    written = co_await WriteAndPublish(context, entry, range, data, write);
   }
-  context.descriptors.MarkWritten(entry);
+  entry.handle.is_modified = true;  // A write that has failed may have been applied in part.
   SystemResult<> restored;
   if (entry.handle.fixed_modification_time)
     restored = co_await RestoreModificationTime(context, entry);
-  co_return written.and_then([&] { return published; }).and_then([&] { return restored; }).map([&] {
-    return size;
+  co_return written.and_then([&] { return restored; }).map([&] {
+    return std::size_t{range.length};
   });
 }
 
@@ -133,7 +199,8 @@ Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& en
     return file_system.WriteFile(file, offset, data, Coherence::kSkipped);
   };
   return context.modifications.RunModification(
-      entry.handle, Modification::kData, WriteClaimedData(context, entry, data.size(), write));
+      entry.handle, Modification::kData,
+      WriteClaimedData(context, entry, {offset, data.size()}, data, write));
 }
 
 Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std::uint64_t size) {
@@ -143,8 +210,10 @@ Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std
         access.SelectCredentials(file_system);
         return file_system.TruncateFile(access.file, size);
       });
-  context.descriptors.MarkWritten(entry);
+  entry.handle.is_modified = true;
+  if (entry.unsynced_writes) entry.unsynced_writes->RemoveWrites(size, kMaxOffset);
   if (!truncated) co_return truncated;
+  context.descriptors.MarkWritten(entry);
   co_return co_await RestoreModificationTime(context, entry);
 }
 
@@ -187,8 +256,10 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
     const TransferMonitor::Transfer monitored(context.transfers, file,
                                               is_first_attempt && !is_write ? &*reserved : nullptr);
     if ((*pin)->cache_use != CacheUse::kForbidden)
-      co_await context.descriptors.PrepareTransfer(**pin, range.length);
-    const SystemResult<std::size_t> byte_count = co_await transfer(**pin);
+      co_await context.descriptors.PrepareTransfer(**pin, range.length, is_write);
+    SystemResult<std::size_t> byte_count = co_await transfer(**pin);
+    if (!byte_count && co_await TryDisableDirectIo(context, **pin, byte_count.error()))
+      byte_count = co_await transfer(**pin);
     if (monitored.IsReservationRevoked()) continue;
     if (!byte_count) co_return Fail(ToStatus(byte_count));
     if (*byte_count == 0) co_return Fail(Status::kEndOfFile);
@@ -258,9 +329,10 @@ Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::stri
   if (!end) co_return Fail(end.error());
   if (end->offset + data.size() > kMaxFileSize) co_return Fail(Status::kInvalidParameter);
   const TransferMonitor::Transfer monitored(context.transfers, file, nullptr);
-  co_await context.descriptors.PrepareTransfer(**pin, data.size());
-  const SystemResult<std::size_t> byte_count =
-      co_await WriteData(context, **pin, end->offset, data);
+  co_await context.descriptors.PrepareTransfer(**pin, data.size(), /*is_write=*/true);
+  SystemResult<std::size_t> byte_count = co_await WriteData(context, **pin, end->offset, data);
+  if (!byte_count && co_await TryDisableDirectIo(context, **pin, byte_count.error()))
+    byte_count = co_await WriteData(context, **pin, end->offset, data);
   if (!byte_count) co_return Fail(ToStatus(byte_count));
   co_return *byte_count;
 }
@@ -277,7 +349,7 @@ Task<Result<bool>> PunchRange(Context& context, Handle& handle, locking::ByteRan
   const auto byte_count = co_await TransferData(
       context, handle, {range, RangeMode::kWrite}, [&](CachedDescriptor& entry) {
         return context.modifications.RunModification(
-            handle, Modification::kData, WriteClaimedData(context, entry, range.length, punch));
+            handle, Modification::kData, WriteClaimedData(context, entry, range, {}, punch));
       });
   co_return byte_count.map([&](std::size_t) { return is_supported; });
 }
@@ -316,18 +388,20 @@ Task<Status> FileService::Flush(Handle& handle) {
     co_return Status::kAccessDenied;
   if (handle.stream) co_return co_await SyncStream(*context_, handle);
   const HandleTable::Call call(context_->handles, handle);
-  {
-    const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
-    if (!pin) co_return pin.error();
-    context_->descriptors.MarkWritten(**pin);  // A flush also covers what other handles wrote.
-  }
-  co_return co_await SyncHandle(*context_, handle);
+  // A flush also covers what other handles wrote, and the names in a directory.
+  Status status = Status::kSuccess;
+  if (handle.is_directory) status = co_await SyncThroughNewDescriptor(*context_, handle);
+  if (status == Status::kSuccess)
+    status = co_await SyncHandle(*context_, handle, /*is_forced=*/!handle.is_directory);
+  if (status != Status::kSuccess) co_return status;
+  co_return context_->lost_writes.GetStatus(GetFileKey(handle));
 }
 
 Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
   if (handle.stream) co_return co_await SetStreamSize(*context_, handle, size);
   if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
   if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
+  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
   const HandleTable::Call call(context_->handles, handle);
   while (handle.is_unlocking) co_await context_->handles.WaitForProgress();
   {
@@ -343,7 +417,13 @@ Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
     const SystemResult<> truncated = co_await context_->modifications.RunModification(
         handle, Modification::kData, TruncateData(*context_, **pin, size));
     co_await ReportModification(*context_, handle, kDataFilter);
-    if (!truncated || !handle.is_write_through) co_return ToStatus(truncated);
+    if (!truncated) co_return ToStatus(truncated);
+    // A CephFS client keeps a new size in its cache, even for a direct descriptor.
+    if (!handle.tree->root->mount.info.is_local && HasAny(handle.share, locking::kDataAccess)) {
+      const Status status = co_await context_->descriptors.SyncWrites(handle);
+      if (status != Status::kSuccess) co_return status;
+    }
+    if (!handle.is_write_through) co_return Status::kSuccess;
   }
   co_return co_await SyncHandle(*context_, handle);
 }

@@ -5,14 +5,6 @@
 namespace godwit::files {
 namespace {
 
-constexpr Duration kAcknowledgementTimeout = 1s;
-
-// These concern one host's mount, and say nothing about other hosts' writes.
-bool IsMountError(std::errc error) {
-  const int code = ToInteger(error);
-  return code == ENOTCONN || code == ECONNABORTED || code == ESHUTDOWN || code == ESTALE;
-}
-
 proto::FilesMessage MakeMessage(records::RecordKey file, Status status, bool fails_writers) {
   proto::FilesMessage message;
   proto::FilesMessage::WriteLoss& loss = *message.mutable_write_loss();
@@ -25,6 +17,11 @@ proto::FilesMessage MakeMessage(records::RecordKey file, Status status, bool fai
 
 }  // namespace
 
+bool IsMountError(std::errc error) {
+  const int code = ToInteger(error);
+  return code == ENOTCONN || code == ECONNABORTED || code == ESHUTDOWN || code == ESTALE;
+}
+
 Task<> LostWrites::ReportLoss(Handle& handle, std::errc error) {
   if (handle.sync_status == Status::kSuccess) {
     environment_.counters.Increment("files.sync_failures");
@@ -32,12 +29,31 @@ Task<> LostWrites::ReportLoss(Handle& handle, std::errc error) {
                               GetCandidatePaths(handle, nullptr).front(),
                               std::make_error_code(error).message());
   }
-  const records::RecordKey file = GetFileKey(handle);
+  AddHandle(handle, ToStatus(error));
+  co_await ReportLoss(GetFileKey(handle), error);
+}
+
+Task<> LostWrites::ReportLoss(records::RecordKey file, std::errc error) {
   const Status status = ToStatus(error);
-  AddHandle(handle, status);
   fail_writers_(file, status);
+  if (IsMountError(error) && !local_files_.contains(file)) co_return;
   co_await poll_.AskMembers([&](NodeId) { return MakeMessage(file, status, !IsMountError(error)); },
-                            kAcknowledgementTimeout);
+                            std::nullopt, /*needs_lease=*/true);
+  if (!local_files_.contains(file)) PublishStatus(file, Status::kSuccess);
+}
+
+records::ScopedLock LostWrites::TrackCall(records::RecordKey file) {
+  const auto position = tracked_calls_.emplace(file, tracked_call_count_++).first;
+  return records::ScopedLock([this, position] {
+    tracked_calls_.erase(position);
+    call_completion_.NotifyAll();
+  });
+}
+
+Task<> LostWrites::WaitForTrackedCalls(records::RecordKey file) {
+  const std::uint64_t end_number = tracked_call_count_;
+  while (tracked_calls_.lower_bound({file, 0}) != tracked_calls_.lower_bound({file, end_number}))
+    co_await call_completion_.Wait();
 }
 
 void LostWrites::AddHandle(Handle& handle, Status status) {

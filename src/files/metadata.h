@@ -32,6 +32,8 @@ struct FileIdentity {
 };
 
 inline FileIdentity GetIdentity(const FileMetadata& file) { return {file.inode, file.birth_time}; }
+// Returns the inode number, with a part of the birth time in the bits that it leaves unused.
+std::uint64_t GetFileId(FileIdentity identity);
 inline bool IsDirectory(const FileMetadata& file) { return file.type == FileType::kDirectory; }
 inline bool HasCreationMarker(const FileMetadata& file) {
   return file.type == FileType::kRegular && (file.mode & kCreationMarker) != 0;

@@ -11,6 +11,13 @@ constexpr Duration kMaxIdleTime = 1s;
 
 }  // namespace
 
+void ModificationClaims::RecordAttributeChange(const Handle& handle) {
+  const auto entry = states_.find(&handle);
+  if (entry == states_.end()) return;
+  entry->second.has_changed_attributes = true;
+  entry->second.value.reset();
+}
+
 void ModificationClaims::AdoptClaim(const Handle& handle, EntryClaim claim,
                                     std::optional<EntryValue> value) {
   State& state = states_[&handle];
@@ -53,10 +60,7 @@ ModificationClaims::State& ModificationClaims::BeginModification(const Handle& h
   state.handle = &handle;
   ++state.modification_count;
   state.is_metadata_current = false;
-  if (modification != Modification::kData) {
-    state.has_changed_attributes = true;
-    state.value.reset();
-  }
+  if (modification != Modification::kData) RecordAttributeChange(handle);
   if (handle.is_directory && modification == Modification::kPermissions)
     state.kind = ClaimKind::kDirectory;
   return state;
@@ -117,12 +121,13 @@ Task<std::vector<locking::LinkName>> ModificationClaims::ListClaimedNames(const 
 
   if (handle.opened_path[0] == '\0') {
     // An enclosing share has this root as an entry of a directory that this share does not know.
-    const auto parent = co_await storage_.Run(JobLength::kShort, [&](FileSystem& file_system) {
-      return file_system.OpenRoot(ToSystemPath(GetParentPath(names.front().path)))
-          .and_then([&](Descriptor directory) {
-            return file_system.GetMetadata(*ScopedDescriptor(file_system, directory));
-          });
-    });
+    const auto parent =
+        co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+          return file_system.OpenRoot(ToSystemPath(GetParentPath(names.front().path)))
+              .and_then([&](Descriptor directory) {
+                return file_system.GetMetadata(*ScopedDescriptor(file_system, directory));
+              });
+        });
     if (parent) names.front().parent_inode = parent->inode;
     if (!parent || !handle.tree->root->HasDevice(parent->device) || names.front().path.empty())
       names.clear();

@@ -48,6 +48,9 @@ class ModificationClaims {
     co_return result;
   }
 
+  // States that the handle's current or latest modification has also changed stored attributes.
+  void RecordAttributeChange(const Handle& handle);
+
   // Takes the claim under which the handle's open has created or truncated its file.
   void AdoptClaim(const Handle& handle, EntryClaim claim, std::optional<EntryValue> value);
 

@@ -19,9 +19,11 @@ inline bool IsCephfs(const MountInfo& mount) {
 // Reading this attribute is always a request to the metadata server.
 inline Task<Status> ConfirmMountSession(Storage& storage, const ShareRoot& root) {
   if (!IsCephfs(root.mount.info)) co_return Status::kSuccess;
-  const auto value = co_await storage.Run([&](FileSystem& file_system) {
-    return file_system.ReadExtendedAttribute(*root.descriptor, "", "ceph.dir.rentries");
-  });
+  // A root has no file system ID, and its path suffices to bound these jobs.
+  const auto value =
+      co_await storage.Run(MakePathJobKey(0, root.path), [&](FileSystem& file_system) {
+        return file_system.ReadExtendedAttribute(*root.descriptor, "", "ceph.dir.rentries");
+      });
   const bool is_answered = value || value.error() == std::errc::no_message_available;
   co_return is_answered ? Status::kSuccess : Status::kUnexpectedIoError;
 }

@@ -120,7 +120,8 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   }
 
   Context& context = *context_;
-  while (options.disposition != Disposition::kOpen && context.descriptors.IsCongested()) {
+  while (options.disposition != Disposition::kOpen &&
+         context.descriptors.IsCongested(tree.options.file_system_id)) {
     co_await context.descriptors.WaitForSync();
   }
   // Storage can refuse to write a file whatever its permissions: on a read-only mount, or while the

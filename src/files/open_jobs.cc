@@ -122,7 +122,18 @@ Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOption
   return Status::kSuccess;
 }
 
-// On full storage the open succeeds, so that the user can shorten the file.
+// On full storage these two let the open succeed, so that the user can shorten the file.
+void StoreCreationTime(FileSystem& file_system, Location& location) {
+  const FileInfo info = ToFileInfo(*location.metadata, *location.attributes);
+  const auto keys =
+      ExtendedAttributes::List(file_system, *location.descriptor, "", *location.metadata);
+  if (!keys || !IsCreationTimeDerived(*location.metadata, *location.attributes)) return;
+  if (const auto value = ApplyAttributes(*keys, {.creation_time = info.creation_time})) {
+    location.metadata = value->metadata;
+    location.attributes = value->attributes;
+  }
+}
+
 Status StartModificationTracking(FileSystem& file_system, Location& location) {
   if (!TrackModifications(file_system, *location.descriptor, *location.metadata))
     return Status::kSuccess;

@@ -24,9 +24,10 @@ Status VerifyName(FileSystem& file_system, const Location& location);
 Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
                              OpenMode mode, bool rereads_descriptor, Location& location);
 
-// These two change the open file of `location`, and update its metadata and attributes.
+// These three change the open file of `location`, and update its metadata and attributes.
 Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
                      Location& location);
+void StoreCreationTime(FileSystem& file_system, Location& location);
 Status StartModificationTracking(FileSystem& file_system, Location& location);
 
 // Returns the file's metadata and attributes after `update`. Storage without extended attributes

@@ -18,6 +18,17 @@ void DescriptorCloser::CloseLater(Descriptor descriptor) {
     ScheduleImmediateFlush();
 }
 
+Task<SystemResult<>> DescriptorCloser::CloseNow(Descriptor descriptor, JobKey key) {
+  ++pending_count_;
+  budget_.AddUsage(1);
+  const std::uint64_t number = BeginBatch();
+  const SystemResult<> closed = co_await storage_.Run(
+      key, JobLength::kShort,
+      [descriptor](FileSystem& file_system) { return file_system.CloseFile(descriptor); });
+  EndBatch(number, 1);
+  co_return closed;
+}
+
 WaitQueue::Awaiter DescriptorCloser::WaitForBatch() {
   ScheduleImmediateFlush();
   return batch_completion_.Wait();
@@ -47,18 +58,24 @@ void DescriptorCloser::ScheduleImmediateFlush() {
 void DescriptorCloser::SubmitBatch() {
   is_batch_due_ = false;
   const std::size_t count = batch_.size();
-  const std::uint64_t number = batch_number_++;
-  start_times_.emplace(number, scheduler_.GetTime());
+  const std::uint64_t number = BeginBatch();
   storage_.SubmitShort(
       [batch = std::exchange(batch_, {})](FileSystem& file_system) {
         for (const Descriptor descriptor : batch) std::ignore = file_system.CloseFile(descriptor);
       },
-      [this, count, number] {
-        start_times_.erase(number);
-        pending_count_ -= count;
-        batch_completion_.NotifyAll();
-        budget_.RemoveUsage(count);
-      });
+      [this, count, number] { EndBatch(number, count); });
+}
+
+std::uint64_t DescriptorCloser::BeginBatch() {
+  start_times_.emplace(batch_number_, scheduler_.GetTime());
+  return batch_number_++;
+}
+
+void DescriptorCloser::EndBatch(std::uint64_t number, std::size_t descriptor_count) {
+  start_times_.erase(number);
+  pending_count_ -= descriptor_count;
+  batch_completion_.NotifyAll();
+  budget_.RemoveUsage(descriptor_count);
 }
 
 }  // namespace godwit::files

@@ -12,8 +12,7 @@
 
 namespace godwit::files {
 
-// Closes descriptors in batches, so that no request spends a storage job on it. It ignores errors:
-// DescriptorCache passes it no descriptor with unsynced writes that a client could still ask about.
+// Closes descriptors in batches, so that no request spends a storage job on it.
 class DescriptorCloser {
  public:
   DescriptorCloser(Scheduler& scheduler, Storage& storage, DescriptorBudget& budget)
@@ -23,18 +22,22 @@ class DescriptorCloser {
         batch_completion_(scheduler),
         timer_(scheduler) {}
 
+  // Ignores errors, so a descriptor whose close can report lost writes needs CloseNow.
   void CloseLater(Descriptor descriptor);
+  Task<SystemResult<>> CloseNow(Descriptor descriptor, JobKey key);
 
   // While this is true, an operation that has discarded descriptors must not replace them.
   bool IsCongested() const { return pending_count_ > 0 && budget_.IsExceeded(); }
   WaitQueue::Awaiter WaitForBatch();
-  // Completes when the descriptors that were passed to CloseLater before this call are closed.
+  // Completes when the descriptors that were passed to this object before this call are closed.
   // It does not wait for a batch that the storage blocks, which may concern another file.
   Task<> WaitForEarlierCloses();
 
  private:
   void ScheduleImmediateFlush();
   void SubmitBatch();
+  std::uint64_t BeginBatch();
+  void EndBatch(std::uint64_t number, std::size_t descriptor_count);
 
   Scheduler& scheduler_;
   Storage& storage_;
@@ -83,6 +86,12 @@ class OwnedDescriptor {
   [[nodiscard]] Descriptor Release() {
     closer_ = nullptr;
     return std::exchange(descriptor_, Descriptor{-1});
+  }
+
+  // Requires: this object owns the descriptor. The caller awaits the result at once.
+  Task<SystemResult<>> Close(JobKey key) {
+    DescriptorCloser& closer = *closer_;
+    return closer.CloseNow(Release(), key);
   }
 
   bool IsOpen() const { return descriptor_ != Descriptor{-1}; }

@@ -64,7 +64,8 @@ void PageCachePolicy::RemoveDescriptor(CachedDescriptor& entry) {
   if (--file->second.descriptor_count == 0) files_.erase(file);
 }
 
-Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
+Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t length,
+                                        bool is_write) {
   while (entry.cache_use == CacheUse::kStarting) co_await completion_.Wait();
   if (entry.cache_use != CacheUse::kPermitted) co_return;
   const Handle& handle = entry.handle;
@@ -73,15 +74,15 @@ Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t l
   if (ReadsOutdatedCache(handle) && !can_write && !file.is_cache_valid) {
     // The comparison reads the file twice, which only several readers repay.
     if (file.descriptor_count < 2 || std::exchange(file.was_compared, true)) co_return;
-    const SystemResult<bool> is_equal = co_await storage_.Run([&](FileSystem& file_system) {
-      return CompareCache(file_system, *handle.tree->root->descriptor, *entry.descriptor);
-    });
+    const SystemResult<bool> is_equal =
+        co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+          return CompareCache(file_system, *handle.tree->root->descriptor, *entry.descriptor);
+        });
     file.is_cache_valid = is_equal.value_or(false);
     co_return;
   }
-  // Such a handle has created the file, and can cache only while it has made no direct write.
-  const bool is_last_chance = ReadsOutdatedCache(handle) && can_write;
-  if (entry.running_write_count > 0 || entry.is_syncing) {
+  const bool is_last_chance = is_write || (ReadsOutdatedCache(handle) && can_write);
+  if (entry.is_syncing) {
     if (is_last_chance) RemoveDescriptor(entry);
     co_return;
   }
@@ -93,14 +94,15 @@ Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t l
   entry.cache_use = CacheUse::kStarting;
   const bool is_cache_valid = file.is_cache_valid;
   const OpenMode mode = GetOpenMode(GetAccessClasses(handle.access));
-  const SystemResult<> reopened = co_await storage_.Run([&](FileSystem& file_system) {
-    const auto discarded =
-        is_cache_valid ? SystemResult<>() : file_system.DiscardCachedData(*entry.descriptor);
-    // An NFS server applies the quota of the user who opened the file.
-    file_system.SetCredentials(handle.tree->options.credentials);
-    return discarded.and_then(
-        [&] { return file_system.ReopenFile(*entry.descriptor, mode, IoMode::kBuffered); });
-  });
+  const SystemResult<> reopened =
+      co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+        const auto discarded =
+            is_cache_valid ? SystemResult<>() : file_system.DiscardCachedData(*entry.descriptor);
+        // An NFS server applies the quota of the user who opened the file.
+        file_system.SetCredentials(handle.tree->options.credentials);
+        return discarded.and_then(
+            [&] { return file_system.ReopenFile(*entry.descriptor, mode, IoMode::kBuffered); });
+      });
   if (reopened) {
     environment_.counters.Increment("files.buffered_reopens");
     file.is_cache_valid = true;

@@ -25,8 +25,10 @@ class PageCachePolicy {
   void RemoveDescriptor(CachedDescriptor& entry);
 
   // Precedes each transfer. Opens the descriptor again, buffered, if that is permitted and likely
-  // to repay its calls. After a failure it stays direct. Requires: `entry` is pinned.
-  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length);
+  // to repay its calls. After a failure it stays direct. So it does after a direct write, because
+  // the reopen discards the result of a close, which can report that write's loss.
+  // Requires: `entry` is pinned.
+  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length, bool is_write);
 
  private:
   // Exists while a descriptor of the file permits caching, during which no other host writes it.

@@ -71,8 +71,8 @@ Task<Result<std::shared_ptr<const ShareRoot>>> OpenSnapshot(Context& context, co
 
   const std::string path = snapshots.at(time).path;
   OwnedDescriptor descriptor;
-  const SystemResult<FileMetadata> metadata =
-      co_await context.storage.Run([&](FileSystem& file_system) {
+  const SystemResult<FileMetadata> metadata = co_await context.storage.Run(
+      MakePathJobKey(tree.options.file_system_id, live_root.path), [&](FileSystem& file_system) {
         return file_system.OpenFile(*live_root.descriptor, path, OpenMode::kRead)
             .and_then([&](Descriptor opened) {
               descriptor = OwnedDescriptor(context.closer, opened);

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "files/attempt_sequence.h"
+#include "files/attribute_jobs.h"
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/hidden_links.h"
@@ -49,10 +50,20 @@ class NamingAttempt {
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
     if (status == Status::kSuccess) status = co_await SyncNames();
     if (target_handle_ != nullptr) co_await CloseTarget();
+    if (status == Status::kSuccess) co_await MarkForArchiving();
     co_return status;
   }
 
  private:
+  // An incremental backup does not have the new path. An error would deny that the names changed.
+  Task<> MarkForArchiving() {
+    if (!IsArchived(ToFileInfo(*source_.metadata, source_.attributes.value()))) co_return;
+    std::ignore = co_await context_.modifications.RunModification(
+        handle_, Modification::kAttributes,
+        RunAttributeJob(context_, handle_, SetArchiveAttribute));
+    co_await ReportModification(context_, handle_, notification::Filter::kAttributes);
+  }
+
   Task<Status> SyncNames() {
     // The new name comes first, so that a power loss leaves at least one.
     SystemResult<> synced = co_await context_.directory_syncer.SyncNames(target_.parent);
@@ -77,8 +88,7 @@ class NamingAttempt {
                           !handle_.cached_descriptor->is_syncing;
     const Status status = co_await context_.descriptors.SyncWrites(handle_);
     if (status != Status::kSuccess) co_return status;
-    const bool needs_sync =
-        !is_dirty && !handle_.is_special_file && co_await MayHaveUnsyncedWrites(context_, handle_);
+    bool needs_sync = !is_dirty && !handle_.is_special_file;
     const auto names = GetCandidateNames(handle_, context_.locks.FindLinkState(*handle_.claim));
     if (!needs_sync && names.size() == 1 && attempts_.IsFirstAttempt()) {
       // RefreshLocations reads the entry. Until then only its path and its name's key matter.
@@ -92,11 +102,17 @@ class NamingAttempt {
     co_await permit.Acquire();
     auto source = co_await context_.locator.LocateLink(
         handle_, needs_sync ? std::optional(OpenMode::kRead) : std::nullopt);
+    // A daemon that does not run as root can rename files that it can neither read nor write.
+    if (needs_sync && !handle_.is_directory && !source && source.error() == Status::kAccessDenied) {
+      source = co_await context_.locator.LocateLink(handle_, OpenMode::kWrite);
+      needs_sync = source || source.error() != Status::kAccessDenied;
+      if (!needs_sync) source = co_await context_.locator.LocateLink(handle_, std::nullopt);
+    }
     if (!source) co_return source.error();
     source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
     if (!IsSourceReachable()) co_return Status::kAccessDenied;
     if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
-    co_return co_await SyncAllWrites(context_, handle_, *source->descriptor);
+    co_return co_await SyncAllWrites(context_, handle_, std::move(source->descriptor));
   }
 
   // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
@@ -354,6 +370,11 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
   }
 
   const HandleTable::Call call(context.handles, handle);
+  // The daemon creates the link, and could enlarge its directory into the reserve for root.
+  if (request.is_hard_link && HasRootReserve(handle.tree->root->mount.info)) {
+    const auto usage = co_await service.GetSpaceUsage(*handle.tree);
+    if (usage && usage->available_bytes == 0) co_return Status::kDiskFull;
+  }
   if (!request.is_hard_link && !handle.is_directory) {
     const Status status = co_await context.locks.BreakHandleLeases(*handle.claim);
     if (status != Status::kSuccess) co_return status;
@@ -362,6 +383,9 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
   AttemptSequence attempts(context, &break_wait);
   while (true) {
     const Status status = co_await NamingAttempt(service, context, attempts, handle, request).Run();
+    // The storage frees a replaced file's space when its last descriptor is closed.
+    if (status == Status::kSuccess && request.can_replace)
+      co_await context.closer.WaitForEarlierCloses();
     if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;
     co_await attempts.WaitForNextAttempt();
   }

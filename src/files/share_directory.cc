@@ -15,7 +15,8 @@ ShareError ToShareError(std::errc error) {
 Task<ShareResult<ShareDirectory>> OpenShareDirectory(Storage& storage, DescriptorCloser& closer,
                                                      const ShareAddress& address) {
   ShareDirectory directory;
-  const SystemResult<bool> is_on_volume = co_await storage.Run([&](FileSystem& file_system) {
+  const JobKey key = MakePathJobKey(address.file_system_id, address.path);
+  const SystemResult<bool> is_on_volume = co_await storage.Run(key, [&](FileSystem& file_system) {
     return file_system.OpenRoot(ToSystemPath(address.path))
         .and_then([&](Descriptor opened) {
           directory.descriptor = OwnedDescriptor(closer, opened);

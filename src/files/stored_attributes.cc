@@ -1,5 +1,7 @@
 #include "files/stored_attributes.h"
 
+#include <limits>
+
 #include "base/file_time.h"
 #include "base/wire_structure.h"
 #include "files/names.h"
@@ -11,6 +13,8 @@ namespace {
 constexpr std::uint32_t kReadOnlyBit = 0x1;
 constexpr std::uint32_t kDirectoryBit = 0x10;
 constexpr std::uint32_t kNormalBit = 0x80;  // Means that no other is set.
+// An archived time that equals no modification time.
+constexpr std::uint64_t kNoArchivedTime = std::numeric_limits<std::uint64_t>::max();
 
 // A daemon that does not run as root cannot read the attributes of a file that it cannot read, but
 // must list it.
@@ -31,11 +35,6 @@ void AddFirstFormat(const std::string& value, StoredAttributes& attributes) {
   attributes.archived_time = ToWindowsTime(WallTime(Duration(message.modification_time())));
 }
 
-bool IsArchived(const FileInfo& info) {
-  return !info.is_directory &&
-         (info.dos_attributes & DosAttributes::kArchive) == DosAttributes::kNone;
-}
-
 // Keeps the bits of `previous` that FileInfo does not have.
 SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
                                                const StoredAttributes& previous,
@@ -47,11 +46,15 @@ SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
                     (info.is_directory ? kDirectoryBit : 0),
       .creation_time = ToWindowsTime(info.creation_time)};
   const Le64 modification_time = ToWindowsTime(info.modification_time);
-  return file.WriteValue(kDosAttributeKey, access::EncodeDosAttribute(value))
-      .and_then([&] {
-        return IsArchived(info) ? file.WriteValue(kArchivedTimeKey, GetBytes(modification_time))
-                                : file.RemoveValue(kArchivedTimeKey);
-      })
+  // In this order, a lack of space for either value leaves the visible attributes unchanged.
+  SystemResult<> written_time;
+  if (IsArchived(info))
+    written_time = file.WriteValue(kArchivedTimeKey, GetBytes(modification_time));
+  return written_time
+      .and_then(
+          [&] { return file.WriteValue(kDosAttributeKey, access::EncodeDosAttribute(value)); })
+      .and_then(
+          [&] { return IsArchived(info) ? SystemResult<>() : file.RemoveValue(kArchivedTimeKey); })
       .and_then([&] { return file.RemoveValue(kFirstFormatKey); })
       .map([&] {
         StoredAttributes written{.value = value, .has_read_only_mode = previous.has_read_only_mode};
@@ -128,7 +131,7 @@ SystemResult<StoredAttributes> UpdateStoredAttributes(const ExtendedAttributes& 
       ToWindowsTime(info.creation_time) == ToWindowsTime(current.creation_time);
   // A creation time that is not stored can follow the modification time, so an equal one is stored.
   if (is_mode_sufficient && info.is_read_only == current.is_read_only &&
-      (stored->value || !update.creation_time)) {
+      ((stored->value && stored->value->creation_time != 0) || !update.creation_time)) {
     return stored;
   }
 
@@ -151,6 +154,54 @@ SystemResult<> PreserveReadOnlyAttribute(const ExtendedAttributes& file) {
     if (!stored.has_read_only_mode) return SystemResult<>();
     return WriteAttributes(file, stored, ToFileInfo(file.GetMetadata(), stored))
         .map([](const StoredAttributes&) {});
+  });
+}
+
+bool IsArchived(const FileInfo& info) {
+  return !info.is_directory &&
+         (info.dos_attributes & DosAttributes::kArchive) == DosAttributes::kNone;
+}
+
+bool IsCreationTimeDerived(const FileMetadata& metadata, const StoredAttributes& attributes) {
+  return metadata.birth_time == WallTime{} &&
+         (!attributes.value || attributes.value->creation_time == 0);
+}
+
+SystemResult<bool> PreserveDerivedAttributes(const ExtendedAttributes& file) {
+  const auto stored = ReadStoredAttributes(file);
+  if (!stored) return Fail(stored.error());
+  const FileInfo info = ToFileInfo(file.GetMetadata(), *stored);
+  // This stores the archive attribute too. Full storage must still allow a file to be shortened.
+  if (IsCreationTimeDerived(file.GetMetadata(), *stored) && WriteAttributes(file, *stored, info))
+    return true;
+  if (IsArchived(info) || stored->archived_time.value_or(kNoArchivedTime) == kNoArchivedTime)
+    return false;
+  return file.WriteValue(kArchivedTimeKey, GetBytes(Le64(kNoArchivedTime))).map([] {
+    return true;
+  });
+}
+
+SystemResult<bool> SetArchiveAttribute(const ExtendedAttributes& file) {
+  return ReadFileInfo(file).and_then([&](const FileInfo& info) -> SystemResult<bool> {
+    if (!IsArchived(info)) return false;
+    return file.WriteValue(kArchivedTimeKey, GetBytes(Le64(kNoArchivedTime))).map([] {
+      return true;
+    });
+  });
+}
+
+SystemResult<bool> SetTrackedArchiveAttribute(FileSystem& file_system, Descriptor file) {
+  const auto time = file_system.ReadExtendedAttribute(file, "", kArchivedTimeKey);
+  if (time == Fail(std::errc::no_message_available) ||
+      time == Fail(std::errc::operation_not_supported) ||
+      time == Fail(std::errc::permission_denied)) {
+    return false;
+  }
+  if (!time) return Fail(time.error());
+  const Le64 new_time = kNoArchivedTime;
+  if (*time == GetBytes(new_time)) return false;
+  return file_system.WriteExtendedAttribute(file, "", kArchivedTimeKey, GetBytes(new_time)).map([] {
+    return true;
   });
 }
 

@@ -41,6 +41,22 @@ SystemResult<StoredAttributes> UpdateStoredAttributes(const ExtendedAttributes& 
 // Precedes a change of the mode: moves a read-only attribute from there to the stored attributes.
 SystemResult<> PreserveReadOnlyAttribute(const ExtendedAttributes& file);
 
+// Returns true for a file without the archive attribute.
+bool IsArchived(const FileInfo& info);
+
+// Without a birth time, a creation time that is not stored follows the modification time.
+bool IsCreationTimeDerived(const FileMetadata& metadata, const StoredAttributes& attributes);
+
+// Precedes a change of the modification time: stores what is derived from it, which is the archive
+// attribute and possibly the creation time. Returns true if it has written an attribute.
+// Requires: the caller holds the attribute lock, or the file has a birth time.
+SystemResult<bool> PreserveDerivedAttributes(const ExtendedAttributes& file);
+
+// For a change that leaves the modification time. Both return true if they have written an
+// attribute. The second makes fewer calls, and requires that the file's modifications are tracked.
+SystemResult<bool> SetArchiveAttribute(const ExtendedAttributes& file);
+SystemResult<bool> SetTrackedArchiveAttribute(FileSystem& file_system, Descriptor file);
+
 // Returns true if Samba has cleared the file's archive attribute. TrackModifications must then
 // precede writes, so that they set it again.
 bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes);

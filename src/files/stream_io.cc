@@ -38,9 +38,14 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
     if (!data) co_return data.error();
     const Result<records::ScopedLock> reservation = co_await change(*data);
     if (!reservation) co_return reservation.error();
+    bool has_set_archive = false;
     const auto written = co_await RunAttributeChange(context, handle, [&](const auto& file) {
-      return WriteStream(file, handle.stream->name, *std::move(data));
+      return WriteStream(file, handle.stream->name, *std::move(data)).map([&] {
+        // Any error would deny that the stream has changed.
+        has_set_archive = SetArchiveAttribute(file).value_or(true);
+      });
     });
+    if (has_set_archive) context.modifications.RecordAttributeChange(handle);
     if (!written) co_return written.error();
     handle.stream->has_unsynced_data = true;
   }
@@ -99,16 +104,10 @@ Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size)
 Task<Status> SyncStream(Context& context, Handle& handle) {
   const HandleTable::Call call(context.handles, handle);
   if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
-  handle.stream->has_unsynced_data = false;
-  Status status = Status::kSuccess;
-  {
-    DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
-    co_await permit.Acquire();
-    const auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
-    status = location ? co_await SyncAllWrites(context, handle, *location->descriptor)
-                      : location.error();
-  }
-  if (handle.sync_status == Status::kSuccess) handle.sync_status = status;
+  const bool has_own_writes = std::exchange(handle.stream->has_unsynced_data, false);
+  const Status status = co_await SyncThroughNewDescriptor(context, handle);
+  if (has_own_writes && handle.sync_status == Status::kSuccess) handle.sync_status = status;
+  if (status != Status::kSuccess) co_return status;
   co_return co_await SyncHandle(context, handle);
 }
 

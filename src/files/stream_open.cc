@@ -231,7 +231,7 @@ Task<Status> RemoveOrphanedStream(Context& context, const Handle& file,
   if (!location) co_return location.error();
   const EntryClaim claim =
       co_await context.claims.ClaimEntry(location->parent.GetKey(), location->GetName());
-  co_return ToStatus(co_await context.storage.Run([&](FileSystem& file_system) {
+  co_return ToStatus(co_await context.storage.Run(GetJobKey(file), [&](FileSystem& file_system) {
     return ExtendedAttributes::List(file_system, *location->descriptor)
         .and_then([&](const ExtendedAttributes& attributes) {
           return RemoveStream(attributes, target.stream_name());

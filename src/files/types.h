@@ -84,7 +84,8 @@ struct FileInfo {
   DosAttributes dos_attributes = DosAttributes::kNone;
   std::uint32_t link_count = 0;
   std::uint64_t inode = 0;
-  std::uint64_t size = 0;  // Zero for a directory, like `allocated_size`.
+  std::uint64_t file_id = 0;  // Differs for successive files with one inode number; see GetFileId.
+  std::uint64_t size = 0;     // Zero for a directory, like `allocated_size`.
   std::uint64_t allocated_size = 0;
   FileTime creation_time;
   FileTime access_time;
@@ -130,6 +131,7 @@ struct OpenResult {
 struct HandleInfo {
   std::string path;  // In the handle's share, escaped and with '/'. Follows renames.
   records::RecordKey key;
+  std::uint64_t file_id = 0;  // As in FileInfo.
   AccessMask access = AccessMask::kNone;
   locking::Access share = locking::Access::kAll;
   bool is_directory = false;

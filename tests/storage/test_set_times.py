@@ -14,3 +14,23 @@ def test_time_survives_writes_a_move_and_the_close(request, connect, cluster_fix
         for offset in range(3):
             file.write(offset, b"x")
     assert connect(cluster, 0).stat("data", "copy").modification_time == time
+
+
+@pytest.mark.parametrize("size", [0, 4096])
+def test_size_change_on_cephfs_sets_the_current_time(start_ceph_cluster, connect, size):
+    cluster = start_ceph_cluster(1)
+    session = connect(cluster)
+    with session.open("data", "file", "m", "", "create") as file:
+        creation_time = file.info.creation_time
+        file.set_info(modification_time=10**18)
+    with session.open("data", "file", "w", "") as file:
+        file.truncate(size)
+    assert session.stat("data", "file").modification_time >= creation_time - 10**9
+
+
+def test_cephfs_keeps_the_nearest_time_that_it_can_represent(start_ceph_cluster, connect):
+    session = connect(start_ceph_cluster(1))
+    with session.open("data", "file", "m", "", "create") as file:
+        for seconds, expected in [(-86400, 0), (5 * 10**9, 2**32 - 1)]:
+            file.set_info(modification_time=seconds * 10**9)
+            assert file.stat().modification_time == expected * 10**9

@@ -62,7 +62,7 @@ LinuxHost::LinuxHost(HostOptions options, EventLoop& loop, RecordLoop record_loo
 bool LinuxHost::CompleteWrites(Callback handle_exit) {
   record_loop_.lease_guard.Revoke();
   while (record_loop_.lease_guard.HasWriteInFlight()) std::this_thread::sleep_for(1ms);
-  if (const auto synced = SyncOpenRemoteFiles(); !synced) {
+  if (const auto synced = SyncOpenFiles(); !synced) {
     log_.GetLogger().warn("cannot sync the open files, so the peers must fence this node: {}",
                           std::make_error_code(synced.error()).message());
     return false;

@@ -12,7 +12,7 @@
 
 namespace godwit::platform {
 
-SystemResult<> SyncOpenRemoteFiles() {
+SystemResult<> SyncOpenFiles() {
   const auto file_system = CreateLinuxFileSystem(nullptr);
   std::map<dev_t, bool> is_device_local;
   std::error_code error;
@@ -30,9 +30,14 @@ SystemResult<> SyncOpenRemoteFiles() {
         is_device_local.try_emplace(makedev(status.stx_dev_major, status.stx_dev_minor));
     if (is_new)
       device->second = file_system->GetMountInfo(Descriptor{file}).value_or(MountInfo{}).is_local;
-    if (device->second) continue;
+    const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
+    if (device->second) {
+      // No write to a local file can land late, so an error is no reason to fence this host.
+      if (is_writable) fsync(file);
+      continue;
+    }
     // syncfs waits for a close that is still in progress, but does not reach a FUSE server.
-    if ((is_new && syncfs(file) != 0) || ((flags & O_ACCMODE) != O_RDONLY && fsync(file) != 0)) {
+    if ((is_new && syncfs(file) != 0) || (is_writable && fsync(file) != 0)) {
       if (errno != EBADF) return Fail(static_cast<std::errc>(errno));
     }
   }

@@ -4,8 +4,8 @@
 
 namespace godwit::platform {
 
-// Syncs the regular files that this process has open for writing, except on local file systems, and
-// the file systems of those and of its open directories. Requires: no thread starts a write.
-SystemResult<> SyncOpenRemoteFiles();
+// Syncs the regular files that this process has open for writing, and the network file systems of
+// its open files and directories. Requires: no thread starts a write.
+SystemResult<> SyncOpenFiles();
 
 }  // namespace godwit::platform

@@ -37,10 +37,28 @@ std::optional<CallLimiter::DeferredOpen> CallLimiter::ExtractDeferredOpen(Descri
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
-bool CallLimiter::SetHasUnsyncedWrites(Descriptor file, bool has_unsynced_writes) {
+void CallLimiter::AddUnsyncedDescriptor(Descriptor file, FileId id) {
   const std::lock_guard lock(mutex_);
-  return has_unsynced_writes ? !unsynced_descriptors_.insert(file).second
-                             : unsynced_descriptors_.erase(file) != 0;
+  unsynced_descriptors_[file] = id;
+}
+
+bool CallLimiter::RemoveUnsyncedDescriptor(Descriptor file) {
+  const std::lock_guard lock(mutex_);
+  return unsynced_descriptors_.erase(file) != 0;
+}
+
+void CallLimiter::AddCloseError(FileId id, std::errc error) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [file, file_id] : unsynced_descriptors_) {
+    if (file_id == id) close_errors_.try_emplace(file, error);
+  }
+}
+
+SystemResult<> CallLimiter::ExtractCloseError(Descriptor file) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = close_errors_.extract(file);
+  if (entry) return Fail(entry.mapped());
+  return {};
 }
 
 void CallLimiter::BeginFileCall(FileId id, std::unique_lock<std::mutex> lock) {

@@ -5,7 +5,6 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/function.h"
@@ -64,8 +63,14 @@ class CallLimiter {
   std::optional<DeferredOpen> ExtractDeferredOpen(Descriptor file);
 
   // The close of a descriptor with unsynced writes can report their loss, so it is not deferred.
-  // Returns the previous value.
-  bool SetHasUnsyncedWrites(Descriptor file, bool has_unsynced_writes);
+  void AddUnsyncedDescriptor(Descriptor file, FileId id);
+  // Returns true if the descriptor had been added.
+  bool RemoveUnsyncedDescriptor(Descriptor file);
+
+  // A deferred close has no caller to return its error to. Each descriptor of the file that has
+  // unsynced writes receives it instead, once, from ExtractCloseError.
+  void AddCloseError(FileId id, std::errc error);
+  SystemResult<> ExtractCloseError(Descriptor file);
 
  private:
   // Exists while a call on the file runs.
@@ -88,7 +93,8 @@ class CallLimiter {
   std::map<FileId, File> files_;
   std::size_t deferred_close_count_ = 0;
   std::map<Descriptor, DeferredOpen> deferred_opens_;
-  std::set<Descriptor> unsynced_descriptors_;
+  std::map<Descriptor, FileId> unsynced_descriptors_;
+  std::map<Descriptor, std::errc> close_errors_;
 };
 
 }  // namespace godwit::platform

@@ -25,7 +25,8 @@ constexpr int kMaxLoopThreadCount = 4;
 
 InlineStorage::InlineStorage(EventLoop& loop, LeaseGuard* lease_guard, std::size_t max_thread_count,
                              CallLimiter* limiter)
-    : loop_(loop),
+    : Storage(max_thread_count),
+      loop_(loop),
       lease_guard_(lease_guard),
       limiter_(limiter),
       pool_(loop, lease_guard, max_thread_count, limiter),

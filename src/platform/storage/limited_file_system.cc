@@ -1,5 +1,7 @@
 #include "platform/storage/limited_file_system.h"
 
+#include <atomic>
+
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -45,14 +47,24 @@ class LimitedFileSystem final : public FileSystem {
 
   SystemResult<> CloseFile(Descriptor file) override {
     limiter_.ExtractDeferredOpen(file);
-    const bool has_unsynced_writes = limiter_.SetHasUnsyncedWrites(file, false);
+    const bool has_unsynced_writes = limiter_.RemoveUnsyncedDescriptor(file);
+    const SystemResult<> earlier_closes = limiter_.ExtractCloseError(file);
     if (!IsLimited(file)) return base_->CloseFile(file);
+    const CallLimiter::FileId id = GetFileId(file);
     if (has_unsynced_writes) {
-      return limiter_.RunFileCall(GetFileId(file), [&] { return base_->CloseFile(file); });
+      return limiter_.RunFileCall(id, [&] { return base_->CloseFile(file); }).and_then([&] {
+        return earlier_closes;
+      });
     }
     // Not through `base_`, whose thread can exit before a deferred close.
-    limiter_.RunClose(GetFileId(file), [file] { close(ToInteger(file)); });
-    return {};
+    const auto error = std::make_shared<std::atomic<std::errc>>();
+    limiter_.RunClose(id, [&limiter = limiter_, file, id, error] {
+      if (close(ToInteger(file)) == 0) return;
+      *error = static_cast<std::errc>(errno);
+      limiter.AddCloseError(id, *error);
+    });
+    if (*error != std::errc()) return Fail(error->load());
+    return earlier_closes;
   }
 
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
@@ -83,12 +95,15 @@ class LimitedFileSystem final : public FileSystem {
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
                            Coherence coherence) override {
     return RunFileCall(file, [&] {
-      limiter_.SetHasUnsyncedWrites(file, true);
+      if (const auto id = GetFileId(file); id.device == limiter_.GetDevice())
+        limiter_.AddUnsyncedDescriptor(file, id);
       return base_->WriteFile(file, offset, data, coherence);
     });
   }
   SystemResult<> PublishWrites(Descriptor file) override {
-    return RunFileCall(file, [&] { return base_->PublishWrites(file); });
+    return RunFileCall(file, [&] {
+      return base_->PublishWrites(file).and_then([&] { return limiter_.ExtractCloseError(file); });
+    });
   }
   SystemResult<> DiscardCachedData(Descriptor file) override {
     return RunFileCall(file, [&] { return base_->DiscardCachedData(file); });
@@ -113,7 +128,10 @@ class LimitedFileSystem final : public FileSystem {
     if (S_ISDIR(ReadCachedStatus(file).stx_mode))
       return RunCall(file, [&] { return base_->SyncFile(file); });
     return RunFileCall(file, [&] {
-      return base_->SyncFile(file).map([&] { limiter_.SetHasUnsyncedWrites(file, false); });
+      return base_->SyncFile(file).and_then([&] {
+        limiter_.RemoveUnsyncedDescriptor(file);
+        return limiter_.ExtractCloseError(file);
+      });
     });
   }
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {

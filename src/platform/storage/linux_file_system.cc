@@ -1,12 +1,15 @@
 #include "platform/storage/linux_file_system.h"
 
+#include <algorithm>
 #include <array>
+#include <limits>
 
 #include <boost/container/flat_map.hpp>
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/openat2.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -37,6 +40,16 @@ std::errc ToDescriptorError(std::errc error) {
 
 SystemResult<> CheckDescriptorCall(long result) {
   return CheckResult(result).map_error(ToDescriptorError);
+}
+
+// GlusterFS's client answers with ENOTCONN while a server is down, and the kernel does once a FUSE
+// server has exited. Only the second is permanent, and also fails a request that no server
+// supports.
+SystemResult<> CheckTransfer(Descriptor file, long result) {
+  const SystemResult<> checked = CheckDescriptorCall(result);
+  if (checked != Fail(std::errc::not_connected)) return checked;
+  const bool has_server = ioctl(ToInteger(file), _IO('G', 0)) == 0 || errno != ENOTCONN;
+  return has_server ? SystemResult<>(Fail(std::errc::connection_aborted)) : checked;
 }
 
 SystemResult<Descriptor> CheckDescriptor(long result) {
@@ -72,6 +85,13 @@ FileTime ToFileTime(statx_timestamp time) { return {time.tv_sec, time.tv_nsec}; 
 timespec ToTimeUpdate(std::optional<FileTime> time) {
   if (!time) return {.tv_nsec = UTIME_OMIT};
   return {.tv_sec = time->GetSeconds(), .tv_nsec = time->GetNanoseconds()};
+}
+
+// ceph-fuse would keep the low 32 bits of the seconds.
+timespec ClampToCephRange(timespec time) {
+  constexpr time_t kMaxSeconds = std::numeric_limits<std::uint32_t>::max();
+  if (time.tv_sec >= 0 && time.tv_sec <= kMaxSeconds) return time;
+  return {.tv_sec = std::clamp<time_t>(time.tv_sec, 0, kMaxSeconds)};
 }
 
 FileMetadata ToFileMetadata(const struct statx& status) {
@@ -128,7 +148,7 @@ SystemResult<std::vector<DirectoryEntry>> ReadDirectoryEntries(int directory,
 SystemResult<std::uint64_t> RevalidateSize(Descriptor file) {
   struct statx status{};
   if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0)
-    return FailWithErrno();
+    return Fail(CheckTransfer(file, -1).error());
   return status.stx_size;
 }
 
@@ -155,6 +175,8 @@ SystemResult<std::string> ReadAttributeData(auto read) {
   if (size < 0) return FailWithErrno();
   return buffer.substr(0, size);
 }
+
+constexpr std::string_view kCephFuseType = "fuse.ceph-fuse";
 
 class LinuxFileSystem final : public FileSystem {
  public:
@@ -271,7 +293,9 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> SetTimes(Descriptor file, std::optional<FileTime> access_time,
                           std::optional<FileTime> modification_time) override {
     const std::string path = GetProcPath(file);
-    const std::array times = {ToTimeUpdate(access_time), ToTimeUpdate(modification_time)};
+    std::array times = {ToTimeUpdate(access_time), ToTimeUpdate(modification_time)};
+    if (GetMountType(file) == kCephFuseType)
+      std::ranges::transform(times, times.begin(), ClampToCephRange);
     return CheckDescriptorCall(
         RunWrite([&] { return utimensat(AT_FDCWD, path.c_str(), times.data(), 0); }));
   }
@@ -307,10 +331,15 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
                                         const char* key, std::string_view value) override {
     const std::string path = GetProcPath(directory, name);
-    return CheckResult(RunWrite([&] {
-      return (name.empty() ? setxattr : lsetxattr)(path.c_str(), key, value.data(), value.size(),
-                                                   0);
-    }));
+    const auto write = [&] {
+      return RunWrite([&] {
+        return (name.empty() ? setxattr : lsetxattr)(path.c_str(), key, value.data(), value.size(),
+                                                     0);
+      });
+    };
+    // The daemon stores streams and permissions for users.
+    const bool has_reserve = HasRootReserve({.type = GetMountType(directory)});
+    return CheckResult(has_reserve ? credentials_.RunWithoutRootReserve(write) : write());
   }
 
   SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
@@ -327,11 +356,11 @@ class LinuxFileSystem final : public FileSystem {
     while (total_size < buffer.size()) {
       const ssize_t size = pread(ToInteger(file), buffer.data() + total_size,
                                  buffer.size() - total_size, offset + total_size);
-      if (size < 0) return Fail(CheckDescriptorCall(size).error());
+      if (size < 0) return Fail(CheckTransfer(file, size).error());
       total_size += size;
       if (total_size < buffer.size() && !std::exchange(is_size_current, true)) {
         const auto file_size = RevalidateSize(file);
-        if (!file_size) return Fail(ToDescriptorError(file_size.error()));
+        if (!file_size) return Fail(file_size.error());
         if (*file_size <= offset + total_size) break;
       } else if (size == 0) {
         break;
@@ -345,7 +374,7 @@ class LinuxFileSystem final : public FileSystem {
     while (!data.empty()) {
       const ssize_t size =
           RunWrite([&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
-      if (size < 0) return Fail(CheckDescriptorCall(size).error());
+      if (size < 0) return Fail(CheckTransfer(file, size).error());
       data.remove_prefix(size);
       offset += size;
     }
@@ -355,7 +384,7 @@ class LinuxFileSystem final : public FileSystem {
   // The kernel calls a file system's flush operation at the close of every duplicate.
   SystemResult<> PublishWrites(Descriptor file) override {
     const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
-    return CheckDescriptorCall(duplicate < 0 ? duplicate : close(duplicate));
+    return CheckTransfer(file, duplicate < 0 ? duplicate : close(duplicate));
   }
 
   SystemResult<> DiscardCachedData(Descriptor file) override {
@@ -365,7 +394,11 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
-    return CheckDescriptorCall(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
+    const auto truncated =
+        CheckDescriptorCall(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
+    if (!truncated || GetMountType(file) != kCephFuseType) return truncated;
+    // It sets the time of an enlarged file to 1970, and keeps that of one whose size is unchanged.
+    return CheckDescriptorCall(RunWrite([&] { return futimens(ToInteger(file), nullptr); }));
   }
 
   SystemResult<> PunchHole(Descriptor file, std::uint64_t offset, std::uint64_t length) override {
@@ -385,9 +418,9 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<> SyncFile(Descriptor file) override {
     // If its pool is full, ceph-fuse reports the lost writes to a close, and fsync succeeds.
-    return CheckDescriptorCall(fsync(ToInteger(file))).and_then([&] {
-      return PublishWrites(file);
-    });
+    return CheckTransfer(file, fsync(ToInteger(file)))
+        .and_then([&] { return PublishWrites(file); })
+        .and_then([&] { return ConfirmCephSession(file); });
   }
 
   SystemResult<bool> TryLockFile(Descriptor file) override {
@@ -456,6 +489,31 @@ class LinuxFileSystem final : public FileSystem {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
   }
 
+  // Returns "" if the mount is unknown, as after a lazy unmount. Sends no request to the storage.
+  std::string GetMountType(Descriptor file) {
+    struct statx status{};
+    if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0)
+      return "";
+    return GetMountType(status);
+  }
+
+  const std::string& GetMountType(const struct statx& status) {
+    const auto [entry, is_new] = types_by_mount_.try_emplace(
+        {status.stx_mnt_id, makedev(status.stx_dev_major, status.stx_dev_minor)});
+    if (is_new) entry->second = ReadMountInfo(status.stx_mnt_id).value_or(MountInfo()).type;
+    return entry->second;
+  }
+
+  // A fenced ceph-fuse discards its cached sizes and times, after which fsync has nothing to do and
+  // succeeds. It has then lost its capabilities, so it fails every read of an attribute.
+  SystemResult<> ConfirmCephSession(Descriptor file) {
+    const std::string type = GetMountType(file);
+    if (!type.empty() && type != kCephFuseType) return {};
+    const ssize_t size = fgetxattr(ToInteger(file), "user.godwit.absent", nullptr, 0);
+    if (size < 0 && (errno == ENODATA || errno == EOPNOTSUPP || errno == EACCES)) return {};
+    return CheckDescriptorCall(size);
+  }
+
   SystemResult<FileMetadata> ReadMetadata(Descriptor directory, const char* name, int flags,
                                           Coherence coherence) {
     constexpr unsigned kMask = STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID;
@@ -473,21 +531,14 @@ class LinuxFileSystem final : public FileSystem {
                 &status) != 0) {
         return FailWithErrno();
       }
-      const FileMetadata metadata = ToFileMetadata(status);
-      const auto [entry, is_new] =
-          forced_sync_by_mount_.try_emplace({status.stx_mnt_id, metadata.device});
-      if (is_new) {
-        // The kernel's CephFS client keeps attributes coherent, and forcing would ask its server.
-        const auto mount = ReadMountInfo(status.stx_mnt_id);
-        entry->second = !mount || mount->type != "ceph";
-      }
-      needs_forced_sync_ = entry->second;
-      if (is_forced || !needs_forced_sync_) return metadata;
+      // The kernel's CephFS client keeps attributes coherent, and forcing would ask its server.
+      needs_forced_sync_ = GetMountType(status) != "ceph";
+      if (is_forced || !needs_forced_sync_) return ToFileMetadata(status);
     }
   }
 
   LeaseGuard* const lease_guard_;
-  boost::container::flat_map<std::pair<std::uint64_t, std::uint64_t>, bool> forced_sync_by_mount_;
+  boost::container::flat_map<std::pair<std::uint64_t, std::uint64_t>, std::string> types_by_mount_;
   bool needs_forced_sync_ = true;
   ThreadCredentials credentials_;
 };

@@ -1,7 +1,9 @@
 #include "platform/storage/thread_credentials.h"
 
+#include <array>
 #include <utility>
 
+#include <linux/capability.h>
 #include <sys/fsuid.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -46,6 +48,22 @@ void ThreadCredentials::SetCredentials(const std::optional<Credentials>& credent
 
 void ThreadCredentials::ApplyGroupId() {
   if (std::exchange(thread_gid_, gid_) != gid_) SetAndVerifyId(setfsgid, gid_);
+}
+
+// The change of the ID clears the capabilities that concern files, so they are set again.
+void ThreadCredentials::LeaveRootUserId() {
+  constexpr id_t kNobodyId = 65534;
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  GODWIT_CHECK(syscall(SYS_capget, &header, sets.data()) == 0, "capget failed: errno={}", errno);
+  setfsuid(kNobodyId);
+  GODWIT_CHECK(syscall(SYS_capset, &header, sets.data()) == 0, "capset failed: errno={}", errno);
+}
+
+void ThreadCredentials::RestoreUserId() const {
+  const int error = errno;
+  SetAndVerifyId(setfsuid, uid_);
+  errno = error;
 }
 
 }  // namespace godwit::platform

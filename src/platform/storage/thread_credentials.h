@@ -21,10 +21,23 @@ class ThreadCredentials {
   // Applies a deferred group. Must precede the creation of a file.
   void ApplyGroupId();
 
+  // Returns `call()`, which has root's permissions if the thread has, but cannot allocate the
+  // blocks that ext4 and F2FS reserve for root. It must create no file, whose owner would be wrong.
+  long RunWithoutRootReserve(auto call) {
+    if (uid_ != 0) return call();
+    LeaveRootUserId();
+    const long result = call();
+    RestoreUserId();
+    return result;
+  }
+
   std::uint32_t GetUserId() const { return uid_; }
   std::uint32_t GetGroupId() const { return gid_; }
 
  private:
+  static void LeaveRootUserId();
+  void RestoreUserId() const;  // Keeps errno.
+
   const Credentials daemon_credentials_;
   std::uint32_t uid_ = daemon_credentials_.uid;
   std::uint32_t gid_ = daemon_credentials_.gid;

@@ -22,12 +22,11 @@ namespace godwit::platform {
 // in a row. Short jobs, for which a client usually waits, precede a burst of long ones.
 class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
  public:
-  static constexpr std::size_t kMaxThreadCount = 1024;
-
   // See CreateLimitedFileSystem for `lease_guard` and `limiter`.
   ThreadPoolStorage(EventLoop& loop, LeaseGuard* lease_guard,
                     std::size_t max_thread_count = kMaxThreadCount, CallLimiter* limiter = nullptr)
-      : loop_(loop),
+      : Storage(max_thread_count),
+        loop_(loop),
         lease_guard_(lease_guard),
         limiter_(limiter),
         max_thread_count_(std::min(max_thread_count, kMaxThreadCount)) {}

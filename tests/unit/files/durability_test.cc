@@ -1,4 +1,3 @@
-#include "files/unsynced_files.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -59,10 +58,10 @@ class SyncCountTest : public FileClusterTest {
   std::vector<std::string> synced_paths;
 };
 
-TEST_F(SyncCountTest, RenameDoesNotSyncAFileWithoutAWriter) {
+TEST_F(SyncCountTest, RenameSyncsAFileWithoutAWriterOnce) {
   second.Open("file", "r");
   EXPECT_EQ(first.Rename("file", "moved"), kSuccess);
-  EXPECT_THAT(synced_paths, ElementsAre(testing::Not(testing::HasSubstr("file"))));
+  EXPECT_THAT(synced_paths, ElementsAre("/share/file", "/share"));
 }
 
 TEST_F(SyncCountTest, CloseDoesNotSyncAFileThatItDeletes) {
@@ -80,7 +79,9 @@ TEST_F(SyncCountTest, ConcurrentRenamesShareTheSyncOfTheirDirectory) {
   std::deque<std::string> paths;
   for (int index = 0; index < 2 * kRenameCount; ++index) paths.push_back(get_path(index));
   for (int index = 0; index < kRenameCount; ++index) volume.WriteFile("/share/" + paths[index], "");
-  const auto stall = StallCalls(0, FileOperation::kSync);
+  const auto stall = simulation.StallStorage([](const FileCall& call) {
+    return call.operation == FileOperation::kSync && call.path == "/share/directory";
+  });
   std::deque<Future<Status>> renames;
   for (int index = 0; index < kRenameCount; ++index)
     renames.emplace_back(first.StartRename(paths[index], paths[kRenameCount + index]));
@@ -101,7 +102,7 @@ TEST(RenameDurabilityTest, SyncsTheWritesOfAHandleThatWasAbandonedOrLost) {
       FileCluster cluster;
       cluster.CrashNode(2);
       cluster.PublishView();
-      cluster.simulation.RunFor(2 * UnsyncedFiles::kWritebackTime);
+      cluster.simulation.RunFor(240s);
       OpenFile file = cluster.Connect(0).Open("temporary", kCreation);
       ASSERT_EQ(file.Write("data"), kSuccess);
       if (is_lost) {

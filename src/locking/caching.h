@@ -13,6 +13,9 @@ enum class Caching : std::uint8_t {
   kAll = 7,
   // Only in a record: the entry's node is changing the file's size, so nobody may obtain kRead.
   kResize = 8,
+  // Only in a record: the entry's node has a disconnected handle whose share mode is not in the
+  // record, so every open that is granted must have that node compare the modes.
+  kPlaceholder = 16,
 };
 
 constexpr Caching operator|(Caching left, Caching right) {

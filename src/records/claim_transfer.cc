@@ -99,6 +99,7 @@ void LockService::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(
 
 // After an adoption the record has none of the entries, and ignores these operations.
 void LockService::DiscardClaim(HandleClaim& handle) {
+  ExcludeCachingAfterMove(handle);
   handle.transfer.reset();
   ranges_.ReleaseAll(handle);
   handle.open.mode = {};

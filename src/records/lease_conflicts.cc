@@ -34,6 +34,12 @@ Revocation MakeRevocation(const HandleClaim& handle, Caching revoked, Caching ca
 Status LockService::CheckLeaseKey(const RecordKey& key, const OpenRequest& request) const {
   const LeaseRequest* lease = request.lease.request;
   if (lease == nullptr || !lease->key) return Status::kSuccess;
+  // The open of a file that the request has just created has no BreakWait, and destroys nothing.
+  if (lease->is_key_of_inode && request.lease.intent == OpenIntent::kTruncation) {
+    const HandleClaim* holder = leases_.FindHandle(*lease->key);
+    if (holder != nullptr && holder->file->key != key && request.lease.wait != nullptr)
+      return Status::kInvalidParameter;
+  }
   return leases_.FindFileKey(*lease->key).value_or(key) == key ? Status::kSuccess
                                                                : Status::kInvalidParameter;
 }
@@ -68,6 +74,22 @@ Status LockService::BreakConflictingLeases(const RecordKey& key, const OpenReque
              : Status::kCancelled;
 }
 
+Task<> LockService::BreakPlaceholders(RecordKey key, OpenRequest request,
+                                      std::vector<NodeId> nodes) {
+  // A reconnection has this intent too, and must not discard its own placeholder.
+  if (request.lease.intent == OpenIntent::kAttributes) co_return;
+  BreakWait wait;
+  breaker_.StartBreak(key, {.revoked = kHandle, .cause = kHandle, .mode = request.mode}, nodes,
+                      &wait);
+  std::ignore = co_await breaker_.WaitForBreak(wait);
+}
+
+Task<> LockService::BreakReadCaching(RecordKey key, Revocation revocation) {
+  if (leases_.HasConflict(key, revocation))
+    co_await leases_.Revoke(key, revocation, /*is_remote=*/false);
+  while (breaker_.HasReadBreak(key)) co_await breaker_.WaitForReadBreakEnd();
+}
+
 Task<Status> LockService::WaitForLeaseBreak(BreakWait& wait) { return breaker_.WaitForBreak(wait); }
 
 SessionId LockService::GetSession(const HandleClaim& handle) { return handle.session; }
@@ -78,6 +100,18 @@ void LockService::StartHandleBreak(const HandleClaim& handle, const wire::Operat
   if (result.link_state().is_delete_pending()) leases_.NoteDeletion(key);
   if (result.caching_nodes().empty() && !leases_.HasConflict(key, revocation)) return;
   breaker_.StartBreak(key, revocation, DecodeCachingNodes(result), nullptr);
+}
+
+void LockService::ExcludeCachingAfterMove(const HandleClaim& handle) {
+  const RecordKey key = handle.file->key;
+  leases_.WithholdCaching(key);
+  // Its writes take no reservation, so they would break no lease of this node.
+  const locking::ShareMode mode = handle.open.mode;
+  const Revocation revocation{.revoked = kAll, .cause = kRead};
+  if (HasAny(mode.access, locking::Access::kWrite) && !HasAny(mode.share, locking::kDataAccess) &&
+      leases_.HasConflict(key, revocation)) {
+    breaker_.StartBreak(key, revocation, {}, nullptr);
+  }
 }
 
 Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing) {
@@ -106,12 +140,14 @@ Task<Result<Version>> LockService::Lock(HandleClaim& handle,
   leases_.NoteLockRequest(key);
   const auto grant = co_await ranges_.Acquire(handle, locks, wait);
   if (!grant) co_return Fail(grant.error());
-  if (leases_.HasConflict(key, revocation)) breaker_.StartBreak(key, revocation, {}, nullptr);
+  co_await BreakReadCaching(key, revocation);
   co_return grant->version;
 }
 
 Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
                                                    locking::RangeLock reservation) {
+  if (handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites())
+    co_return Fail(Status::kUnexpectedIoError);
   Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
   if (!reserved) co_return reserved;
   co_return co_await BeginChange(handle, *std::move(reserved));
@@ -120,11 +156,11 @@ Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
 Task<ScopedLock> LockService::BeginChange(HandleClaim& handle, ScopedLock reservation) {
   FileClaims& file = *handle.file;
   ++file.change_count;
-  ScopedLock change([&file, reservation = std::move(reservation)] { --file.change_count; });
-  const Revocation revocation = MakeRevocation(handle, kAll, kRead);
-  if (leases_.HasConflict(file.key, revocation))
-    co_await leases_.Revoke(file.key, revocation, /*is_remote=*/false);
-  while (breaker_.HasReadBreak(file.key)) co_await breaker_.WaitForReadBreakEnd();
+  ScopedLock change([this, &file, id = handle.open.id, reservation = std::move(reservation)] {
+    --file.change_count;
+    leases_.NoteCompletedChange(file, id);
+  });
+  co_await BreakReadCaching(file.key, MakeRevocation(handle, kAll, kRead));
   co_return change;
 }
 

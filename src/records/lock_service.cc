@@ -73,6 +73,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   }
   if (delegation_version) {
     if (handle.awaits_lease) co_await leases_.WaitForClaim(key);
+    if (leases_.HasPlaceholder(key)) co_await BreakPlaceholders(key, request, {});
     co_return grant;
   }
 
@@ -83,6 +84,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   std::optional<wire::OperationResult> refusal;
   Epoch epoch{};
   bool has_link_state = false;
+  std::vector<NodeId> placeholder_nodes;
   verifier_.AddPendingRequest(handle.open.id, 1);
   std::ignore =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
@@ -94,6 +96,8 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
           return;
         }
         breaker_.StartReadBreak(key, result);
+        for (const std::uint32_t node : result.placeholder_nodes())
+          placeholder_nodes.push_back(static_cast<NodeId>(node));
         const Version version = GetVersion(result);
         if (handle.needs_versions) grant.version = version;
         handle.StoreOpen(locking::LinkId{result.link()}, result.has_link_state(), version);
@@ -115,6 +119,8 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
     std::ignore = co_await UpdateLink(handle, {});
   }
   if (!handle.file->links.empty()) co_await CompleteBackups(key);
+  if (!placeholder_nodes.empty() || leases_.HasPlaceholder(key))
+    co_await BreakPlaceholders(key, request, std::move(placeholder_nodes));
   co_return grant;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/function.h"
 #include "base/ids.h"
@@ -40,6 +41,7 @@ class RangeRequests;
 class RefusalVerifier;
 class Router;
 struct PendingDeletion;
+struct Revocation;
 
 struct OpenRequest {
   locking::ShareMode mode;
@@ -122,7 +124,7 @@ class LockService {
   // Acquires all of `locks` or none. Without `wait`, a conflict fails with kLockNotGranted. With
   // it, the request queues, and can fail with kLockNotGranted (timeout, or a deadlock with its own
   // session), kCancelled, kRangeNotLocked (handle closed) or kRetry (a recovery interrupted the
-  // timeout).
+  // timeout). A grant follows the breaks of read caching.
   // Requires: at least one lock, exactly one with `wait`; valid ranges; no reservation modes.
   Task<Result<Version>> Lock(HandleClaim& handle, std::span<const locking::RangeLock> locks,
                              LockWait* wait = nullptr);
@@ -134,7 +136,8 @@ class LockService {
 
   // Keeps conflicting locks from being granted during one read or write, or fails with
   // kFileLockConflict. Takes no message if the handle's own lock or share mode already does so.
-  // A write also breaks other clients' read caching, and keeps new leases from being granted.
+  // A write also breaks other clients' read caching, and keeps new leases from being granted. It
+  // fails with kUnexpectedIoError as FileLease::HasOutdatedWrites describes.
   // Requires: a valid range and a reservation mode.
   Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
   // Has a write's effect on leases, for a change that locks do not restrict.
@@ -227,9 +230,15 @@ class LockService {
   // Returns the status of the refused open, which is kRetry if a break may remove the cause.
   Status BreakConflictingLeases(const RecordKey& key, const OpenRequest& request,
                                 const proto::records::OperationResult& refusal);
+  // Follows a grant. Discards the placeholders, here and on `nodes`, that conflict with its mode.
+  Task<> BreakPlaceholders(RecordKey key, OpenRequest request, std::vector<NodeId> nodes);
+  // Completes when every other lease of the file has been sent the break of its read caching.
+  Task<> BreakReadCaching(RecordKey key, Revocation revocation);
   // Does not wait, because a rename holds its name locks. It reaches the leases that were granted
   // since BreakHandleLeases.
   void StartHandleBreak(const HandleClaim& handle, const proto::records::OperationResult& result);
+  // For a handle that leaves this node, whose leases it has so far restricted locally.
+  void ExcludeCachingAfterMove(const HandleClaim& handle);
   Task<Result<ScopedLock>> ReserveWrite(HandleClaim& handle, locking::RangeLock reservation);
   Task<ScopedLock> BeginChange(HandleClaim& handle, ScopedLock reservation);
 

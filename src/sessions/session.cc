@@ -1,9 +1,12 @@
 #include "sessions/session.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "audit/descriptions.h"
+#include "effects/concurrent_tasks.h"
 #include "effects/work_quota.h"
+#include "files/handle.h"
 #include "identity/names.h"
 #include "records/leases/lease_breaker.h"
 #include "sessions/durable/durable_service.h"
@@ -300,11 +303,20 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await CancelOrphanedWaiters();
   co_await handle_changes_.WaitForEarlierOperations();
+  std::vector<Task<Status>> syncs;
+  for (const DurableHandlePointer& handle : kept_handles) {
+    if (mode == CloseMode::kDurable) syncs.push_back(GetDurableTable().SyncHandle(handle));
+  }
+  std::vector<Status> statuses =
+      co_await RunConcurrently(context_.environment.scheduler, std::move(syncs));
   for (const DurableHandlePointer& handle : kept_handles) {
     if (quota.Consume()) co_await quota.Yield();
     GetDurableTable().Settle(handle);
   }
-  const Status status = co_await CloseHandles(context_, std::move(handles));
+  statuses.push_back(co_await CloseHandles(context_, std::move(handles)));
+  const auto failure =
+      std::ranges::find_if(statuses, [](Status each) { return each != Status::kSuccess; });
+  const Status status = failure == statuses.end() ? Status::kSuccess : *failure;
   close.reset();
   co_await closes_.WaitForEarlierOperations();
   co_await context_.lease.WaitUntilValid();
@@ -315,6 +327,7 @@ Task<Status> Session::ReleaseAll(CloseMode mode, DurableHandles durable_handles)
   has_ended_ = true;
   trees_.clear();
   handle_ids_by_tree_.clear();
+  for (const auto& [handle_id, entry] : handles_) GetLeases().RepeatBreak(*entry.handle->claim);
   // The release follows the requests in progress, which must therefore wait for no other client.
   records::LeaseBreaker& breaker = context_.files.GetLockService().GetLeaseBreaker();
   breaker.SetSessionEnding(id_, true);

@@ -169,6 +169,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Restores a disconnected handle with its ID, lease and locks, or fails.
   Task<Result<OpenedFile>> Reconnect(TreeId tree_id, std::string_view path,
                                      ReconnectRequest request);
+  // For a client that reconnects all its handles at once; see DurableService::AnnounceClient.
+  Task<> AnnounceReconnections(records::Guid client);
   // Makes an open handle durable. Fails with kNotSupported unless it has handle caching.
   Task<Status> MakeResilient(HandleId handle_id, Duration timeout);
   // For each use of a handle, which proves that its client has the answer to the create.

@@ -2,6 +2,8 @@
 
 #include "files/handle.h"
 #include "files/names.h"
+#include "files/stream_format.h"
+#include "identity/names.h"
 #include "sessions/durable/durable_service.h"
 #include "sessions/session.h"
 
@@ -23,20 +25,31 @@ std::optional<records::LeaseKey> GetLeaseKey(const DurableHandle& handle) {
   return lease ? lease->key : std::nullopt;
 }
 
-// MS-SMB2 3.3.5.9.7 and 3.3.5.9.12. Only a lease makes the name count.
-Status CheckReconnection(const DurableHandle& handle, std::string_view path,
-                         const ReconnectRequest& request) {
+// MS-SMB2 3.3.5.9.7 and 3.3.5.9.12.
+Status CheckReconnection(const DurableHandle& handle, const ReconnectRequest& request) {
   // A handle of version 1 has the null GUID.
   const std::string create_id = std::string(sizeof(records::Guid), '\0') + handle.state.create_id();
   if (GetLeaseKey(handle) != request.lease_key ||
       (request.create_guid && !create_id.ends_with(*request.create_guid))) {
     return Status::kObjectNameNotFound;
   }
-  const auto normalized_path = files::NormalizePath(path);
+  return Status::kSuccess;
+}
+
+// The handle's path has no symbolic link, but that of its client can have one.
+Task<Status> CheckReconnectionPath(files::FileService& files, const files::Tree& tree,
+                                   const DurableHandle& handle, std::string_view path) {
+  const auto parts = files::ParseStreamPath(path);
+  if (!parts || !parts->stream.empty()) co_return Status::kInvalidParameter;
+  const auto normalized_path = files::NormalizePath(parts->file);
   const auto current_path = files::NormalizePath(handle.state.path());
-  const bool is_same_path = normalized_path && current_path &&
-                            files::FoldName(*normalized_path) == files::FoldName(*current_path);
-  return !request.lease_key || is_same_path ? Status::kSuccess : Status::kInvalidParameter;
+  if (normalized_path && current_path &&
+      files::FoldName(*normalized_path) == files::FoldName(*current_path)) {
+    co_return Status::kSuccess;
+  }
+  const auto info = co_await files.StatPath(tree, parts->file);
+  co_return info && info->inode == handle.claim->file->key.inode ? Status::kSuccess
+                                                                 : Status::kInvalidParameter;
 }
 
 }  // namespace
@@ -86,7 +99,17 @@ Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view pat
                                                       : handle.error());
   }
   (*handle)->UpdateState(context_.files);
-  co_return co_await ConnectHandle(tree_id, *handle, CheckReconnection(**handle, path, request));
+  Status status = CheckReconnection(**handle, request);
+  // Only a lease makes the name count.
+  if (status == Status::kSuccess && request.lease_key) {
+    const auto tree = co_await FindTree(tree_id);
+    if (tree) status = co_await CheckReconnectionPath(context_.files, **tree, **handle, path);
+  }
+  co_return co_await ConnectHandle(tree_id, *handle, status);
+}
+
+Task<> Session::AnnounceReconnections(records::Guid client) {
+  return context_.durable_service->AnnounceClient(client, user_.sid);
 }
 
 Task<Status> Session::MakeResilient(HandleId handle_id, Duration timeout) {
@@ -188,7 +211,8 @@ Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePoi
   DurableTable& table = GetDurableTable();
   const auto tree = co_await FindTree(tree_id);
   if (status == Status::kSuccess && !tree) status = tree.error();
-  if (status == Status::kSuccess && trees_.at(tree_id).share != handle->state.share()) {
+  if (status == Status::kSuccess &&
+      identity::FoldName(trees_.at(tree_id).share) != identity::FoldName(handle->state.share())) {
     status = Status::kObjectNameNotFound;
   }
   if (status == Status::kSuccess && handles_.size() >= context_.limits.max_handle_count) {
@@ -269,6 +293,7 @@ Task<Status> Session::RunDurableChange(DurableHandlePointer handle, Task<Status>
   const bool is_outdated = handle->claim != nullptr && !handle->backup_nodes.empty() &&
                            (handle->has_volatile_writes || !handle->IsRestorable());
   if (is_outdated) co_await backups.Withdraw(handle);
+  if (handle->claim != nullptr) co_await GetDurableTable().UpdateBackups(*handle->claim);
   co_return status;
 }
 

@@ -77,11 +77,25 @@ void ClientConnection::MarkAuthenticated(const sessions::User& user) {
 }
 
 void ClientConnection::CancelRequest(std::uint64_t message_id) {
+  if (const auto flag = cancel_flags_.find(message_id); flag != cancel_flags_.end())
+    flag->second = true;
   const auto callback = cancel_callbacks_.find(message_id);
   if (callback != cancel_callbacks_.end()) return callback->second();
   for (const auto& [id, session] : sessions_) {
     if (session->core) session->core->CancelLock(sessions::RequestId{message_id});
   }
+}
+
+bool ClientConnection::IsCancelled(std::uint64_t message_id) const {
+  const auto flag = cancel_flags_.find(message_id);
+  return flag != cancel_flags_.end() && flag->second;
+}
+
+void ClientConnection::AddLostLease(const records::LeaseKey& key) {
+  // The client's next request for the file takes the key, so only concurrent ones add up.
+  constexpr std::size_t kMaxLostLeaseCount = 1024;
+  if (lost_leases_.size() == kMaxLostLeaseCount) lost_leases_.erase(lost_leases_.begin());
+  lost_leases_.insert(key);
 }
 
 void ClientConnection::SendResponses(std::span<char> messages,

@@ -25,11 +25,12 @@ class ClientConnection final
       private Transport::Handler,
       private sessions::ClientLink {
  public:
-  // While it exists, a CANCEL for `message_id` calls `cancel`.
+  // While it exists, a CANCEL for `message_id` calls `cancel`. An earlier one does so at once.
   class CancelScope {
    public:
     CancelScope(ClientConnection& connection, std::uint64_t message_id, Callback cancel)
         : connection_(connection), message_id_(message_id) {
+      if (connection_.IsCancelled(message_id)) cancel();
       connection_.cancel_callbacks_.emplace(message_id, std::move(cancel));
     }
     CancelScope(const CancelScope&) = delete;
@@ -79,6 +80,15 @@ class ClientConnection final
   // request of a lost connection matches no request. This function converts in both directions.
   std::uint64_t ConvertAsyncId(std::uint64_t id) const { return id ^ async_id_mask_; }
   void CancelRequest(std::uint64_t message_id);
+  // From the arrival of a request that can wait to its response, a CANCEL for it is remembered.
+  void AddCancellableRequest(std::uint64_t message_id) { cancel_flags_.emplace(message_id, false); }
+  void RemoveCancellableRequest(std::uint64_t message_id) { cancel_flags_.erase(message_id); }
+  bool IsCancelled(std::uint64_t message_id) const;
+
+  // For a reconnection that has failed.
+  void AddLostLease(const records::LeaseKey& key);
+  // Returns true once after AddLostLease.
+  bool TakeLostLease(const records::LeaseKey& key) { return lost_leases_.erase(key) > 0; }
 
   // See Transport::SendResponses.
   void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
@@ -117,6 +127,8 @@ class ClientConnection final
   sessions::RequestWindow request_window_;
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
   boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.
+  boost::unordered_flat_map<std::uint64_t, bool> cancel_flags_;          // Likewise.
+  absl::btree_set<records::LeaseKey> lost_leases_;
   boost::intrusive::list<UnsentGrant, boost::intrusive::constant_time_size<false>> unsent_grants_;
 };
 

@@ -59,6 +59,12 @@ bool IsBlockingLock(const RequestFrame& frame, const Request& request) {
          (*flags & (files::LockElement::kUnlock | files::LockElement::kFailImmediately)) == 0;
 }
 
+bool IsCancellable(const RequestFrame& frame, const Request& request) {
+  const Command command = request.header.GetCommand();
+  return command == Command::kCreate || command == Command::kChangeNotify ||
+         IsBlockingLock(frame, request);
+}
+
 bool IsRename(const RequestFrame& frame, const Request& request) {
   const auto body = ReadBody<SetInfoRequest>(frame, request);
   return request.header.GetCommand() == Command::kSetInfo && body &&
@@ -139,6 +145,10 @@ class Compound {
         connection_.GetRequestWindow(),
         is_admitted ? cost : sessions::RequestCost{frame_.bytes.size()}, [this] { HandleSlow(); });
     connection_.UpdateFlowControl();
+    for (const Request& request : frame_.requests) {
+      if (IsCancellable(frame_, request))
+        connection_.AddCancellableRequest(request.header.message_id);
+    }
     for (; index_ < frame_.requests.size() && connection_.IsOpen(); ++index_) {
       const Request& request = frame_.requests[index_];
       Status status = AuthorizeRequest(request);
@@ -162,11 +172,14 @@ class Compound {
                         chain_,
                         writer_.StartResponse(),
                         handle_queued,
-                        IsAttributeQuery(frame_, index_)};
+                        IsAttributeQuery(frame_, index_),
+                        frame_.encrypting_session_id != 0};
       const Time start_time =
           index_ == 0 ? entry.GetStartTime() : server.environment.scheduler.GetTime();
       if (status == Status::kSuccess) status = co_await ExecuteRequest(exchange);
       if (!has_waited) RecordLatency(server, request.header.GetCommand(), start_time);
+      if (IsCancellable(frame_, request))
+        connection_.RemoveCancellableRequest(request.header.message_id);
       FinishResponse(exchange, status);
     }
     writer_.SendLastResponses();

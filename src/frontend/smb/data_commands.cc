@@ -66,13 +66,20 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
   constexpr std::uint32_t kNonBlockingFlags =
       files::LockElement::kUnlock | files::LockElement::kFailImmediately;
   std::optional<sessions::WaitOptions> wait_options;
-  if (elements.size() == 1 && (elements.front().flags & kNonBlockingFlags) == 0) {
+  const bool is_blocking =
+      elements.size() == 1 && (elements.front().flags & kNonBlockingFlags) == 0;
+  const bool is_cancelled =
+      is_blocking && exchange.connection.IsCancelled(exchange.header.message_id);
+  if (is_cancelled) {
+    elements.front().flags |= files::LockElement::kFailImmediately;
+  } else if (is_blocking) {
     wait_options = {.request_id = sessions::RequestId{exchange.header.message_id.value()},
                     .on_queued = exchange.send_interim_response};
   }
   const auto version = co_await exchange.GetCoreSession().ChangeLocks(
       *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
       ParseLockSequence(exchange, request));
+  if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;
   if (!version) co_return version.error();
   AppendStructure(exchange.output, EmptyBody{});
   co_return Status::kSuccess;

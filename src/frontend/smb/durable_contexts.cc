@@ -7,7 +7,9 @@ namespace {
 
 constexpr std::uint32_t kReplayFlag = 0x20000000;  // Of Header::flags.
 
-// A request for a persistent handle gets a durable one, so `flags` is unused in all three.
+constexpr std::uint32_t kPersistentFlag = 0x2;  // Of RequestV2::flags.
+
+// A request for a persistent handle gets a durable one, so no response has a flag.
 struct RequestV2 {
   Le32 timeout_ms;
   Le32 flags;
@@ -66,7 +68,8 @@ Result<Durability> ParseDurability(DurableContexts contexts, const Header& heade
       return Durability(sessions::DurableRequest{
           .create_id = std::string(GetBytes(client_guid)).append(GetBytes(context.create_guid)),
           .timeout = std::chrono::milliseconds(context.timeout_ms.value()),
-          .is_replay = header.HasFlag(kReplayFlag)});
+          .is_replay = header.HasFlag(kReplayFlag),
+          .is_persistent = (context.flags & kPersistentFlag) != 0});
     });
   }
   if (!reconnect_v1 && !request_v1) return Durability();

@@ -22,6 +22,10 @@ struct ChainState {
 struct Exchange {
   sessions::Session& GetCoreSession() const { return *chain.session->core; }
 
+  bool IsFromLinux() const {
+    return header.IsFromLinux() || connection.GetNegotiation().IsLinuxClient();
+  }
+
   // Sets the chain's handle, unless the request inherits one, and checks that it is open.
   Status SelectHandle(const FileId& file_id) const {
     const bool is_inherited =
@@ -80,6 +84,7 @@ struct Exchange {
   // For a CREATE: the rest of the frame is related queries of file information, and a related
   // CLOSE.
   bool is_attribute_query = false;
+  bool is_encrypted = false;
   bool has_granted_caching = false;  // Set by the handler of a CREATE.
   // If the handler sets it, the response is added to it.
   PreauthHash* preauth_hash = nullptr;

@@ -29,6 +29,7 @@ enum class ControlCode : std::uint32_t {
 };
 
 constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
+constexpr std::uint64_t kMaxLinuxFallocateSize = 1 << 20;
 constexpr std::uint16_t kNoCompression = 0;
 
 struct ObjectIdBuffer {
@@ -83,6 +84,13 @@ Task<Status> QueryAllocatedRanges(FileControl& control) {
     co_return Status::kInvalidParameter;
   }
   const std::size_t max_count = control.max_output_size / sizeof(AllocatedRange);
+  // Linux's fallocate sends this query for at most 1 MiB, and then writes one buffer of zeros to
+  // each hole. Encryption overwrites that buffer, so all but its first write would store
+  // ciphertext.
+  if (control.exchange.IsFromLinux() && control.exchange.is_encrypted && max_count > 1 &&
+      query->length <= kMaxLinuxFallocateSize) {
+    co_return Status::kNotSupported;
+  }
   const auto ranges = co_await control.exchange.CallOnHandle(
       &FileService::ListAllocatedRanges, locking::ByteRange{query->offset, query->length},
       max_count + 1);

@@ -60,6 +60,8 @@ struct Header {
   Command GetCommand() const { return Command{command.value()}; }
   std::size_t GetCreditCharge() const { return std::max<std::size_t>(credit_charge, 1); }
   bool HasFlag(std::uint32_t flag) const { return (flags & flag) != 0; }
+  // Only Linux's kernel client sends process IDs. Windows and macOS send 0xFEFF, and others zero.
+  bool IsFromLinux() const { return !HasFlag(kAsync) && process_id != 0 && process_id != 0xFEFF; }
 
   // With kAsync, the ID replaces `process_id` and `tree_id`.
   std::uint64_t GetAsyncId() const { return std::uint64_t{tree_id} << 32 | process_id; }
@@ -210,6 +212,7 @@ struct TreeConnectRequest {
 struct TreeConnectResponse {
   static constexpr std::uint8_t kDisk = 1;
   static constexpr std::uint8_t kPipe = 2;
+  static constexpr std::uint32_t kContinuousAvailability = 0x10;  // Of `capabilities`.
 
   Le16 structure_size = 16;
   std::uint8_t share_type;

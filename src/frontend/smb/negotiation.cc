@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint32_t kLeasingCapability = 0x2;
 constexpr std::uint32_t kLargeMtuCapability = 0x4;
+constexpr std::uint32_t kPersistentHandlesCapability = 0x10;
 constexpr std::uint32_t kEncryptionCapability = 0x40;  // Of SMB 3.0 and 3.0.2.
 constexpr std::uint16_t kSaltSize = 32;
 
@@ -129,6 +130,7 @@ Result<std::string> Negotiation::AcceptRequest(const NegotiateRequest& request,
   if (!contexts) return Fail(contexts.error());
   dialect_ = *dialect;
   request_ = request;
+  is_linux_client_ = ReadStructure<Header>(message).value_or(Header{}).IsFromLinux();
   return EncodeResponse(*contexts, now);
 }
 
@@ -247,6 +249,7 @@ SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const std::
 std::uint32_t Negotiation::GetCapabilities() const {
   if (dialect_ == Dialect::kSmb202) return 0;
   return kLargeMtuCapability | (has_leases_ ? kLeasingCapability : 0) |
+         (OffersContinuousAvailability() ? kPersistentHandlesCapability : 0) |
          (CanEncrypt() && dialect_ != Dialect::kSmb311 ? kEncryptionCapability : 0);
 }
 

@@ -30,6 +30,12 @@ class Negotiation {
   Dialect GetDialect() const { return dialect_; }
   Guid GetClientGuid() const { return request_ ? request_->client_guid : Guid{}; }
   bool CanEncrypt() const { return cipher_algorithm_ != CipherAlgorithm::kNone; }
+  bool IsLinuxClient() const { return is_linux_client_; }
+  // Linux reopens its files at a reconnection only on a continuously available share. Elsewhere it
+  // goes on using the leases of the lost connection, which no break can reach.
+  bool OffersContinuousAvailability() const {
+    return is_linux_client_ && has_leases_ && dialect_ >= Dialect::kSmb300;
+  }
   // Of a read, a write or a query. SMB 2.0.2 has one credit per request.
   std::uint32_t GetMaxPayloadSize() const {
     return dialect_ == Dialect::kSmb202 ? kBytesPerCredit : kMaxPayloadSize;
@@ -59,6 +65,7 @@ class Negotiation {
   bool offers_kerberos_;
   std::uint16_t security_mode_;
   bool has_leases_;
+  bool is_linux_client_ = false;
   Dialect dialect_ = Dialect::kNone;
   SigningAlgorithm signing_algorithm_ = SigningAlgorithm::kHmacSha256;
   CipherAlgorithm cipher_algorithm_ = CipherAlgorithm::kNone;

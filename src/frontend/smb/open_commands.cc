@@ -77,6 +77,18 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
   return Status::kSuccess;
 }
 
+// Linux keeps its cached data and locks if it loses a lease without a break. So it gets caching
+// only if it will reconnect the handle at once, and none in the open that follows a failed
+// reconnection.
+void LimitCachingOfLinux(const Exchange& exchange, OpenExtras& extras) {
+  if (!extras.lease || !exchange.IsFromLinux()) return;
+  extras.lease->is_key_of_inode = true;
+  const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability);
+  const bool is_lost = extras.lease->key && exchange.connection.TakeLostLease(*extras.lease->key);
+  if (is_lost || durable == nullptr || !durable->is_persistent)
+    extras.lease->caching = records::Caching::kNone;
+}
+
 // Lets a CANCEL end the open's wait for a lease break.
 Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtras& extras,
                                               std::string_view path, files::OpenOptions options) {
@@ -91,10 +103,9 @@ Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtr
     options.lease = &*extras.lease;
   }
   sessions::Session& session = exchange.GetCoreSession();
-  std::optional<ClientConnection::CancelScope> cancel_scope;
-  records::BreakWait break_wait(session.GetId(), [&] {
-    cancel_scope.emplace(connection, exchange.header.message_id, [&] { break_wait.Cancel(); });
-  });
+  records::BreakWait break_wait(session.GetId());
+  const ClientConnection::CancelScope cancel_scope(connection, exchange.header.message_id,
+                                                   [&break_wait] { break_wait.Cancel(); });
   options.break_wait = &break_wait;
   const sessions::TreeId tree_id = exchange.chain.tree_id;
   if (const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability)) {
@@ -111,9 +122,13 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   // A reconnection ignores the request's other fields.
   if (const auto* reconnect = std::get_if<sessions::ReconnectRequest>(&extras.durability)) {
     const std::string name = DecodeUtf16(*encoded_path).value_or("");
-    co_return co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, name,
-                                                           *reconnect);
+    auto file =
+        co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, name, *reconnect);
+    if (!file && reconnect->lease_key && exchange.IsFromLinux())
+      exchange.connection.AddLostLease(*reconnect->lease_key);
+    co_return file;
   }
+  LimitCachingOfLinux(exchange, extras);
   auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);

@@ -55,17 +55,22 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   }
   const sessions::TreeId tree_id = session.AllocateTreeId();
   const bool is_ipc = files::FoldName(share) == "IPC$";
+  const Negotiation& negotiation = exchange.connection.GetNegotiation();
+  const bool is_continuous = !is_ipc && negotiation.OffersContinuousAvailability();
   if (!is_ipc) {
     const Status status = co_await ConnectTreeWithTimeout(exchange, tree_id, share);
     if (status != Status::kSuccess) co_return status;
     exchange.connection.MarkAuthenticated(session.core->GetUser());
   }
+  // The client's programs can take locks from its leases before it has reconnected the handles.
+  if (is_continuous) co_await session.core->AnnounceReconnections(negotiation.GetClientGuid());
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
   exchange.chain.tree_id = tree_id;
   using enum files::AccessMask;
   const bool is_writable = session.core->IsTreeWritable(tree_id);
   const TreeConnectResponse response{
       .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
+      .capabilities = is_continuous ? TreeConnectResponse::kContinuousAvailability : 0,
       .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);
   co_return Status::kSuccess;

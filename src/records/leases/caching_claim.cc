@@ -1,28 +1,32 @@
 #include "records/leases/caching_claim.h"
 
+#include "records/codec.h"
 #include "records/origin/router.h"
 
 namespace godwit::records {
 
 void CachingClaim::Request(Caching caching, ResultHandler handler) {
-  SubmitRequest(caching, /*is_adoption=*/false, std::move(handler));
+  SubmitRequest(caching, std::nullopt, std::move(handler));
 }
 
-void CachingClaim::RequestAdoption(Caching caching, ResultHandler handler) {
-  SubmitRequest(caching, /*is_adoption=*/true, std::move(handler));
+void CachingClaim::RequestAdoption(Caching caching, locking::ShareMode mode,
+                                   ResultHandler handler) {
+  SubmitRequest(caching, mode, std::move(handler));
 }
 
-void CachingClaim::SubmitRequest(Caching caching, bool is_adoption, ResultHandler handler) {
+void CachingClaim::SubmitRequest(Caching caching, std::optional<locking::ShareMode> adopted_mode,
+                                 ResultHandler handler) {
   if (claim_ == nullptr) {
     claim_ = &claims_.AddHandle(key_);
     claim_->open.link = locking::kCachingLink;
   }
   is_request_pending_ = true;
-  acceptable_ = is_adoption ? Caching::kNone : caching;
+  acceptable_ = adopted_mode ? Caching::kNone : caching;
   wire::Operation operation;
   operation.mutable_acquire_caching()->set_id(ToInteger(claim_->open.id));
   operation.mutable_acquire_caching()->set_caching(ToInteger(caching));
-  operation.mutable_acquire_caching()->set_is_adoption(is_adoption);
+  operation.mutable_acquire_caching()->set_is_adoption(adopted_mode.has_value());
+  if (adopted_mode) EncodeShareMode(*adopted_mode, *operation.mutable_acquire_caching());
   router_.Submit(key_, std::move(operation),
                  [this, handler = std::move(handler)](const wire::OperationResult& result) mutable {
                    const auto granted = static_cast<Caching>(result.caching());

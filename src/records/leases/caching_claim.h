@@ -24,8 +24,8 @@ class CachingClaim {
   // Asks the data master for `caching`. `handler` can run inside this call, and may destroy this
   // object. Requires: no request is pending.
   void Request(Caching caching, ResultHandler handler);
-  // Does the same for the lease of another node, and makes nothing available to others.
-  void RequestAdoption(Caching caching, ResultHandler handler);
+  // Does the same for placeholders with `mode`, and makes nothing available to others.
+  void RequestAdoption(Caching caching, locking::ShareMode mode, ResultHandler handler);
 
   // Makes `revoked` unavailable. This includes the result of a pending request, because a break
   // comes from another node than the grant, and so can overtake it.
@@ -36,7 +36,8 @@ class CachingClaim {
   void Retain(Caching retained);
 
  private:
-  void SubmitRequest(Caching caching, bool is_adoption, ResultHandler handler);
+  void SubmitRequest(Caching caching, std::optional<locking::ShareMode> adopted_mode,
+                     ResultHandler handler);
   void RemoveUnusedClaim();
 
   ClaimTable& claims_;

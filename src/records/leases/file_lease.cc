@@ -1,5 +1,7 @@
 #include "records/leases/file_lease.h"
 
+#include <utility>
+
 namespace godwit::records {
 namespace {
 
@@ -20,10 +22,15 @@ FileLease::FileLease(const LeaseRequest& request, Caching allowed)
 }
 
 Caching FileLease::GetEnforcedCaching() const {
-  return state_.is_breaking && !HasAny(required_, kRead) ? state_.caching - kRead : state_.caching;
+  if (expired_ != kNone) return is_outdated_ ? kNone : kRead;
+  // Write caching keeps it, so that the record still has it if the break expires.
+  const bool has_ended =
+      state_.is_breaking && !HasAny(notified_, kRead) && !HasAny(state_.caching, kWrite);
+  return has_ended ? state_.caching - kRead : state_.caching;
 }
 
 void FileLease::Upgrade(Caching requested, Caching allowed) {
+  if (expired_ != kNone) return;
   // A lease without caching gets as much as a new one.
   if (state_.caching == kNone) requested = requested & allowed;
   requested = ReduceToValidState(requested, IsOplock());
@@ -36,6 +43,10 @@ void FileLease::Upgrade(Caching requested, Caching allowed) {
 }
 
 std::optional<LeaseBreak> FileLease::Revoke(Caching revoked) {
+  if (expired_ != kNone && HasAny(revoked, kRead)) {
+    is_outdated_ = true;
+    return RevokeExpiredCaching();
+  }
   const Caching current = state_.is_breaking ? required_ : state_.caching;
   if (!HasAny(current, revoked)) return std::nullopt;
   required_ = ReduceToValidState(current - revoked, IsOplock());
@@ -58,8 +69,21 @@ Result<std::optional<LeaseBreak>> FileLease::Acknowledge(Caching retained) {
 }
 
 void FileLease::Expire() {
+  if (HasAny(GetEnforcedCaching(), kRead)) expired_ = state_.caching;
   state_.caching = kNone;
   state_.is_breaking = false;
+}
+
+std::optional<LeaseBreak> FileLease::AcknowledgeExpiry() {
+  if (std::exchange(expired_, kNone) == kNone) return std::nullopt;
+  is_outdated_ = false;
+  return RevokeExpiredCaching();
+}
+
+std::optional<LeaseBreak> FileLease::RevokeExpiredCaching() {
+  if (notified_ == kNone) return std::nullopt;
+  if (state_.epoch) ++*state_.epoch;
+  return LeaseBreak{{state_.key, std::exchange(notified_, kNone), state_.epoch}, kNone};
 }
 
 LeaseBreak FileLease::StartBreak(Caching retained) {

@@ -17,7 +17,7 @@ class FileLease {
   const LeaseState& GetState() const { return state_; }
   bool IsOplock() const { return !state_.key; }
   // Returns what others must wait for or break. That excludes read caching once its break has
-  // begun, because nobody waits for that.
+  // been sent, because nobody waits for that, and includes it from Expire to the next change.
   Caching GetEnforcedCaching() const;
 
   // Changes the lease only if it can have all of `requested`, and loses nothing by that.
@@ -33,14 +33,23 @@ class FileLease {
 
   // Ends the break, and all caching, without the client's acknowledgement.
   void Expire();
+  // For an acknowledgement that follows Expire. Returns the notification to send.
+  std::optional<LeaseBreak> AcknowledgeExpiry();
+  // Returns true if the client may still send writes that it cached before another's change.
+  bool HasOutdatedWrites() const { return is_outdated_ && HasAny(expired_, Caching::kWrite); }
 
  private:
   LeaseBreak StartBreak(Caching retained);
+  // Takes what the expired break has let the client retain.
+  std::optional<LeaseBreak> RevokeExpiredCaching();
 
   LeaseState state_;
   // These two are valid during a break. `required_` is a subset of `notified_`.
   Caching notified_ = Caching::kNone;
   Caching required_ = Caching::kNone;
+  // What the client had when its break expired, until it acknowledges that.
+  Caching expired_ = Caching::kNone;
+  bool is_outdated_ = false;  // Another client has changed or locked the file since.
 };
 
 }  // namespace godwit::records

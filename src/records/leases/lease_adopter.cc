@@ -18,7 +18,8 @@ Task<bool> LeaseAdopter::AdoptFromDeadNode(HandleClaim& placeholder) {
   const RecordKey key = placeholder.file->key;
   if (buckets_.GetMaster(key) != self_) co_return false;
   const auto move_epoch = buckets_.GetMoveEpoch(key);
-  const auto watch = watches_.emplace(key, Watch{LeaseTable::GetState(placeholder)->caching});
+  const auto watch = watches_.emplace(key, Watch{LeaseTable::GetState(placeholder)->caching,
+                                                 LeaseTable::GetPlaceholderMode(placeholder)});
   const bool is_granted = co_await table_.AdoptCaching(placeholder);
   const bool has_conflict = watches_.extract(watch).mapped().has_conflict;
   co_return is_granted && !has_conflict && buckets_.GetMoveEpoch(key) == move_epoch;
@@ -36,7 +37,7 @@ void LeaseAdopter::UpdateWatches(const RecordKey& key, Record* record) {
   for (auto [entry, end] = watches_.equal_range(key); entry != end; ++entry) {
     Watch& watch = entry->second;
     watch.has_conflict |=
-        record == nullptr || ConflictsWithOrphanedLease(*record, self_, watch.caching);
+        record == nullptr || ConflictsWithOrphanedLease(*record, self_, watch.caching, watch.mode);
   }
 }
 

@@ -43,6 +43,7 @@ class LeaseAdopter {
  private:
   struct Watch {
     Caching caching = Caching::kNone;
+    locking::ShareMode mode;
     bool has_conflict = false;
   };
 

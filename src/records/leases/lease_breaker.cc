@@ -32,7 +32,6 @@ Task<Status> LeaseBreaker::WaitForBreak(BreakWait& wait) {
   if (ending_sessions_.contains(wait.session_)) wait.is_cancelled_ = true;
   if (!wait.is_cancelled_ && !wait.round_->remaining_nodes.empty()) {
     environment_.counters.Increment("leases.waits");
-    if (wait.on_wait_) wait.on_wait_();
     const auto registration = waits_.emplace(wait.session_, &wait);
     co_await wait.round_->completion.Wait();
     waits_.erase(registration);

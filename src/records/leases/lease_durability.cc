@@ -18,17 +18,18 @@ const HandleClaim* LeaseTable::FindHandle(const LeaseKey& key) const {
   return entry == leases_by_key_.end() ? nullptr : entry->second->handles.front().claim;
 }
 
-HandleClaim& LeaseTable::AddPlaceholder(const HandleClaim& sibling, std::uint64_t id) {
-  return AddPlaceholder(*sibling.lease, id);
+HandleClaim& LeaseTable::AddPlaceholder(const HandleClaim& sibling, std::uint64_t id,
+                                        locking::ShareMode mode) {
+  return AddPlaceholder(*sibling.lease, id, mode);
 }
 
 HandleClaim* LeaseTable::CreatePlaceholder(const RecordKey& key, const LeaseState& state,
-                                           std::uint64_t id) {
+                                           std::uint64_t id, locking::ShareMode mode) {
   if (const HandleClaim* sibling = state.key ? FindHandle(*state.key) : nullptr) {
     const LeaseState current = *GetState(*sibling);
     const bool is_covered = sibling->file->key == key && !sibling->lease->is_provisional &&
                             !current.is_breaking && HasAll(current.caching, state.caching);
-    return is_covered ? &AddPlaceholder(*sibling, id) : nullptr;
+    return is_covered ? &AddPlaceholder(*sibling, id, mode) : nullptr;
   }
   // The record names no conflict with this node's own handles.
   if (const FileClaims* claims = claims_.Find(key)) {
@@ -42,15 +43,37 @@ HandleClaim* LeaseTable::CreatePlaceholder(const RecordKey& key, const LeaseStat
   }
   LeaseEntry& entry = AddLease(FindOrCreateFile(key), FileLease(state));
   entry.is_provisional = true;
-  return &AddPlaceholder(entry, id);
+  return &AddPlaceholder(entry, id, mode);
+}
+
+locking::ShareMode LeaseTable::GetPlaceholderMode(const HandleClaim& handle) {
+  locking::ShareMode mode;
+  for (const LeaseHandle& member : GetHandles(handle)) {
+    const locking::OpenEntry& open = member.claim->open;
+    if (open.link != locking::kCachingLink || open.mode.access == locking::Access::kNone) continue;
+    mode = {mode.access | open.mode.access, mode.share & open.mode.share};
+  }
+  return mode;
+}
+
+bool LeaseTable::HasPlaceholder(const RecordKey& key) const {
+  const LeasedFile* file = FindFile(key);
+  return file != nullptr && file->placeholder_count > 0;
+}
+
+Task<> LeaseTable::AnnouncePlaceholder(HandleClaim& placeholder) {
+  std::ignore = co_await RequestAdoption(placeholder.lease->file, kPlaceholder, {});
 }
 
 Task<bool> LeaseTable::AdoptCaching(HandleClaim& placeholder) {
-  LeasedFile& file = placeholder.lease->file;
+  return RequestAdoption(placeholder.lease->file, GetState(placeholder)->caching | kPlaceholder,
+                         GetPlaceholderMode(placeholder));
+}
+
+Task<bool> LeaseTable::RequestAdoption(LeasedFile& file, Caching caching, locking::ShareMode mode) {
   while (file.claim.IsRequestPending()) co_await file.change.Wait();
-  const Caching caching = GetState(placeholder)->caching;
   std::optional<bool> is_granted;
-  file.claim.RequestAdoption(caching, [&](const wire::OperationResult& result) {
+  file.claim.RequestAdoption(caching, mode, [&](const wire::OperationResult& result) {
     is_granted = result.caching() == ToInteger(caching);
     UpdateFile(file);
   });
@@ -63,12 +86,15 @@ void LeaseTable::ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handl
   handle.intent = OpenIntent::kData;
   std::ranges::find(handle.lease->handles, &placeholder, &LeaseHandle::claim)->claim = &handle;
   claims_.RemoveHandle(placeholder);
+  --handle.lease->file.placeholder_count;
+  UpdateFile(handle.lease->file);
 }
 
 void LeaseTable::RemovePlaceholder(HandleClaim& placeholder) {
   // Another node may have adopted the lease beside this node's claim. What that has obtained for an
   // open in progress was kept from the open only by the placeholder.
   placeholder.lease->file.claim.Withhold(kAll);
+  --placeholder.lease->file.placeholder_count;
   RemoveHandle(placeholder);
   claims_.RemoveHandle(placeholder);
 }
@@ -94,16 +120,27 @@ bool LeaseTable::WithdrawBackups(const RecordKey& key, const Revocation& revocat
   return has_backup;
 }
 
+bool LeaseTable::IsReconnectionExpected(const LeasedFile& file, const Revocation& revocation) {
+  if (!HasAny(file.GetEnforcedCaching(), kWrite)) return false;
+  return std::ranges::any_of(file.leases, [&](const LeaseEntry& entry) {
+    return MustRevoke(entry, revocation) &&
+           std::ranges::any_of(entry.handles, std::ref(is_reconnection_expected_));
+  });
+}
+
 bool LeaseTable::MayGainWriteCaching(const HandleClaim& handle, const LeaseRequest& request) const {
   const HandleClaim* sibling = request.key ? FindHandle(*request.key) : nullptr;
   return sibling != nullptr && sibling->file == handle.file && HasAny(request.caching, kWrite) &&
          HasAny(sibling->lease->file.claim.GetAvailable() - GetState(*sibling)->caching, kWrite);
 }
 
-HandleClaim& LeaseTable::AddPlaceholder(LeaseEntry& entry, std::uint64_t id) {
+HandleClaim& LeaseTable::AddPlaceholder(LeaseEntry& entry, std::uint64_t id,
+                                        locking::ShareMode mode) {
   HandleClaim& placeholder = claims_.AddHandle(entry.file.key);
   placeholder.open.link = locking::kCachingLink;
+  placeholder.open.mode = mode;
   placeholder.lease = &entry;
+  ++entry.file.placeholder_count;
   entry.handles.push_back({&placeholder, id});
   return placeholder;
 }

@@ -9,6 +9,7 @@ using enum Caching;
 
 constexpr std::array kCachingKinds = {kRead, kHandle, kWrite};
 constexpr Duration kRefusedRequestInterval = 1s;
+constexpr Duration kReconnectionPollInterval = 10ms;
 
 bool IsAffected(const LeaseEntry& entry, const Revocation& revocation) {
   const LeaseState& state = entry.lease.GetState();
@@ -108,7 +109,7 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
   const Caching own_caching = own_entry != nullptr ? own_entry->lease.GetEnforcedCaching() : kNone;
   if (file.may_have_locks)
     file.may_have_locks = std::ranges::any_of(claims.handles, &HandleClaim::HasLocks);
-  if (file.may_have_locks || claims.change_count > 0 ||
+  if (file.may_have_locks || claims.change_count > 0 || handle.has_missed_change ||
       HasAny(file.GetEnforcedCaching() - own_caching, kWrite) ||
       history_.IsContended(file.key, environment_.scheduler.GetTime())) {
     return kNone;
@@ -152,7 +153,8 @@ Result<Caching> LeaseTable::AcknowledgeEntry(LeaseEntry& entry, Caching retained
   Result<std::optional<LeaseBreak>> next_break;
   ChangeLease(entry, [&](FileLease& lease) {
     next_break = lease.Acknowledge(retained);
-    return next_break.value_or(std::nullopt);
+    if (next_break || !lease.GetState().is_breaking) entry.last_break.reset();
+    return next_break ? *next_break : lease.AcknowledgeExpiry();
   });
   UpdateFile(entry.file);
   return next_break.map([&](const std::optional<LeaseBreak>& notification) {
@@ -162,6 +164,18 @@ Result<Caching> LeaseTable::AcknowledgeEntry(LeaseEntry& entry, Caching retained
 
 std::optional<LeaseState> LeaseTable::GetState(const HandleClaim& handle) {
   return handle.lease != nullptr ? std::optional(handle.lease->lease.GetState()) : std::nullopt;
+}
+
+void LeaseTable::RepeatBreak(const HandleClaim& handle) {
+  const LeaseEntry* entry = handle.lease;
+  if (entry == nullptr || !entry->last_break) return;
+  const LeaseState& state = entry->lease.GetState();
+  if (!state.is_breaking && state.caching != kNone) return;  // It has been granted again.
+  const auto is_of_session = [&](const LeaseHandle& other) {
+    return other.claim->session == handle.session;
+  };
+  if (std::ranges::find_if(entry->handles, is_of_session)->claim != &handle) return;
+  handlers_.send_break(GetHandles(handle), *entry->last_break);
 }
 
 std::optional<RecordKey> LeaseTable::FindFileKey(const LeaseKey& key) const {
@@ -193,8 +207,20 @@ void LeaseTable::NoteLockRequest(const RecordKey& key) {
   if (LeasedFile* file = FindFile(key)) file->may_have_locks = true;
 }
 
+void LeaseTable::NoteCompletedChange(FileClaims& claims, locking::EntryId changer) {
+  const LeasedFile* file = FindFile(claims.key);
+  if (file == nullptr || file->request_count == 0) return;
+  for (HandleClaim& handle : claims.handles) {
+    handle.has_missed_change |= handle.awaits_lease && handle.open.id != changer;
+  }
+}
+
 void LeaseTable::NoteDeletion(const RecordKey& key) {
   history_.Forget(key);
+  WithholdCaching(key);
+}
+
+void LeaseTable::WithholdCaching(const RecordKey& key) {
   LeasedFile* file = FindFile(key);
   if (file == nullptr) return;
   file->claim.Withhold(kAll);
@@ -210,6 +236,23 @@ bool LeaseTable::HasConflict(const RecordKey& key, const Revocation& revocation)
 }
 
 Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) {
+  co_await StartBreaks(key, revocation, is_remote);
+  // A lease has one break at a time (MS-SMB2 3.3.4.7), and its client reads from its cache until
+  // the last one.
+  const auto is_deferred = [&](const LeaseEntry& entry) {
+    return entry.lease.GetState().is_breaking && MustRevoke(entry, revocation);
+  };
+  while (revocation.cause == kRead && HasConflict(key, revocation)) {
+    LeasedFile& file = *FindFile(key);
+    if (std::ranges::any_of(file.leases, is_deferred)) {
+      co_await file.change.Wait();
+    } else {
+      co_await StartBreaks(key, revocation, is_remote);
+    }
+  }
+}
+
+Task<> LeaseTable::StartBreaks(RecordKey key, Revocation revocation, bool is_remote) {
   // If this node died after a conflicting operation, and before its client is notified, a backup
   // would restore the lease.
   LeasedFile* file = FindFile(key);
@@ -218,6 +261,10 @@ Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) 
     if (is_remote)
       file->claim.Withhold(file->leases.empty() && file->request_count == 0 ? kAll
                                                                             : revocation.revoked);
+    if (IsReconnectionExpected(*file, revocation)) {
+      co_await SleepFor(environment_.scheduler, kReconnectionPollInterval);
+      continue;
+    }
     if (!WithdrawBackups(key, revocation)) break;
     co_await file->change.Wait();
   }
@@ -276,6 +323,7 @@ void LeaseTable::ChangeLease(LeaseEntry& entry,
     entry.timeout->Start(options_.lease_break_timeout, [this, &entry] { ExpireLease(entry); });
   }
   if (!notification) return;
+  entry.last_break = std::make_unique<LeaseBreak>(*notification);
   environment_.counters.Increment("leases.breaks");
   handlers_.send_break({entry.handles.data(), entry.handles.size()}, *notification);
 }
@@ -294,6 +342,7 @@ void LeaseTable::UpdateFile(LeasedFile& file) {
   Caching needed = file.GetEnforcedCaching();
   if (file.request_count > 0) needed = needed | file.claim.GetAvailable();
   if (is_retained) needed = needed | (file.claim.GetAvailable() - kWrite);
+  if (file.placeholder_count > 0) needed = needed | kPlaceholder;
   file.claim.Retain(needed);
   file.change.NotifyAll();
   if (file.leases.empty() && file.request_count == 0 && !is_retained &&

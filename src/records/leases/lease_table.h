@@ -34,7 +34,8 @@ struct LeaseEntry {
   boost::container::small_vector<LeaseHandle, 1> handles;
   std::unique_ptr<Timer> timeout;  // Exists during a break.
   std::list<LeaseEntry>::iterator position;
-  bool is_provisional = false;  // Its adoption can still fail, so no open may share it.
+  std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.
+  bool is_provisional = false;             // Its adoption can still fail, so no open may share it.
 };
 
 // This node's leases of one file.
@@ -50,8 +51,9 @@ struct LeasedFile {
   std::array<int, 3> counts{};  // Of the leases that enforce each kind of caching.
   int oplock_count = 0;         // Of those with any caching.
   int backup_count = 0;         // Of the handles that are backed up.
-  int request_count = 0;        // The opens in progress that will ask for a lease.
-  bool may_have_locks = true;   // False only if no handle of this node has or awaits a lock.
+  int placeholder_count = 0;
+  int request_count = 0;       // The opens in progress that will ask for a lease.
+  bool may_have_locks = true;  // False only if no handle of this node has or awaits a lock.
   // An open under a delegation takes no message, so the claim is kept for the next one until then.
   Time retention_end;
   Time next_request_time;  // For such an open, after the data master has refused.
@@ -89,6 +91,12 @@ class LeaseTable {
 
   void SetHandlers(Handlers handlers) { handlers_ = std::move(handlers); }
 
+  // `predicate` returns true if the handle has no connection, and its client is about to reconnect
+  // it. A break of its write caching waits meanwhile.
+  void SetReconnectionPredicate(Function<bool(const LeaseHandle&)> predicate) {
+    is_reconnection_expected_ = std::move(predicate);
+  }
+
   // The methods for sessions.
 
   // Decides on the request of the handle's open. The caller answers the client without suspending,
@@ -99,19 +107,30 @@ class LeaseTable {
   Result<Caching> Acknowledge(const LeaseKey& key, Caching retained);
   Result<Caching> Acknowledge(const HandleClaim& handle, Caching retained);
   static std::optional<LeaseState> GetState(const HandleClaim& handle);
+  // For a handle whose session has ended. Sends the lease's last break through another session,
+  // because the client may not have received it.
+  void RepeatBreak(const HandleClaim& handle);
   // Ignores a deleted or replaced file, because a client derives its keys from paths.
   std::optional<RecordKey> FindFileKey(const LeaseKey& key) const;
 
   // The methods for durable handles, in lease_durability.cc. A *placeholder* keeps a lease while
-  // its handle is not open on this node. It is a claim that no record has.
+  // its handle is not open on this node. It is a claim that no record has, so its share mode
+  // counts only through Caching::kPlaceholder.
 
   static std::span<const LeaseHandle> GetHandles(const HandleClaim& handle);
   // Returns any handle of the lease, or null.
   const HandleClaim* FindHandle(const LeaseKey& key) const;
-  HandleClaim& AddPlaceholder(const HandleClaim& sibling, std::uint64_t id);
+  HandleClaim& AddPlaceholder(const HandleClaim& sibling, std::uint64_t id,
+                              locking::ShareMode mode = {});
   // For a lease of another node, which is provisional until ConfirmAdoption. Returns null if it
   // conflicts with a handle of this node.
-  HandleClaim* CreatePlaceholder(const RecordKey& key, const LeaseState& state, std::uint64_t id);
+  HandleClaim* CreatePlaceholder(const RecordKey& key, const LeaseState& state, std::uint64_t id,
+                                 locking::ShareMode mode = {});
+  // Returns all access, and the least sharing, of the placeholders of the handle's lease.
+  static locking::ShareMode GetPlaceholderMode(const HandleClaim& handle);
+  // Makes other nodes' opens find the placeholder. Precedes the close of the handle that it
+  // replaces.
+  Task<> AnnouncePlaceholder(HandleClaim& placeholder);
   // See LeaseAdopter.
   Task<bool> AdoptCaching(HandleClaim& placeholder);
   static void ConfirmAdoption(HandleClaim& placeholder) {
@@ -132,13 +151,19 @@ class LeaseTable {
   // Ends the handle's request or its share in a lease. Does nothing if it has neither.
   void RemoveHandle(HandleClaim& handle);
   void NoteLockRequest(const RecordKey& key);
+  // The opens in progress may have read the file's size before the change that `changer` has made.
+  void NoteCompletedChange(FileClaims& claims, locking::EntryId changer);
+  bool HasPlaceholder(const RecordKey& key) const;
+  // For a handle that has moved to another node. Only its claim kept this node from granting all
+  // that the caching entry has.
+  void WithholdCaching(const RecordKey& key);
   // Forgets what would affect a new file that gets the inode number.
   void NoteDeletion(const RecordKey& key);
 
   // Returns true if `revocation` concerns a lease.
   bool HasConflict(const RecordKey& key, const Revocation& revocation) const;
   // Completes when the clients are notified. `is_remote` also keeps the claim from covering new
-  // leases. It waits only for the withdrawal of backups.
+  // leases. A break of read caching follows the end of a break that is in progress.
   Task<> Revoke(RecordKey key, Revocation revocation, bool is_remote);
   // Completes when the leases that Revoke has notified are acknowledged, closed or timed out.
   Task<> WaitForAcknowledgements(RecordKey key, Revocation revocation);
@@ -147,7 +172,12 @@ class LeaseTable {
   LeasedFile* FindFile(const RecordKey& key) const;
   LeasedFile& FindOrCreateFile(const RecordKey& key);
   LeaseEntry& AddLease(LeasedFile& file, const FileLease& lease);
-  HandleClaim& AddPlaceholder(LeaseEntry& entry, std::uint64_t id);
+  HandleClaim& AddPlaceholder(LeaseEntry& entry, std::uint64_t id, locking::ShareMode mode);
+  // Returns true if the record has granted all of `caching`.
+  Task<bool> RequestAdoption(LeasedFile& file, Caching caching, locking::ShareMode mode);
+  Task<> StartBreaks(RecordKey key, Revocation revocation, bool is_remote);
+  // Returns true if a lease that `revocation` concerns has write caching, and awaits its client.
+  bool IsReconnectionExpected(const LeasedFile& file, const Revocation& revocation);
   // Returns false if no lease that `revocation` concerns has a backup.
   bool WithdrawBackups(const RecordKey& key, const Revocation& revocation);
   Caching GetAllowedCaching(LeasedFile& file, const HandleClaim& handle,
@@ -167,6 +197,9 @@ class LeaseTable {
   ClaimTable& claims_;
   Router& router_;
   Handlers handlers_;
+  Function<bool(const LeaseHandle&)> is_reconnection_expected_ = [](const LeaseHandle&) {
+    return false;
+  };
   BreakHistory history_;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<LeasedFile>> files_;
   absl::btree_map<LeaseKey, LeaseEntry*> leases_by_key_;

@@ -33,6 +33,8 @@ struct LeaseRequest {
   std::optional<std::uint16_t> epoch;  // Present if the client counts the lease's changes.
   // The open replaces a placeholder of a lease that exists, so it breaks and requests nothing.
   bool is_reconnection = false;
+  // The key names one file even after that is replaced, so the open may truncate no other.
+  bool is_key_of_inode = false;
 };
 
 struct LeaseState {
@@ -62,10 +64,8 @@ struct BreakRound;
 // Lets one request wait for lease breaks between its attempts, while it holds no claim.
 class BreakWait {
  public:
-  // The end of `session` cancels it. `on_wait` runs before each wait, and must not call the
-  // LockService.
-  explicit BreakWait(SessionId session = {}, Callback on_wait = nullptr)
-      : session_(session), on_wait_(std::move(on_wait)) {}
+  // The end of `session` cancels it.
+  explicit BreakWait(SessionId session = {}) : session_(session) {}
 
   // Returns true if the latest attempt has started a break that the next one must follow.
   bool IsPending() const { return round_ != nullptr; }
@@ -76,7 +76,6 @@ class BreakWait {
   friend class LeaseBreaker;
 
   SessionId session_;
-  Callback on_wait_;
   std::shared_ptr<BreakRound> round_;
   // The latest open whose handle lease was broken. If it refuses the request again, that is final.
   std::optional<locking::EntryId> blocker_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "records/codec.h"
 #include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
@@ -91,14 +92,34 @@ void DescribeCachedBlockers(const Record& record, locking::EntryId blocker,
   }
 }
 
+bool MayHaveConflictingOpen(const Record& record, locking::ShareMode mode) {
+  if (mode.access == Access::kNone) return false;
+  std::vector<locking::EntryId> delegations;
+  if (record.delegations) record.delegations->scopes.AppendConflicts(mode, delegations);
+  return !delegations.empty() || record.table.GetOpens().HasShareConflict(mode);
+}
+
+void DescribePlaceholders(const Record& record, const wire::Operation::Open& open,
+                          wire::OperationResult& result) {
+  if (DecodeShareMode(open).access == Access::kNone) return;
+  for (const locking::CachingEntry& entry : record.table.GetOpens().GetCachingEntries()) {
+    if (HasAny(entry.caching, Caching::kPlaceholder))
+      result.add_placeholder_nodes(ToInteger(GetOrigin(entry.id)));
+  }
+}
+
 }  // namespace
 
 Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) {
   const locking::EntryId id{request.id()};
   auto granted = static_cast<Caching>(request.caching());
   const NodeId node = GetOrigin(id);
-  if (granted != Caching::kResize && ConflictsWithReadCaching(record, node)) return Caching::kNone;
-  if (granted != Caching::kResize && !request.is_adoption()) {
+  const bool is_lease = HasAny(granted, Caching::kAll);
+  if (is_lease && (ConflictsWithReadCaching(record, node) ||
+                   MayHaveConflictingOpen(record, DecodeShareMode(request)))) {
+    return Caching::kNone;
+  }
+  if (is_lease && !request.is_adoption()) {
     if (HasOtherCaching(record, node, Caching::kWrite)) return Caching::kNone;
     if (HasAny(granted, Caching::kWrite) && HasOtherDataUser(record, node))
       granted = granted - Caching::kWrite;
@@ -109,7 +130,9 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
   return granted;
 }
 
-bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, Caching caching) {
+bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, Caching caching,
+                                locking::ShareMode mode) {
+  if (MayHaveConflictingOpen(record, mode)) return true;
   if (HasOtherCaching(record, adopter,
                       HasAny(caching, Caching::kWrite) ? Caching::kAll : Caching::kWrite))
     return true;
@@ -144,6 +167,7 @@ void DescribeCachingConflicts(const Record& record, const wire::Operation& opera
     DescribeCachedBlockers(record, locking::EntryId{result.blocker()}, result);
   } else if (operation.has_open()) {
     add_other_nodes(operation.open().id(), GetConflictingCaching(operation.open(), status));
+    if (status == Status::kSuccess) DescribePlaceholders(record, operation.open(), result);
   } else if (operation.has_probe()) {
     add_other_nodes(operation.probe().id(),
                     static_cast<Caching>(operation.probe().conflicting_caching()));
@@ -171,6 +195,8 @@ std::vector<locking::EntryId> FindDelegationsAgainstCaching(
   std::erase_if(ids, [&](locking::EntryId id) {
     return scopes.GetHolder(id) == GetOrigin(locking::EntryId{request.id()});
   });
+  if (DecodeShareMode(request).access != Access::kNone)
+    scopes.AppendConflicts(DecodeShareMode(request), ids);
   return ids;
 }
 
@@ -179,6 +205,8 @@ bool IsCompatibleWithCaching(const Record& record, NodeId node,
   const auto* lock = std::get_if<locking::RangeLock>(&scope);
   const bool allows_change =
       lock != nullptr && HasModeConflict(lock->mode, kWholeFile.mode, /*is_same_owner=*/false);
+  // The adoption of a placeholder has recalled the open delegations that conflict with it.
+  if (lock == nullptr && HasOtherCaching(record, node, Caching::kPlaceholder)) return false;
   return !HasOtherCaching(record, node, allows_change ? Caching::kAll : Caching::kWrite);
 }
 

@@ -28,9 +28,15 @@ void DurableHandle::UpdateState(const files::FileService& files) {
   files::HandleInfo info = files.GetHandleInfo(*handle);
   state.set_path(std::move(info.path));
   state.set_access(ToInteger(info.access));
-  state.set_share_access(ToInteger(info.share));
+  state.set_share_access(ToInteger(claim->open.mode.share));
   state.set_is_write_through(info.is_write_through);
   state.set_birth_time(handle->identity.birth_time.time_since_epoch().count());
+  state.clear_fixed_modification_time();
+  if (handle->fixed_modification_time) {
+    const SplitTime time = SplitFileTime(*handle->fixed_modification_time);
+    state.set_fixed_modification_time(time.nanoseconds);
+    state.set_fixed_modification_time_extra_seconds(time.extra_seconds);
+  }
   state.clear_locks();
   if (!claim->ranges) return;
   std::vector<locking::RangeEntry> ranges;
@@ -41,6 +47,25 @@ void DurableHandle::UpdateState(const files::FileService& files) {
       if (range.lock.mode == mode) records::Encode({.lock = range.lock}, *state.add_locks());
     }
   }
+}
+
+bool DurableHandle::IsStateOutdated(const files::FileService& files) const {
+  if (handle == nullptr) return false;
+  const std::unique_ptr<FileTime>& time = handle->fixed_modification_time;
+  const bool may_be_renamed = claim->file->FindLink(claim->open.link) != nullptr;
+  return GetFixedModificationTime() != (time ? std::optional(*time) : std::nullopt) ||
+         (may_be_renamed && files.GetHandleInfo(*handle).path != state.path());
+}
+
+std::optional<FileTime> DurableHandle::GetFixedModificationTime() const {
+  if (!state.has_fixed_modification_time()) return std::nullopt;
+  return JoinFileTime(
+      {state.fixed_modification_time(), state.fixed_modification_time_extra_seconds()});
+}
+
+locking::ShareMode GetShareMode(const proto::durable::Handle& state) {
+  return {files::GetAccessClasses(files::AccessMask{state.access()}),
+          static_cast<locking::Access>(state.share_access())};
 }
 
 void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message) {

@@ -31,6 +31,9 @@ struct DurableHandle {
   bool IsRestorable() const;
   // Copies what has changed in `handle` to `state`.
   void UpdateState(const files::FileService& files);
+  // Returns true if the path or the fixed time has changed since UpdateState.
+  bool IsStateOutdated(const files::FileService& files) const;
+  std::optional<FileTime> GetFixedModificationTime() const;
 
   proto::durable::Handle state;
   files::Handle* handle = nullptr;  // Null unless it is open on this node.
@@ -55,6 +58,8 @@ using DurableHandlePointer = std::shared_ptr<DurableHandle>;
 // Sets all but `message.handles`. Requires: the handle has a lease.
 void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message);
 records::LeaseState DecodeLease(const proto::durable::Lease& message);
+
+locking::ShareMode GetShareMode(const proto::durable::Handle& state);
 
 // Returns true if the death of this host can lose the writes that `handle` has acknowledged.
 bool CanLoseWrites(const files::Handle& handle);

@@ -18,6 +18,8 @@ struct DurableRequest {
   std::string create_id;
   Duration timeout{};  // Zero selects the default.
   bool is_replay = false;
+  // The handle is only durable, but its client reconnects it as soon as it has a new connection.
+  bool is_persistent = false;
 };
 
 struct ReconnectRequest {

@@ -1,5 +1,6 @@
 #include "sessions/durable/durable_service.h"
 
+#include "base/wire_structure.h"
 #include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
@@ -33,6 +34,10 @@ DurableService::DurableService(Environment environment, files::FileService& file
         table_.HandleChange(dead_nodes);
         store_.HandleDeadNodes(dead_nodes);
       });
+  files.GetLockService().GetLeases().SetReconnectionPredicate(
+      [this](const records::LeaseHandle& handle) {
+        return table_.IsReconnectionExpected(HandleId{handle.id});
+      });
 }
 
 Task<Result<DurableHandlePointer>> DurableService::AcquireHandle(Message::Locate query) {
@@ -57,10 +62,17 @@ Task<Result<DurableHandlePointer>> DurableService::AcquireHandle(Message::Locate
   co_return Fail(Status::kObjectNameNotFound);
 }
 
+Task<> DurableService::AnnounceClient(records::Guid client, std::string user_sid) {
+  Message request;
+  request.set_returning_client(std::string(GetBytes(client)) + user_sid);
+  std::ignore = co_await poll_.AskMembers([&request](NodeId) { return request; }, kLocateTimeout);
+}
+
 void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_response()) return poll_.HandleResponse(sender, message);
   if (message.has_commit()) return tasks_.Spawn(ServeCommit(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
+  if (message.has_returning_client()) table_.ExpectReconnections(message.returning_client());
   poll_.SendResponse(
       sender, message.request_id(),
       message.has_locate() ? ServeLocate(sender, message.locate()) : Message::Response());

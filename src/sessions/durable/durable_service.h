@@ -26,6 +26,9 @@ class DurableService {
   // if it is another user's, and with kHandleConnected.
   Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query);
 
+  // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
+  Task<> AnnounceClient(records::Guid client, std::string user_sid);
+
   void HandleView(const cluster_log::View& view) { poll_.HandleView(view); }
   void HandleMessage(NodeId sender, const Message& message);
 

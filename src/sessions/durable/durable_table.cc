@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wire_structure.h"
 #include "effects/work_quota.h"
 #include "files/handle.h"
 #include "records/codec.h"
@@ -13,6 +14,7 @@ using records::LeaseTable;
 using Phase = DurableHandle::Phase;
 
 constexpr Duration kIdlePollInterval = 1ms;
+constexpr Duration kExpectedReconnectionTimeout = 5s;
 constexpr std::size_t kRelocationBatchSize = 1024;
 
 }  // namespace
@@ -32,6 +34,7 @@ void DurableTable::EndReplay(DurableHandle& handle) {
   handle.state.clear_replay_action();
   if (FindCreate(handle.state.create_id()) == handle.GetId())
     creates_.erase(handle.state.create_id());
+  if (!handle.backup_nodes.empty()) backups_.Store(handle);
 }
 
 DurableHandlePointer DurableTable::AddHandle(proto::durable::Handle state, files::Handle& handle) {
@@ -57,12 +60,30 @@ Task<> DurableTable::WithdrawBackups(const records::HandleClaim& claim) {
   for (const DurableHandlePointer& handle : handles) co_await backups_.Withdraw(handle);
 }
 
+Task<> DurableTable::UpdateBackups(const records::HandleClaim& claim) {
+  std::vector<DurableHandlePointer> handles;
+  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
+    if (!member.is_backed_up) continue;
+    DurableHandlePointer handle = Find(HandleId{member.id});
+    if (handle->IsStateOutdated(files_)) handles.push_back(std::move(handle));
+  }
+  for (const DurableHandlePointer& handle : handles) co_await backups_.Synchronize(handle);
+}
+
 void DurableTable::Remove(DurableHandle& handle) {
   backups_.Abandon(handle);
   EndReplay(handle);
   handle.claim = nullptr;
   handle.timeout.reset();
   handles_.erase(handle.GetId());
+}
+
+Task<Status> DurableTable::SyncHandle(DurableHandlePointer handle) {
+  files::Handle& open = *handle->handle;
+  if (!open.is_modified || !HasAccess(open, locking::Access::kWrite)) co_return Status::kSuccess;
+  const Status status = co_await files_.Flush(open);
+  handle->is_discarded |= status != Status::kSuccess;
+  co_return status;
 }
 
 void DurableTable::Settle(const DurableHandlePointer& handle) {
@@ -84,9 +105,10 @@ std::vector<DurableHandlePointer> DurableTable::AddPlaceholders(
   for (const proto::durable::Handle& state : lease.handles()) {
     if (handles_.contains(HandleId{state.id()})) continue;
     records::HandleClaim* placeholder =
-        handles.empty() ? GetLeases().CreatePlaceholder(records::Decode(lease.file()),
-                                                        DecodeLease(lease), state.id())
-                        : &GetLeases().AddPlaceholder(*handles.front()->claim, state.id());
+        handles.empty()
+            ? GetLeases().CreatePlaceholder(records::Decode(lease.file()), DecodeLease(lease),
+                                            state.id(), GetShareMode(state))
+            : &GetLeases().AddPlaceholder(*handles.front()->claim, state.id(), GetShareMode(state));
     if (placeholder == nullptr) break;
     handles.push_back(Insert(state, *placeholder));
     handles.back()->phase = Phase::kBusy;
@@ -97,10 +119,12 @@ std::vector<DurableHandlePointer> DurableTable::AddPlaceholders(
 Task<> DurableTable::ReplaceWithPlaceholder(DurableHandlePointer handle) {
   handle->UpdateState(files_);
   files::Handle& open = *std::exchange(handle->handle, nullptr);
-  handle->claim = &GetLeases().AddPlaceholder(*open.claim, handle->state.id());
+  handle->claim =
+      &GetLeases().AddPlaceholder(*open.claim, handle->state.id(), open.claim->open.mode);
   LeaseTable::SetBackedUp(*handle->claim, !handle->backup_nodes.empty());
   LeaseTable::SetBackedUp(*open.claim, false);
   handle->extension.reset();
+  co_await GetLeases().AnnouncePlaceholder(*handle->claim);
   // The close syncs the writes. Its error could reach no client, so the reconnection fails instead.
   if (co_await files_.Close(open) != Status::kSuccess) handle->is_discarded = true;
   handle->has_volatile_writes = false;
@@ -132,6 +156,8 @@ Task<> DurableTable::Reopen(DurableHandle& handle, const files::Tree& tree, Sess
   GetLeases().ReplacePlaceholder(*handle.claim, *open.claim);
   handle.claim = open.claim;
   handle.handle = &open;
+  if (const auto time = handle.GetFixedModificationTime())
+    open.fixed_modification_time = std::make_unique<FileTime>(*time);
   // After a crash, the writes of the previous node can still be unsynced.
   if (!co_await RestoreLocks(handle) || (HasAccess(open, locking::Access::kWrite) &&
                                          co_await files_.Flush(open) != Status::kSuccess)) {
@@ -151,6 +177,23 @@ void DurableTable::Discard(HandleId id) {
   handle->is_discarded = true;
   if (std::exchange(handle->phase, Phase::kBusy) == Phase::kBusy) return;
   environment_.scheduler.Post([this, handle] { Settle(handle); });
+}
+
+void DurableTable::ExpectReconnections(const std::string& client) {
+  const Time now = environment_.scheduler.GetTime();
+  absl::erase_if(reconnection_deadlines_, [now](const auto& entry) { return entry.second <= now; });
+  reconnection_deadlines_[client] = now + kExpectedReconnectionTimeout;
+}
+
+bool DurableTable::IsReconnectionExpected(HandleId id) const {
+  const DurableHandlePointer handle = Find(id);
+  if (!handle || handle->phase == Phase::kConnected || !handle->IsRestorable()) return false;
+  const std::optional<records::LeaseKey> key = handle->GetLease()->key;
+  if (!key) return false;
+  const auto deadline =
+      reconnection_deadlines_.find(std::string(GetBytes(key->client)) + handle->state.user_sid());
+  return deadline != reconnection_deadlines_.end() &&
+         deadline->second > environment_.scheduler.GetTime();
 }
 
 void DurableTable::StartWithdrawal(HandleId id) {

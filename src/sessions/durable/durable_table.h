@@ -30,11 +30,15 @@ class DurableTable {
   // Stores the backups of the lease's handles, after a change of the lease.
   void StoreBackups(const records::HandleClaim& claim);
   Task<> WithdrawBackups(const records::HandleClaim& claim);
+  // Completes when the backups of the lease's handles have their paths and fixed times.
+  Task<> UpdateBackups(const records::HandleClaim& claim);
   // For a close that the client has requested. Any other follows BackupSender::Withdraw.
   void Remove(DurableHandle& handle);
 
   // The methods for a busy handle.
 
+  // Makes its data and name durable, as a close would. Discards it if that fails.
+  Task<Status> SyncHandle(DurableHandlePointer handle);
   // Keeps it as disconnected if it is restorable, and closes it otherwise.
   void Settle(const DurableHandlePointer& handle);
   void Connect(DurableHandle& handle, SessionId session);
@@ -49,6 +53,10 @@ class DurableTable {
 
   // Closes the handle unless it has a connection. Calls no other module before it returns.
   void Discard(HandleId id);
+  // `client` is as in Message::returning_client. Its write caching is not broken for 5 s, or until
+  // it has reconnected the handle.
+  void ExpectReconnections(const std::string& client);
+  bool IsReconnectionExpected(HandleId id) const;
   void StartWithdrawal(HandleId id);
   // See records::LeaseAdopter::ChangeHandler.
   void HandleChange(std::span<const NodeId> dead_nodes);
@@ -67,6 +75,7 @@ class DurableTable {
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::btree_map<std::string, HandleId> creates_;
+  absl::btree_map<std::string, Time> reconnection_deadlines_;  // By client.
   TaskScope tasks_;
 };
 

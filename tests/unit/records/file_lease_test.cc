@@ -44,7 +44,7 @@ TEST(FileLeaseTest, SecondRevocationFollowsTheAcknowledgementInSteps) {
   FileLease lease = MakeLease(kAll);
   EXPECT_EQ(lease.Revoke(kWrite)->retained, kRead | kHandle);
   EXPECT_FALSE(lease.Revoke(kAll));
-  EXPECT_EQ(lease.GetEnforcedCaching(), kHandle | kWrite);
+  EXPECT_EQ(lease.GetEnforcedCaching(), kAll);
   EXPECT_EQ(lease.Acknowledge(kAll).error(), Status::kRequestNotAccepted);
   EXPECT_EQ(lease.Acknowledge(kRead | kHandle).value()->retained, kRead);
   const LeaseBreak last = *lease.Acknowledge(kRead).value();
@@ -52,6 +52,30 @@ TEST(FileLeaseTest, SecondRevocationFollowsTheAcknowledgementInSteps) {
   EXPECT_FALSE(last.previous.is_breaking);
   EXPECT_EQ(last.previous.epoch, 12);
   EXPECT_EQ(lease.Acknowledge(kNone).error(), Status::kNoBreakInProgress);
+}
+
+TEST(FileLeaseTest, ChangeAfterAnExpiredBreakOutdatesTheCachedWrites) {
+  FileLease lease = MakeLease(kAll);
+  lease.Revoke(kWrite);
+  lease.Expire();
+  EXPECT_EQ(lease.GetState().caching, kNone);
+  EXPECT_FALSE(lease.HasOutdatedWrites());
+  EXPECT_EQ(lease.GetEnforcedCaching(), kRead);
+  EXPECT_EQ(lease.Revoke(kAll)->retained, kNone);
+  EXPECT_TRUE(lease.HasOutdatedWrites());
+  EXPECT_EQ(lease.GetEnforcedCaching(), kNone);
+  EXPECT_FALSE(lease.AcknowledgeExpiry());
+  EXPECT_FALSE(lease.HasOutdatedWrites());
+}
+
+TEST(FileLeaseTest, LateAcknowledgementEndsTheRetainedCaching) {
+  FileLease lease = MakeLease(kAll);
+  lease.Revoke(kWrite);
+  lease.Expire();
+  const LeaseBreak notification = lease.AcknowledgeExpiry().value();
+  EXPECT_EQ(notification.previous.caching, kRead | kHandle);
+  EXPECT_EQ(notification.retained, kNone);
+  EXPECT_EQ(lease.GetEnforcedCaching(), kNone);
 }
 
 TEST(BreakHistoryTest, SuspendsOnlyAFileWithFrequentBreaks) {

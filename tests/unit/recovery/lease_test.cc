@@ -71,6 +71,22 @@ TEST_F(LeaseTest, HandleThatMovedToTheNodePreventsWriteCaching) {
   EXPECT_EQ(GetCaching(OpenLeased(2, kAll)), kRead);
 }
 
+TEST_F(LeaseTest, HandleThatLeftTheNodeDuringAnOpenPreventsWriteCaching) {
+  const Handle moving = OpenLeased(1, kNone);
+  const records::LeaseRequest request{.caching = kAll};
+  const auto grant = simulation.RunTask(moving.service.Open(
+      key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
+  proto::handover::Claim state;
+  moving.service.ExportClaim(moving.claim, state);
+  records::LockService& destination = GetRecords(2).GetLockService();
+  records::HandleClaim& imported = destination.ImportClaim(state);
+  records::LockService::YieldClaim(moving.claim, NodeId{2});
+  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
+  moving.service.DiscardClaim(moving.claim);
+  RunUntilIdle();
+  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
+}
+
 TEST_F(LeaseTest, OriginTimesOutItsClient) {
   const Handle holder = OpenLeased(1, kAll);
   const Future opening(StartOpen(2, kRead));
@@ -80,6 +96,44 @@ TEST_F(LeaseTest, OriginTimesOutItsClient) {
   EXPECT_TRUE(opening.IsReady());
   EXPECT_EQ(GetCaching(holder), kNone);
   EXPECT_EQ(retained_states, std::vector{kRead});
+}
+
+TEST_F(LeaseTest, CachedWriteFailsAfterATimeoutAndAnotherClientsWrite) {
+  const auto write = [this](Handle handle) {
+    return simulation.RunTask(handle.service.ReserveRange(handle.claim, kWriteRange)).has_value();
+  };
+  const Handle holder = OpenLeased(1, kAll);
+  const Handle other = OpenLeased(2, kNone);  // It waits for the timeout.
+  EXPECT_TRUE(write(holder));
+  EXPECT_TRUE(write(other));
+  EXPECT_EQ(retained_states, (std::vector{kRead, kNone}));
+  EXPECT_FALSE(write(holder));
+  EXPECT_FALSE(GetLeases(1).Acknowledge(holder.claim, kRead));
+  EXPECT_TRUE(write(holder));
+}
+
+TEST_F(LeaseTest, SizeChangeBetweenAnOpenAndItsAnswerPreventsTheLease) {
+  const Handle writer = OpenLeased(1, kNone);
+  const records::LeaseRequest request{.caching = kRead};
+  const auto grant = simulation.RunTask(writer.service.Open(
+      key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
+  std::ignore = simulation.RunTask(writer.service.ReserveSizeChange(writer.claim));
+  RunUntilIdle();
+  EXPECT_EQ(GetLeases(1).Grant({grant->claim}, request)->caching, kNone);
+}
+
+TEST_F(LeaseTest, LockFollowsTheBreakOfReadCaching) {
+  OpenLeased(1, kRead);
+  const Handle locker = OpenLeased(2, kNone);
+  HoldLink(2, 1);
+  const locking::RangeLock lock{{0, 1}, locking::RangeMode::kExclusive};
+  const Future locking(locker.service.Lock(locker.claim, {&lock, 1}));
+  RunUntilIdle();
+  EXPECT_FALSE(locking.IsReady());
+  ReleaseLink(2, 1);
+  RunUntilIdle();
+  EXPECT_TRUE(locking.IsReady());
+  EXPECT_EQ(retained_states, std::vector{kNone});
 }
 
 TEST_F(LeaseTest, BreakSurvivesTheDeathOfTheMaster) {

@@ -1,0 +1,99 @@
+"""The kernel's SMB client stays correct where it would otherwise trust too much."""
+
+import godwit
+import pytest
+
+from local_cluster import wait_until
+from mounts import mount_smb
+
+PATHS = [f"database{index}" for index in range(4)]
+# It does not use its descriptors between the crash and the locks.
+LOCK_SCRIPT = f"""python3 - <<'END'
+import contextlib, fcntl, os, time
+descriptors = {{path: os.open(f"/mnt/smb/{{path}}", os.O_RDWR | os.O_CREAT) for path in {PATHS}}}
+print("opened", flush=True)
+while not os.path.exists("/mnt/smb/crashed"):
+    time.sleep(0.2)
+for path, descriptor in descriptors.items():
+    with contextlib.suppress(OSError):  # An error is a right answer for a lost handle.
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1)
+        print("locked", path)
+print("finished", flush=True)
+time.sleep(600)
+END"""
+READ_SCRIPT = """python3 - <<'END'
+import os, time
+descriptor = os.open("/mnt/smb/file", os.O_RDONLY)
+print(os.pread(descriptor, 3, 0).decode(), flush=True)
+while not os.path.exists("/mnt/smb/changed"):
+    time.sleep(0.2)
+deadline = time.monotonic() + 10
+while os.pread(descriptor, 3, 0) != b"new" and time.monotonic() < deadline:
+    time.sleep(0.2)
+print(os.pread(descriptor, 3, 0).decode())
+END"""
+
+
+@pytest.mark.parametrize("dialect", ["2.1", "3.1.1"])
+def test_lock_after_a_crash_excludes_other_clients(start_guests, start_cluster, connect, dialect):
+    [guest] = start_guests(1)
+    cluster = start_cluster(3)
+    mount_smb(guest, cluster, 0, options=[f"vers={dialect}"], public=True)
+    session = connect(cluster, 1)
+    locker = guest.start(LOCK_SCRIPT)
+    wait_until(lambda: "opened" in locker.get_output(), 60)
+    cluster.kill_node(0)
+    (cluster.share_directory / "crashed").touch()
+    wait_until(lambda: "finished" in locker.get_output(), 90)
+    locked_paths = [path for path in PATHS if f"locked {path}" in locker.get_output()]
+    assert dialect == "2.1" or locked_paths == PATHS
+    for path in locked_paths:
+        with session.open("data", path, "rw", "rwd") as handle:
+            with pytest.raises(godwit.Error) as refusal:
+                handle.lock(0, 1, exclusive=True, timeout=0)
+            assert refusal.value.status == godwit.Status.LOCK_NOT_GRANTED
+
+
+def test_cache_of_a_lost_lease_is_discarded(start_guests, start_cluster, connect):
+    [guest] = start_guests(1)
+    cluster = start_cluster(3)
+    (cluster.share_directory / "file").write_text("old")
+    mount_smb(guest, cluster, 0, public=True)
+    session = connect(cluster, 1)
+    with session.open("data", "file", "rw", "rwd") as handle:
+        reader = guest.start(READ_SCRIPT)
+        wait_until(lambda: "old" in reader.get_output(), 60)
+        cluster.pause_node(0)  # The write waits until its kill timer has ended it.
+        handle.write(0, b"new")
+    (cluster.share_directory / "changed").touch()
+    assert (reader.wait(), reader.get_output().split()) == (0, ["old", "new"])
+
+
+def test_failed_overwrite_of_a_replaced_file_changes_nothing(start_guests, start_cluster):
+    [guest] = start_guests(1)
+    cluster = start_cluster(2)
+    for node_id in (0, 1):
+        mount_smb(guest, cluster, node_id, f"/mnt/node{node_id}")
+    outcome = guest.run("""
+        echo first >/mnt/node0/document
+        exec 3</mnt/node0/document
+        sed -i s/first/second/ /mnt/node1/document
+        sleep 3  # Until the client looks the name up again.
+        (echo third >/mnt/node0/document) 2>/dev/null && echo third || echo second
+    """)
+    assert (cluster.share_directory / "document").read_text() == outcome
+
+
+@pytest.mark.parametrize("flag", ["", "--keep-size"])
+def test_fallocate_over_holes_changes_no_data(start_guests, start_cluster, flag):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    mount_smb(guest, cluster)
+    guest.run(f"""
+        head -c 320K /dev/zero | tr '\\0' x >/mnt/smb/image
+        fallocate --punch-hole -o 64K -l 64K /mnt/smb/image
+        fallocate --punch-hole -o 192K -l 64K /mnt/smb/image
+        fallocate {flag} -l 320K /mnt/smb/image || true
+    """)
+    data, hole = b"x" * 65536, bytes(65536)
+    assert (cluster.share_directory / "image").read_bytes() == (data + hole) * 2 + data

@@ -7,8 +7,11 @@ namespace {
 
 using std::errc;
 
+constexpr std::string_view kAttributePrefix = "user.godwit.volume.";
+constexpr std::size_t kMaxUnrecordedIdCount = 16;
+
 std::string GetAttributeKey(std::uint64_t id) {
-  return fmt::format("user.godwit.volume.{:016x}", id);
+  return fmt::format("{}{:016x}", kAttributePrefix, id);
 }
 std::string GetFileName(std::uint64_t id) { return fmt::format(".godwit:volume:{:016x}", id); }
 
@@ -55,6 +58,20 @@ void RemoveVolumeId(FileSystem& file_system, const std::string& path, std::uint6
   const ScopedDescriptor directory(file_system, *opened);
   if (!file_system.RemoveExtendedAttribute(*directory, "", GetAttributeKey(id).c_str()))
     std::ignore = file_system.UnlinkFile(*directory, GetFileName(id));
+}
+
+void PruneVolumeIds(FileSystem& file_system, const std::string& path,
+                    const std::set<std::uint64_t>& recorded_ids) {
+  const auto opened = file_system.OpenRoot(path);
+  if (!opened) return;
+  const ScopedDescriptor directory(file_system, *opened);
+  auto keys = file_system.ListExtendedAttributes(*directory, "");
+  if (!keys) return;
+  std::erase_if(*keys, [](const std::string& key) { return !key.starts_with(kAttributePrefix); });
+  for (const std::uint64_t id : recorded_ids) std::erase(*keys, GetAttributeKey(id));
+  if (keys->size() < kMaxUnrecordedIdCount) return;
+  for (const std::string& key : *keys)
+    std::ignore = file_system.RemoveExtendedAttribute(*directory, "", key.c_str());
 }
 
 SystemResult<bool> IsOnVolume(FileSystem& file_system, Descriptor directory, std::uint64_t device,

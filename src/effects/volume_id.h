@@ -51,6 +51,11 @@ SystemResult<VolumeIdentity> StoreVolumeId(FileSystem& file_system, const std::s
 // Removes an ID that no record has. One that remains is harmless.
 void RemoveVolumeId(FileSystem& file_system, const std::string& path, std::uint64_t id);
 
+// If the directory has so many ID attributes that they could crowd out its ACL, removes those that
+// are not in `recorded_ids`. Until then, a removed share's handles and backups stay valid.
+void PruneVolumeIds(FileSystem& file_system, const std::string& path,
+                    const std::set<std::uint64_t>& recorded_ids);
+
 // Returns true if `directory`, which is on `device`, belongs to the volume.
 SystemResult<bool> IsOnVolume(FileSystem& file_system, Descriptor directory, std::uint64_t device,
                               const VolumeIdentity& identity);

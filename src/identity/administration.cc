@@ -3,7 +3,6 @@
 #include "identity/domain_membership.h"
 #include "identity/groups.h"
 #include "identity/id_map.h"
-#include "identity/import.h"
 #include "identity/users.h"
 
 namespace godwit::identity {
@@ -200,8 +199,6 @@ Task<AdminResult> ExecuteIdentityRequest(Registry& registry, VolumeRegistry& vol
           registry, [&](Records& records) { return SetMembers(records, request.group_member()); });
     case AdminRequest::kGroupList:
       return ListGroups(registry, request.group_list());
-    case AdminRequest::kIdentityImport:
-      return ImportIdentities(registry, request.identity_import());
     case AdminRequest::kReseal:
       return ExecuteReseal(registry, request.reseal());
     case AdminRequest::kIdRangeAdd:

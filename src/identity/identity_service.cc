@@ -29,6 +29,8 @@ Task<AdminResult> IdentityService::ExecuteRequest(proto::AdminRequest request) {
   if (auto imported = co_await principals_.ImportAccounts(request); !imported) {
     co_return Fail(imported.error());
   }
+  if (request.has_identity_import())
+    co_return co_await importer_.ImportIdentities(request.identity_import());
   co_return co_await ExecuteIdentityRequest(registry_, volumes_, request);
 }
 

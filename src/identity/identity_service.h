@@ -7,6 +7,7 @@
 #include "identity/account_map.h"
 #include "identity/administration.h"
 #include "identity/bootstrap.h"
+#include "identity/import.h"
 #include "identity/principal_resolver.h"
 #include "identity/registry.h"
 #include "identity/share_authorizer.h"
@@ -64,6 +65,7 @@ class IdentityService {
   Dependencies dependencies_;
   Registry registry_;
   VolumeRegistry volumes_{dependencies_, registry_};
+  Importer importer_{dependencies_.environment.scheduler, registry_};
   AccountMap accounts_{dependencies_.databases};
   ShareAuthorizer authorizer_{accounts_};
   DomainMembership membership_{registry_, dependencies_.domain_backend};

@@ -11,6 +11,8 @@
 namespace godwit::identity {
 namespace {
 
+constexpr Duration kDraftLifetime = 60s;  // After its latest part.
+
 using ImportedUser = proto::IdentityImportRequest::User;
 using Verifier = std::optional<proto::PasswordVerifier>;
 
@@ -53,6 +55,15 @@ RequestResult<> ApplyImport(Records& records, const proto::IdentityImportRequest
   return result;
 }
 
+// They say only which users get a password.
+std::vector<Verifier> MakeEmptyVerifiers(const proto::IdentityImportRequest& request) {
+  std::vector<Verifier> verifiers(request.users_size());
+  for (int index = 0; index < request.users_size(); ++index) {
+    if (request.users(index).fields().has_password()) verifiers[index].emplace();
+  }
+  return verifiers;
+}
+
 RequestResult<> CheckLimits(const proto::IdentityImportRequest& request) {
   const int entry_count = request.users_size() + request.mappings_size();
   int membership_count = 0;
@@ -65,20 +76,40 @@ RequestResult<> CheckLimits(const proto::IdentityImportRequest& request) {
 
 }  // namespace
 
-Task<persistent::AdminResult> ImportIdentities(Registry& registry,
-                                               const proto::IdentityImportRequest& request) {
+RequestResult<> Importer::ExtendDraft(const Records& latest,
+                                      const proto::IdentityImportRequest& request) {
+  const std::uint64_t id = request.draft_id();
+  if (request.part_index() == 0) drafts_.erase(id);
+  Draft& draft = drafts_.try_emplace(id, scheduler_, latest).first->second;
+  draft.timer.Start(kDraftLifetime, [this, id] { drafts_.erase(id); });
+  if (draft.part_count != request.part_index()) {
+    return FailRequest(
+        Status::kObjectNameNotFound,
+        "this node has not checked the parts before part_index={}; repeat the import",
+        request.part_index());
+  }
+  ++draft.part_count;
+  RequestResult<> result = ApplyImport(draft.records, request, MakeEmptyVerifiers(request));
+  if (!result) drafts_.erase(id);
+  return result;
+}
+
+Task<persistent::AdminResult> Importer::ImportIdentities(
+    const proto::IdentityImportRequest& request) {
   if (auto checked = CheckLimits(request); !checked) co_return Fail(checked.error());
   // An invalid request fails before its slow hashes.
-  std::vector<Verifier> verifiers(request.users_size());
-  Records draft = co_await registry.ReadRecords();
-  RequestResult<> result = ApplyImport(draft, request, verifiers);
+  std::vector<Verifier> verifiers = MakeEmptyVerifiers(request);
+  Records latest = co_await registry_.ReadRecords();
+  RequestResult<> result = request.is_dry_run() && request.draft_id() != 0
+                               ? ExtendDraft(latest, request)
+                               : ApplyImport(latest, request, verifiers);
   if (result && !request.is_dry_run()) {
     for (int index = 0; index < request.users_size(); ++index) {
       const proto::UserSetRequest& user = request.users(index).fields();
       if (!user.has_password()) continue;
-      verifiers[index] = co_await registry.GetPasswordChecker().CreateVerifier(user.password());
+      verifiers[index] = co_await registry_.GetPasswordChecker().CreateVerifier(user.password());
     }
-    result = co_await registry.CommitChange(
+    result = co_await registry_.CommitChange(
         [&](Records& records) { return ApplyImport(records, request, verifiers); });
   }
   co_return result.map([] { return proto::AdminResponse(); });

@@ -70,6 +70,23 @@ class Records {
                        });
   }
 
+  // Returns true if `is_match` accepts any record. Sees the collected changes.
+  template <typename Record, typename Predicate>
+  bool HasRecord(Table<Record> table, Predicate is_match) const {
+    for (auto change = changes_.lower_bound(std::string(table.prefix));
+         change != changes_.end() && change->first.starts_with(table.prefix); ++change) {
+      if (change->second && is_match(ParseRecord<Record>(*change->second))) return true;
+    }
+    bool is_found = false;
+    store_.ScanEntries(persistent::kReservedDatabase, table.prefix, table.BuildKey(""),
+                       [&](std::string_view key, const std::string& value) {
+                         is_found = !changes_.contains(std::string(key)) &&
+                                    is_match(ParseRecord<Record>(value));
+                         return !is_found;
+                       });
+    return is_found;
+  }
+
   template <typename Record>
   void PutRecord(Table<Record> table, std::string_view name, const Record& record) {
     changes_[table.BuildKey(name)] = record.SerializeAsString();

@@ -18,21 +18,15 @@ RequestResult<proto::UserRecord> CreateUser(Records& records,
 }
 
 // A domain's user does not count, because it cannot log on to repair the domain's keys.
-int CountAsAdministrator(const proto::UserRecord& user) {
-  return user.is_administrator() && !user.is_disabled() && !IsDomainAccountName(user.name()) ? 1
-                                                                                             : 0;
+bool CanAdminister(const proto::UserRecord& user) {
+  return user.is_administrator() && !user.is_disabled() && user.has_password() &&
+         !IsDomainAccountName(user.name());
 }
 
-RequestResult<> AdjustAdministratorCount(Records& records, const std::string& name, int change) {
-  if (change == 0) return {};
-  proto::IdentitySettings settings = records.FindRecord(kSettings, "").value();
-  settings.set_administrator_count(settings.administrator_count() + change);
-  if (settings.administrator_count() == 0) {
-    return FailRequest(Status::kAccessDenied,
-                       "user={:?} is the last administrator; add another one first", name);
-  }
-  records.PutRecord(kSettings, "", settings);
-  return {};
+RequestResult<> CheckAdministratorRemains(const Records& records, const std::string& name) {
+  if (records.HasRecord(kUsers, CanAdminister)) return {};
+  return FailRequest(Status::kAccessDenied,
+                     "user={:?} is the last administrator; add another one first", name);
 }
 
 }  // namespace
@@ -58,13 +52,13 @@ RequestResult<> SetUser(Records& records, const proto::UserSetRequest& request,
   const auto mapping = AllocateMapping(records, user->sid(), access::UnixIdType::kUser, uid);
   if (!mapping) return Fail(mapping.error());
 
-  const int previous_count = CountAsAdministrator(*user);
+  const bool could_administer = CanAdminister(*user);
   if (request.has_is_administrator()) user->set_is_administrator(request.is_administrator());
   if (request.has_is_disabled()) user->set_is_disabled(request.is_disabled());
   if (verifier) *user->mutable_password() = *verifier;
   records.PutRecord(kUsers, user->name(), *user);
-  return AdjustAdministratorCount(records, user->name(),
-                                  CountAsAdministrator(*user) - previous_count);
+  if (!could_administer || CanAdminister(*user)) return {};
+  return CheckAdministratorRemains(records, user->name());
 }
 
 RequestResult<> RemoveUser(Records& records, std::string_view name) {
@@ -72,7 +66,8 @@ RequestResult<> RemoveUser(Records& records, std::string_view name) {
   if (!user) return Fail(user.error());
   UnregisterAccount(records, {user->name(), user->sid()});
   records.DeleteRecord(kUsers, user->name());
-  return AdjustAdministratorCount(records, user->name(), -CountAsAdministrator(*user));
+  if (!CanAdminister(*user)) return {};
+  return CheckAdministratorRemains(records, user->name());
 }
 
 }  // namespace godwit::identity

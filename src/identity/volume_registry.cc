@@ -158,6 +158,9 @@ Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
   const bool needs_volume_id = root.volume.id == 0;
   RequestResult<> result;
   if (registration.mode != RegistrationMode::kConfirmed) {
+    // All nodes can be registering a new nested volume at once, with IDs that no record has yet.
+    if (!root.IsNested() || registration.mode == RegistrationMode::kAdopted)
+      co_await PruneUnrecordedIds(root.path);
     result = co_await registry_.IdentifyDirectory(root.path, root.volume);
   } else if (needs_volume_id) {
     result = co_await IdentifyUnverifiedRoot(root, directory->device);
@@ -169,6 +172,14 @@ Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
         [&](FileSystem& file_system) { RemoveVolumeId(file_system, root.path, root.volume.id); });
   }
   co_return result;
+}
+
+Task<> VolumeRegistry::PruneUnrecordedIds(const std::string& path) {
+  co_await WaitForLatestRecords();
+  std::set<std::uint64_t> ids;
+  for (const VolumeRoot& root : GetRoots()) ids.insert(root.volume.id);
+  co_await dependencies_.storage.Run(
+      [&](FileSystem& file_system) { PruneVolumeIds(file_system, path, ids); });
 }
 
 Task<RequestResult<>> VolumeRegistry::IdentifyUnverifiedRoot(VolumeRoot& root,

@@ -41,6 +41,7 @@ class VolumeRegistry {
   // first call also gives a volume ID to each share that has none.
   void HandleChange();
 
+  Task<> WaitForLatestRecords() { std::ignore = co_await registry_.ReadRecords(); }
   // These describe the changes that this node has applied. A change invalidates their results.
   const std::vector<VolumeRoot>& GetRoots();
   const RootPaths& GetRootPaths();
@@ -53,11 +54,11 @@ class VolumeRegistry {
     std::optional<std::uint32_t> requested_id;
   };
 
-  Task<> WaitForLatestRecords() { std::ignore = co_await registry_.ReadRecords(); }
   std::optional<VolumeRoot> FindRoot(const VolumeRoot& key);
   // Fails if the directory is missing or not on the root's volume.
   Task<RequestResult<FileMetadata>> LocateRoot(const VolumeRoot& root);
   Task<RequestResult<>> RegisterRoot(Registration registration, Registry::Change change);
+  Task<> PruneUnrecordedIds(const std::string& path);
   // Stores a volume ID in `root`, unless it may be a directory below a missing mount.
   Task<RequestResult<>> IdentifyUnverifiedRoot(VolumeRoot& root, std::uint64_t device);
   Task<RequestResult<>> CommitRegistration(const Registration& registration,

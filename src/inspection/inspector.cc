@@ -34,6 +34,20 @@ RequestResult<> CheckRequest(const InspectRequest& request) {
   return {};
 }
 
+constexpr int kMaxSessionPollCount = 20;
+// A node increments it in the step in which it discards the sessions that have moved away.
+constexpr std::string_view kDepartureCounter = "handover.completed";
+
+// The node had the session, but only as the side of a move that has not kept it.
+bool HasLostSession(const Message::Response& response) {
+  const Status status{response.close_status()};
+  return status == Status::kFileClosed || status == Status::kSessionLost;
+}
+
+bool HasClosed(const Message::Response& response) {
+  return response.has_close_status() && !HasLostSession(response);
+}
+
 // Returns SHARE/PATH in the first share that contains the absolute `path`.
 std::string ConvertToSharePath(std::span<const proto::ShareEntry> shares, const std::string& path) {
   for (const proto::ShareEntry& share : shares) {
@@ -72,7 +86,8 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
       response.mutable_outcome()->set_node_id(context_.GetNodeId());
     }
   } else if (message.has_discard_cached_entries()) {
-    context_.files.DiscardCachedEntries(message.discard_cached_entries());
+    for (const std::uint32_t id : message.discard_cached_entries().file_system_ids())
+      context_.files.DiscardCachedEntries(id);
   } else if (message.has_read_clock()) {
     response.set_wall_time(context_.environment.scheduler.GetWallTime().time_since_epoch().count());
   } else if (message.has_write_challenge()) {
@@ -80,6 +95,7 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
         co_await doctor_.WriteChallenge({sender, Incarnation{message.write_challenge()}});
     if (!written) response.set_challenge_error(written.error().message);
   }
+  response.set_departure_count(context_.environment.counters.GetCount(kDepartureCounter));
   context_.poll.SendResponse(sender, message.request_id(), std::move(response));
 }
 
@@ -96,7 +112,9 @@ Task<sessions::AdminResult> Inspector::InspectCluster(const InspectRequest& requ
     report = co_await doctor_.FindProblems();
   } else {
     const records::RecordKey key = records::MakeFileKey(query->file_system_id(), query->inode());
-    report = co_await CollectReports(std::move(*query));
+    auto collected = co_await CollectReports(std::move(*query));
+    if (!collected) co_return FailRequest(collected.error(), "sessions are moving between nodes");
+    report = *std::move(collected);
     if (request.subject() == InspectRequest::HANDLES && request.has_file() &&
         request.start_after() == 0) {
       DescribeBounds(context_.records, key, report);
@@ -135,11 +153,40 @@ Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& f
   co_return query;
 }
 
-Task<Report> Inspector::CollectReports(Message::Query query) {
+// A session is always on some node. If no node has lost one since before the request was sent, the
+// node that had it then still had it when it answered.
+Task<std::optional<Poll::Outcome>> Inspector::AskAboutSessions(
+    Message request, Duration timeout, bool (*is_conclusive)(const Message::Response&)) {
+  for (int poll_count = 0; poll_count < kMaxSessionPollCount; ++poll_count) {
+    auto earlier_counts = departure_counts_;
+    Poll::Outcome outcome = co_await context_.AskMembers(request, timeout);
+    bool may_have_missed = false;
+    bool is_final = !outcome.silent_members.empty();
+    for (const auto& [node, response] : outcome.responses) {
+      may_have_missed |= response.departure_count() != earlier_counts[node];
+      may_have_missed |= HasLostSession(response);
+      departure_counts_[node] = response.departure_count();
+      is_final |= is_conclusive(response);
+    }
+    if (is_final || !may_have_missed) co_return outcome;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<Report>> Inspector::CollectReports(Message::Query query) {
   const Duration timeout = kResponseTimeout + query.request().duration_ms() * 1ms;
+  const InspectRequest::Subject subject = query.request().subject();
   Message message;
   *message.mutable_query() = std::move(query);
-  Poll::Outcome outcome = co_await context_.AskMembers(std::move(message), timeout);
+  Poll::Outcome outcome;
+  if (subject == InspectRequest::SESSIONS || subject == InspectRequest::HANDLES) {
+    auto complete = co_await AskAboutSessions(std::move(message), timeout,
+                                              [](const Message::Response&) { return false; });
+    if (!complete) co_return Fail(Status::kRetry);
+    outcome = *std::move(complete);
+  } else {
+    outcome = co_await context_.AskMembers(std::move(message), timeout);
+  }
 
   std::vector<Report> reports;
   reports.reserve(outcome.responses.size());
@@ -163,16 +210,15 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   Message message;
   *message.mutable_force_close()->mutable_request() = request;
   message.mutable_force_close()->set_administrator(administrator.name);
-  const Poll::Outcome outcome = co_await context_.AskMembers(std::move(message));
+  const auto answers = co_await AskAboutSessions(std::move(message), kResponseTimeout, HasClosed);
+  if (!answers) co_return FailRequest(Status::kRetry, "sessions are moving between nodes");
+  const Poll::Outcome& outcome = *answers;
 
   proto::AdminResponse result;
   for (const auto& [node, response] : outcome.responses) {
-    if (!response.has_close_status()) continue;
+    if (!HasClosed(response)) continue;
     const Status status{response.close_status()};
     if (status == Status::kSuccess) co_return result;
-    if (status == Status::kFileClosed || status == Status::kSessionLost) {
-      co_return FailRequest(Status::kRetry, "the session is moving to another node");
-    }
     co_return FailRequest(Status::kUnexpectedIoError,
                           "it is closed, but a storage operation failed: status={}",
                           GetStatusName(status));
@@ -215,8 +261,13 @@ Task<sessions::AdminResult> Inspector::RunNodeAction(const proto::NodeActionRequ
 Task<sessions::AdminResult> Inspector::RefreshShare(std::string name) {
   const auto share = co_await context_.identities.FindShare(name);
   if (!share) co_return FailRequest(Status::kObjectNameNotFound, "share={:?} does not exist", name);
+  std::set<std::uint32_t> file_system_ids = {share->file_system_id()};
+  for (const identity::VolumeRoot& root : context_.identities.GetVolumes().GetRoots()) {
+    if (files::IsBelow(root.path, share->path())) file_system_ids.insert(root.file_system_id);
+  }
   Message message;
-  message.set_discard_cached_entries(share->file_system_id());
+  message.mutable_discard_cached_entries()->mutable_file_system_ids()->Add(file_system_ids.begin(),
+                                                                           file_system_ids.end());
   std::set<std::uint32_t> silent_node_ids;
   for (int round = 0; round < 2; ++round) {
     const Poll::Outcome outcome = co_await context_.AskMembers(message);

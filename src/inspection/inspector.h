@@ -35,12 +35,18 @@ class Inspector {
  private:
   Task<persistent::RequestResult<Message::Query>> PrepareQuery(proto::InspectRequest request);
   Task<Result<Message::Query>> LocateFile(const proto::InspectRequest::File& file);
-  Task<Report> CollectReports(Message::Query query);
+  Task<Result<Report>> CollectReports(Message::Query query);
+  // Members answer at different times, so all of them can lack a session that moves meanwhile.
+  // Returns no outcome if that is possible, unless `is_conclusive` accepts a response or a member
+  // is silent. Repeats the request first.
+  Task<std::optional<Poll::Outcome>> AskAboutSessions(
+      Message request, Duration timeout, bool (*is_conclusive)(const Message::Response&));
   Task<> ServeRequest(NodeId sender, Message message);
 
   Context context_;
   Doctor doctor_;
   NodeActionRunner run_action_;
+  std::map<NodeId, std::uint64_t> departure_counts_;  // From the latest responses.
   TaskScope tasks_;
 };
 

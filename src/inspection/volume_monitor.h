@@ -17,7 +17,7 @@ struct VolumeState {
   std::string path;
   Duration latency{};               // Of the latest probe, or so far if that is still blocked.
   std::optional<SpaceUsage> space;  // Absent if the probe is blocked or has failed.
-  std::errc error{};
+  bool is_unavailable = false;  // The probe has failed, or found another volume or no directory.
 };
 
 // Measures the free space and the response time of the storage below each share, on demand. At most
@@ -36,25 +36,21 @@ class VolumeMonitor {
   Task<std::vector<VolumeState>> MeasureVolumes();
 
  private:
-  struct Probe {
-    std::optional<Time> start_time;  // Of the job in progress.
-    VolumeState result;
-  };
+  using ProbeKey = std::optional<std::uint32_t>;  // A file system ID, or the cluster directory.
 
   Task<> RefreshShares();
-  void StartProbe(std::optional<std::uint32_t> file_system_id, const std::string& path);
-  Task<> RunProbe(Probe& probe, std::string path);
-  VolumeState GetState(std::optional<std::uint32_t> file_system_id, const std::string& share,
-                       const std::string& path);
+  void StartProbes(ProbeKey key, std::vector<identity::VolumeRoot> roots);
+  Task<> RunProbes(ProbeKey key, std::vector<identity::VolumeRoot> roots);
+  VolumeState GetState(ProbeKey key, const identity::VolumeRoot& root);
 
   Scheduler& scheduler_;
   Storage& storage_;
   identity::IdentityService& identities_;
   const std::string cluster_directory_;
-  std::vector<proto::ShareEntry> shares_;
+  std::vector<identity::VolumeRoot> shares_;
   bool is_refreshing_shares_ = false;
-  // By file system ID; the cluster directory has none.
-  std::map<std::optional<std::uint32_t>, Probe> probes_;
+  std::map<ProbeKey, Time> start_times_;        // Of the jobs in progress.
+  std::map<std::string, VolumeState> results_;  // By share; "" for the cluster directory.
   WaitQueue progress_;
   TaskScope tasks_;
 };

@@ -26,7 +26,9 @@ RequestResult<> CheckSizes(const proto::DatabaseCommitRequest& commit) {
   }
   for (const auto& put : commit.puts()) add_operation(put.key(), put.value());
   for (const std::string& key : commit.deletes()) add_operation(key, "");
-  return CheckLimit("key_size", max_key_size, kMaxKeySize).and_then([&] {
+  return CheckLimit("key_size", max_key_size, kMaxKeySize).and_then([&]() -> RequestResult<> {
+    // The removal or renaming of an account must change every share that lists it at once.
+    if (commit.database() == kReservedDatabase) return {};
     return CheckLimit("transaction_size", total_size, kMaxTransactionSize);
   });
 }

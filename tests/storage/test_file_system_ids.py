@@ -87,7 +87,7 @@ def test_a_share_that_is_added_again_keeps_its_locks(
 
 
 def test_a_restore_keeps_the_ids_of_open_files(create_volume, start_cluster, connect, tmp_path):
-    first, second = create_volume("first", "cad"), create_volume("second", "hr")
+    first, second = create_volume("first", "cad"), create_volume("second", "other", "hr")
     cluster = start_cluster(2)
     add_share(cluster, "cad", first / "cad")
     cluster.run_cli("db", "backup", tmp_path / "backup")

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <random>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
@@ -27,7 +28,7 @@ constexpr int kMaxPasswordsPerRequest = 10;
 constexpr std::array<std::string_view, 7> kUserColumns = {"name", "password",      "groups",  "uid",
                                                           "sid",  "administrator", "disabled"};
 
-// Finds a value that a file has twice. Each request is checked alone, so the server cannot.
+// Finds a value that a file has twice. To the server, the later row is an update.
 class DuplicateDetector {
  public:
   Result<void, std::string> AddValue(std::string_view column, const std::string& value,
@@ -146,10 +147,15 @@ CommandTask ImportFile(Context& context, const std::string& path) {
   const int entry_count = import->users_size() + import->mappings_size();
   if (entry_count == 0) co_return FailUsage(fmt::format("{:?} has nothing to import", path));
   const std::vector<Import> parts = SplitImport(*import);
+  std::random_device random;
+  const auto draft_id = std::uniform_int_distribution<std::uint64_t>(1)(random);
   for (const bool is_dry_run : {true, false}) {
-    for (const Import& part : parts) {
+    for (std::uint32_t index = 0; index < parts.size(); ++index) {
       proto::AdminRequest request;
-      (*request.mutable_identity_import() = part).set_is_dry_run(is_dry_run);
+      Import& part = *request.mutable_identity_import() = parts[index];
+      part.set_is_dry_run(is_dry_run);
+      part.set_draft_id(draft_id);
+      part.set_part_index(index);
       if (auto sent = co_await SendChange(context, std::move(request)); !sent) co_return sent;
     }
   }

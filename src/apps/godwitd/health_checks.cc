@@ -19,7 +19,7 @@ void CheckVolumes(const Configuration& configuration,
                   std::span<const inspection::VolumeState> volumes,
                   std::vector<Finding>& findings) {
   const HealthLimits& limits = configuration.health;
-  for (const auto& [share, path, latency, space, error] : volumes) {
+  for (const auto& [share, path, latency, space, is_unavailable] : volumes) {
     const std::string name =
         share.empty() ? "the cluster directory" : fmt::format("share {:?}", share);
     const auto add_finding = [&](std::string_view state, const std::string& text, auto remedy) {
@@ -33,6 +33,8 @@ void CheckVolumes(const Configuration& configuration,
                               ToMilliseconds(latency)),
                   "check the storage's load, and this host's connection to it");
     }
+    // `godwit doctor` has its own checks of the directories, which name the cause.
+    if (is_unavailable) findings.push_back({"storage unavailable"});
     // Some FUSE file systems report no size.
     if (!space || space->total_bytes == 0) continue;
     const double percent =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -14,7 +15,7 @@ namespace godwit::daemon {
 
 struct Finding {
   std::string_view health_state;  // Empty for a warning, which leaves the node healthy.
-  inspection::Problem problem;
+  std::optional<inspection::Problem> problem;  // For `godwit doctor`.
 };
 
 void CheckVolumes(const Configuration& configuration,

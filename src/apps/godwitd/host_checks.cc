@@ -46,6 +46,8 @@ std::map<std::string, std::string> ListFixedSettings(const Configuration& config
                                                      identity::Cryptography& cryptography) {
   const node::Options& node = configuration.node;
   std::error_code ignored_error;
+  auto additional_ports = configuration.smb_ports;
+  additional_ports.erase(node.smb.port.value_or(0));
   std::map<std::string, std::string> settings = {
       {"the program version", GODWIT_VERSION},
       {kNodeListKey, fmt::to_string(fmt::join(node.membership.node_ids, ","))},
@@ -53,7 +55,10 @@ std::map<std::string, std::string> ListFixedSettings(const Configuration& config
        std::filesystem::weakly_canonical(node.membership.cluster_directory, ignored_error)},
       {"cluster.secret_file", ComputeDigest(cryptography, "")},
       {"records.pipeline_depth", fmt::to_string(node.records.pipeline_depth)},
-      {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""}};
+      {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""},
+      {"smb.additional_port", fmt::to_string(fmt::join(additional_ports, ""))},
+      {"smb.leases", fmt::to_string(configuration.smb.has_leases)},
+      {"smb.snapshot_directory", node.files.snapshot_directory}};
   for (const NodeId id : node.membership.node_ids) {
     settings[GetNodeKey(id)] = DescribeNode(configuration, id);
   }

@@ -81,8 +81,9 @@ Task<proto::NodeDiagnosis> Monitoring::DiagnoseHost() {
   proto::NodeDiagnosis diagnosis =
       host_checks_.DiagnoseHost(sources_.connections.GetConnectionCount());
   for (Finding& finding : co_await FindConditions()) {
+    if (!finding.problem) continue;
     *(finding.health_state.empty() ? diagnosis.add_warnings() : diagnosis.add_problems()) =
-        std::move(finding.problem);
+        *std::move(finding.problem);
   }
   co_return diagnosis;
 }

@@ -331,11 +331,19 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> WriteExtendedAttribute(Descriptor directory, const std::string& name,
                                         const char* key, std::string_view value) override {
     const std::string path = GetProcPath(directory, name);
-    const auto write = [&] {
+    const auto write_with_flags = [&](int flags) {
       return RunWrite([&] {
         return (name.empty() ? setxattr : lsetxattr)(path.c_str(), key, value.data(), value.size(),
-                                                     0);
+                                                     flags);
       });
+    };
+    // Without XATTR_REPLACE, CephFS counts the old value against its limit too.
+    const auto write = [&] {
+      const auto result = write_with_flags(0);
+      if (result == 0 || errno != ENOSPC) return result;
+      const auto replaced = write_with_flags(XATTR_REPLACE);
+      if (replaced != 0 && errno == ENODATA) errno = ENOSPC;
+      return replaced;
     };
     // The daemon stores streams and permissions for users.
     const bool has_reserve = HasRootReserve({.type = GetMountType(directory)});

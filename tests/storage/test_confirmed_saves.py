@@ -195,11 +195,16 @@ def test_remount_fails_no_handle_whose_writes_are_synced(fuse_support, tmp_path,
 
 def test_flush_of_a_directory_syncs_it(network_share, connect):
     cluster, storage = network_share
-    (storage.mount_point / "cad/directory").mkdir()
+    connect(cluster, 0).mkdir("cad", "directory")
     with (storage.add_rule("fsyncdir", path="cad/directory") as rule,
-          connect(cluster).open("cad", "directory", "rw", "rwd", directory=True) as directory):
+          connect(cluster, 0).open("cad", "directory", "rw", "rwd", directory=True) as directory):
         directory.flush()
         assert len(rule.get_calls()) == 1
+
+
+def test_flush_of_a_local_directory_succeeds(shared_session, test_directory):
+    with shared_session.open("data", test_directory, "rw", "rwd", directory=True) as directory:
+        directory.flush()
 
 
 def test_extension_of_a_shared_file_survives_its_host(start_ceph_cluster, ceph, connect):

@@ -74,3 +74,16 @@ def test_a_full_pool_loses_no_data_that_was_confirmed(
         ceph.mount_client("reader", mount_point)
         (path,) = mount_point.glob("*/data/file")
         assert path.read_bytes().count(b"x") >= block_count * len(block)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a direct write does not update the cache of the same ceph-fuse")
+def test_a_program_that_reads_through_a_nodes_mount_sees_its_writes(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(1)
+    session, path = connect(cluster), cluster.share_directory / "file"
+    with session.open("data", "file", "w", "", "create") as file:
+        file.write(0, b"old")
+    path.read_bytes()
+    with session.open("data", "file", "rw", "rw") as file:
+        file.write(0, b"new")
+    assert path.read_bytes() == b"new"

@@ -80,7 +80,7 @@ class EntryWriter {
     output_.resize(offset + layout_.name_offset);
     std::fill(output_.begin() + zeros_offset, output_.end(), '\0');
     if (layout_.file_id_offset)
-      StoreStructure(output_, offset + *layout_.file_id_offset, Le64(info.inode));
+      StoreStructure(output_, offset + *layout_.file_id_offset, Le64(info.file_id));
     output_.append(encoded_name);
     return true;
   }

@@ -177,8 +177,8 @@ void LimitReplayedGrant(const std::optional<records::LeaseRequest>& request,
 void AppendDiskId(const Exchange& exchange, CreateContextWriter& writer) {
   const auto handle = exchange.GetHandleInfo();
   if (!handle) return;
-  const records::RecordKey key = handle->key;
-  writer.AppendContext("QFid", GetBytes(DiskIdContext{key.inode, key.file_system_id}));
+  writer.AppendContext("QFid",
+                       GetBytes(DiskIdContext{handle->file_id, handle->key.file_system_id}));
 }
 
 // Closes the chain's handle if that fails.

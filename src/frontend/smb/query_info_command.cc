@@ -70,7 +70,7 @@ AllInformation DescribeFile(const files::FileInfo& file, const files::HandleInfo
                        .link_count = file.link_count - (has_pending_link ? 1 : 0),
                        .is_delete_pending = handle.is_delete_pending,
                        .is_directory = file.is_directory},
-          .inode = file.inode,
+          .inode = file.file_id,
           .access = ToInteger(handle.access),
           .position = position,
           .mode = (handle.is_write_through ? CreateRequest::kWriteThrough : 0) |
@@ -117,7 +117,7 @@ Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
     case kInternal:
       co_return EncodeInformation(all.inode);
     case kId:
-      co_return EncodeInformation(IdInformation{handle->key.file_system_id, {file->inode, 0}});
+      co_return EncodeInformation(IdInformation{handle->key.file_system_id, {file->file_id, 0}});
     case kAccess:
       co_return EncodeInformation(all.access);
     case kPosition:

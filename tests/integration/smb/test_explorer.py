@@ -13,6 +13,8 @@ FILE_SYSTEM_INFO, SECURITY_INFO = 2, 3
 # Persistent ACLs, sparse files, object IDs, named streams and extended attributes.
 EXPECTED_FEATURES = 0x8 | 0x40 | 0x10000 | 0x40000 | 0x800000
 
+INTERNAL_CLASS = 6
+
 
 def query_directory(client, file_id, pattern):
     """Asks for FileIdBothDirectoryInformation."""
@@ -27,7 +29,8 @@ def test_browse(cluster, connect_smb, test_directory):
     inode = (cluster.share_directory / test_directory).stat().st_ino
     assert status == Status.SUCCESS
     assert contexts["MxAc"] == struct.pack("<II", 0, 0x1F01FF)
-    assert contexts["QFid"][:8] == struct.pack("<Q", inode) and len(contexts["QFid"]) == 32
+    assert contexts["QFid"][:4] == struct.pack("<Q", inode)[:4] and len(contexts["QFid"]) == 32
+    assert contexts["QFid"][:8] == client.query_info(file_id, INTERNAL_CLASS)
     status, _, _ = client.create_file(f"{test_directory}/desktop.ini", 0x120089, 7)
     assert status == Status.OBJECT_NAME_NOT_FOUND
     assert query_directory(client, file_id, "*").status == Status.SUCCESS

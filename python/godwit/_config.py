@@ -1,5 +1,6 @@
 """Reads client.toml."""
 
+import contextlib
 import dataclasses
 import functools
 import ssl
@@ -17,11 +18,18 @@ _Value = TypeVar("_Value")
 class Config:
     user: str
     password: str = dataclasses.field(repr=False)
+    ca_path: Path
     tls_context: ssl.SSLContext
     server_name: str
     public_addresses: list[Address]
     node_addresses: dict[int, Address]
     kerberos_host: str = ""  # Unless it is empty, a ticket replaces the user and password.
+
+    def reload_tls_context(self) -> ssl.SSLContext:
+        """Returns a context for the present content of `ca_path`, or else its last valid one."""
+        with contextlib.suppress(ValueError):
+            self.tls_context = _get_tls_context(self.ca_path)
+        return self.tls_context
 
     def get_all_addresses(self) -> list[Address]:
         return list(dict.fromkeys([*self.public_addresses, *self.node_addresses.values()]))
@@ -46,11 +54,15 @@ def _parse_config(table: dict[str, Any], directory: Path) -> Config:
     kerberos_host = _take_value(table, "kerberos_host", str, "")
     if kerberos_host and ("user" in table or "password" in table):
         raise ValueError("expected either 'kerberos_host', or 'user' and 'password'")
+    user = "" if kerberos_host else _take_value(table, "user", str)
+    password = "" if kerberos_host else _take_value(table, "password", str)
+    ca_path = (directory / _take_value(table, "ca_file", str)).absolute()
     config = Config(
-        user="" if kerberos_host else _take_value(table, "user", str),
-        password="" if kerberos_host else _take_value(table, "password", str),
+        user=user,
+        password=password,
         kerberos_host=kerberos_host,
-        tls_context=_get_tls_context(directory / _take_value(table, "ca_file", str)),
+        ca_path=ca_path,
+        tls_context=_get_tls_context(ca_path),
         server_name=_take_value(table, "server_name", str, "godwit"),
         public_addresses=list(map(parse_address, _take_value(table, "public_addresses", list, []))),
         node_addresses=dict(map(_parse_node, _take_value(table, "nodes", list, []))),

@@ -33,7 +33,7 @@ class Connection:
         self._output: collections.deque[memoryview] = collections.deque()
         self._tls_input = ssl.MemoryBIO()
         self._tls_output = ssl.MemoryBIO()
-        self._tls = config.tls_context.wrap_bio(
+        self._tls = config.reload_tls_context().wrap_bio(
             self._tls_input, self._tls_output, server_hostname=config.server_name
         )
         self._probe_listener: socket.socket | None = None

@@ -1,9 +1,21 @@
 #include "client/configuration.h"
 
+#include <fstream>
+#include <mutex>
+#include <sstream>
+
 #include "platform/host/setting.h"
 #include "platform/tls/certificates.h"
 
 namespace godwit::client {
+
+struct AuthorityFile {
+  std::filesystem::path path;  // Absolute.
+  std::string server_name;
+  std::mutex mutex;
+  std::string loaded_content;
+};
+
 namespace {
 
 using platform::Setting;
@@ -14,7 +26,26 @@ platform::Endpoint ResolveAddress(const Setting& setting) {
   return endpoint.value_or(platform::Endpoint());
 }
 
+// Returns "" if the file cannot be read.
+std::string ReadContent(const std::filesystem::path& path) {
+  std::ostringstream content;
+  content << std::ifstream(path).rdbuf();
+  return std::move(content).str();
+}
+
 }  // namespace
+
+void ReloadAuthority(const Configuration& configuration) {
+  if (!configuration.authority_file) return;
+  AuthorityFile& file = *configuration.authority_file;
+  const std::scoped_lock lock(file.mutex);
+  std::string content = ReadContent(file.path);
+  if (content == file.loaded_content) return;
+  const auto tls = platform::TlsContext::CreateForClient(file.path, file.server_name);
+  if (!tls) return;
+  configuration.tls.ReplaceWith(*tls);
+  file.loaded_content = std::move(content);
+}
 
 Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path& path) {
   auto file = platform::SettingsFile::Parse(path);
@@ -47,9 +78,14 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   const std::string server_name = name.IsPresent() ? name.GetString() : platform::kClusterDnsName;
   if (const auto checked = file->CheckSettings(); !checked) return Fail(checked.error());
 
+  const auto authority_file = std::make_shared<AuthorityFile>();
+  authority_file->path = std::filesystem::absolute(ca_file);
+  authority_file->server_name = server_name;
+  authority_file->loaded_content = ReadContent(ca_file);
   const auto tls = platform::TlsContext::CreateForClient(ca_file, server_name);
   if (!tls) return Fail(tls.error());
-  return Configuration{user, password, *tls, public_addresses, node_addresses, kerberos_host};
+  return Configuration{user,           password,      *tls,          public_addresses,
+                       node_addresses, kerberos_host, authority_file};
 }
 
 }  // namespace godwit::client

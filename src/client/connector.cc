@@ -104,6 +104,7 @@ void Connector::AttemptSequence::ScheduleAttempt(Duration delay) {
 
 void Connector::AttemptSequence::StartAttempt() {
   has_started_ = true;
+  ReloadAuthority(connector_.configuration_);
   channel_ = std::make_unique<Channel>(
       connector_.loop_, connector_.configuration_.tls,
       IsPreferred() ? *connector_.options_.preferred_address : connector_.SelectOtherAddress(),

@@ -16,7 +16,8 @@ namespace godwit::handover {
 
 using Message = proto::handover::HandoverMessage;
 
-// Each node's fixed host:port for native clients.
+// Each node's fixed host:port for native clients. A node's announcement replaces the configured
+// one.
 using ClientAddresses = std::map<NodeId, std::string>;
 
 // What the parts of the HandoverService share. Only that class modifies it.

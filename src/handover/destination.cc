@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "effects/concurrent_tasks.h"
+
 namespace godwit::handover {
 
 void Destination::HandleView() {
@@ -33,17 +35,22 @@ void Destination::HandleMessage(NodeId sender, const Message& message) {
 Task<> Destination::PrepareTransfer(NodeId source) {
   const std::weak_ptr<Transfer> transfer = transfers_.at(source);
   auto received_sessions = std::move(transfers_.at(source)->received_sessions);
-  std::map<std::uint64_t, sessions::SessionCopy> copies;
+  // In sequence, the storage calls of many sessions could exceed the source's timeout.
+  std::vector<Task<std::optional<sessions::SessionCopy>>> preparations;
+  preparations.reserve(received_sessions.size());
+  for (auto& [id, state] : received_sessions) {
+    preparations.push_back(context_.transfer.PrepareImport(std::move(state)));
+  }
+  auto copies = co_await RunConcurrently(context_.scheduler, std::move(preparations));
+  if (transfer.expired()) co_return;
   Message response;
   Message::SessionIds& accepted = *response.mutable_prepared();
-  for (auto& [id, state] : received_sessions) {
-    auto copy = co_await context_.transfer.PrepareImport(std::move(state));
-    if (transfer.expired()) co_return;
+  for (std::optional<sessions::SessionCopy>& copy : copies) {
     if (!copy) continue;
-    copies.emplace(id, std::move(*copy));
+    const std::uint64_t id = copy->state.id();
+    transfer.lock()->prepared_sessions.emplace(id, std::move(*copy));
     accepted.add_ids(id);
   }
-  transfer.lock()->prepared_sessions = std::move(copies);
   context_.SendMessage(source, transfer.lock()->id, std::move(response));
   context_.counters.Increment("handover.prepared");
 }

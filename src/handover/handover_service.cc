@@ -20,6 +20,10 @@ constexpr std::size_t kRoundHandleCount = 1024;
 // that the failback finds no backlog.
 constexpr int kFailbackDelayFactor = 10;
 constexpr Duration kMaxFailbackDelay = 500ms;
+// A forced drain closes handles only after this time, in which a volume can return, and only after
+// so many nodes, or all, have refused their session. It is half of a stop's timeout.
+constexpr Duration kForcedCloseDelay = 15s;
+constexpr std::size_t kMinRefusalCount = 3;
 
 }  // namespace
 
@@ -31,6 +35,7 @@ HandoverService::HandoverService(Dependencies dependencies, ClientAddresses clie
       placement_(context_, dependencies_.addresses),
       source_(context_),
       destination_(context_),
+      root_checker_(context_),
       poll_timer_(context_.scheduler) {}
 
 void HandoverService::HandleView(const cluster_log::View& view) {
@@ -41,10 +46,12 @@ void HandoverService::HandleView(const cluster_log::View& view) {
     for (const Member node : *nodes) {
       if (!view.HasMember(node) && std::ranges::count(view.evicted, node) == 0) {
         EraseMovedSessions(node.id);
+        std::erase_if(yielded_sessions_,
+                      [&](const auto& entry) { return entry.second == node.id; });
       }
     }
   }
-  context_.view = view;
+  AnnounceClientAddress(std::exchange(context_.view, view).members);
   placement_.HandleView();
   destination_.HandleView();
   source_.HandleView();
@@ -72,11 +79,18 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
     }
     for (const std::uint64_t id : message.moved_sessions().ids()) {
       moved_sessions_[sessions::SessionId{id}] = sender;
+      yielded_sessions_.erase(sessions::SessionId{id});
+    }
+  } else if (message.has_yielded_sessions()) {
+    const auto destination = static_cast<NodeId>(message.yielded_sessions().destination_id());
+    if (!context_.IsLive(destination)) return;
+    for (const std::uint64_t id : message.yielded_sessions().ids()) {
+      yielded_sessions_[sessions::SessionId{id}] = destination;
     }
   } else if (message.has_probe()) {
-    Message answer;
-    answer.mutable_probe_answer();
-    context_.SendMessage(sender, message.transfer_id(), std::move(answer));
+    root_checker_.HandleProbe(sender, message);
+  } else if (message.has_client_address()) {
+    context_.client_addresses[sender] = message.client_address();
   } else if (message.has_probe_answer() || message.has_prepared() || message.has_is_imported() ||
              message.has_adopted()) {
     source_.HandleMessage(sender, message);
@@ -85,12 +99,30 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
   }
 }
 
+// A node that has not restarted since can have an earlier address of this one.
+void HandoverService::AnnounceClientAddress(const std::vector<Member>& previous_members) {
+  Message message;
+  message.set_client_address(context_.GetClientAddress(context_.self.id));
+  for (const Member member : context_.view.members) {
+    if (member != context_.self && std::ranges::count(previous_members, member) == 0) {
+      context_.SendMessage(member.id, /*transfer_id=*/0, message);
+    }
+  }
+}
+
 // The announcement precedes this node's report, so every member has it before its recovery ends.
 void HandoverService::AnnounceMovedSessions() {
   // A moving session is its source's until the yield, and then its destination's. An announcement
   // by the other node could arrive last, and would send the client to a node without the session.
-  std::set<sessions::SessionId> foreign_ids = source_.ListYieldedSessions();
-  foreign_ids.merge(destination_.ListUnyieldedSessions());
+  std::set<sessions::SessionId> foreign_ids = destination_.ListUnyieldedSessions();
+  for (auto& [destination, ids] : source_.ListYieldedSessions()) {
+    Message yield;
+    yield.mutable_yielded_sessions()->set_destination_id(ToInteger(destination));
+    for (const sessions::SessionId id : ids)
+      yield.mutable_yielded_sessions()->add_ids(ToInteger(id));
+    context_.BroadcastMessage(yield);
+    foreign_ids.merge(ids);
+  }
   Message message;
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     if (!session.IsMoveUnconfirmed() || foreign_ids.contains(session.GetId())) return;
@@ -148,6 +180,7 @@ void HandoverService::EraseMovedSessions(NodeId host) {
 std::optional<NodeId> HandoverService::FindMovedSession(sessions::SessionId id) const {
   const auto entry = moved_sessions_.find(id);
   if (entry != moved_sessions_.end()) return entry->second;
+  if (yielded_sessions_.contains(id)) return yielded_sessions_.at(id);
   // A node that joined beside an unfenced one lacks its announcement, so any session may be there.
   if (context_.settled_generation != Generation{} || context_.view.evicted.empty()) {
     return std::nullopt;
@@ -166,7 +199,10 @@ Task<> HandoverService::RunMoves() {
     is_idle = false;
     if (!context_.buckets.IsActivated()) continue;  // An adoption could wait for a takeover.
     RequestOwnMode();
-    if (IsForced()) {
+    if (!IsForced()) {
+      force_start_time_.reset();
+    } else {
+      force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
       for (const SessionPointer& session : dependencies_.sessions.ListSessions()) {
         if (!session->GetAttachment().is_transferable) tasks_.Spawn(CloseSession(session));
       }
@@ -176,7 +212,7 @@ Task<> HandoverService::RunMoves() {
     const bool is_early = join_start_time_ || context_.scheduler.GetTime() < failback_time_;
     if (moves.empty() || (placement_.IsServing() && is_early)) {
       planned_counts_.clear();
-      source_.ClearFailureCounts();
+      source_.ClearFailures();
       continue;
     }
     if (!co_await ExecuteMoves(std::move(moves))) {
@@ -205,19 +241,38 @@ Moves HandoverService::PlanMoves() {
     const bool is_spread =
         destination != session->GetHomeNode() && planned_counts_[destination]++ >= kSpreadThreshold;
     handle_count += session->GetHandleCount();
-    moves[is_spread ? *placement_.SelectServingPeer(ToInteger(session->GetId())) : destination]
-        .emplace_back(session);
+    const NodeId preferred =
+        is_spread ? *placement_.SelectServingPeer(ToInteger(session->GetId())) : destination;
+    moves[AvoidRefusingNodes(*session, preferred)].emplace_back(session);
   }
   return moves;
 }
 
+// The nodes that have not refused the session come first, and then each is tried again in turn.
+NodeId HandoverService::AvoidRefusingNodes(const Session& session, NodeId preferred) {
+  const Refusals* refusals = source_.FindRefusals(session);
+  if (placement_.IsServing() || refusals == nullptr || !refusals->contains(preferred)) {
+    return preferred;
+  }
+  std::vector<NodeId> peers = placement_.ListServingPeers();
+  const auto offset = static_cast<std::ptrdiff_t>(ToInteger(session.GetId()) % peers.size());
+  std::ranges::rotate(peers, peers.begin() + offset);
+  return std::ranges::min(peers, {}, [refusals](NodeId peer) {
+    return refusals->contains(peer) ? refusals->at(peer).transfer_id : 0;
+  });
+}
+
 Task<bool> HandoverService::ExecuteMoves(Moves moves) {
   for (const SessionPointer& session : co_await source_.MoveSessions(moves)) {
-    context_.logger.warn(
-        "cannot hand over the session of user={:?} client={}: it is too large, or its "
-        "destination cannot open a share",
-        session->GetUser().name, session->GetAttachment().client_address);
+    context_.logger.warn("cannot hand over the session of user={:?} client={}: it is too large",
+                         session->GetUser().name, session->GetAttachment().client_address);
     if (IsForced()) tasks_.Spawn(CloseSession(session));
+  }
+  if (IsForced() && force_start_time_ &&
+      context_.scheduler.GetTime() >= *force_start_time_ + kForcedCloseDelay) {
+    for (const auto& [destination, sessions] : moves) {
+      for (const SessionPointer& session : sessions) CloseRefusedHandles(session);
+    }
   }
   co_return std::ranges::all_of(moves, [](const auto& entry) {
     return std::ranges::all_of(entry.second, &Session::HasEnded);
@@ -229,14 +284,45 @@ bool HandoverService::IsForced() const {
          (is_stopping_ || context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce);
 }
 
+void HandoverService::CloseRefusedHandles(const SessionPointer& session) {
+  Refusals* refusals = source_.FindRefusals(*session);
+  if (refusals == nullptr || session->HasEnded()) return;
+  const std::vector<NodeId> peers = placement_.ListServingPeers();
+  std::erase_if(*refusals,
+                [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
+  if (refusals->empty() || refusals->size() < std::min(peers.size(), kMinRefusalCount)) return;
+  // Without its refusal, the node that lacks the fewest roots is a destination again.
+  const auto entry = std::ranges::min_element(
+      *refusals, {}, [](const auto& refusal) { return refusal.second.roots.size(); });
+  const std::set<sessions::RootKey> roots = refusals->extract(entry).mapped().roots;
+  std::vector<sessions::HandleId> handle_ids = session->ListHandleIds();
+  std::erase_if(handle_ids, [&](sessions::HandleId id) {
+    const auto& options = files::HandleTransfer::GetTreeOptions(*session->FindHandle(id));
+    return !roots.contains(sessions::GetRootKey(options));
+  });
+  if (handle_ids.empty()) return;
+  // A client learns of its session's end at once, but of a handle's only at its next use.
+  if (handle_ids.size() == session->GetHandleCount()) return tasks_.Spawn(CloseSession(session));
+  context_.logger.warn("closing handles that cannot be handed over: user={:?} client={} count={}",
+                       session->GetUser().name, session->GetAttachment().client_address,
+                       handle_ids.size());
+  for (const sessions::HandleId id : handle_ids) tasks_.Spawn(CloseHandle(session, id));
+}
+
+Task<> HandoverService::CloseHandle(SessionPointer session, sessions::HandleId handle_id) {
+  ++close_count_;
+  std::ignore = co_await session->ForceClose(handle_id);
+  --close_count_;
+}
+
 Task<> HandoverService::CloseSession(SessionPointer session) {
   context_.logger.warn("closing a session that cannot be handed over: user={:?} client={}",
                        session->GetUser().name, session->GetAttachment().client_address);
   context_.counters.Increment("handover.closed_sessions");
-  ++closing_session_count_;
+  ++close_count_;
   std::ignore = co_await dependencies_.sessions.ForceCloseSession(session->GetId(),
                                                                   sessions::DurableHandles::kKeep);
-  --closing_session_count_;
+  --close_count_;
 }
 
 // A mode that an administrator has set takes precedence.
@@ -252,7 +338,7 @@ void HandoverService::RequestOwnMode() {
 bool HandoverService::ReportProgress(bool has_sessions_to_move) {
   const bool is_idle =
       !has_sessions_to_move && !placement_.HasLeavingAddress() && dependencies_.addresses.IsIdle();
-  const bool is_vacant = dependencies_.sessions.GetSessionCount() + closing_session_count_ == 0 &&
+  const bool is_vacant = dependencies_.sessions.GetSessionCount() + close_count_ == 0 &&
                          dependencies_.addresses.ListAddresses(context_.self.id).empty();
   dependencies_.set_move_progress({is_idle ? context_.view.generation : Generation{}, is_vacant});
 

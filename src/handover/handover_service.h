@@ -7,6 +7,7 @@
 
 #include "handover/destination.h"
 #include "handover/placement.h"
+#include "handover/root_checker.h"
 #include "handover/source.h"
 #include "membership/cluster_status.h"
 
@@ -57,13 +58,19 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
  private:
   Task<> RunMoves();
   Moves PlanMoves();
+  // Returns `preferred`, or another node if that has refused a session that must leave this one.
+  NodeId AvoidRefusingNodes(const sessions::Session& session, NodeId preferred);
   // Returns true if every session has moved.
   Task<bool> ExecuteMoves(Moves moves);
   bool IsForced() const;
+  // Closes the handles that keep other nodes from accepting the session.
+  void CloseRefusedHandles(const sessions::SessionPointer& session);
+  Task<> CloseHandle(sessions::SessionPointer session, sessions::HandleId handle_id);
   Task<> CloseSession(sessions::SessionPointer session);
   void RequestOwnMode();
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);
+  void AnnounceClientAddress(const std::vector<Member>& previous_members);
   void AnnounceMovedSessions();
   void EraseMovedSessions(NodeId host);
 
@@ -72,15 +79,19 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   Placement placement_;
   Source source_;
   Destination destination_;
+  RootChecker root_checker_;
   std::map<NodeId, std::size_t> planned_counts_;  // Of sessions, since this node was last idle.
   boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // As announced.
+  // As announced by their sources, for a destination that is silent before its own announcement.
+  std::map<sessions::SessionId, NodeId> yielded_sessions_;
   std::map<NodeId, Generation> announcement_generations_;
   std::optional<Time> join_start_time_;  // Until the thaw.
   Time failback_time_ = Time::min();
+  std::optional<Time> force_start_time_;  // While IsForced.
   bool is_healthy_ = true;
   bool is_stopping_ = false;
   Callback stop_completion_;
-  std::size_t closing_session_count_ = 0;
+  std::size_t close_count_ = 0;  // Of sessions and handles, in progress.
   PollTimer poll_timer_;
   TaskScope tasks_;
 };

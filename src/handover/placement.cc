@@ -56,10 +56,15 @@ std::optional<NodeId> Placement::FindDestination(NodeId home, std::string_view s
 }
 
 std::optional<NodeId> Placement::SelectServingPeer(std::uint64_t hash) const {
-  std::vector<NodeId> peers;
-  std::ranges::remove_copy(serving_nodes_, std::back_inserter(peers), context_.self.id);
+  const std::vector<NodeId> peers = ListServingPeers();
   if (peers.empty()) return std::nullopt;
   return peers[hash % peers.size()];
+}
+
+std::vector<NodeId> Placement::ListServingPeers() const {
+  std::vector<NodeId> peers;
+  std::ranges::remove_copy(serving_nodes_, std::back_inserter(peers), context_.self.id);
+  return peers;
 }
 
 }  // namespace godwit::handover

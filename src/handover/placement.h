@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "addresses/address_service.h"
 #include "handover/context.h"
@@ -36,6 +37,7 @@ class Placement {
   std::optional<NodeId> FindDestination(NodeId home, std::string_view server_address,
                                         std::uint64_t hash) const;
   std::optional<NodeId> SelectServingPeer(std::uint64_t hash) const;
+  std::vector<NodeId> ListServingPeers() const;
 
  private:
   const Context& context_;

@@ -1,6 +1,7 @@
 #include "handover/source.h"
 
 #include <algorithm>
+#include <limits>
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
@@ -8,8 +9,12 @@ namespace godwit::handover {
 namespace {
 
 using sessions::SessionPointer;
+using sessions::SessionTransfer;
 
-constexpr Duration kProbeTimeout = 1s;
+// For a destination to open a share root. It doubles with each failure of a session.
+constexpr Duration kFirstRootTimeout = 1s;
+constexpr int kMaxRootDoublingCount = 2;
+constexpr Duration kProbeTimeout = 500ms;  // In addition to that.
 
 constexpr Duration kQuiescePollInterval = 1ms;
 // Doubles with each failure of a session, so that slow requests do not prevent its move. An idle
@@ -18,6 +23,12 @@ constexpr Duration kFirstQuiesceTimeout = 500ms;
 constexpr int kMaxDoublingCount = 5;
 
 constexpr Duration kCommitTimeout = 5s;
+
+std::set<sessions::RootKey> ListRootKeys(const sessions::Session& session) {
+  std::set<sessions::RootKey> keys;
+  for (const auto& [key, root] : SessionTransfer::ExportRoots(session)) keys.insert(key);
+  return keys;
+}
 
 }  // namespace
 
@@ -38,24 +49,67 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
     }
   }
   co_await WaitForDecisions();
-  for (const SessionPointer& session : refused_sessions_) ++failure_counts_[session->GetId()];
-  co_return std::exchange(refused_sessions_, {});
+  for (const SessionPointer& session : oversized_sessions_) ++failure_counts_[session->GetId()];
+  co_return std::exchange(oversized_sessions_, {});
 }
 
-Task<bool> Source::ProbeDestinations(const Moves& moves) {
-  Message probe;
-  probe.mutable_probe();
-  probed_nodes_.clear();
+Task<bool> Source::ProbeDestinations(Moves& moves) {
+  const Duration root_timeout =
+      kFirstRootTimeout * (1 << std::min(GetMinFailureCount(moves), kMaxRootDoublingCount));
+  probes_.clear();
   for (const auto& [destination, sessions] : moves) {
-    probed_nodes_.insert(destination);
-    context_.SendMessage(destination, transfer_id_, probe);
+    std::map<sessions::RootKey, proto::handover::TreeOptions> roots;
+    for (const SessionPointer& session : sessions) {
+      roots.merge(SessionTransfer::ExportRoots(*session));
+    }
+    Probe& probe = probes_[destination];
+    Message message;
+    message.mutable_probe()->set_timeout(root_timeout.count());
+    for (auto& [key, root] : roots) {
+      probe.roots.push_back(key);
+      *message.mutable_probe()->add_roots() = std::move(root);
+    }
+    context_.SendMessage(destination, transfer_id_, std::move(message));
   }
-  const Time deadline = context_.scheduler.GetTime() + kProbeTimeout;
-  while (!probed_nodes_.empty() && context_.scheduler.GetTime() < deadline) {
+  const auto are_all_answered = [this] {
+    return std::ranges::all_of(
+        probes_, [](const auto& entry) { return entry.second.unavailable_roots.has_value(); });
+  };
+  const Time deadline = context_.scheduler.GetTime() + root_timeout + kProbeTimeout;
+  while (!are_all_answered() && context_.scheduler.GetTime() < deadline) {
     co_await poll_timer_.WaitFor(deadline - context_.scheduler.GetTime());
   }
-  if (!probed_nodes_.empty()) context_.counters.Increment("handover.postponed");
-  co_return probed_nodes_.empty() && context_.buckets.IsActivated();
+  if (!are_all_answered()) {
+    context_.counters.Increment("handover.postponed");
+    co_return false;
+  }
+  for (auto& [destination, sessions] : moves) {
+    const std::set<sessions::RootKey>& unavailable = *probes_.at(destination).unavailable_roots;
+    if (unavailable.empty()) continue;
+    std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
+      std::set<sessions::RootKey> roots = ListRootKeys(*session);
+      std::erase_if(roots,
+                    [&](const sessions::RootKey& key) { return !unavailable.contains(key); });
+      if (roots.empty()) return false;
+      RecordRefusal(*session, node, std::move(roots));
+      return true;
+    });
+  }
+  co_return context_.buckets.IsActivated();
+}
+
+void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
+                           std::set<sessions::RootKey> roots) {
+  ++failure_counts_[session.GetId()];
+  context_.counters.Increment("handover.refused");
+  Refusals& refusals = refusals_[session.GetId()];
+  if (!refusals.contains(destination) && !roots.empty()) {
+    context_.logger.warn(
+        "cannot hand over the session of user={:?} client={}: destination={} cannot open path={:?}",
+        session.GetUser().name, session.GetAttachment().client_address, destination,
+        std::get<std::string>(*roots.begin()));
+  }
+  refusals[destination] = {transfer_id_, std::move(roots)};
 }
 
 Task<> Source::QuiesceSessions(Moves& moves) {
@@ -66,10 +120,7 @@ Task<> Source::QuiesceSessions(Moves& moves) {
   for (const SessionPointer& session : busy_sessions) context_.transfer.SetQuiesced(*session, true);
   context_.counters.Increment("handover.quiesced");
 
-  int doubling_count = kMaxDoublingCount;
-  for (const SessionPointer& session : busy_sessions) {
-    doubling_count = std::min(doubling_count, GetFailureCount(*session));
-  }
+  const int doubling_count = std::min(GetMinFailureCount(moves), kMaxDoublingCount);
   const Time start_time = context_.scheduler.GetTime();
   Time deadline = start_time + kFirstQuiesceTimeout * (1 << doubling_count);
   while (!busy_sessions.empty() && context_.scheduler.GetTime() < deadline) {
@@ -98,7 +149,7 @@ void Source::LimitTransferSize(SessionList& sessions) {
       total_size += size;
       return false;
     }
-    if (size > max_size) refused_sessions_.push_back(session);
+    if (size > max_size) oversized_sessions_.push_back(session);
     context_.transfer.SetQuiesced(*session, false);
     return true;
   });
@@ -143,7 +194,12 @@ void Source::HandleView() {
 
 void Source::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_probe_answer()) {
-    if (message.transfer_id() == transfer_id_) probed_nodes_.erase(sender);
+    if (message.transfer_id() != transfer_id_) return;
+    Probe& probe = probes_.at(sender);
+    probe.unavailable_roots.emplace();
+    for (const std::uint32_t index : message.probe_answer().unavailable_root_indexes()) {
+      probe.unavailable_roots->insert(probe.roots.at(index));
+    }
     return poll_timer_.Expire();
   }
   if (message.transfer_id() != transfer_id_ || !transfers_.contains(sender)) return;
@@ -164,7 +220,8 @@ void Source::HandlePrepared(NodeId destination, const Message::SessionIds& accep
   const boost::unordered_flat_set<std::uint64_t> ids(accepted.ids().begin(), accepted.ids().end());
   std::erase_if(transfer.sessions, [&](const SessionPointer& session) {
     if (ids.contains(ToInteger(session->GetId()))) return false;
-    context_.transfer.SetQuiesced(*refused_sessions_.emplace_back(session), false);
+    RecordRefusal(*session, destination, ListRootKeys(*session));
+    context_.transfer.SetQuiesced(*session, false);
     return true;
   });
   transfer.sessions.empty() ? AbortTransfer(destination) : CommitTransfer(destination, transfer);
@@ -187,7 +244,7 @@ void Source::YieldSessions(NodeId destination) {
   Transfer& transfer = transfers_.at(destination);
   transfer.state = State::kYielded;
   for (const SessionPointer& session : transfer.sessions) {
-    sessions::SessionTransfer::YieldSession(*session, destination);
+    SessionTransfer::YieldSession(*session, destination);
   }
   Message message;
   message.mutable_adopt();
@@ -200,6 +257,7 @@ void Source::CompleteTransfer(NodeId destination) {
   const std::string address = context_.GetClientAddress(destination);
   for (const SessionPointer& session : sessions) {
     failure_counts_.erase(session->GetId());
+    refusals_.erase(session->GetId());
     context_.transfer.DiscardSession(*session, address);
   }
   Message message;
@@ -222,11 +280,12 @@ void Source::ContinueSessions(const SessionList& sessions) {
   for (const SessionPointer& session : sessions) context_.transfer.SetQuiesced(*session, false);
 }
 
-std::set<sessions::SessionId> Source::ListYieldedSessions() const {
-  std::set<sessions::SessionId> ids;
+std::map<NodeId, std::set<sessions::SessionId>> Source::ListYieldedSessions() const {
+  std::map<NodeId, std::set<sessions::SessionId>> ids;
   for (const auto& [destination, transfer] : transfers_) {
     if (transfer.state != State::kYielded) continue;
-    for (const SessionPointer& session : transfer.sessions) ids.insert(session->GetId());
+    for (const SessionPointer& session : transfer.sessions)
+      ids[destination].insert(session->GetId());
   }
   return ids;
 }
@@ -234,6 +293,20 @@ std::set<sessions::SessionId> Source::ListYieldedSessions() const {
 int Source::GetFailureCount(const sessions::Session& session) const {
   const auto entry = failure_counts_.find(session.GetId());
   return entry == failure_counts_.end() ? 0 : entry->second;
+}
+
+int Source::GetMinFailureCount(const Moves& moves) const {
+  int count = std::numeric_limits<int>::max();
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions)
+      count = std::min(count, GetFailureCount(*session));
+  }
+  return count;
+}
+
+Refusals* Source::FindRefusals(const sessions::Session& session) {
+  const auto entry = refusals_.find(session.GetId());
+  return entry == refusals_.end() ? nullptr : &entry->second;
 }
 
 std::vector<NodeId> Source::ListDestinations() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -12,6 +13,13 @@ namespace godwit::handover {
 using SessionList = std::vector<sessions::SessionPointer>;
 using Moves = std::map<NodeId, SessionList>;  // By destination.
 
+// A destination's latest refusal of a session.
+struct Refusal {
+  std::uint64_t transfer_id = 0;
+  std::set<sessions::RootKey> roots;  // Those that it could not open.
+};
+using Refusals = std::map<NodeId, Refusal>;
+
 // The sending side of transfers.
 //
 // It quiesces sessions and copies them, and the destination imports them. Up to that answer, any
@@ -22,19 +30,25 @@ class Source {
  public:
   explicit Source(Context& context) : context_(context), poll_timer_(context.scheduler) {}
 
-  // Returns the sessions that their destinations refused. They stay and continue, as do those whose
-  // transfer failed or timed out. Requires: no other call is in progress.
+  // Returns the sessions that are too large to move. They stay and continue, as do those that are
+  // refused or whose transfer failed. Requires: no other call is in progress.
   Task<SessionList> MoveSessions(Moves moves);
 
   // Ends the transfers to dead nodes.
   void HandleView();
   void HandleMessage(NodeId sender, const Message& message);
 
-  std::set<sessions::SessionId> ListYieldedSessions() const;
+  // By destination.
+  std::map<NodeId, std::set<sessions::SessionId>> ListYieldedSessions() const;
 
   // Returns how often `session` has stayed because it was busy or refused.
   int GetFailureCount(const sessions::Session& session) const;
-  void ClearFailureCounts() { failure_counts_.clear(); }
+  // Returns null if no destination has refused `session`.
+  Refusals* FindRefusals(const sessions::Session& session);
+  void ClearFailures() {
+    failure_counts_.clear();
+    refusals_.clear();
+  }
 
  private:
   enum class State : std::uint8_t { kCopied, kCommitted, kYielded };
@@ -44,8 +58,16 @@ class Source {
     SessionList sessions;
   };
 
-  // Returns true if every destination answers.
-  Task<bool> ProbeDestinations(const Moves& moves);
+  struct Probe {
+    std::vector<sessions::RootKey> roots;
+    std::optional<std::set<sessions::RootKey>> unavailable_roots;  // Absent until the answer.
+  };
+
+  // Returns true if every destination answers. Removes the sessions that it refuses from `moves`.
+  Task<bool> ProbeDestinations(Moves& moves);
+  void RecordRefusal(const sessions::Session& session, NodeId destination,
+                     std::set<sessions::RootKey> roots);
+  int GetMinFailureCount(const Moves& moves) const;
   // Removes the sessions that do not become idle in time from `moves`.
   Task<> QuiesceSessions(Moves& moves);
   void LimitTransferSize(SessionList& sessions);
@@ -62,8 +84,9 @@ class Source {
   Context& context_;
   std::uint64_t transfer_id_ = 0;  // Of all transfers of the latest MoveSessions call.
   std::map<NodeId, Transfer> transfers_;
-  std::set<NodeId> probed_nodes_;  // Those that have not answered.
-  SessionList refused_sessions_;
+  std::map<NodeId, Probe> probes_;
+  SessionList oversized_sessions_;
+  std::map<sessions::SessionId, Refusals> refusals_;
   std::map<sessions::SessionId, int> failure_counts_;
   PollTimer poll_timer_;
 };

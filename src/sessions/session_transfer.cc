@@ -15,7 +15,7 @@ namespace wire = proto::handover;
 constexpr int kMaxHandlesPerPart = 4096;
 constexpr std::size_t kMaxRangeSize = 46;
 constexpr std::size_t kMaxWaiterSize = 80;  // Without its range.
-// Makes the first use of an imported tree check the user's access.
+// Makes the first use of an imported tree check the user's access, and connect it.
 constexpr std::uint64_t kUnknownPolicyVersion = std::numeric_limits<std::uint64_t>::max();
 
 void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& message) {
@@ -77,6 +77,25 @@ User DecodeUser(const wire::Session& state) {
 
 }  // namespace
 
+RootKey GetRootKey(const files::TreeOptions& options) {
+  return {options.root_path, options.file_system_id, options.volume.id};
+}
+
+RootKey GetRootKey(const wire::TreeOptions& message) {
+  return GetRootKey(DecodeTreeOptions(message));
+}
+
+std::map<RootKey, wire::TreeOptions> SessionTransfer::ExportRoots(const Session& session) {
+  boost::unordered_flat_set<const files::TreeOptions*> known_options;
+  std::map<RootKey, wire::TreeOptions> roots;
+  for (const auto& [id, entry] : session.handles_) {
+    const files::TreeOptions& options = files::HandleTransfer::GetTreeOptions(*entry.handle);
+    if (known_options.insert(&options).second)
+      EncodeTreeOptions(options, roots[GetRootKey(options)]);
+  }
+  return roots;
+}
+
 void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
   manager_.SetQuiesced(session, is_quiesced);
 }
@@ -134,7 +153,6 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
     wire::Session::Tree& tree = *state.add_trees();
     tree.set_id(ToInteger(id));
     tree.set_share(entry.share);
-    tree.set_options_index(get_options_index(entry.tree->options));
   }
   for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
   state.add_resume_tokens(session.resume_token_);
@@ -193,6 +211,10 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
   if (link != nullptr) link->HandleMoved(new_server_address);
 }
 
+Task<bool> SessionTransfer::CanOpenRoot(const wire::TreeOptions& root) {
+  co_return (co_await manager_.context_.files.ConnectTree(DecodeTreeOptions(root))).has_value();
+}
+
 Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session state) {
   SessionCopy copy{.state = std::move(state)};
   // A node that has just joined can lack the user. The listing waits for the latest records.
@@ -232,8 +254,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   session->last_handle_id_ = state.last_handle_id();
   session->replay_log_.ImportState(state.replay_log());
   for (const wire::Session::Tree& tree : state.trees()) {
-    session->trees_[TreeId{tree.id()}] = {tree.share(), copy.trees.at(tree.options_index()),
-                                          kUnknownPolicyVersion};
+    session->trees_[TreeId{tree.id()}] = {tree.share(), nullptr, kUnknownPolicyVersion};
   }
   session->handles_.reserve(state.handles_size());
   for (const wire::Handle& handle : state.handles()) {

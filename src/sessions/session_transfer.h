@@ -1,13 +1,20 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "files/handle_transfer.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::sessions {
+
+// The path, file system ID and volume ID of a share root.
+using RootKey = std::tuple<std::string, std::uint32_t, std::uint64_t>;
+RootKey GetRootKey(const files::TreeOptions& options);
+RootKey GetRootKey(const proto::handover::TreeOptions& message);
 
 // Another node's session, ready to be imported. It holds no claim, so destroying it is an abort.
 struct SessionCopy {
@@ -23,6 +30,8 @@ class SessionTransfer {
 
   // The source's steps, in order.
 
+  // Returns the roots of the session's handles, which a destination must be able to open.
+  static std::map<RootKey, proto::handover::TreeOptions> ExportRoots(const Session& session);
   // A quiesced session starts no request, answers no lock request that waited, and does not end.
   void SetQuiesced(Session& session, bool is_quiesced);
   // Returns true once the quiesced session's requests have ended or are queued for a lock, and its
@@ -42,7 +51,8 @@ class SessionTransfer {
 
   // The destination's steps, in order.
 
-  // Returns nullopt if this node cannot open one of the session's shares.
+  Task<bool> CanOpenRoot(const proto::handover::TreeOptions& root);
+  // Returns nullopt if this node cannot open the root of one of the session's handles.
   Task<std::optional<SessionCopy>> PrepareImport(proto::handover::Session state);
   // Returns false if the session cannot be imported now.
   bool ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update) const;

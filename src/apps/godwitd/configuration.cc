@@ -120,6 +120,7 @@ void ReadPublicAddresses(const Setting& root, Configuration& configuration) {
   addresses::Options& options = configuration.node.addresses;
   options.cluster_directory = configuration.node.membership.cluster_directory;
   const Setting interface = root["public_interface"];
+  configuration.has_public_interface = interface.IsPresent();
   for (const Setting& node : root["nodes"].GetElements()) {
     for (const Setting& setting : node["public_addresses"].GetElements()) {
       auto parsed = ParsePublicAddress(setting.GetString());

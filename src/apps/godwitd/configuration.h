@@ -58,6 +58,7 @@ struct Configuration {
   std::map<NodeId, platform::Endpoint> peer_endpoints;
   std::map<NodeId, platform::Endpoint> control_endpoints;
   std::map<NodeId, platform::Endpoint> client_endpoints;
+  bool has_public_interface = false;
   // Every public address, on this node's public_interface. Empty with the loopback backend.
   std::map<std::string, platform::InterfaceAddress> interface_addresses;
   platform::TlsFiles tls;

@@ -171,7 +171,7 @@ class Daemon {
  private:
   std::unique_ptr<platform::ListeningBackend> CreateAddressBackend(
       const Configuration& configuration) {
-    if (configuration.interface_addresses.empty()) {
+    if (!configuration.has_public_interface) {
       return std::make_unique<platform::ListeningBackend>(record_.events, connection_registry_);
     }
     return std::make_unique<platform::InterfaceBackend>(record_.events, connection_registry_,

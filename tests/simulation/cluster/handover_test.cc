@@ -21,6 +21,7 @@ Scenario CreateScenario() {
   options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
   for (const NodeId id : {kDestination, kSource, kThirdNode, kFourthNode}) {
     options.membership.node_ids.push_back(id);
+    options.client_addresses[id] = fmt::format("node-{}:4455", id);
     options.addresses.home_nodes[fmt::format("192.0.2.{}", id)] = id;
   }
   scenario.max_network_latency = 2ms;
@@ -157,7 +158,23 @@ TEST_F(HandoverTest, DrainMovesNoBucket) {
   simulation_.RunFor(5s);
   EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 0);
   EXPECT_EQ(cluster_.SumCounters()["recovery.queue"], takeover_count);
+  simulation_.RunFor(10s);  // A simulated client can follow after its resume timeout.
   ExpectGrantsInOrder(true);
+}
+
+// A token can name an incarnation that has ended, so only an announcement shows that it is valid.
+TEST_F(HandoverTest, MembersKnowTheDestinationThatIsSilentBeforeItsAnnouncement) {
+  const std::string token =
+      GetDaemon(kSource).GetNode().GetSessionManager().ListSessions().front()->GetResumeToken();
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.yielded"); }));
+  GetDaemon(kDestination).GetProcess().Pause();
+  node::Node& third_node = GetDaemon(kThirdNode).GetNode();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !third_node.GetView().evicted.empty(); }));
+  simulation_.RunFor(20ms);
+  ASSERT_FALSE(third_node.GetView().evicted.empty());
+  EXPECT_EQ(third_node.GetSessionManager().GetRedirectForResume(token), "node-0:4455");
 }
 
 TEST_F(HandoverTest, RequestWhoseReplyIsInFlightKeepsItsPosition) {

@@ -19,6 +19,12 @@ bool HasContradiction(const Acl& dacl) {
   return false;
 }
 
+// An owner can always change the entries, so a group as the owner would give that to its members.
+bool IsUserSid(const Token& token, const Sid& sid) {
+  const TokenOptions& user = token.GetOptions();
+  return sid == user.user_sid || sid == MakeUnixSid({UnixIdType::kUser, user.uid});
+}
+
 }  // namespace
 
 Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file) {
@@ -92,7 +98,7 @@ Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor cu
   const SecurityDescriptor& values = update.values;
   if (HasAny(update.parts, DescriptorParts::kOwner) && values.owner != current.owner) {
     if (!values.owner) return Fail(Status::kInvalidParameter);
-    if (!token.HasSid(*values.owner) && !token.GetOptions().is_administrator) {
+    if (!IsUserSid(token, *values.owner) && !token.GetOptions().is_administrator) {
       return Fail(Status::kInvalidOwner);
     }
     current.owner = values.owner;

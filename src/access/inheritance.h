@@ -28,9 +28,9 @@ Result<SecurityDescriptor> BuildNewDescriptor(const Token& token, const Security
                                               NewFile file, const DescriptorUpdate& requested);
 
 // Returns `current` with the owner, group and DACL of `update`. Fails with kInvalidOwner if the
-// owner changes to a SID that `token` lacks, unless that is an administrator's; with kAccessDenied,
-// as Samba does, if an entry denies exactly what an earlier one allows; and with kInvalidParameter
-// if an owner or group is missing, or the result cannot be encoded.
+// owner changes to another SID than the user's, unless that is an administrator; with
+// kAccessDenied, as Samba does, if an entry denies exactly what an earlier one allows; and with
+// kInvalidParameter if an owner or group is missing, or the result cannot be encoded.
 Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor current,
                                        const DescriptorUpdate& update);
 

@@ -46,7 +46,9 @@ struct PosixAcl {
 
 // What the storage's own access check depends on.
 struct PosixPermissions {
-  bool IsStickyDirectory() const { return is_directory && (special_bits & 01000) != 0; }
+  static constexpr std::uint32_t kStickyBit = 01000;
+
+  bool IsStickyDirectory() const { return is_directory && (special_bits & kStickyBit) != 0; }
 
   bool is_directory = false;
   std::uint32_t uid = 0;

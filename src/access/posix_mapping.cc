@@ -1,5 +1,10 @@
 #include "access/posix_mapping.h"
 
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <map>
+
 namespace godwit::access {
 namespace {
 
@@ -64,7 +69,37 @@ class DaclBuilder {
   std::uint8_t flags_;
 };
 
-// Computes the rights that a DACL is certain to give to the members of a POSIX class.
+// For each right that POSIX can express, the index of the first of some entries that has it.
+class FirstEntries {
+ public:
+  void AddEntry(std::size_t index, AccessMask access) {
+    for (std::size_t right = 0; right < kRights.size(); ++right) {
+      if (HasAny(access, kRights[right])) indexes_[right] = std::min(indexes_[right], index);
+    }
+  }
+
+  void AddEntries(const FirstEntries& other) {
+    std::ranges::transform(indexes_, other.indexes_, indexes_.begin(), std::ranges::min);
+  }
+
+  // Returns the rights whose first entry precedes that in `other`.
+  AccessMask GetEarlierRights(const FirstEntries& other) const {
+    AccessMask access = kNone;
+    for (std::size_t right = 0; right < kRights.size(); ++right) {
+      if (indexes_[right] < other.indexes_[right]) access |= kRights[right];
+    }
+    return access;
+  }
+
+ private:
+  static constexpr std::array kRights{kReadData, kWriteData, kAppendData, kExecute, kDeleteChild};
+  static constexpr std::size_t kAbsent = std::numeric_limits<std::size_t>::max();
+
+  std::array<std::size_t, kRights.size()> indexes_{kAbsent, kAbsent, kAbsent, kAbsent, kAbsent};
+};
+
+// Computes the rights that a DACL is certain to give to the members of a POSIX class. It runs on
+// the record loop for up to 3,000 entries, so no step scans them.
 class DaclProjection {
  public:
   DaclProjection(const IdentityMap* identities, bool is_directory)
@@ -72,50 +107,73 @@ class DaclProjection {
 
   void AddEntry(const Ace& ace, const Sid& sid) {
     if (ace.type == AceType::kConditionalAllow) return;
-    entries_.push_back({.is_denying = ace.IsDenying(),
-                        .is_universal = sid == kEveryoneSid || sid == kAuthenticatedUsersSid ||
-                                        sid == kUsersSid || sid == kNetworkSid,
-                        .id = MapToUnixId(identities_, sid),
-                        .access = MapGenericRights(ace.access)});
+    const std::size_t index = entry_count_++;
+    const AccessMask access = MapGenericRights(ace.access);
+    const std::optional<UnixId> id = MapToUnixId(identities_, sid);
+    if (id) {
+      Entries& own = entries_by_id_[*id];
+      (ace.IsDenying() ? own.denials : own.grants).AddEntry(index, access);
+    }
+    if (ace.IsDenying() && !id) {
+      common_entries_.denials.AddEntry(index, access);
+    } else if (ace.IsDenying() && id->type == UnixIdType::kGroup) {
+      group_denials_.AddEntry(index, access);
+    } else if (!ace.IsDenying() && (sid == kEveryoneSid || sid == kAuthenticatedUsersSid ||
+                                    sid == kUsersSid || sid == kNetworkSid)) {
+      common_entries_.grants.AddEntry(index, access);
+    }
   }
 
   // A nullopt stands for an unknown owner or group.
   PosixAcl BuildAcl(std::optional<UnixId> owner, std::optional<UnixId> group,
                     PosixRights limit) const {
-    PosixAcl acl{.owner = GetRights(UnixIdType::kUser, owner) & limit,
-                 .group = GetRights(UnixIdType::kGroup, group) & limit,
-                 .other = GetRights(std::nullopt, std::nullopt) & limit};
-    for (const Entry& entry : entries_) {
-      if (!entry.id || entry.id == owner || entry.id == group) continue;
-      const auto [named_entry, is_new] = acl.named_entries.emplace(*entry.id, 0);
-      if (is_new) named_entry->second = GetRights(entry.id->type, entry.id) & limit;
-      acl.mask = acl.mask.value_or(acl.group) | named_entry->second;
+    PosixAcl acl{.owner = ToRights(GetAccess(UnixIdType::kUser, owner)) & limit,
+                 .group = ToRights(GetAccess(UnixIdType::kGroup, group)) & limit,
+                 .other = ToRights(GetAccess(std::nullopt, std::nullopt)) & limit};
+    for (const auto& [id, entries] : entries_by_id_) {
+      if (id == owner || id == group) continue;
+      const PosixRights rights = ToRights(GetAccess(id.type, id)) & limit;
+      acl.named_entries.emplace(id, rights);
+      acl.mask = acl.mask.value_or(acl.group) | rights;
     }
     // Linux ignores an ACL whose mask is empty, which would give the named IDs the others' rights.
     if (acl.mask == 0U) acl.mask = acl.other;
     return acl;
   }
 
+  // POSIX write access to a directory includes the removal of every entry, unless it is sticky.
+  bool HasWriterWithoutDeletion(UnixId owner) const {
+    const auto lacks_deletion = [&](AccessMask access) {
+      return (ToRights(access) & kPosixWrite) != 0 && !HasAny(access, kDeleteChild);
+    };
+    return lacks_deletion(GetAccess(std::nullopt, std::nullopt)) ||
+           lacks_deletion(GetAccess(UnixIdType::kGroup, std::nullopt)) ||
+           std::ranges::any_of(entries_by_id_, [&](const auto& entry) {
+             return entry.first != owner &&
+                    lacks_deletion(GetAccess(entry.first.type, entry.first));
+           });
+  }
+
  private:
-  struct Entry {
-    bool is_denying = false;
-    bool is_universal = false;
-    std::optional<UnixId> id;
-    AccessMask access = kNone;
+  struct Entries {
+    FirstEntries grants;
+    FirstEntries denials;
   };
 
   // `type` is nullopt for the others. Memberships are unknown, so a denial applies unless POSIX
   // keeps its subject out of the class: by an entry of that user, or of that group for the others.
-  PosixRights GetRights(std::optional<UnixIdType> type, std::optional<UnixId> id) const {
-    AccessMask granted = kNone;
-    AccessMask denied = kNone;
-    for (const Entry& entry : entries_) {
-      if (!entry.is_denying) {
-        if (entry.is_universal || (id && entry.id == id)) granted |= entry.access & ~denied;
-      } else if (!entry.id || entry.id == id || (type && entry.id->type == UnixIdType::kGroup)) {
-        denied |= entry.access;
-      }
+  AccessMask GetAccess(std::optional<UnixIdType> type, std::optional<UnixId> id) const {
+    Entries entries = common_entries_;
+    if (type) entries.denials.AddEntries(group_denials_);
+    if (const auto own = id ? entries_by_id_.find(*id) : entries_by_id_.end();
+        own != entries_by_id_.end()) {
+      entries.grants.AddEntries(own->second.grants);
+      entries.denials.AddEntries(own->second.denials);
     }
+    return entries.grants.GetEarlierRights(entries.denials);
+  }
+
+  PosixRights ToRights(AccessMask granted) const {
     const AccessMask write_access = is_directory_ ? kWriteData | kAppendData : kWriteData;
     return (HasAny(granted, kReadData) ? kPosixRead : 0) |
            (HasAny(granted, write_access) ? kPosixWrite : 0) |
@@ -124,7 +182,10 @@ class DaclProjection {
 
   const IdentityMap* identities_;
   bool is_directory_;
-  std::vector<Entry> entries_;
+  std::size_t entry_count_ = 0;
+  Entries common_entries_;  // They apply to every class.
+  FirstEntries group_denials_;
+  std::map<UnixId, Entries> entries_by_id_;
 };
 
 // A default ACL has no separate entries for files and directories, and reaches every level. So it
@@ -184,7 +245,10 @@ PosixPermissions ProjectDescriptor(const SecurityDescriptor& descriptor,
   if (descriptor.owner && MapToUnixId(identities, *descriptor.owner) == user) {
     current.acl.owner = limit;
   }
-  if (current.is_directory) current.default_acl = ProjectInheritableEntries(dacl, identities);
+  if (!current.is_directory) return current;
+  current.default_acl = ProjectInheritableEntries(dacl, identities);
+  if (projection.HasWriterWithoutDeletion(user))
+    current.special_bits |= PosixPermissions::kStickyBit;
   return current;
 }
 

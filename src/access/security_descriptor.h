@@ -48,6 +48,9 @@ using Acl = std::vector<Ace>;
 
 struct SecurityDescriptor {
   // The bits of `control`.
+  // The file has inherited its DACL at its creation, and nobody has set one since. It is
+  // stored in the reserved byte, which Samba ignores, and no client sees it.
+  static constexpr std::uint16_t kDaclDefaulted = 0x8;
   static constexpr std::uint16_t kDaclAutoInheritRequired = 0x100;
   static constexpr std::uint16_t kDaclAutoInherited = 0x400;
   static constexpr std::uint16_t kDaclProtected = 0x1000;  // It inherits nothing.

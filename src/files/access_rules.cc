@@ -29,14 +29,14 @@ bool IsDescriptorOwner(const Tree& tree, const FilePermissions& file) {
   return file.descriptor->owner && tree.token->HasSid(*file.descriptor->owner);
 }
 
-// POSIX leaves deletion to the directory, so without a stored descriptor that has the last word.
-// Otherwise a file's owner could grant itself the removal of a name from any directory.
+// POSIX leaves deletion to the directory, so for a file without a stored descriptor that decides.
 bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access) {
   const FilePermissions& file = location.permissions.value();
   const bool is_parent_stored = location.parent.permissions.value().is_stored;
   const AccessMask parent_access = GetDirectoryAccess(tree, location.parent);
   if (HasAny(parent_access, kDeleteChild)) return true;
-  if (is_parent_stored && file.is_stored) return HasAny(own_access, kDelete);
+  if (file.is_stored && HasAny(own_access, kDelete)) return true;
+  if (is_parent_stored && file.is_stored) return false;
   return HasAny(parent_access, kWriteData) &&
          (IsOwner(tree, file.posix.uid) || !file.enforces_posix);
 }
@@ -84,6 +84,24 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
   const auto& default_acl = parent.posix.default_acl;
   return file.posix.acl ==
          (default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode));
+}
+
+// Returns true if `file`, which has no stored descriptor, may allow what `other` does not.
+bool MayBeWider(const FilePermissions& file, const FilePermissions& other) {
+  const std::uint32_t mode = file.posix.acl.GetMode() & 066;
+  if (mode == 0) return false;
+  return file.posix.acl.mask || file.posix.gid != other.posix.gid ||
+         (mode & ~other.posix.acl.GetConservativeMode()) != 0;
+}
+
+// Returns false if a user has chosen the permissions of `source`, the new version of `target`. The
+// directory's can have changed since its creation. Without a stored descriptor nothing records
+// that, so only narrower permissions count as chosen.
+bool HasInitialPermissions(const FilePermissions& source, const FilePermissions& target,
+                           const FilePermissions& parent) {
+  if (HasInheritedPermissions(source, parent)) return true;
+  return source.is_stored ? source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted)
+                          : MayBeWider(source, target);
 }
 
 }  // namespace
@@ -147,9 +165,13 @@ Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location) {
 }
 
 access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermissions& file) {
-  if (file.is_stored || file.enforces_posix) return file.descriptor;
+  const bool shows_own_owner = !file.is_stored && !file.enforces_posix;
+  if (!shows_own_owner && !file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted)) {
+    return file.descriptor;
+  }
   const auto descriptor = std::make_shared<SecurityDescriptor>(*file.descriptor);
-  descriptor->owner = GetOwnerSid(tree);
+  descriptor->control &= ~SecurityDescriptor::kDaclDefaulted;
+  if (shows_own_owner) descriptor->owner = GetOwnerSid(tree);
   return descriptor;
 }
 
@@ -158,8 +180,8 @@ bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
          (directory.is_stored && IsDescriptorOwner(tree, directory));
 }
 
-bool CanListAndTraverse(const Tree& tree, const SecurityDescriptor& descriptor) {
-  return HasAll(access::GetGrantedAccess(*tree.token, descriptor), kReadData | kExecute);
+bool CanListAndTraverse(const access::Token& token, const SecurityDescriptor& descriptor) {
+  return HasAll(access::GetGrantedAccess(token, descriptor), kReadData | kExecute);
 }
 
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory) {
@@ -195,6 +217,10 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
       BuildNewDescriptor(*tree.token, *parent.descriptor, file,
                          requested != nullptr ? *requested : access::DescriptorUpdate());
   if (!descriptor) return Fail(descriptor.error());
+  if (!is_directory &&
+      (requested == nullptr || !HasAny(requested->parts, access::DescriptorParts::kDacl))) {
+    descriptor->control |= SecurityDescriptor::kDaclDefaulted;
+  }
   return AssignDescriptor(tree, std::move(permissions), *std::move(descriptor));
 }
 
@@ -204,6 +230,9 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
   auto descriptor = ApplyUpdate(*tree.token, *previous, update);
   if (!descriptor) return Fail(descriptor.error());
   if (*descriptor == *previous && !current.is_stored) return current;
+  if (!HasAny(update.parts, access::DescriptorParts::kDacl)) {
+    descriptor->control |= current.descriptor->control & SecurityDescriptor::kDaclDefaulted;
+  }
   if (!descriptor->owner)
     descriptor->owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});
   if (!descriptor->group)
@@ -211,20 +240,26 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
   return AssignDescriptor(tree, current, *std::move(descriptor));
 }
 
-std::optional<FilePermissions> PlanReplacement(const Tree& tree, const FilePermissions& source,
-                                               const Location& target) {
+std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location& source_location,
+                                               FilePermissions permissions,
+                                               const FilePermissions& parent) {
+  const FilePermissions& source = source_location.permissions.value();
   // Otherwise the right to delete another user's file would suffice to read it, after a rename over
   // a file of one's own.
   if (!HasAny(GetOwnAccess(tree, source), kReadData) && !IsDescriptorOwner(tree, source)) {
     return std::nullopt;
   }
-  FilePermissions permissions = target.permissions.value();
+  // The file's other names get the same permissions.
+  if (source_location.metadata.value().link_count > 1 &&
+      !HasAny(GetOwnAccess(tree, source), kWritePermissions)) {
+    return std::nullopt;
+  }
   const bool is_equivalent =
       source.is_stored == permissions.is_stored &&
       (source.is_stored ? source.descriptor->dacl == permissions.descriptor->dacl
                         : source.posix.acl == permissions.posix.acl &&
                               source.posix.gid == permissions.posix.gid);
-  if (is_equivalent || !HasInheritedPermissions(source, target.parent.permissions.value())) {
+  if (is_equivalent || !HasInitialPermissions(source, permissions, parent)) {
     return std::nullopt;
   }
   // A user who could not have overwritten the file must not publish content in its owner's name.

@@ -37,7 +37,7 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);
 
 // Returns true if the user can see the names in a directory with `descriptor`, and those below it.
-bool CanListAndTraverse(const Tree& tree, const access::SecurityDescriptor& descriptor);
+bool CanListAndTraverse(const access::Token& token, const access::SecurityDescriptor& descriptor);
 
 // Requires: directory.permissions.
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory);
@@ -59,11 +59,11 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
                                              const access::DescriptorUpdate& update);
 
-// A save renames a new file over the old one in the same directory. Returns the permissions that
-// `source` needs so that this widens no access, or nullopt if it keeps its own: because they are
-// equivalent, they are not the ones that it was created with, or the user neither owns it nor can
-// read it.
-std::optional<FilePermissions> PlanReplacement(const Tree& tree, const FilePermissions& source,
-                                               const Location& target);
+// A save renames a new file over the old one, which has `permissions`, in the directory `parent`.
+// Returns those that the source needs so that this widens no access, or nullopt if it keeps its
+// own: because they are equivalent, a user has chosen them, or this user may not change them.
+std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location& source_location,
+                                               FilePermissions permissions,
+                                               const FilePermissions& parent);
 
 }  // namespace godwit::files

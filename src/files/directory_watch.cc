@@ -18,6 +18,7 @@ Task<Result<std::shared_ptr<DirectoryWatch>>> FileService::WatchDirectory(
 DirectoryWatch::DirectoryWatch(Context& context, Handle& directory, WatchOptions options)
     : context_(context),
       directory_(directory),
+      token_(directory.tree->token),
       watch_(context.notifier.StartWatch(
           {EscapeName(GetStoredPath(context, directory)), options.filter, options.is_recursive})) {}
 
@@ -45,13 +46,18 @@ void DirectoryWatch::Stop() {
 
 Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) {
   const auto can_list = [this](const access::SecurityDescriptor& descriptor) {
-    return CanListAndTraverse(*directory_.tree, descriptor);
+    return CanListAndTraverse(*token_, descriptor);
   };
   while (watch_ && !request.is_cancelled_) {
     if (&request == &requests_.front()) {
       auto path = co_await LocateDirectory();
+      Result<access::TokenPointer> token = token_;
+      if (watch_ && request.get_token_) token = co_await request.get_token_();
       if (!watch_ || request.is_cancelled_) break;
-      if (!path) co_return Fail(path.error());
+      if (!path || !token) co_return Fail(path ? token.error() : path.error());
+      // Nothing says which of the pending events preceded the change of the user's groups.
+      if (*token != token_ && **token != *token_) watch_->ForceOverflow();
+      token_ = *std::move(token);
       watch_->SetPath(*std::move(path));
       notification::Events events = watch_->TakeEvents(request.max_event_count_, can_list);
       if (!events || !events->empty()) co_return events;

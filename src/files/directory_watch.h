@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "access/token.h"
 #include "base/status.h"
 #include "effects/wait_queue.h"
 #include "files/types.h"
@@ -26,10 +27,16 @@ class DirectoryWatch {
   class Request : public boost::intrusive::list_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
+    // Returns the token that the watch's user has now, or fails if it has lost the share.
+    using TokenSource = Function<Task<Result<access::TokenPointer>>()>;
+
     // `on_waiting` runs at most once: when there is no event, and the watch is active on all nodes.
-    Request(Scheduler& scheduler, std::size_t max_event_count, Callback on_waiting)
+    // Without `get_token`, the token of the directory's open applies.
+    Request(Scheduler& scheduler, std::size_t max_event_count, Callback on_waiting,
+            TokenSource get_token = nullptr)
         : max_event_count_(max_event_count),
           on_waiting_(std::move(on_waiting)),
+          get_token_(std::move(get_token)),
           wakeup_(scheduler) {}
 
     void Cancel() {
@@ -42,6 +49,7 @@ class DirectoryWatch {
 
     std::size_t max_event_count_;
     Callback on_waiting_;
+    TokenSource get_token_;
     WaitQueue wakeup_;
     bool is_cancelled_ = false;
   };
@@ -65,6 +73,7 @@ class DirectoryWatch {
 
   Context& context_;
   Handle& directory_;
+  access::TokenPointer token_;                  // As of the latest check for events.
   std::unique_ptr<notification::Watch> watch_;  // Null after Stop.
   boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests_;
 };

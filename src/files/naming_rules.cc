@@ -42,9 +42,11 @@ Result<std::optional<FilePermissions>> AuthorizeNaming(const Tree& tree, const L
     return Fail(Status::kAccessDenied);
   }
   const bool is_save = is_replacing && source.parent.GetKey() == target.parent.GetKey() &&
-                       metadata.type == FileType::kRegular && metadata.link_count == 1 &&
+                       metadata.type == FileType::kRegular &&
                        target.metadata.value().type == FileType::kRegular;
-  return is_save ? PlanReplacement(tree, permissions, target) : std::nullopt;
+  return is_save ? PlanReplacement(tree, source, target.permissions.value(),
+                                   target.parent.permissions.value())
+                 : std::nullopt;
 }
 
 }  // namespace godwit::files

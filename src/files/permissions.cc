@@ -39,25 +39,74 @@ Task<Result<Location>> ReadPathPermissions(Context& context, const Tree& tree,
   co_return location;
 }
 
-// Adapts the DACL of `update` to the file at `location`.
-void CompleteDacl(const Tree& tree, const Location& location, bool inherits,
-                  access::DescriptorUpdate& update) {
+// On a file the right to traverse is the right to execute, with which an SMB client can read. So an
+// entry that grants it without the right to read, and has the default flags, keeps it from files.
+void KeepTraversalFromFiles(access::Acl& dacl, bool is_directory) {
   using access::Ace;
-  const FilePermissions& file = location.permissions.value();
+  access::Acl result;
+  for (Ace ace : dacl) {
+    if (ace.type == access::AceType::kAllow && ace.flags == Ace::kInheritable &&
+        (ace.access & (AccessMask::kExecute | AccessMask::kReadData)) == AccessMask::kExecute) {
+      if (is_directory) result.push_back({ace.type, Ace::kContainerInherit, ace.access, ace.sid});
+      ace.access &= ~AccessMask::kExecute;
+      if (HasAll(AccessMask::kFileExecute, ace.access)) continue;
+    }
+    result.push_back(std::move(ace));
+  }
+  dacl = std::move(result);
+}
+
+// Adapts the DACL of `update` to `file`, and adds what it inherits from `parent`, which can be
+// null.
+void CompleteDacl(const Tree& tree, const FilePermissions& file,
+                  const access::SecurityDescriptor* parent, access::DescriptorUpdate& update) {
+  using access::Ace;
   const access::DescriptorPointer current = GetVisibleDescriptor(tree, file);
   access::Acl& dacl = update.values.dacl.value();
+  KeepTraversalFromFiles(dacl, file.posix.is_directory);
   if (!file.posix.is_directory) {
     for (Ace& ace : dacl) ace.flags &= Ace::kInheritOnly | Ace::kInherited;
   }
-  if (!inherits || location.is_root) return;
+  if (parent == nullptr) return;
   std::erase_if(dacl, [](const Ace& ace) { return ace.HasAnyFlag(Ace::kInherited); });
   const access::NewFile child{
       file.posix.is_directory,
       update.values.owner.value_or(current->owner.value_or(access::kAdministratorsSid)),
       current->group.value_or(access::kAdministratorsSid)};
-  for (Ace& ace : InheritEntries(*location.parent.permissions.value().descriptor, child)) {
+  for (Ace& ace : InheritEntries(*parent, child)) {
     ace.flags |= Ace::kInherited;
     dacl.push_back(std::move(ace));
+  }
+}
+
+// The root of a volume inside a share inherits from the directory that has its mount point.
+Task<Status> InheritAcrossMount(Context& context, const Tree& tree, std::string_view path,
+                                const Tree& nested_tree, access::DescriptorUpdate& update) {
+  const std::string parent_path = std::string(path) + "/..";
+  const auto parent = co_await ReadPathPermissions(context, tree, parent_path, {});
+  if (!parent) co_return parent.error();
+  const auto root = co_await ReadPathPermissions(context, nested_tree, "", {});
+  if (!root) co_return root.error();
+  CompleteDacl(tree, root->permissions.value(), parent->permissions.value().descriptor.get(),
+               update);
+  co_return Status::kSuccess;
+}
+
+// A save reads the permissions of its source and its target under their name locks. Fails with
+// kDeletePending if one has replaced the handle's file, whose permissions then protect nothing.
+Task<Result<records::ScopedLock>> LockLinkName(Context& context, const Handle& handle) {
+  records::ScopedLock lock;
+  if (handle.is_directory) co_return lock;
+  for (std::optional<records::RecordKey> locked_key;;) {
+    const auto link = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
+    if (!link) co_return Fail(link.error());
+    if (IsInternalName(GetLastName(GetParentPath(link->path)))) {
+      co_return Fail(Status::kDeletePending);
+    }
+    if (locked_key == link->GetNameKey()) co_return lock;
+    lock = {};
+    locked_key = link->GetNameKey();
+    lock = co_await context.locks.LockName(*locked_key);
   }
 }
 
@@ -84,17 +133,35 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
   if (!location && location.error() == Status::kNotSameDevice) {
     const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
     if (!nested) co_return nested.error();
+    if (nested->path.empty() && update.values.dacl && std::exchange(inherits, false)) {
+      const Status status =
+          co_await InheritAcrossMount(*context_, tree, path, *nested->tree, update);
+      if (status != Status::kSuccess) co_return status;
+    }
     co_return co_await SetPathDescriptor(*nested->tree, nested->path, std::move(update), inherits);
   }
   if (!location) co_return location.error();
   if (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)
     co_return Status::kInvalidDeviceRequest;
-  if (update.values.dacl) CompleteDacl(tree, *location, inherits, update);
-  const auto opened = co_await Open(tree, path, {.access = GetRequiredAccess(update)});
-  if (!opened) co_return opened.error();
-  const Status status = co_await SetDescriptor(*opened->handle, std::move(update));
-  const Status close_status = co_await Close(*opened->handle);
-  co_return status == Status::kSuccess ? close_status : status;
+  if (update.values.dacl) {
+    // A share's root has nothing to inherit, and an empty list would lock everybody out.
+    if (inherits && location->is_root && update.values.dacl->empty()) {
+      co_return Status::kInvalidParameter;
+    }
+    const bool has_parent = inherits && !location->is_root;
+    CompleteDacl(tree, location->permissions.value(),
+                 has_parent ? location->parent.permissions.value().descriptor.get() : nullptr,
+                 update);
+  }
+  while (true) {
+    const auto opened = co_await Open(tree, path, {.access = GetRequiredAccess(update)});
+    if (!opened) co_return opened.error();
+    const Status status = co_await SetDescriptor(*opened->handle, update);
+    const Status close_status = co_await Close(*opened->handle);
+    // Otherwise a save has given the path another file.
+    if (status != Status::kDeletePending)
+      co_return status == Status::kSuccess ? close_status : status;
+  }
 }
 
 Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& handle) {
@@ -117,6 +184,8 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
   if (update.parts == DescriptorParts::kNone) co_return Status::kSuccess;
   if (handle.is_special_file) co_return Status::kInvalidDeviceRequest;
   const HandleTable::Call call(context_->handles, handle);
+  const auto name_lock = co_await LockLinkName(*context_, handle);
+  if (!name_lock) co_return name_lock.error();
   const records::ScopedLock lock =
       co_await context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
   const auto current = co_await ReadHandlePermissions(*context_, handle);

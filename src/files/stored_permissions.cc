@@ -52,7 +52,18 @@ SystemResult<std::optional<std::string>> ReadNtacl(const ExtendedAttributes& fil
 // configured to ignore them. Such a tree gives everybody access in its modes, which must not count.
 bool IsSuperseded(const access::NtaclHeader& header, const PosixPermissions& posix) {
   const bool is_unrestricted = (posix.acl.GetMode() & 0666) == 0666 && !posix.acl.mask;
-  return header.digest && !is_unrestricted && *header.digest != access::ComputePosixDigest(posix);
+  if (!header.digest || is_unrestricted || *header.digest == access::ComputePosixDigest(posix)) {
+    return false;
+  }
+  // A write to a regular file clears its set-ID bits.
+  const auto matches_with_bits = [&](std::uint32_t bits) {
+    PosixPermissions previous = posix;
+    previous.special_bits |= bits;
+    return *header.digest == access::ComputePosixDigest(previous);
+  };
+  return posix.is_directory ||
+         std::ranges::none_of(std::array{kSetGroupIdBit, kSetIdBits & ~kSetGroupIdBit, kSetIdBits},
+                              matches_with_bits);
 }
 
 // Whoever can write a file directly on the storage can set its kUnprivilegedNtaclKey. So a daemon
@@ -112,6 +123,14 @@ SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& f
       return file_system.GetMetadata(file.GetFile());
     });
     if (!metadata) return Fail(metadata.error());
+  }
+  // It precedes the write access that it limits.
+  if (permissions.enforces_posix && posix.IsStickyDirectory() &&
+      (metadata->mode & kStickyBit) == 0) {
+    metadata->mode |= kStickyBit;
+    if (auto changed = file_system.SetMode(file.GetFile(), metadata->mode); !changed) {
+      return Fail(changed.error());
+    }
   }
   posix.special_bits = GetSpecialBits(*metadata);
 

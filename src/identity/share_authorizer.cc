@@ -44,7 +44,7 @@ TokenOptions BuildTokenOptions(const Records& records, const proto::UserRecord& 
         records.FindRecord(kMappingsBySid, group.sid()).value().gid());
   }
   // Root's files are the administrators', who get the owner's permissions on those and no others.
-  if (user.is_administrator() || uid == 0) {
+  if (user.is_administrator()) {
     options.group_sids.push_back(MakeUnixSid({UnixIdType::kUser, 0}));
   }
   return options;

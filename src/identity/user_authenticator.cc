@@ -19,8 +19,10 @@ std::string GetThrottleSource(const LogonAttempt& attempt) {
 
 // A domain can have the NetBIOS name kLocalDomain, and its accounts have no password here.
 std::optional<proto::UserRecord> FindPasswordUser(const Records& records, std::string_view name) {
-  if (IsDomainAccountName(name)) name = RemoveLocalDomain(name).value_or("");
-  auto user = FindByName(records, kUsers, name);
+  // Only one domain is removed, as for the throttle.
+  auto user = IsDomainAccountName(name)
+                  ? records.FindRecord(kUsers, RemoveLocalDomain(name).value_or(""))
+                  : FindByName(records, kUsers, name);
   return user && user->has_password() && !user->is_disabled() ? user : std::nullopt;
 }
 

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "apps/godwit/acl_text.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
@@ -60,25 +62,73 @@ CommandTask ApplyRequest(client::Session& session, RemotePath remote,
   co_return {};
 }
 
-// Applies `request` to each file below `root`, parents first.
-CommandTask ApplyToDescendants(client::Session& session, RemotePath root,
-                               proto::SetAclRequest request) {
-  for (std::vector<RemotePath> directories{root}; !directories.empty();) {
-    const RemotePath directory = std::move(directories.back());
-    directories.pop_back();
-    const auto entries = co_await directory.GetShare(session).ListDirectory(directory.path);
-    if (!entries) co_return FailOperation("list", directory.ToString(), entries.error());
-    for (const proto::ListResponse::Entry& entry : *entries) {
-      const RemotePath child = directory.GetChild(entry.name());
-      const CommandResult result = co_await ApplyRequest(session, child, request);
-      // A symbolic link or a special file has no ACL.
-      if (!result && result.error().status == Status::kInvalidDeviceRequest) continue;
-      if (!result) co_return result;
-      if (entry.info().is_directory()) directories.push_back(child);
+// Applies a request to each file below a directory, parents first. An entry that fails keeps no
+// other one from the change.
+class TreeUpdater {
+ public:
+  TreeUpdater(client::Session& session, proto::SetAclRequest request)
+      : session_(session), request_(std::move(request)) {}
+
+  CommandTask UpdateDescendants(RemotePath root) {
+    for (directories_ = {std::move(root)}; !directories_.empty();) {
+      const RemotePath directory = std::move(directories_.back());
+      directories_.pop_back();
+      if (auto updated = co_await UpdateEntries(directory); !updated) co_return updated;
+    }
+    if (!first_error_) co_return {};
+    co_return Fail(
+        Error{*first_error_, fmt::format("{} of the files and directories keep their previous ACL; "
+                                         "repeat the command",
+                                         error_count_)});
+  }
+
+ private:
+  // An entry that has vanished may have been renamed, so the directory is then listed again.
+  CommandTask UpdateEntries(const RemotePath& directory) {
+    constexpr int kMaxListingCount = 10;
+    std::set<std::string> handled_names;
+    for (int listing_count = 1;; ++listing_count) {
+      const auto entries = co_await directory.GetShare(session_).ListDirectory(directory.path);
+      if (!entries)
+        co_return ReportError(FailOperation("list", directory.ToString(), entries.error()).value());
+      bool has_vanished = false;
+      for (const proto::ListResponse::Entry& entry : *entries) {
+        if (!handled_names.insert(entry.name()).second) continue;
+        const RemotePath child = directory.GetChild(entry.name());
+        const CommandResult result = co_await ApplyRequest(session_, child, request_);
+        const Status status = result ? Status::kSuccess : result.error().status;
+        if (status == Status::kObjectNameNotFound && listing_count < kMaxListingCount) {
+          has_vanished = true;
+          handled_names.erase(entry.name());
+          continue;
+        }
+        // A symbolic link or a special file has no ACL.
+        if (status == Status::kInvalidDeviceRequest) continue;
+        if (!result) {
+          if (auto reported = ReportError(result.error()); !reported) co_return reported;
+        } else if (entry.info().is_directory()) {
+          directories_.push_back(child);
+        }
+      }
+      if (!has_vanished) co_return {};
     }
   }
-  co_return {};
-}
+
+  // Fails if the cluster is lost, and every further entry would fail too.
+  CommandResult ReportError(const Error& error) {
+    if (GetExitCode(error.status) == GetExitCode(Status::kSessionLost)) return Fail(error);
+    fmt::print(stderr, "godwit: {}\n", DescribeError(error));
+    first_error_ = first_error_.value_or(error.status);
+    ++error_count_;
+    return {};
+  }
+
+  client::Session& session_;
+  const proto::SetAclRequest request_;
+  std::vector<RemotePath> directories_;
+  std::optional<Status> first_error_;
+  std::size_t error_count_ = 0;
+};
 
 CommandTask SetAcl(Context& context, const SetArguments& arguments) {
   proto::SetAclRequest request;
@@ -106,7 +156,7 @@ CommandTask SetAcl(Context& context, const SetArguments& arguments) {
     request.mutable_dacl()->clear_entries();
     request.mutable_dacl()->set_inherits(true);
   }
-  co_return co_await ApplyToDescendants(context.session, remote, request);
+  co_return co_await TreeUpdater(context.session, std::move(request)).UpdateDescendants(remote);
 }
 
 }  // namespace

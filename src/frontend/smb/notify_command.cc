@@ -74,9 +74,15 @@ Task<Result<notification::Events>> WaitForEvents(Exchange& exchange, files::Dire
   const SmbSession& session = *exchange.chain.session;
   const bool was_active = watch.IsActive();
   const std::uint64_t listing_count = session.listing_count;
+  const std::string share = exchange.GetCoreSession().GetShareName(*exchange.chain.handle_id);
+  const auto get_token = [&] {
+    return exchange.connection.GetServer().sessions.GetShareToken(
+        exchange.GetCoreSession().GetUser(), share);
+  };
   bool blocks_compound = false;
   files::DirectoryWatch::Request request(
-      exchange.connection.GetServer().environment.scheduler, max_event_count, [&] {
+      exchange.connection.GetServer().environment.scheduler, max_event_count,
+      [&] {
         // The client has sent a listing after this request, without waiting for the interim
         // response. A change after that listing may have preceded the watch on another node.
         if (!was_active && session.listing_count != listing_count) return watch.ForceOverflow();
@@ -84,7 +90,8 @@ Task<Result<notification::Events>> WaitForEvents(Exchange& exchange, files::Dire
         blocks_compound = exchange.header.next_command != 0;
         if (blocks_compound) return request.Cancel();
         exchange.send_interim_response();
-      });
+      },
+      get_token);
   const ClientConnection::CancelScope cancel_scope(exchange.connection, exchange.header.message_id,
                                                    [&request] { request.Cancel(); });
   auto events = co_await watch.WaitForEvents(request);

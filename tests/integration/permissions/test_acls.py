@@ -262,12 +262,19 @@ def test_acls_hold_on_storage_that_cannot_list_attributes(start_slow_cluster, co
 
 
 def test_smbtorture_acl_suite_passes(site, tmp_path):
-    output = run_samba_program("smbtorture", site.cluster, f"--basedir={tmp_path}", "smb2.acls",
-                               credentials=("hanna", PASSWORD), share=site.share).stdout
-    matches = re.findall(r"^(success|failure|error|skip): (\S+)", output, re.MULTILINE)
-    # That test needs a share that hides unreadable files.
-    results = [result for result, name in matches if name != "ACCESSBASED"]
-    assert len(results) >= 12 and set(results) == {"success"}, output
+    def run_suite(name, **options):
+        output = run_samba_program("smbtorture", site.cluster, f"--basedir={tmp_path}", name,
+                                   share=site.share, **options).stdout
+        matches = re.findall(r"^(success|failure|error|skip): (\S+)", output, re.MULTILINE)
+        return {name: result for result, name in matches}, output
+
+    results, output = run_suite("smb2.acls", credentials=("hanna", PASSWORD))
+    del results["ACCESSBASED"]  # It needs a share that hides unreadable files.
+    # This one gives a file to Everyone, which only an administrator may.
+    assert results.pop("SDFLAGSVSCHOWN") == "failure" and "NT_STATUS_INVALID_OWNER" in output
+    assert len(results) >= 11 and set(results.values()) == {"success"}, output
+    results, output = run_suite("smb2.acls.SDFLAGSVSCHOWN")
+    assert results == {"SDFLAGSVSCHOWN": "success"}, output
 
 
 def test_rename_through_an_old_handle_uses_the_current_groups(root_site):

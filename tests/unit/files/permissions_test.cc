@@ -145,10 +145,12 @@ TEST_F(PermissionsTest, RenameAndLinkNeedTheRightToAddAName) {
   EXPECT_EQ(bob.Rename("own", "directory/own"), kSuccess);
 }
 
-TEST_F(PermissionsTest, OwnerCannotGrantItselfDeletionFromAPosixDirectory) {
+TEST_F(PermissionsTest, DeletionFromAReadOnlyPosixDirectoryNeedsAStoredRight) {
   GetMetadata("/directory").mode = 0550;
-  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kAlice, kFileAll)}), kSuccess);
   EXPECT_EQ(alice.Delete("directory/plan"), kAccessDenied);
+  ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kBob, kFileAll)}), kSuccess);
+  EXPECT_EQ(alice.Delete("directory/plan"), kAccessDenied);
+  EXPECT_EQ(bob.Delete("directory/plan"), kSuccess);
 }
 
 TEST_F(PermissionsTest, MaximumAllowedOpensWithTheGrantedRights) {

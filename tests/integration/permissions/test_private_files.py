@@ -1,0 +1,281 @@
+"""No save, write or default makes a file more accessible than its owner has set."""
+
+import os
+import shutil
+import struct
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import godwit
+from godwit import AclEntry, Rights
+from permissions.share_site import GID, PASSWORD, UIDS
+from smb.leasing_client import LeasingClient
+from smb.raw_client import Command, Status, encode_contexts, encode_text
+from test_stored_formats import use_sample_password
+
+TEAM_ENTRIES = ["allow:admin:full", "allow:hanna:modify", "allow:erik:read"]
+FILE_EXECUTE, WRITE_DAC = 0x20, 0x40000
+
+
+def set_acl(site, path, *arguments, **options):
+    return site.cluster.run_cli("acl", "set", f"{site.share}/{path}", *arguments, **options)
+
+
+def connect_smb(site, exit_stack, user):
+    client = LeasingClient(site.cluster.get_node_status(0)["smb_address"])
+    exit_stack.callback(client.close)
+    assert client.log_on(user, PASSWORD) == client.connect_tree(site.share) == Status.SUCCESS
+    return client
+
+
+def encode_descriptor(uids):
+    """Gives each user full control."""
+    entries = b"".join(struct.pack("<BBHI", 0, 3, 24, 0x1F01FF) + b"\1\2\0\0\0\0\0\x16"
+                       + struct.pack("<II", 1, uid) for uid in uids)
+    return (struct.pack("<BxH4I", 1, 0x8004, 0, 0, 0, 20)
+            + struct.pack("<HHH2x", 2, 8 + len(entries), len(uids)) + entries)
+
+
+def create_private_document(site, has_descriptor=True):
+    site.administrator.mkdir(site.share, "team")
+    if has_descriptor:
+        set_acl(site, "team", *TEAM_ENTRIES)
+    site.create_file("hanna", "team/plan")
+    set_acl(site, "team/plan", "allow:hanna:full")
+    site.create_file("hanna", "team/plan.tmp")
+
+
+def save_document(site):
+    site.sessions["hanna"].rename(site.share, "team/plan.tmp", "team/plan", replace=True)
+
+
+@pytest.mark.parametrize("has_descriptor", [True, False])
+def test_save_stays_private_after_a_change_of_the_directory(site, has_descriptor):
+    create_private_document(site, has_descriptor)
+    set_acl(site, "team", *TEAM_ENTRIES, "allow:lena:read")
+    save_document(site)
+    assert site.list_readers("team/plan") == ["hanna"]
+
+
+def test_save_stays_private_if_its_source_has_another_link(root_site):
+    site = root_site
+    create_private_document(site, has_descriptor=False)
+    site.sessions["erik"].link(site.share, "team/plan.tmp", "team/copy")
+    save_document(site)
+    assert site.list_readers("team/plan") == ["hanna"]
+
+
+def test_link_to_another_users_file_cannot_change_its_permissions(root_site):
+    site = root_site
+    create_private_document(site, has_descriptor=False)
+    site.create_file("erik", "team/public")
+    site.sessions["hanna"].link(site.share, "team/public", "team/link")
+    site.sessions["hanna"].rename(site.share, "team/link", "team/plan", replace=True)
+    assert site.list_readers("team/public") == list(UIDS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="not fixed yet")
+def test_save_over_a_symbolic_link_takes_the_permissions_of_its_target(root_site):
+    site = root_site
+    (site.directory / "current").symlink_to("team/plan")
+    create_private_document(site)
+    site.create_file("hanna", "current.tmp")
+    site.sessions["hanna"].rename(site.share, "current.tmp", "current", replace=True)
+    assert site.list_readers("current") == ["hanna"]
+
+
+def test_change_of_a_replaced_file_is_not_acknowledged(root_site, exit_stack):
+    site = root_site
+    site.create_file("hanna", "plan")
+    site.create_file("hanna", "plan.tmp")
+    client = connect_smb(site, exit_stack, "hanna")
+    _, file_id, _ = client.create_file("plan", WRITE_DAC, 7)
+    site.sessions["hanna"].rename(site.share, "plan.tmp", "plan", replace=True)
+    descriptor = encode_descriptor([UIDS["hanna"]])
+    body = struct.pack("<HBBIH2xI", 33, 3, 0, len(descriptor), 96, 4) + file_id + descriptor
+    assert client.execute_request(Command.SET_INFO, body).status == Status.DELETE_PENDING
+
+
+def test_acknowledged_change_survives_concurrent_saves(root_site):
+    def save_repeatedly():
+        while not is_finished:
+            site.create_file("hanna", "team/plan.tmp")
+            save_document(site)
+
+    site, is_finished = root_site, False
+    create_private_document(site)
+    save_document(site)
+    private = [AclEntry("admin", Rights.FULL), AclEntry("hanna", Rights.FULL)]
+    with ThreadPoolExecutor() as executor:
+        saves = executor.submit(save_repeatedly)
+        try:
+            for _ in range(200):
+                site.administrator.set_acl(site.share, "team/plan",
+                                           [*private, AclEntry("erik", Rights.READ)])
+                site.administrator.set_acl(site.share, "team/plan", private)
+                assert len(site.administrator.get_acl(site.share, "team/plan").entries) == 2
+        finally:
+            is_finished = True
+    saves.result()
+
+
+@pytest.mark.parametrize("rights", ["traverse", "traverse,write"])
+def test_right_to_traverse_reads_no_file(site, exit_stack, rights):
+    site.administrator.mkdir(site.share, "hr")
+    set_acl(site, "hr", "allow:admin:full", "allow:hanna:modify", f"allow:erik:{rights}")
+    site.sessions["hanna"].mkdir(site.share, "hr/inner")
+    for path in ("hr/inner/salaries", "hr/inner/handbook"):
+        site.create_file("hanna", path)
+    set_acl(site, "hr/inner/handbook", "allow:erik:read")
+    assert site.can_read("erik", "hr/inner/handbook")
+    client = connect_smb(site, exit_stack, "erik")
+    assert client.create_file("hr/inner/salaries", FILE_EXECUTE, 7)[0] == Status.ACCESS_DENIED
+
+
+@pytest.mark.parametrize("mode", [0o2770, 0o4770, 0o6770])
+def test_write_keeps_the_descriptor_of_a_set_id_file(root_site, mode):
+    site, path = root_site, root_site.directory / "handbook"
+    path.write_text("internal")
+    os.chown(path, UIDS["hanna"], GID)
+    path.chmod(mode)
+    set_acl(site, "handbook", "allow:hanna:modify", "allow:Authenticated Users:read")
+    expected = site.administrator.get_acl(site.share, "handbook")
+    with site.sessions["hanna"].open(site.share, "handbook", "w") as handle:
+        handle.write(0, b"INTERNAL")
+    assert site.administrator.get_acl(site.share, "handbook") == expected
+
+
+@pytest.mark.parametrize("owner", ["Everyone", f"S-1-22-2-{GID}"])
+def test_user_cannot_give_a_file_to_its_group(root_site, owner):
+    root_site.create_file("hanna", "plan")
+    with pytest.raises(godwit.Error, match="INVALID_OWNER"):
+        root_site.sessions["hanna"].set_owner(root_site.share, "plan", owner)
+
+
+def test_right_to_add_a_file_deletes_none_on_the_storage(root_site):
+    site = root_site
+    site.administrator.mkdir(site.share, "inbox")
+    set_acl(site, "inbox", "allow:admin:full", "allow:hanna:modify", "allow:erik:read,write:none")
+    site.create_file("hanna", "inbox/report")
+    subprocess.run("touch own; rm -f report", shell=True, cwd=site.directory / "inbox",
+                   user=UIDS["erik"], group=GID, extra_groups=[], capture_output=True)
+    assert sorted(os.listdir(site.directory / "inbox")) == ["own", "report"]
+
+
+def test_right_to_delete_a_file_needs_none_of_its_directory(root_site):
+    site = root_site
+    (site.directory / "outbox").mkdir(0o755)
+    (site.directory / "outbox/scan").touch()
+    set_acl(site, "outbox/scan", "allow:erik:full", "allow:lena:read")
+    with pytest.raises(godwit.AccessDenied):
+        site.sessions["lena"].delete(site.share, "outbox/scan")
+    site.sessions["erik"].delete(site.share, "outbox/scan")
+    assert not (site.directory / "outbox/scan").exists()
+
+
+def test_recursive_change_continues_after_a_deleted_file(root_site):
+    site = root_site
+    site.administrator.mkdir(site.share, "hr")
+    site.create_file("hanna", "hr/salaries")
+    with site.administrator.open(site.share, "hr/.draft", "wd", "rwd", "create"):
+        site.administrator.delete(site.share, "hr/.draft")
+        result = set_acl(site, "hr", "allow:admin:full", "allow:hanna:read",
+                         "allow:Everyone:read:none", "--recursive", check=False)
+    assert site.list_readers("hr/salaries") == ["hanna"]
+    assert result.returncode == 4 and "hr/.draft" in result.stderr
+
+
+def test_root_of_a_nested_volume_inherits(root_site, exit_stack):
+    site, mount_point = root_site, root_site.directory / "projects/archive"
+    mount_point.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=777", "tmpfs", mount_point], check=True)
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", mount_point])
+    site.create_file("hanna", "projects/archive/old")
+    set_acl(site, "projects", "allow:admin:full", "allow:hanna:modify", "--recursive")
+    assert site.list_readers("projects/archive/old") == ["hanna"]
+    assert set_acl(site, "", "--inherit", check=False).returncode == 2
+
+
+def test_large_descriptor_costs_linear_time(root_site, exit_stack):
+    def measure_creation(name, uids):
+        path, contexts = encode_text(name), encode_contexts({"SecD": encode_descriptor(uids)})
+        body = struct.pack("<H22xI4xIIIHHII", 57, 0x80, 7, 2, 1, 120, len(path), 128, len(contexts))
+        start_time = time.monotonic()
+        client.execute_request(Command.CREATE, body + path.ljust(8, b"\0") + contexts)
+        return time.monotonic() - start_time
+
+    client = connect_smb(root_site, exit_stack, "erik")
+    # The minimum excludes other load. Equal IDs were never slow.
+    distinct_time = min(measure_creation(f"a{index}", range(30000, 32700)) for index in range(30))
+    equal_time = min(measure_creation(f"b{index}", [30000] * 2700) for index in range(30))
+    assert distinct_time < 4 * equal_time
+
+
+def test_watch_has_the_groups_that_its_user_has_now(root_site, exit_stack):
+    def watch_change(path):
+        watcher.send_request(Command.CHANGE_NOTIFY, request)
+        site.create_file("hanna", path)
+        site.create_file("hanna", f"marker-{path[-1]}")
+        return watcher.receive_final_response()
+
+    site, group = root_site, f"staff-{root_site.share[:8]}"
+    site.cluster.run_cli("group", "add", group)
+    site.cluster.run_cli("group", "add-member", group, "hanna", "erik")
+    site.administrator.mkdir(site.share, "hr")
+    set_acl(site, "hr", f"allow:{group}:modify")
+    watcher = connect_smb(site, exit_stack, "erik")
+    request = struct.pack("<HHI16sI4x", 32, 1, 4096, watcher.open_file("", "r", disposition=1), 1)
+    watcher.send_request(Command.CHANGE_NOTIFY, request)
+    assert watcher.receive_response().status == Status.PENDING
+    site.create_file("hanna", "hr/allowed")
+    assert encode_text("allowed") in watcher.receive_final_response().body
+    site.cluster.run_cli("group", "remove-member", group, "erik")
+    responses = [watch_change(f"hr/private{index}") for index in range(3)]
+    assert not any(encode_text("private") in response.body for response in responses)
+    assert encode_text("marker") in responses[-1].body
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="not fixed yet")
+def test_moved_handle_keeps_the_groups_of_its_user(fresh_cluster, connect):
+    if os.geteuid() != 0:
+        pytest.skip("files of several users need root")
+    cluster, directory = fresh_cluster, fresh_cluster.share_directory / "design"
+    cluster.run_cli("user", "add", "lena", input=PASSWORD)
+    cluster.run_cli("share", "access", "data", "lena", "read")
+    cluster.run_cli("group", "add", "design", "--gid", 30001)
+    cluster.run_cli("group", "add-member", "design", "lena")
+    (directory / "version2").mkdir(parents=True)
+    (directory / "latest").symlink_to("version2")
+    os.chown(directory, 0, 30001)
+    directory.chmod(0o770)
+    session = connect(cluster, 1, user="lena", password=PASSWORD)
+    handle = session.open("data", "design", "r", "rwd", directory=True)
+    cluster.run_cli("node", "drain", 1)
+    assert dict(handle.scandir())["latest"].is_directory
+
+
+def test_name_with_two_domains_does_not_escape_the_throttle(root_cluster):
+    root_cluster.connect(user="GODWIT\\erik", password=PASSWORD).close()
+    with pytest.raises(godwit.Error, match="LOGON_FAILURE"):
+        root_cluster.connect(user="GODWIT\\erik@godwit", password=PASSWORD)
+
+
+def test_demoted_administrator_of_version_1_loses_the_files_of_root(
+    root_cluster, start_cluster, connect, tmp_path
+):
+    shutil.unpack_archive(Path(__file__).parents[1] / "samples/format_version_1.tar.xz", tmp_path)
+    cluster = start_cluster(1)
+    cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
+    use_sample_password(cluster)
+    (cluster.share_directory / "private").touch(0o600)
+    cluster.run_cli("share", "add", "new", cluster.share_directory, "--write", "*")
+    cluster.run_cli("user", "add", "other", "--admin", input=PASSWORD)
+    session = connect(cluster)
+    session.open("new", "private").close()
+    cluster.run_cli("user", "demote", "admin")
+    with pytest.raises(godwit.AccessDenied):
+        session.open("new", "private")

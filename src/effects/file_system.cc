@@ -9,7 +9,7 @@ using std::errc;
 SystemResult<> RenameOverPlaceholder(FileSystem& file_system, Descriptor directory,
                                      const std::string& name, Descriptor new_directory,
                                      const std::string& new_name) {
-  const auto placeholder = file_system.CreateFile(new_directory, new_name, 0600);
+  const auto placeholder = file_system.CreateFile(new_directory, new_name, kPlaceholderMode);
   if (!placeholder) return Fail(placeholder.error());
   std::ignore = file_system.CloseFile(*placeholder);  // Nothing was written.
   const auto renamed = file_system.RenameFile(directory, name, new_directory, new_name);
@@ -68,7 +68,8 @@ SystemResult<Descriptor> OpenUncachedFile(FileSystem& file_system, Descriptor di
 
 SystemResult<> RenameWithoutReplacing(FileSystem& file_system, Descriptor directory,
                                       const std::string& name, Descriptor new_directory,
-                                      const std::string& new_name) {
+                                      const std::string& new_name,
+                                      const SplitRenameHook& before_split) {
   // Linux looks `new_name` up first, so invalid_argument implies that it was absent.
   const auto renamed =
       file_system.RenameFile(directory, name, new_directory, new_name, RenameMode::kNoReplace);
@@ -76,6 +77,9 @@ SystemResult<> RenameWithoutReplacing(FileSystem& file_system, Descriptor direct
   const auto source = file_system.GetMetadataAt(directory, name);
   if (!source) return Fail(source.error());
   if (source->type != FileType::kDirectory) {
+    if (before_split) {
+      if (const auto prepared = before_split(); !prepared) return prepared;
+    }
     return RenameByLink(file_system, directory, name, source->inode, new_directory, new_name);
   }
   return file_system.RenameFile(directory, name, new_directory, new_name).map_error([](errc error) {

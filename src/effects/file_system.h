@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -256,13 +257,19 @@ SystemResult<IoMode> SelectUncachedIoMode(FileSystem& file_system, Descriptor di
 SystemResult<Descriptor> OpenUncachedFile(FileSystem& file_system, Descriptor directory,
                                           const std::string& path, OpenMode mode, IoMode io_mode);
 
+using SplitRenameHook = std::function<SystemResult<>()>;
+
+inline constexpr std::uint32_t kPlaceholderMode = 0600;
+
 // Renames on any storage, and fails with file_exists if `new_name` exists. Where the storage lacks
-// RenameMode::kNoReplace this takes two steps. A crash between them leaves the file with both
-// names, or with `name` and an empty file at `new_name`. A directory can replace an empty one that
-// another host creates during the call.
+// RenameMode::kNoReplace this takes two steps, which follow a successful `before_split`, if any. A
+// crash between them leaves the file with both names, or with `name` and an empty file with
+// kPlaceholderMode at `new_name`. A directory can replace an empty one that another host creates
+// during the call.
 SystemResult<> RenameWithoutReplacing(FileSystem& file_system, Descriptor directory,
                                       const std::string& name, Descriptor new_directory,
-                                      const std::string& new_name);
+                                      const std::string& new_name,
+                                      const SplitRenameHook& before_split = nullptr);
 
 // Closes a descriptor at the end of a scope inside a Storage job, and ignores the result. After a
 // write that no successful sync has followed, call Close.

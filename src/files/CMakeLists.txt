@@ -10,6 +10,7 @@ godwit_add_library(files
     coherence_probe.cc
     creation_jobs.cc
     deletion.cc
+    deletion_request.cc
     descriptor_budget.cc
     descriptor_cache.cc
     directory_descriptors.cc
@@ -22,6 +23,7 @@ godwit_add_library(files
     entry_reader.cc
     entry_value.cc
     evicted_links.cc
+    evicted_opens.cc
     extended_attributes.cc
     file_creator.cc
     file_opener.cc
@@ -30,13 +32,16 @@ godwit_add_library(files
     handle_transfer.cc
     hidden_link_sweeper.cc
     hidden_links.cc
+    intents.cc
     io.cc
     link_locator.cc
+    link_names.cc
     list.cc
     lost_writes.cc
     metadata.cc
     modification_claims.cc
     name_lookup.cc
+    name_recovery.cc
     names.cc
     naming_change.cc
     naming_job.cc
@@ -55,8 +60,11 @@ godwit_add_library(files
     previous_versions.cc
     range_locks.cc
     record_filler.cc
+    recovery_gate.cc
     rename.cc
     rename_barriers.cc
+    rename_recovery.cc
+    replaced_files.cc
     share_directory.cc
     share_roots.cc
     sparse_files.cc

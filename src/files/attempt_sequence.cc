@@ -46,6 +46,12 @@ Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,
   co_return Status::kRetry;
 }
 
+Status AttemptSequence::HandleClaimedName() {
+  if (++claimed_name_count_ > kMaxClaimedNameCount) return Status::kSharingViolation;
+  needs_drain_ = claimed_name_count_ % 2 == 0;  // The other attempts wait for NameRecovery.
+  return HandleRecordStatus(Status::kRetry);
+}
+
 Status AttemptSequence::RetryAfterPendingCloses(records::RecordKey key) {
   abandoned_file_ = key;
   return Status::kRetry;

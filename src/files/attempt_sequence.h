@@ -32,6 +32,10 @@ class AttemptSequence {
   // same blocker has outlasted the opens that were in progress after an earlier attempt.
   Task<Status> HandleOtherLinkConflict(records::RecordKey key, records::OpenRequest request);
 
+  // Returns the status of a rename whose new name another open link of the file claims. That is
+  // kRetry, unless the claim outlasts the opens in progress: its link was then renamed directly.
+  Status HandleClaimedName();
+
   // Returns kRetry. The next attempt follows the close of the file's abandoned handles.
   Status RetryAfterPendingCloses(records::RecordKey key);
 
@@ -41,12 +45,14 @@ class AttemptSequence {
 
  private:
   static constexpr int kMaxLostRaceCount = 24;
+  static constexpr int kMaxClaimedNameCount = 16;
 
   Context& context_;
   records::BreakWait* break_wait_ = nullptr;
   std::optional<Time> deadline_;
   int attempt_count_ = 1;
   int lost_race_count_ = 0;
+  int claimed_name_count_ = 0;
   bool is_blocked_ = false;  // The latest attempt found another request in progress.
   bool needs_drain_ = false;
   std::vector<locking::EntryId> earlier_blockers_;

@@ -3,7 +3,9 @@
 #include "effects/concurrent_tasks.h"
 #include "files/context.h"
 #include "files/deletion.h"
+#include "files/deletion_request.h"
 #include "files/durability.h"
+#include "files/replaced_files.h"
 #include "files/streams.h"
 
 namespace godwit::files {
@@ -18,6 +20,17 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
       GetJobKey(directory),
       [&](FileSystem& file_system) { return file_system.IsDirectoryEmpty(*(*pin)->descriptor); });
   co_return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
+}
+
+// Returns a barrier, which keeps the directory empty. It waits for the requests that are adding an
+// entry, and delays later ones until they can see the deletion.
+Task<Result<records::ScopedLock>> LockEmptyDirectory(Context& context, Handle& directory) {
+  Status status = co_await CheckEmptiness(context, directory);
+  if (status != Status::kSuccess) co_return Fail(status);
+  auto barrier = co_await context.barriers.RaiseBarrier(GetStoredPath(context, directory));
+  status = co_await CheckEmptiness(context, directory);
+  if (status != Status::kSuccess) co_return Fail(status);
+  co_return barrier;
 }
 
 Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime creation_time) {
@@ -39,7 +52,8 @@ Task<Status> VerifyFile(Context& context, const Handle& handle) {
 }
 
 Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handle) {
-  if (handle.is_directory) co_return co_await service.SetDeletePending(handle, true);
+  if (handle.is_directory)
+    co_return co_await DeleteLink(service, context, handle, DeletionAcknowledgement::kAfterClose);
   if (co_await VerifyFile(context, handle) == Status::kObjectNameNotFound)
     co_return Status::kObjectNameNotFound;
   // A file that its own writer deletes is a temporary one.
@@ -47,9 +61,7 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
     const auto info = co_await service.QueryInfo(handle);
     if (info) co_await RememberCreationTime(context, handle, info->creation_time);
   }
-  co_return co_await context.modifications.RunModification(
-      handle, Modification::kAttributes,
-      context.locks.UpdateLinkBeforeClose(*handle.claim, MakeDeletion(handle)));
+  co_return co_await RequestDeletion(context, handle, DeletionAcknowledgement::kAfterClose);
 }
 
 Task<Result<FileMetadata>> ReadMetadata(Context& context, Handle& handle) {
@@ -98,43 +110,49 @@ Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
       co_return Status::kSuccess;
     co_return co_await context.descriptors.SyncWrites(handle);
   }
+  const bool is_dirty = handle.cached_descriptor && handle.cached_descriptor->IsDirty();
   std::vector<Task<Status>> tasks;
   tasks.push_back(SyncHandle(context, handle));
   if (context.modifications.NeedsMetadata(handle))
     tasks.push_back(CompleteEntryValue(context, handle));
-  co_return (co_await RunConcurrently(context.environment.scheduler, std::move(tasks))).front();
+  const Status status =
+      (co_await RunConcurrently(context.environment.scheduler, std::move(tasks))).front();
+  if (status != Status::kSuccess || !is_dirty) co_return status;
+  co_return co_await CheckFileIsNamed(context, handle);
 }
 
 }  // namespace
 
+Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
+                        DeletionAcknowledgement acknowledgement) {
+  if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
+  const HandleTable::Call call(context.handles, handle);
+  const auto info = co_await service.QueryInfo(handle);
+  if (!info) co_return info.error();
+  if (info->is_read_only) co_return Status::kCannotDelete;
+  Result<records::ScopedLock> barrier;
+  if (handle.is_directory) barrier = co_await LockEmptyDirectory(context, handle);
+  if (!barrier) co_return barrier.error();
+  co_await RememberCreationTime(context, handle, info->creation_time);
+  if (!handle.is_closing) handle.has_set_delete_pending = true;
+  const Status status = co_await RequestDeletion(context, handle, acknowledgement);
+  ReportDeletePending(context, handle);
+  // A handle that another client only caches would keep the name after this one's close.
+  if (!handle.is_directory) std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim);
+  co_return status;
+}
+
 Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
   if (handle.stream)
     co_return co_await SetStreamDeletePending(*context_, handle, is_delete_pending);
+  if (is_delete_pending)
+    co_return co_await DeleteLink(*this, *context_, handle, DeletionAcknowledgement::kImmediate);
   if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context_->handles, handle);
-  if (is_delete_pending) {
-    const auto info = co_await QueryInfo(handle);
-    if (!info) co_return info.error();
-    if (info->is_read_only) co_return Status::kCannotDelete;
-    Status status = Status::kSuccess;
-    if (handle.is_directory) status = co_await CheckEmptiness(*context_, handle);
-    if (status != Status::kSuccess) co_return status;
-    co_await RememberCreationTime(*context_, handle, info->creation_time);
-  }
-  if (!handle.is_closing) handle.has_set_delete_pending = is_delete_pending;
-  locking::LinkUpdate update =
-      is_delete_pending ? MakeDeletion(handle) : locking::LinkUpdate{.is_delete_pending = false};
-  const Status status = co_await context_->modifications.RunModification(
-      handle, Modification::kAttributes,
-      context_->locks.UpdateLink(*handle.claim, std::move(update)));
-  if (is_delete_pending) ReportDeletePending(*context_, handle);
-  // A handle that another client only caches would keep the name after this one's close.
-  if (is_delete_pending && !handle.is_directory)
-    std::ignore = co_await context_->locks.BreakHandleLeases(*handle.claim);
-  const bool has_data = !handle.is_directory && !handle.is_special_file;
-  if (status == Status::kSuccess && !is_delete_pending && has_data)
-    co_return co_await SyncUndeletedFile(*context_, handle);
-  co_return status;
+  handle.has_set_delete_pending = false;
+  const Status status = co_await CancelDeletion(*context_, handle);
+  if (status != Status::kSuccess || handle.is_directory || handle.is_special_file) co_return status;
+  co_return co_await SyncUndeletedFile(*context_, handle);
 }
 
 void FileService::AbandonHandle(Handle& handle) {

@@ -17,8 +17,10 @@
 #include "files/link_locator.h"
 #include "files/member_poll.h"
 #include "files/modification_claims.h"
+#include "files/name_recovery.h"
 #include "files/nested_volumes.h"
 #include "files/path_resolver.h"
+#include "files/recovery_gate.h"
 #include "files/rename_barriers.h"
 #include "files/share_roots.h"
 #include "files/transfer_monitor.h"
@@ -39,7 +41,8 @@ struct Context {
         names(name_service),
         options(std::move(service_options)),
         poll(environment.scheduler, std::move(send)) {
-    locks.SetOrphanRemover(std::bind_front(RemoveOrphanedLink, std::ref(*this)), orphan_removals);
+    locks.SetOrphanRemover(std::bind_front(RemoveOrphanedLink, std::ref(*this)), orphan_removals,
+                           std::bind_front(PinOrphanedLink, std::ref(*this)));
   }
 
   Environment environment;
@@ -48,6 +51,7 @@ struct Context {
   names::NameService& names;
   FileServiceOptions options;
   MemberPoll poll;
+  RecoveryGate gate{environment.scheduler};
   EntryDecoder decoder;
   EntryClaims claims{names, decoder};
   notification::Notifier notifier{environment, [this](NodeId recipient, auto content) {
@@ -72,7 +76,7 @@ struct Context {
   NameLookup lookup{environment.scheduler, storage, locks, names, claims, decoder,
                     directory_descriptors, reader,  filler};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
-  PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths};
+  PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths, gate};
   NestedVolumes volumes{resolver, roots, options.volumes};
   LinkLocator locator{environment, storage, closer, locks, resolver, budget};
   LostWrites lost_writes{environment, poll, [this](records::RecordKey file, Status status) {
@@ -92,6 +96,7 @@ struct Context {
   DirectorySyncer directory_syncer{environment, storage};
   RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};
+  NameRecovery name_recovery{*this};
   TaskScope orphan_removals;
 };
 

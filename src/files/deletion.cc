@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "files/attempt_sequence.h"
 #include "files/context.h"
+#include "files/deletion_request.h"
 #include "files/hidden_links.h"
 #include "files/streams.h"
 
@@ -10,6 +11,7 @@ namespace godwit::files {
 namespace {
 
 constexpr Duration kUnlinkTimeout = 1s;
+constexpr Duration kOrphanRetryInterval = 1s;
 constexpr Duration kReuseCheckInterval = 100ms;
 
 // A request for a name lock that can outlive its requester, and then releases the lock at once.
@@ -45,16 +47,15 @@ Task<Result<records::ScopedLock>> LockRemovedName(Context& context, const Locati
   co_return *std::move(request->lock);
 }
 
-// CephFS answers an unlink before its journal has it, and keeps the directory locked until then.
-// Another host's lookup that was already waiting does not cause a write of the journal, and so
-// waits up to 5 s for the periodic one. A sync causes it. `tree` keeps a share's root open.
-Task<> FlushCephJournal(Context& context, [[maybe_unused]] TreePointer tree, Directory directory) {
-  std::ignore = co_await context.directory_syncer.SyncNames(directory);
+// Returns true if a later attempt can succeed without an administrator's change of the file.
+bool IsTransientFailure(Status status) {
+  return status == Status::kUnexpectedIoError || status == Status::kInsufficientResources ||
+         status == Status::kDiskFull;
 }
 
 // Returns false if the entry at `location` is not the handle's file. It opens no descriptor of the
 // file, for which NFS would keep a name.
-Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location location) {
+Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location& location) {
   const Tree& tree = *handle.tree;
   location.CloseDescriptors();
   const auto name_lock = co_await LockRemovedName(context, location);
@@ -80,11 +81,10 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location 
   co_await ReportNameChange(context, tree,
                             {.old_path = location.path, .is_directory = handle.is_directory},
                             ToStatus(removed));
+  // Storage becomes read-only after an error of its own.
+  if (removed == Fail(std::errc::read_only_file_system) && !handle.is_only_deleter)
+    co_return Fail(Status::kUnexpectedIoError);
   if (!removed) co_return Fail(ToStatus(removed));
-  if (const std::string& type = tree.root->mount.info.type;
-      type == "ceph" || type == "fuse.ceph-fuse")
-    context.orphan_removals.Spawn(
-        FlushCephJournal(context, handle.tree, std::move(location.parent)));
   co_return true;
 }
 
@@ -96,35 +96,79 @@ Task<Result<Location>> FindEntry(Context& context, const Handle& handle,
 }
 
 // Removes the handle's link, if one of `paths` still refers to its file. Only a search on the
-// storage shows that none does.
-Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths) {
+// storage shows that none does. Sets `parent` to the directory that has or had the link.
+Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std::string> paths,
+                        std::optional<Directory>& parent) {
   Result<bool> is_removed = false;
-  std::optional<Directory> parent;
-  if (paths.size() == 1)
-    parent = co_await context.locator.OpenCachedParent(*handle.tree, paths.front());
-  if (parent) {
+  parent = co_await context.locator.OpenCachedParent(*handle.tree, paths.front());
+  if (parent && paths.size() == 1) {
     Location location{.path = paths.front(),
-                      .parent = *std::move(parent),
+                      .parent = parent->CopyAddress(),
                       .metadata = FileMetadata{.inode = handle.identity.inode}};
-    is_removed = co_await UnlinkEntry(context, handle, std::move(location));
+    is_removed = co_await UnlinkEntry(context, handle, location);
   }
   if (is_removed == false) {
     auto location = co_await FindEntry(context, handle, std::move(paths));
     if (!location) co_return location.error();
-    is_removed = co_await UnlinkEntry(context, handle, *std::move(location));
+    is_removed = co_await UnlinkEntry(context, handle, *location);
+    if (is_removed == true) parent = std::move(location->parent);
   }
   if (!is_removed) co_return is_removed.error();
   co_return *is_removed ? Status::kSuccess : Status::kUnexpectedIoError;
 }
 
-Task<Result<std::shared_ptr<const ShareRoot>>> OpenShareRoot(Context& context,
-                                                             records::RecordKey key,
-                                                             const proto::RemovalTarget& target) {
-  DescriptorBudget::Permit permit(context.budget, 1);
-  co_await permit.Acquire();
-  ShareAddress address{
-      target.root_path(), key.file_system_id, {target.volume_id(), target.colocated_path()}};
-  co_return co_await context.roots.OpenRoot(std::move(address));
+// A name that is already absent may have been unlinked by an earlier attempt, or by a dead node.
+Task<Status> RemoveLinkDurably(Context& context, const Handle& handle,
+                               std::vector<std::string> paths) {
+  std::optional<Directory> parent;
+  const Status status = co_await RemoveLink(context, handle, std::move(paths), parent);
+  if (!parent || (status != Status::kSuccess && status != Status::kObjectNameNotFound))
+    co_return status;
+  const SystemResult<> synced = co_await context.directory_syncer.SyncNames(*parent);
+  if (synced || IsRemovalError(synced.error())) co_return status;
+  context.directory_descriptors.DiscardDescriptor(parent->path);
+  co_return Status::kUnexpectedIoError;
+}
+
+// Ends a deletion of `handle`'s file, with or without its removal, or returns kRetry.
+Task<Status> CompleteDeletion(Context& context, const Handle& handle,
+                              const locking::LinkState& link, std::vector<std::string> paths) {
+  AttemptSequence attempts(context, kUnlinkTimeout);
+  while (true) {
+    const Status status = co_await RemoveLinkDurably(context, handle, paths);
+    const bool is_last_attempt = !attempts.ShouldRepeat(status);
+    // Any other client that has been told of the deletion cannot learn of a failure.
+    const bool is_final =
+        !IsTransientFailure(status) || (is_last_attempt && handle.is_only_deleter);
+    if (is_final &&
+        co_await RemoveDeletionIntents(context, GetFileKey(handle), link) == Status::kSuccess) {
+      if (status != Status::kSuccess && status != Status::kObjectNameNotFound) {
+        context.environment.logger.error("cannot remove the deleted path={:?}: {}", paths.front(),
+                                         GetStatusName(status));
+      }
+      co_return status;
+    }
+    if (is_last_attempt) co_return Status::kRetry;
+    co_await attempts.WaitForNextAttempt();
+  }
+}
+
+proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link) {
+  proto::RemovalTarget target;
+  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
+  return target;
+}
+
+// Describes the file of `target` to the functions that need no claim.
+void SetRemovedFile(Handle& handle, TreePointer tree, std::uint64_t inode,
+                    const proto::RemovalTarget& target) {
+  handle.tree = std::move(tree);
+  handle.identity = {inode, WallTime(Duration(target.birth_time()))};
+  handle.is_directory = target.is_directory();
+}
+
+std::string GetRemovedPath(const locking::LinkState& link) {
+  return link.names.empty() ? DecodeRemovalTarget(link).opened_path() : link.names.front().path;
 }
 
 }  // namespace
@@ -135,15 +179,35 @@ records::RecordKey GetInodeReuseLockKey(const Location& location) {
   return records::MakeNameKey(location.parent.file_system_id, location.metadata->inode, hash);
 }
 
-proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
+proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, FileIdentity file) {
   proto::RemovalTarget target;
-  target.set_opened_path(GetCandidatePaths(handle, nullptr).front());
-  target.set_root_path(handle.tree->root->path);
-  target.set_volume_id(handle.tree->options.volume.id);
-  target.set_colocated_path(handle.tree->options.volume.colocated_path);
-  target.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
+  target.set_opened_path(std::move(path));
+  target.set_root_path(tree.root->path);
+  target.set_volume_id(tree.options.volume.id);
+  target.set_colocated_path(tree.options.volume.colocated_path);
+  target.set_birth_time(file.birth_time.time_since_epoch().count());
+  return target;
+}
+
+proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
+  proto::RemovalTarget target = DescribeRemovalTarget(
+      *handle.tree, std::move(GetCandidatePaths(handle, nullptr).front()), handle.identity);
   target.set_is_directory(handle.is_directory);
   return target;
+}
+
+Task<Result<TreePointer>> ConnectRemovalTree(Context& context, std::uint32_t file_system_id,
+                                             const proto::RemovalTarget& target) {
+  DescriptorBudget::Permit permit(context.budget, 1);
+  co_await permit.Acquire();
+  ShareAddress address{
+      target.root_path(), file_system_id, {target.volume_id(), target.colocated_path()}};
+  auto root = co_await context.roots.OpenRoot(std::move(address));
+  if (!root) co_return Fail(Status::kRetry);
+  const boost::intrusive_ptr<Tree> tree(new Tree());
+  tree->options.file_system_id = file_system_id;
+  tree->root = std::move(*root);
+  co_return tree;
 }
 
 locking::LinkUpdate MakeDeletion(const Handle& handle) {
@@ -170,56 +234,51 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
 
   // The last handle need not have the deleted file: its open can have failed on an outdated name,
   // and its file's inode number can have been reused.
-  proto::RemovalTarget target;
-  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
   Handle deleted;
-  deleted.tree = handle.tree;
-  deleted.identity = {handle.identity.inode, WallTime(Duration(target.birth_time()))};
-  deleted.is_directory = target.is_directory();
+  SetRemovedFile(deleted, handle.tree, handle.identity.inode, target);
+  deleted.is_only_deleter = handle.is_only_deleter;
   if (link.names.empty()) paths = {target.opened_path()};
+  if (paths.empty()) co_return Status::kSuccess;
+  co_return co_await CompleteDeletion(context, deleted, link, std::move(paths));
+}
 
-  // Another client may have been told that the file is deleted, and cannot learn of a failure.
-  for (AttemptSequence attempts(context, kUnlinkTimeout);;) {
-    const Status status = co_await RemoveLink(context, deleted, paths);
-    if (status != Status::kUnexpectedIoError) co_return status;
-    if (!attempts.ShouldRepeat(status)) {
-      context.environment.logger.error("cannot remove the deleted path={:?}", paths.front());
-      co_return status;
-    }
-    co_await attempts.WaitForNextAttempt();
+records::ScopedLock PinOrphanedLink(Context& context, const locking::LinkState& link) {
+  return context.barriers.PinPath(GetRemovedPath(link), PathUse::kClosing);
+}
+
+Task<Status> TryRemoveOrphanedLink(Context& context, records::RecordKey key,
+                                   const locking::LinkState& link) {
+  // The HiddenLinkSweeper removes a hidden name.
+  if (!link.is_delete_pending) co_return Status::kSuccess;
+  RenameBarriers::Operation operation(context.barriers);
+  operation.ReservePath(GetRemovedPath(link));
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
+  const auto tree = co_await ConnectRemovalTree(context, key.file_system_id, target);
+  if (!tree) co_return tree.error();
+  Handle handle;
+  SetRemovedFile(handle, *tree, key.inode, target);
+  if (!target.stream_name().empty()) {
+    const Status status = co_await RemoveOrphanedStream(context, handle, target);
+    co_return IsTransientFailure(status) ? Status::kRetry : status;
   }
+  locking::LinkState named_link = link;
+  if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};
+  const Status status = co_await RemoveNames(context, handle, named_link);
+  if (status != Status::kRetry) context.environment.counters.Increment("files.orphaned_deletions");
+  co_return status;
 }
 
 Task<Status> RemoveOrphanedLink(Context& context, records::RecordKey key,
                                 const locking::LinkState& link) {
-  proto::RemovalTarget target;
-  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
-  // This node need not have the share connected. That verifies the volume and admits its mount.
-  auto root = co_await OpenShareRoot(context, key, target);
-  if (!root) {
-    context.environment.logger.warn("cannot complete the deletion of path={:?}: {}",
-                                    target.opened_path(), GetStatusName(root.error()));
-    co_return root.error();
-  }
-  const boost::intrusive_ptr<Tree> tree(new Tree());
-  tree->options.file_system_id = key.file_system_id;
-  tree->root = std::move(*root);
-  Handle handle;
-  handle.tree = tree;
-  handle.identity = {key.inode, WallTime(Duration(target.birth_time()))};
-  handle.is_directory = target.is_directory();
-  if (!target.stream_name().empty())
-    co_return co_await RemoveOrphanedStream(context, handle, target);
-  locking::LinkState named_link = link;
-  if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};
-
-  RenameBarriers::Operation operation(context.barriers);
-  operation.ReservePath(target.opened_path());
-  const Status status = co_await RemoveNames(context, handle, named_link);
-  context.environment.counters.Increment("files.orphaned_deletions");
-  if (status != Status::kSuccess && status != Status::kObjectNameNotFound) {
-    context.environment.logger.warn("cannot complete the deletion of path={:?}: {}",
-                                    named_link.names.front().path, GetStatusName(status));
+  Status status = co_await TryRemoveOrphanedLink(context, key, link);
+  if (status != Status::kRetry) co_return status;
+  const std::string path = GetRemovedPath(link);
+  context.environment.logger.error("cannot remove the deleted path={:?} yet; retrying", path);
+  const records::ScopedLock use = context.barriers.PinPath(path, PathUse::kOpen);
+  while (status == Status::kRetry) {
+    co_await SleepFor(context.environment.scheduler, kOrphanRetryInterval);
+    status = co_await TryRemoveOrphanedLink(context, key, link);
   }
   co_return status;
 }

@@ -8,7 +8,13 @@ namespace godwit::files {
 
 struct Context;
 
+proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, FileIdentity file);
 proto::RemovalTarget DescribeRemovalTarget(const Handle& handle);
+
+// This node need not have the target's share connected. That verifies the volume and admits its
+// mount. Any failure gives kRetry.
+Task<Result<TreePointer>> ConnectRemovalTree(Context& context, std::uint32_t file_system_id,
+                                             const proto::RemovalTarget& target);
 
 // Returns the update that makes the handle's link delete-pending.
 locking::LinkUpdate MakeDeletion(const Handle& handle);
@@ -16,10 +22,17 @@ locking::LinkUpdate MakeDeletion(const Handle& handle);
 // Names the lock that the creator of `location` holds while its file's record refuses it.
 records::RecordKey GetInodeReuseLockKey(const Location& location);
 
-// The duty of a link's last handle: removes the names in `link` that still refer to its file.
+// The duty of a link's last handle: durably removes the names in `link` that still refer to its
+// file. Returns kRetry if the storage keeps failing, unless the handle `is_only_deleter`.
 Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link);
 
-// Does the same for a link whose last handle was lost with its node.
+// Delays the renames of the directories above a delete-pending `link` that has no handle.
+records::ScopedLock PinOrphanedLink(Context& context, const locking::LinkState& link);
+
+// RemoveNames without a handle.
+Task<Status> TryRemoveOrphanedLink(Context& context, records::RecordKey key,
+                                   const locking::LinkState& link);
+// Repeats that for as long as it returns kRetry.
 Task<Status> RemoveOrphanedLink(Context& context, records::RecordKey key,
                                 const locking::LinkState& link);
 

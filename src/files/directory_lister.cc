@@ -6,6 +6,7 @@
 namespace godwit::files {
 
 Task<Result<ListPage>> DirectoryLister::ReadPage() {
+  co_await context_.gate.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren);
   if (options_.max_entry_count == 0 || options_.cursor.size() > kMaxPathSize) {
     co_return Fail(Status::kInvalidParameter);
   }

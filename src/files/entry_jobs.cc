@@ -15,12 +15,12 @@ SystemResult<> ResolveFailure(errc error, SystemResult<bool> has_taken_effect) {
 }
 
 SystemResult<> CallRename(FileSystem& file_system, const EntryName& source, const EntryName& target,
-                          RenameMode mode) {
+                          RenameMode mode, const SplitRenameHook& before_split) {
   const bool changes_only_case =
       source.directory == target.directory && FoldName(source.name) == FoldName(target.name);
   if (mode == RenameMode::kNoReplace && !changes_only_case) {
     return RenameWithoutReplacing(file_system, source.directory, source.name, target.directory,
-                                  target.name);
+                                  target.name, before_split);
   }
   const auto renamed =
       file_system.RenameFile(source.directory, source.name, target.directory, target.name, mode);
@@ -44,8 +44,9 @@ SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
 }
 
 SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
-                           const EntryName& target, FileIdentity file, RenameMode mode) {
-  const auto renamed = CallRename(file_system, source, target, mode);
+                           const EntryName& target, FileIdentity file, RenameMode mode,
+                           const SplitRenameHook& before_split) {
+  const auto renamed = CallRename(file_system, source, target, mode, before_split);
   if (renamed) return {};
   const auto has_new_name = RefersToFile(file_system, target, file);
   // RenameWithoutReplacing can fail between its two steps.

@@ -39,9 +39,10 @@ inline bool HidesOtherLinksOfReplacedFiles(const MountInfo& mount) {
 // Returns false if `entry` is absent or refers to another file.
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry, FileIdentity file);
 
-// `source` refers to `file`.
+// `source` refers to `file`. RenameWithoutReplacing describes `before_split`.
 SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
-                           const EntryName& target, FileIdentity file, RenameMode mode);
+                           const EntryName& target, FileIdentity file, RenameMode mode,
+                           const SplitRenameHook& before_split = nullptr);
 SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const EntryName& target,
                          FileIdentity file);
 

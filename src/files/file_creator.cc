@@ -14,6 +14,7 @@ namespace {
 
 // Twice the time within which a failed node's opens are released.
 constexpr Duration kReusedInodeTimeout = 30s;
+constexpr std::size_t kMaxRejectedInodeCount = 8;
 
 class FileCreator {
  public:
@@ -42,7 +43,7 @@ class FileCreator {
                                    location_.path);
 
     attempt_.permit.AllowRevocation();
-    const auto grant = co_await OpenRecord();
+    const auto grant = co_await OpenUnusedRecord();
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
     Handle& handle = attempt_.AddHandle(*grant->claim);
@@ -99,15 +100,52 @@ class FileCreator {
     co_return ToRetryOrStatus(created);
   }
 
+  // A file that was removed directly keeps its handles, whose share modes and locks would bind a
+  // new file with its inode number. That file is then created again, with another number. A new
+  // directory is not, since it has no marker and can already be in use.
+  Task<Result<records::OpenGrant>> OpenUnusedRecord() {
+    std::vector<OwnedDescriptor> rejected_files;  // No file gets the number of an open one.
+    while (true) {
+      const bool can_reject = !is_directory_ && rejected_files.size() < kMaxRejectedInodeCount;
+      const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject);
+      const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
+      if (!can_reject || !is_used) co_return grant;
+      if (grant) {
+        const records::ScopedLock reuse_lock =
+            co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
+        std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
+      }
+      context_.environment.counters.Increment("files.rejected_inodes");
+      if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
+        co_return Fail(status);
+      rejected_files.push_back(std::exchange(location_.descriptor, {}));
+      const SystemResult<> created = co_await context_.storage.Run(
+          GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
+            return RemoveEntry(file_system, GetEntryName(location_),
+                               GetIdentity(*location_.metadata), /*is_directory=*/false)
+                .and_then([&](bool) {
+                  return CreateEntry(file_system, context_.closer, tree_, is_directory_, location_);
+                });
+          });
+      if (!created) {
+        co_await ReportNameChange(context_, tree_, {.old_path = location_.path},
+                                  Status::kUnexpectedIoError);
+        co_return Fail(ToStatus(created));
+      }
+      attempt_.permit.AllowRevocation();
+    }
+  }
+
   // A refusal comes from a removed file with this inode number. If its node has failed during the
   // removal, that lasts until the recovery.
-  Task<Result<records::OpenGrant>> OpenRecord() {
+  Task<Result<records::OpenGrant>> OpenRecord(bool repeats_conflicts) {
     records::OpenRequest request = attempt_.MakeRecordRequest(GetAccessClasses(options_.access));
     request.lease.wait = nullptr;  // This loop polls.
     records::ScopedLock reuse_lock;
     AttemptSequence attempts(context_, kReusedInodeTimeout);
     auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
-    while (!grant && attempts.ShouldRepeat(grant.error())) {
+    while (!grant && (repeats_conflicts || grant.error() == Status::kRetry) &&
+           attempts.ShouldRepeat(grant.error())) {
       if (attempts.IsFirstAttempt())
         reuse_lock = co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
       co_await attempts.WaitForNextAttempt();

@@ -140,7 +140,19 @@ class FileOpener {
     co_return status == Status::kSuccess ? refusal : status;
   }
 
+  // The grant can have followed the loss of the link's deletion. It is kept meanwhile, because it
+  // may already have caused a refusal.
+  Task<bool> IsDeletionRestored(const Handle& handle) {
+    co_await context_.gate.WaitForGlobalBlocks();
+    if (!context_.gate.IsBlocked(location_.path)) co_return false;
+    co_await context_.gate.WaitForPath(location_.path);
+    const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
+    co_return link != nullptr && link->is_delete_pending;
+  }
+
   Task<Status> PrepareFile(Handle& handle) {
+    if (context_.gate.IsBlocked(location_.path) && co_await IsDeletionRestored(handle))
+      co_return Status::kDeletePending;
     const OpenOptions& options = attempt_.options;
     const bool is_truncating = IsTruncating(options.disposition);
     // The holders of these two can need a permit, so they precede that of VerifyFile.

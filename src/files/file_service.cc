@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "files/context.h"
+#include "files/deletion_request.h"
 
 namespace godwit::files {
 namespace {
@@ -53,11 +54,15 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->roots.HandleView();
   context_->lost_writes.HandleView();
   context_->sweeper.HandleView();
+  context_->name_recovery.HandleView(*this);
 }
 
 void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
   if (message.has_response()) {
     context_->poll.HandleResponse(sender, message);
+  } else if (message.has_recover_names()) {
+    context_->name_recovery.StartPass(*this);
+    context_->poll.SendResponse(sender, message.request_id(), {});
   } else if (message.has_notification()) {
     context_->notifier.HandleMessage(sender, message.notification());
   } else if (message.has_write_loss()) {
@@ -104,8 +109,9 @@ Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view pat
 }
 
 Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path) {
-  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete},
-                     [this](Handle& handle) { return SetDeletePending(handle, true); });
+  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete}, [this](Handle& handle) {
+    return DeleteLink(*this, *context_, handle, DeletionAcknowledgement::kAfterClose);
+  });
 }
 
 Task<Status> FileService::RenamePath(const Tree& tree, std::string_view path,

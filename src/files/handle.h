@@ -55,6 +55,10 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_unlocking : 1 = false;
   bool is_abandoned : 1 = false;
   bool is_closing : 1 = false;
+  // Its own close reports the outcome of its deletion, on which no other client relies.
+  bool is_only_deleter : 1 = false;
+  // Its latest rename has failed, but may have taken effect.
+  bool has_unconfirmed_rename : 1 = false;
 };
 
 static_assert(sizeof(Handle) <= 112);

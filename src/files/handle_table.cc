@@ -68,6 +68,12 @@ std::unique_ptr<Handle> HandleTable::ExtractHandle(Handle& handle) {
   return std::unique_ptr<Handle>(&handle);
 }
 
+void HandleTable::VisitHandles(absl::FunctionRef<void(const Handle&)> visitor) const {
+  for (const auto& [key, group] : groups_) {
+    for (const Handle& handle : group->handles) visitor(handle);
+  }
+}
+
 PathUse HandleTable::FindUseBelow(std::string_view directory) const {
   PathUse result = PathUse::kNone;
   VisitUsesBelow(directory, [&result](const records::HandleClaim& /*claim*/, PathUse use) {

@@ -59,6 +59,8 @@ class HandleTable {
   Handle& AddHandle(const Tree& tree, std::string_view path, std::uint64_t parent_inode,
                     records::HandleClaim& claim);
   std::unique_ptr<Handle> ExtractHandle(Handle& handle);
+  void VisitHandles(absl::FunctionRef<void(const Handle&)> visitor) const;
+
   std::size_t GetSize() const { return handle_count_; }
 
   // Visits only the handles below `directory`, and those whose file was renamed while it was open.

@@ -20,13 +20,16 @@ Task<> HiddenLinkSweeper::SweepShare(FileService& service, TreePointer tree) {
   if (!links) co_return report_failure(links.error());
 
   for (const Location& link : *links) {
+    co_await context_.gate.WaitForPath(tree->root->path, RecoveryGate::Scope::kSubtree);
     // This open excludes a replacement of the file, which could start to use the link. It finds a
     // link state if a handle has a hidden name.
     const auto grant = co_await context_.locks.Open(
         link.GetFileKey(), {.name = locking::kHiddenNameHash, .is_replacing = true});
     if (!grant) continue;
     Handle& handle = context_.handles.AddHandle(*tree, link, *grant->claim);
-    if (context_.locks.FindLinkState(*grant->claim) == nullptr) {
+    // RecoverRename can need the link.
+    if (context_.locks.FindLinkState(*grant->claim) == nullptr &&
+        !context_.gate.IsBlocked(tree->root->path, RecoveryGate::Scope::kSubtree)) {
       context_.environment.counters.Increment("files.orphaned_links");
       const auto removed =
           co_await context_.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {

@@ -5,6 +5,7 @@
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/end_of_file.h"
+#include "files/replaced_files.h"
 #include "files/sparse_files.h"
 #include "files/streams.h"
 
@@ -364,6 +365,9 @@ Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset
 }
 
 Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
+  if (const Status status = co_await CheckFileIsNamed(*context_, handle);
+      status != Status::kSuccess)
+    co_return status;
   if (handle.stream) co_return co_await WriteStreamData(*context_, handle, offset, data);
   if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
   const HandleTable::Call call(context_->handles, handle);
@@ -386,6 +390,9 @@ Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::strin
 Task<Status> FileService::Flush(Handle& handle) {
   if (!HasAny(GetAccessClasses(GetDataAccess(handle)), Access::kWrite))
     co_return Status::kAccessDenied;
+  if (const Status status = co_await CheckFileIsNamed(*context_, handle);
+      status != Status::kSuccess)
+    co_return status;
   if (handle.stream) co_return co_await SyncStream(*context_, handle);
   const HandleTable::Call call(context_->handles, handle);
   // A flush also covers what other handles wrote, and the names in a directory.
@@ -393,11 +400,16 @@ Task<Status> FileService::Flush(Handle& handle) {
   if (handle.is_directory) status = co_await SyncThroughNewDescriptor(*context_, handle);
   if (status == Status::kSuccess)
     status = co_await SyncHandle(*context_, handle, /*is_forced=*/!handle.is_directory);
+  // A replacement can have completed during the sync.
+  if (status == Status::kSuccess) status = co_await CheckFileIsNamed(*context_, handle);
   if (status != Status::kSuccess) co_return status;
   co_return context_->lost_writes.GetStatus(GetFileKey(handle));
 }
 
 Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
+  if (const Status status = co_await CheckFileIsNamed(*context_, handle);
+      status != Status::kSuccess)
+    co_return status;
   if (handle.stream) co_return co_await SetStreamSize(*context_, handle, size);
   if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
   if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;

@@ -11,6 +11,9 @@ namespace godwit::files {
 // then needs the record only for an absent name or another case.
 Task<Result<LookupResult>> NameLookup::LookUpName(const Tree& tree, const Directory& directory,
                                                   const std::string& name, LookupOptions options) {
+  // CephFS has this unlisted name in every directory. Its entries are the snapshots.
+  if (name == ".snap" && IsCephfs(tree.root->mount.info))
+    co_return Fail(Status::kObjectNameInvalid);
   const bool is_local = tree.root->mount.info.is_local;
   const names::Spellings spellings{name};
   const bool reads_first = is_local && !options.requests_hold;

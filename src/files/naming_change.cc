@@ -86,6 +86,7 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
           value = job.CompleteEntry(file_system, std::move(value));
         });
       });
+  if (job.has_intent) co_await context.name_recovery.RequestPass();
   if (changed) {
     handle.is_name_durable = was_name_durable;
     if (value) claims[1].SetValue(*value);

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "files/hidden_links.h"
+#include "files/intents.h"
 #include "files/open_jobs.h"
+#include "files/rename_recovery.h"
 
 namespace godwit::files {
 namespace {
@@ -62,8 +64,7 @@ SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
 SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, const NamingJob& job) {
   const EntryName target = GetEntryName(job.target);
   const FileIdentity file = GetIdentity(*job.target.metadata);
-  const std::string path = GetHiddenLinkPath(
-      job.tree, file, fmt::format("old-{:x}", ToInteger(job.target.GetNameHash())));
+  const std::string path = job.GetUnlinkedTargetPath();
   const auto directory = CreateHiddenLink(file_system, target, file, path);
   if (!directory) return Fail(directory.error());
   SystemResult<> result =
@@ -73,7 +74,7 @@ SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, const NamingJob& 
   // Any error but io_error tells the client that nothing has changed.
   if (!result &&
       !LinkEntry(file_system, {**directory, std::string(GetLastName(path))}, target, file))
-    result = Fail(errc::io_error);
+    return Fail(errc::io_error);                            // RecoverRename needs the hidden link.
   std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
   return result;
 }
@@ -106,6 +107,56 @@ SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
   return verified && job.can_replace ? verify_entry(job.target) : verified;
 }
 
+// Precedes the first of several calls, between which the node can fail.
+SystemResult<> StoreIntent(FileSystem& file_system, NamingJob& job) {
+  job.has_intent = true;
+  return WriteIntent(file_system, job.cluster_directory, MakeRenameIntent(job))
+      .map_error(
+          [](errc error) { return ToStatus(error) == Status::kDiskFull ? error : errc::io_error; });
+}
+
+SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
+  const FileIdentity file = GetIdentity(*job.source.metadata);
+  const EntryName new_entry{*job.target.parent.descriptor, job.new_name};
+  if (!job.is_replacing) {
+    if (job.is_hard_link) return LinkEntry(file_system, GetEntryName(job.source), new_entry, file);
+    EntryName old_entry = GetEntryName(job.source);
+    // RenameEntry recognizes a change of case by one descriptor of the directory.
+    if (job.source.parent.GetKey() == job.target.parent.GetKey())
+      old_entry.directory = new_entry.directory;
+    return RenameEntry(file_system, old_entry, new_entry, file,
+                       job.can_replace ? RenameMode::kReplace : RenameMode::kNoReplace,
+                       [&] { return StoreIntent(file_system, job); });
+  }
+
+  const EntryName old_entry = GetEntryName(job.target);
+  const FileIdentity old_file = GetIdentity(*job.target.metadata);
+  if (job.unlinks_target_first || old_entry.name != job.new_name) {
+    if (const auto stored = StoreIntent(file_system, job); !stored) return stored;
+  }
+  if (job.hidden_path) {
+    if (const auto linked = CreateHiddenLink(file_system, old_entry, old_file, *job.hidden_path);
+        !linked) {
+      job.is_hidden_link_refused = IsUnsupportedLinkError(linked.error());
+      return Fail(linked.error());
+    }
+  }
+  const auto replace_target = job.unlinks_target_first ? UnlinkAndReplaceTarget : ReplaceTarget;
+  if (const auto replaced = replace_target(file_system, job); !replaced) {
+    if (job.hidden_path && RefersToFile(file_system, old_entry, old_file) == true) {
+      std::ignore =
+          RemoveHiddenLink(file_system, *job.hidden_path, old_file);  // Or the last close.
+    }
+    return replaced;
+  }
+
+  // The target was replaced under its stored name, so that the directory never has both spellings.
+  if (old_entry.name == job.new_name) return {};
+  // Any other error would tell the client that the old target still exists.
+  return RenameEntry(file_system, old_entry, new_entry, file, RenameMode::kNoReplace)
+      .map_error([](errc) { return errc::io_error; });
+}
+
 }  // namespace
 
 std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
@@ -133,41 +184,17 @@ std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
   return value;
 }
 
+std::string NamingJob::GetUnlinkedTargetPath() const {
+  return GetHiddenLinkPath(tree, GetIdentity(*target.metadata),
+                           fmt::format("old-{:x}", ToInteger(target.GetNameHash())));
+}
+
 SystemResult<> NamingJob::Run(FileSystem& file_system) {
-  if (auto verified = VerifyEntries(file_system, *this); !verified) return verified;
-  const FileIdentity file = GetIdentity(*source.metadata);
-  const EntryName new_entry{*target.parent.descriptor, new_name};
-  if (!is_replacing) {
-    if (is_hard_link) return LinkEntry(file_system, GetEntryName(source), new_entry, file);
-    EntryName old_entry = GetEntryName(source);
-    // RenameEntry recognizes a change of case by one descriptor of the directory.
-    if (source.parent.GetKey() == target.parent.GetKey()) old_entry.directory = new_entry.directory;
-    return RenameEntry(file_system, old_entry, new_entry, file,
-                       can_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
-  }
-
-  const EntryName old_entry = GetEntryName(target);
-  const FileIdentity old_file = GetIdentity(*target.metadata);
-  if (hidden_path) {
-    if (const auto linked = CreateHiddenLink(file_system, old_entry, old_file, *hidden_path);
-        !linked) {
-      is_hidden_link_refused = IsUnsupportedLinkError(linked.error());
-      return Fail(linked.error());
-    }
-  }
-  const auto replace_target = unlinks_target_first ? UnlinkAndReplaceTarget : ReplaceTarget;
-  if (const auto replaced = replace_target(file_system, *this); !replaced) {
-    if (hidden_path && RefersToFile(file_system, old_entry, old_file) == true) {
-      std::ignore = RemoveHiddenLink(file_system, *hidden_path, old_file);  // Or the last close.
-    }
-    return replaced;
-  }
-
-  // The target was replaced under its stored name, so that the directory never has both spellings.
-  if (old_entry.name == new_name) return {};
-  // Any other error would tell the client that the old target still exists.
-  return RenameEntry(file_system, old_entry, new_entry, file, RenameMode::kNoReplace)
-      .map_error([](errc) { return errc::io_error; });
+  const SystemResult<> changed =
+      VerifyEntries(file_system, *this).and_then([&] { return ChangeEntries(file_system, *this); });
+  if (has_intent && changed != Fail(errc::io_error))
+    has_intent = !RemoveIntent(file_system, cluster_directory, MakeRenameIntent(*this));
+  return changed;
 }
 
 }  // namespace godwit::files

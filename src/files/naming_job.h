@@ -16,12 +16,17 @@ struct NamingJob {
   // program that bypasses the cluster has changed either entry.
   SystemResult<> Run(FileSystem& file_system);
 
+  // Returns the hidden link that keeps the target while `unlinks_target_first` has removed its
+  // name.
+  std::string GetUnlinkedTargetPath() const;
+
   // Follows a successful Run: stores `creation_time`, which may fail. Returns `value`, which is the
   // source's from before, with what has changed.
   std::optional<EntryValue> CompleteEntry(FileSystem& file_system,
                                           std::optional<EntryValue> value) const;
 
   const Tree& tree;
+  const std::string& cluster_directory;
   Location& source;
   Location& target;
   std::string new_name;  // Equivalent to the target's.
@@ -37,6 +42,8 @@ struct NamingJob {
 
   // Set by Run if it changed nothing because the storage cannot give the target that path.
   bool is_hidden_link_refused = false;
+  // Set by Run if it has left an intent, which NameRecovery must complete.
+  bool has_intent = false;
 };
 
 }  // namespace godwit::files

@@ -97,6 +97,8 @@ Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& pat
     co_await operation.YieldToBarrier(attempt.location.path);
     co_return Fail(Status::kRetry);
   }
+  // The lookup has not waited if it held the name lock.
+  if (attempt.context.gate.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
   operation.ReservePath(attempt.location.path);
   if (attempt.location.metadata) co_return co_await OpenExistingFile(attempt, access_limit);
   co_return co_await CreateNewFile(attempt);

@@ -209,6 +209,14 @@ class PathResolver::Walk {
            .keeps_descriptor = options_.keeps_descriptor});
     }
     if (!found) co_return found.error();
+    if (const std::string path = JoinPath(directory_.path, name);
+        options_.can_lock_names && resolver_.gate_.IsBlocked(path)) {
+      name_lock = {};
+      found = {};
+      co_await resolver_.gate_.WaitForPath(path);
+      is_restart_planned_ = true;
+      co_return Status::kRetry;
+    }
     if (!found->entry && is_root) co_return Status::kUnexpectedIoError;
     if (found->entry) {
       const EntryValue& value = found->entry->value;

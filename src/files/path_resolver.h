@@ -5,6 +5,7 @@
 
 #include "files/location.h"
 #include "files/path_cache.h"
+#include "files/recovery_gate.h"
 #include "files/tree.h"
 #include "records/lock_service.h"
 
@@ -20,8 +21,8 @@ struct ResolveOptions {
   // The last name is read from the storage, because the caller has seen a sign of a direct change.
   bool bypasses_cache = false;
   // The lookup waits for the name lock of a directory that is being created, instead of being
-  // refused by its temporary permissions, and for that of a name whose races it keeps losing.
-  // Requires: the caller holds no name lock.
+  // refused by its temporary permissions, and for that of a name whose races it keeps losing. It
+  // also waits at the RecoveryGate. Requires: the caller holds no name lock.
   bool can_lock_names = false;
   // If the lookup opens a regular file with OpenMode::kPath, the result keeps that descriptor, so
   // that the file's open needs no second lookup. The caller accounts for it in the budget.
@@ -46,13 +47,15 @@ bool IsUnreachable(const Result<Location>& location);
 class PathResolver {
  public:
   PathResolver(Storage& storage, records::LockService& locks, names::NameService& names,
-               DirectoryDescriptors& descriptors, NameLookup& lookup, PathCache& paths)
+               DirectoryDescriptors& descriptors, NameLookup& lookup, PathCache& paths,
+               RecoveryGate& gate)
       : storage_(storage),
         locks_(locks),
         names_(names),
         descriptors_(descriptors),
         lookup_(lookup),
-        paths_(paths) {}
+        paths_(paths),
+        gate_(gate) {}
 
   // `path` is from NormalizePath. Succeeds if the entry's parent exists. Fails with kNotSameDevice
   // if `path` enters another volume, and with kAccessDenied if a symbolic link does.
@@ -94,6 +97,7 @@ class PathResolver {
   DirectoryDescriptors& descriptors_;
   NameLookup& lookup_;
   PathCache& paths_;
+  RecoveryGate& gate_;
 };
 
 }  // namespace godwit::files

@@ -7,8 +7,11 @@
 #include "files/attempt_sequence.h"
 #include "files/attribute_jobs.h"
 #include "files/context.h"
+#include "files/deletion_request.h"
 #include "files/durability.h"
+#include "files/evicted_opens.h"
 #include "files/hidden_links.h"
+#include "files/link_names.h"
 #include "files/naming_change.h"
 #include "files/naming_rules.h"
 
@@ -24,10 +27,6 @@ struct NamingRequest {
   bool is_hard_link = false;
   bool can_replace_open_file = true;
 };
-
-locking::LinkName GetLinkName(const Location& location) {
-  return {location.GetLinkHash(*location.metadata), location.path, location.parent.metadata.inode};
-}
 
 // One attempt to give an open file a new name. It fails with kRetry if it loses a race for either
 // name.
@@ -45,12 +44,18 @@ class NamingAttempt {
   Task<Status> Run() {
     Status status = co_await SyncSource();
     if (status == Status::kSuccess) status = co_await ChangeNames();
+    if (new_link_handle_ != nullptr) std::ignore = co_await service_.Close(*new_link_handle_);
     // Without a hidden link, the target's inode number is free, and a new file may be waiting for
     // its record.
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
     if (status == Status::kSuccess) status = co_await SyncNames();
     if (target_handle_ != nullptr) co_await CloseTarget();
+    if (may_have_moved_) handle_.has_unconfirmed_rename = status != Status::kSuccess;
     if (status == Status::kSuccess) co_await MarkForArchiving();
+    if (is_recovery_awaited_) {
+      co_await context_.gate.WaitForPath(source_.path, RecoveryGate::Scope::kSubtree);
+      co_await context_.gate.WaitForPath(target_.path);
+    }
     co_return status;
   }
 
@@ -138,6 +143,9 @@ class NamingAttempt {
     for (const records::RecordKey key : name_keys) {
       name_locks.push_back(co_await context_.locks.LockName(key));
     }
+    is_recovery_awaited_ = context_.gate.IsBlocked(source_.path, RecoveryGate::Scope::kSubtree) ||
+                           context_.gate.IsBlocked(target_.path);
+    if (is_recovery_awaited_) co_return attempts_.HandleRecordStatus(Status::kRetry);
     status = co_await RefreshLocations();
     if (status == Status::kSuccess) status = co_await CheckTarget();
     if (status == Status::kSuccess) {
@@ -158,7 +166,10 @@ class NamingAttempt {
       status = is_cycle ? Status::kAccessDenied : co_await CheckTarget();
     }
     if (status != Status::kSuccess) co_return Fail(status);
-    co_return co_await context_.barriers.RaiseBarrier(source_.path);
+    const Directory directory{.file_system_id = tree_.options.file_system_id,
+                              .metadata = {.inode = handle_.identity.inode},
+                              .path = source_.path};
+    co_return co_await RaiseRenameBarrier(context_, directory);
   }
 
   Task<Status> ResolveTarget() {
@@ -235,7 +246,14 @@ class NamingAttempt {
     context_.environment.counters.Increment("files.open_targets");
     context_.sweeper.StartSweep(service_, tree_);
     const Status status = co_await AssignName();
-    if (status == Status::kSuccess) co_await SetNames(claim, *hidden_name_);
+    if (status == Status::kUnexpectedIoError) co_await context_.name_recovery.RequestPass();
+    if (status != Status::kSuccess) co_return status;
+    link = context_.locks.FindLinkState(claim);
+    if (link->is_delete_pending &&
+        co_await RemoveDeletionIntents(context_, target_.GetFileKey(), *link) != Status::kSuccess) {
+      co_await context_.name_recovery.RequestPass();
+    }
+    co_await SetNames(claim, *hidden_name_);
     co_return status;
   }
 
@@ -247,10 +265,18 @@ class NamingAttempt {
   Task<Status> AssignName() { return request_.is_hard_link ? AddLink() : MoveLink(); }
 
   Task<Status> AddLink() {
-    // After a rename whose node died, the source's link may still claim the name of the new one.
-    const locking::LinkState* link = context_.locks.FindLinkState(*handle_.claim);
-    if (link != nullptr && link->names.size() > 1) {
-      co_await SetNames(*handle_.claim, GetLinkName(source_));
+    // After a rename whose node died, a link of the file may still claim the name of the new one.
+    const locking::NameHash name = target_.GetNameHash();
+    const auto grant = co_await context_.locks.Open(GetFileKey(handle_), {.name = name});
+    if (!grant && grant.error() == Status::kDeletePending) co_return Status::kRetry;
+    if (!grant) co_return attempts_.HandleRecordStatus(grant.error());
+    new_link_handle_ = &context_.handles.AddHandle(tree_, source_, *grant->claim);
+    new_link_handle_->is_opening = true;
+    if (const locking::LinkState* link = context_.locks.FindLinkState(*grant->claim)) {
+      locking::LinkUpdate update{.names = link->names};
+      std::erase_if(update.names, [name](const auto& other) { return other.hash == name; });
+      if (!update.names.empty())
+        std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
     }
     co_return co_await ChangeEntries();
   }
@@ -265,18 +291,27 @@ class NamingAttempt {
     if (update.names.back() != new_name) update.names.push_back(new_name);
     Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
     if (status == Status::kDeletePending) co_return Status::kAccessDenied;
+    if (status == Status::kOtherLinkConflict) co_return attempts_.HandleClaimedName();
     if (status != Status::kSuccess) co_return attempts_.HandleRecordStatus(status);
 
     context_.environment.counters.Increment("files.renames_announced");
     status = IsDeletePending() ? Status::kAccessDenied : co_await ChangeEntries();
+    may_have_moved_ = status == Status::kSuccess || status == Status::kUnexpectedIoError;
     if (status == Status::kSuccess) {
       context_.environment.counters.Increment("files.renames");
       co_await SetNames(*handle_.claim, new_name);
-    } else {
-      // A call that failed may have taken effect.
-      const auto actual = co_await context_.locator.ReadLink(handle_, /*uses_cache=*/false);
-      if (actual) co_await SetNames(*handle_.claim, GetLinkName(*actual));
+      co_return status;
     }
+    // NameRecovery then completes the rename, and keeps the resulting name.
+    if (has_intent_) co_return status;
+    // A call that failed may have taken effect.
+    const auto actual = co_await context_.locator.ReadLink(handle_, /*uses_cache=*/false);
+    if (!actual) {
+      co_await context_.name_recovery.RequestPass();
+      co_return status;
+    }
+    if (actual->path == source_.path) may_have_moved_ = false;
+    co_await SetNames(*handle_.claim, GetLinkName(*actual));
     co_return status;
   }
 
@@ -290,6 +325,7 @@ class NamingAttempt {
 
   Task<Status> ChangeEntries() {
     NamingJob job{.tree = tree_,
+                  .cluster_directory = context_.options.cluster_directory,
                   .source = source_,
                   .target = target_,
                   .new_name = std::string(GetLastName(GetNewPath())),
@@ -298,7 +334,9 @@ class NamingAttempt {
                   .can_replace = request_.can_replace && !handle_.is_directory,
                   .source_permissions = source_permissions_};
     if (hidden_name_) job.hidden_path = hidden_name_->path;
-    co_return co_await ApplyNamingJob(context_, handle_, job);
+    const Status status = co_await ApplyNamingJob(context_, handle_, job);
+    has_intent_ = job.has_intent;
+    co_return status;
   }
 
   // Returns the target's path with its last name in the requested case. A name that the client
@@ -342,7 +380,11 @@ class NamingAttempt {
   const NamingRequest& request_;
   Location source_;
   Location target_;
-  Handle* target_handle_ = nullptr;  // Delays the opens of a target that is being replaced.
+  Handle* target_handle_ = nullptr;    // Delays the opens of a target that is being replaced.
+  Handle* new_link_handle_ = nullptr;  // Open under the name that a hard link adds.
+  bool is_recovery_awaited_ = false;
+  bool may_have_moved_ = false;  // The source can have the new name, whatever the status.
+  bool has_intent_ = false;      // See NamingJob.
   std::optional<locking::LinkName> hidden_name_;
   std::optional<FilePermissions> source_permissions_;
 };

@@ -149,6 +149,12 @@ bool RenameBarriers::HasEvictedUse(std::string_view directory) {
          has_evicted_link_(directory, view.evicted);
 }
 
+records::ScopedLock RenameBarriers::PinPath(std::string path, PathUse use) {
+  return records::ScopedLock([this, position = pinned_paths_.emplace(std::move(path), use)] {
+    pinned_paths_.erase(position);
+  });
+}
+
 Task<> RenameBarriers::DrainOperations() {
   proto::FilesMessage request;
   request.set_drain(true);
@@ -197,8 +203,11 @@ Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::st
   if (!must_wait) co_await handles_.BreakLeasesBelow(directory);
   MemberPoll::Response response;
   while (true) {
-    const PathUse use =
+    PathUse use =
         roots_.HasRootAtOrBelow(directory) ? PathUse::kOpen : handles_.FindUseBelow(directory);
+    for (const auto& [path, pinned_use] : pinned_paths_) {
+      if (IsBelow(path, directory)) use = std::max(use, pinned_use);
+    }
     response.set_is_in_use(use == PathUse::kOpen);
     if (use == PathUse::kOpen || !poll_.IsLive(sender)) break;
     if (HasEvictedUse(directory)) {

@@ -6,16 +6,16 @@
 #include <vector>
 
 #include "effects/operation_tracker.h"
+#include "files/handle_table.h"
 #include "files/member_poll.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
 
-class HandleTable;
 class ShareRoots;
 
-// Keeps every node from using the paths below a directory while it is renamed. The paths of open
-// files therefore change only through their own link state. All paths here are absolute.
+// Keeps every node from using the paths below a directory while it is renamed or deleted. The paths
+// of open files therefore change only through their own link state. All paths here are absolute.
 //
 // An evicted node whose lease has ended is not asked. It answers no client and starts no storage
 // call, and those in progress name their entries relative to a directory's descriptor. The members
@@ -69,6 +69,9 @@ class RenameBarriers {
   // Requires: the caller holds no Operation and no name lock.
   Task<Result<records::ScopedLock>> RaiseBarrier(std::string directory);
 
+  // Has the effect of a handle at `path` with that `use`: it refuses or delays the barriers above.
+  records::ScopedLock PinPath(std::string path, PathUse use);
+
   // Waits for the operations that are in progress on any node. Requires the same.
   Task<> DrainOperations();
 
@@ -94,6 +97,7 @@ class RenameBarriers {
   OperationTracker tracker_;
   boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;
   WaitQueue operation_completion_;
+  std::multimap<std::string, PathUse> pinned_paths_;
   std::map<BarrierKey, std::string> barriers_;  // Those in force on this node.
   WaitQueue barrier_removal_;
   std::vector<Member> previous_members_;

@@ -170,7 +170,9 @@ Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::st
   const records::ScopedLock lock = co_await LockAttributes(context, handle);
   const auto removed = co_await RunAttributeChange(
       context, handle, [&](const ExtendedAttributes& file) { return RemoveStream(file, name); });
-  if (!removed) co_return removed.error();
+  // kRetry continues the removal in the background.
+  if (!removed)
+    co_return removed.error() == Status::kUnexpectedIoError ? Status::kRetry : removed.error();
   co_await ReportStreamChange(context, handle, name, Action::kStreamRemoved);
   co_return Status::kSuccess;
 }

@@ -90,9 +90,15 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
   for (const LinkName& name : update.names) {
     if (name.IsHidden() || HasName(state, name.hash)) continue;
     if (state.is_delete_pending) return Status::kDeletePending;
-    // Such an open looked the name up before an earlier rename, and will fail its verification
-    // unless this rename restores the name. The file would then have two IDs for one link.
-    if (HasActiveOpen(ResolveLink(name.hash))) return Status::kRetry;
+    // The removal of a deleted link, which a failure can repeat, would take this link's new name.
+    const LinkId other = ResolveLink(name.hash);
+    const LinkState* other_state = FindLink(other);
+    if (other_state != nullptr && other_state->is_delete_pending && IsClosed(other))
+      return Status::kRetry;
+    // Such an open has usually looked the name up before an earlier rename, and will fail its
+    // verification unless this rename restores the name. The file would then have two IDs for one
+    // link.
+    if (HasActiveOpen(other)) return IsClosed(other) ? Status::kRetry : Status::kOtherLinkConflict;
   }
   state.version = version;
   if (update.is_delete_pending) {
@@ -157,6 +163,20 @@ std::vector<OpenEntry> OpenTable::GetEntries() const {
     std::ranges::lower_bound(entries, id, {}, &OpenEntry::id)->caching = caching;
   }
   return entries;
+}
+
+bool OpenTable::HasOtherHandle(EntryId id) const {
+  return std::ranges::any_of(opens_, [id](const auto& open) {
+    return open.first != id && open.second.state == OpenState::kOpen &&
+           open.second.link != kCachingLink;
+  });
+}
+
+bool OpenTable::IsOnlyOpen(EntryId id) const {
+  const LinkId link = opens_.at(id).link;
+  return std::ranges::none_of(opens_, [&](const auto& open) {
+    return open.first != id && open.second.link == link && open.second.state != OpenState::kClosing;
+  });
 }
 
 const LinkState* OpenTable::FindLinkState(EntryId id) const {

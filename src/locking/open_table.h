@@ -90,6 +90,11 @@ class OpenTable {
   const std::forward_list<LinkState>& GetLinkStates() const { return links_; }
 
   // Returns the state of the link of the open `id`, or null.
+  // Returns true if every other entry of the link of `id` is closing.
+  bool IsOnlyOpen(EntryId id) const;
+  // Returns true if a handle other than `id` has the file open, through any link.
+  bool HasOtherHandle(EntryId id) const;
+
   const LinkState* FindLinkState(EntryId id) const;
 
   // Returns the lowest ID that is not below `id`.

@@ -32,9 +32,11 @@ Task<files::ShareResult<files::ShareAddress>> ResolveNestedVolume(
   co_return files::ShareAddress{root->path, root->file_system_id, root->volume};
 }
 
-files::FileServiceOptions AddCallbacks(files::FileServiceOptions options,
-                                       ClusterAdministration& administration,
-                                       identity::IdentityService& identities) {
+files::FileServiceOptions MakeFileOptions(const Options& node_options,
+                                          ClusterAdministration& administration,
+                                          identity::IdentityService& identities) {
+  files::FileServiceOptions options = node_options.files;
+  options.cluster_directory = node_options.membership.cluster_directory;
   options.volumes = {
       std::bind_front(VerifyVolume, std::ref(identities)),
       std::bind_front(ResolveNestedVolume, std::ref(identities)),
@@ -88,7 +90,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              files::MatchPattern, options.names),
       files_(environment_, record_loop.storage, records_.GetLockService(), names_,
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
-             AddCallbacks(options.files, administration_, identities_)),
+             MakeFileOptions(options, administration_, identities_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, files_, options.smb),
       settings_(databases_, record_loop.cryptography, administration_, daemon_),

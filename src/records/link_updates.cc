@@ -13,8 +13,9 @@ Task<Status> LockService::UpdateLink(HandleClaim& handle, locking::LinkUpdate up
   return ExecuteLinkUpdate(handle, std::move(update), /*needs_backup=*/true);
 }
 
-Task<Status> LockService::UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update) {
-  return ExecuteLinkUpdate(handle, std::move(update), /*needs_backup=*/false);
+Task<Status> LockService::UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update,
+                                                bool* is_only_open) {
+  return ExecuteLinkUpdate(handle, std::move(update), /*needs_backup=*/false, is_only_open);
 }
 
 const locking::LinkState* LockService::FindLinkState(const HandleClaim& handle) const {
@@ -44,7 +45,7 @@ const HandleClaim& LockService::AdoptDeletion(const PendingDeletion& deletion) {
 }
 
 Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
-                                            bool needs_backup) {
+                                            bool needs_backup, bool* is_only_open) {
   const RecordKey key = handle.file->key;
   // An open that this update refuses is not answered before the update is durable.
   const locking::EntryId request_id = claims_.AllocateIds(1);
@@ -63,6 +64,7 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   const Status status =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         epoch = router_.GetEpoch();
+        if (is_only_open != nullptr) *is_only_open = result.is_only_open();
         if (is_name_ending) StartHandleBreak(handle, result);
         links_.StartPropagation(handle, result);
       });
@@ -84,12 +86,19 @@ Task<> LockService::CompleteBackups(RecordKey key) {
 }
 
 Task<> LockService::CloseAdoptedHandle(HandleClaim& handle) {
+  const ScopedLock path = pin_orphan_ ? pin_orphan_(*FindLinkState(handle)) : ScopedLock();
   // A client's close that the takeover repeats must come first. Otherwise this handle would get the
   // duty to unlink, and that close would be acknowledged while the name still exists.
   // The update also gives the deletion to the other handles, which its dead origin may not have
   // done.
   std::ignore = co_await UpdateLinkBeforeClose(handle, {});
   co_await CloseOrphanedHandle(handle);
+}
+
+Task<> LockService::RepeatUnlink(HandleClaim& handle) {
+  const RecordKey key = handle.file->key;
+  std::ignore = co_await CompleteClose(
+      handle, [this, key](const locking::LinkState& link) { return remove_orphan_(key, link); });
 }
 
 Task<> LockService::CloseOrphanedHandle(HandleClaim& handle) {

@@ -100,6 +100,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
           placeholder_nodes.push_back(static_cast<NodeId>(node));
         const Version version = GetVersion(result);
         if (handle.needs_versions) grant.version = version;
+        grant.may_have_other_open = result.may_have_other_open();
         handle.StoreOpen(locking::LinkId{result.link()}, result.has_link_state(), version);
         links_.StartPropagation(*grant.claim, result);
       });
@@ -169,7 +170,7 @@ Task<Status> LockService::Close(HandleClaim& handle,
   wire::Operation close;
   close.set_close(id);
   bool is_retained = false;
-  Status status =
+  const Status status =
       co_await router_.Execute(key, std::move(close), [&](const wire::OperationResult& result) {
         is_retained = result.has_retained_state();
         if (is_retained) {
@@ -180,11 +181,22 @@ Task<Status> LockService::Close(HandleClaim& handle,
         }
       });
   if (!is_retained) co_return status;
+  co_return co_await CompleteClose(handle, std::move(unlink));
+}
 
+Task<Status> LockService::CompleteClose(HandleClaim& handle,
+                                        Function<Task<Status>(const locking::LinkState&)> unlink) {
+  const RecordKey key = handle.file->key;
+  const auto id = ToInteger(handle.open.id);
+  Status status = Status::kSuccess;
   bool is_removed = false;
   if (handle.open.state == OpenState::kUnlinking) {
     const locking::LinkState link = *FindLinkState(handle);
     status = co_await unlink(link);
+    if (status == Status::kRetry) {
+      orphan_tasks_->Spawn(RepeatUnlink(handle));
+      co_return Status::kUnexpectedIoError;
+    }
     is_removed = status == Status::kSuccess || status == Status::kObjectNameNotFound;
     // Otherwise another closing handle could restore the deletion in a recovery, and apply it to a
     // new file with the same name and inode.

@@ -62,6 +62,7 @@ struct OpenRequest {
 struct OpenGrant {
   HandleClaim* claim = nullptr;
   Version version;
+  bool may_have_other_open = true;  // Of the file, at the grant.
 };
 
 // Holds an I/O reservation or a name lock. Destruction starts the release and does not wait for it.
@@ -117,7 +118,8 @@ class LockService {
 
   // Ends the handle's pending lock requests with kRangeNotLocked, and releases its locks and share
   // mode. If it was the last handle of a delete-pending link, awaits `unlink`, during which opens
-  // of the link still fail, and returns its status.
+  // of the link still fail, and returns its status. If that is kRetry, the OrphanRemover continues
+  // in the background, and the status is kUnexpectedIoError.
   // Requires: the handle has no reservation, and no call in progress other than Lock.
   Task<Status> Close(HandleClaim& handle, Function<Task<Status>(const locking::LinkState&)> unlink);
 
@@ -162,16 +164,22 @@ class LockService {
   Task<Result<ScopedLock>> TryLockName(RecordKey key);
 
   // Completes when every node that has the file open knows the update, and two nodes know a
-  // deletion. Fails with kDeletePending if it adds a name to a delete-pending link, and with kRetry
-  // while an open that will fail its verification still uses that name.
+  // deletion. Fails with kDeletePending if it adds a name to a delete-pending link, with kRetry
+  // while another link with that name is being removed, and with kOtherLinkConflict while one is
+  // open.
   Task<Status> UpdateLink(HandleClaim& handle, locking::LinkUpdate update);
   // The same if Close follows before the client is answered. The last handle then needs no witness.
-  Task<Status> UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update);
+  // Sets `is_only_open` if the link had no other handle at the update.
+  Task<Status> UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update,
+                                     bool* is_only_open = nullptr);
 
   // `remover` removes a delete-pending link whose last handle was lost with its node. Its calls run
   // in `tasks`, so that they are destroyed before the state that they use.
   using OrphanRemover = Function<Task<Status>(RecordKey, const locking::LinkState&)>;
-  void SetOrphanRemover(OrphanRemover remover, TaskScope& tasks) {
+  // `pinner` keeps the link's directories from being renamed, from the moment of an adoption.
+  using OrphanPinner = Function<ScopedLock(const locking::LinkState&)>;
+  void SetOrphanRemover(OrphanRemover remover, TaskScope& tasks, OrphanPinner pinner = nullptr) {
+    pin_orphan_ = std::move(pinner);
     remove_orphan_ = std::move(remover);
     orphan_tasks_ = &tasks;
   }
@@ -214,8 +222,12 @@ class LockService {
   static void CompleteAdoption(HandleClaim& handle);
 
  private:
-  Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
-                                 bool needs_backup);
+  Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update, bool needs_backup,
+                                 bool* is_only_open = nullptr);
+  // The steps of Close for an entry that the record has retained.
+  Task<Status> CompleteClose(HandleClaim& handle,
+                             Function<Task<Status>(const locking::LinkState&)> unlink);
+  Task<> RepeatUnlink(HandleClaim& handle);
   Task<> CompleteBackups(RecordKey key);
   Task<> CloseAdoptedHandle(HandleClaim& handle);
   Task<> CloseOrphanedHandle(HandleClaim& handle);
@@ -253,6 +265,7 @@ class LockService {
   LeaseBreaker& breaker_;
   LeaseAdopter& adopter_;
   OrphanRemover remove_orphan_;
+  OrphanPinner pin_orphan_;
   TaskScope* orphan_tasks_ = nullptr;
 };
 

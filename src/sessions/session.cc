@@ -35,6 +35,11 @@ struct ClosingHandle {
   DurableHandlePointer durable;
 };
 
+bool DeletesAtClose(const Context& context, const files::Handle& handle) {
+  const files::HandleInfo info = context.files.GetHandleInfo(handle);
+  return info.is_delete_on_close || info.is_delete_pending;
+}
+
 // Returns the first error.
 Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles) {
   Status first_error = Status::kSuccess;
@@ -193,6 +198,8 @@ Task<Status> Session::Close(HandleId handle_id) {
   ShareStatistics::Operation operation = StartOperation(handles_.at(handle_id).tree_id);
   files::Handle& handle = RemoveHandle(handle_id);
   const OperationTracker::Scope close(closes_);
+  std::optional<OperationTracker::Scope> deletion;
+  if (DeletesAtClose(context_, handle)) deletion.emplace(handle_changes_);
   const Status status = co_await context_.files.Close(handle);
   operation.Complete();
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
@@ -274,6 +281,7 @@ Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
 Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode,
                                            DurableHandles durable_handles) {
   std::optional<OperationTracker::Scope> close(std::in_place, closes_);
+  const bool has_locks = GetLockCount() > 0;
   std::vector<DurableHandlePointer> kept_handles;
   std::vector<ClosingHandle> handles;
   handles.reserve(handle_ids.size());
@@ -313,6 +321,13 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
     if (quota.Consume()) co_await quota.Yield();
     GetDurableTable().Settle(handle);
   }
+  // A deletion at a close is such a change too.
+  const auto others = std::ranges::partition(handles, [&](const ClosingHandle& closing) {
+    return has_locks && DeletesAtClose(context_, *closing.handle);
+  });
+  std::vector<ClosingHandle> deleting_handles(handles.begin(), others.begin());
+  handles.erase(handles.begin(), others.begin());
+  statuses.push_back(co_await CloseHandles(context_, std::move(deleting_handles)));
   statuses.push_back(co_await CloseHandles(context_, std::move(handles)));
   const auto failure =
       std::ranges::find_if(statuses, [](Status each) { return each != Status::kSuccess; });

@@ -8,18 +8,9 @@ import godwit
 import pytest
 
 from local_cluster import LocalCluster, run_program, wait_until
+from name_helpers import get_status, read_file, write_file
 
 OLD_TIME = 10**18
-
-
-def write_file(session, path, data, share="data"):
-    with session.open(share, path, "w", "", "overwrite_if") as handle:
-        handle.write(0, data)
-
-
-def read_file(session, path, share="data"):
-    with session.open(share, path, "r", "rwd") as handle:
-        return handle.read(0, 1024)
 
 
 def read_directory(directory):
@@ -167,6 +158,30 @@ def test_handle_of_removed_file_does_not_delete_new_file(ext4_directory, ext4_cl
         old_handle.close()
         assert not handle.stat().is_delete_pending
     assert read_file(session, "plan", "cad") == b"saved"
+
+
+def test_handle_of_removed_file_does_not_refuse_new_file(ext4_directory, ext4_cluster, connect):
+    open_removed_file(ext4_cluster, ext4_directory, connect(ext4_cluster, 0), "")
+    session = connect(ext4_cluster, 1)
+    assert get_status(write_file, session, "unrelated", b"saved", "cad") == "SUCCESS"
+    assert read_file(session, "unrelated", "cad") == b"saved"
+
+
+def test_lock_of_removed_file_does_not_bind_new_file(ext4_directory, ext4_cluster, connect):
+    open_removed_file(ext4_cluster, ext4_directory, connect(ext4_cluster, 0), "rwd").lock(0, 10)
+    with connect(ext4_cluster, 1).open("cad", "plan", "w", "rwd", "create") as handle:
+        assert get_status(handle.write, 0, b"saved") == "SUCCESS"
+
+
+def test_rename_to_name_of_directly_renamed_handle_is_answered(start_cluster, connect):
+    cluster = start_cluster(1)
+    session = connect(cluster, timeout=20)
+    write_file(session, "draft", b"")
+    with session.open("data", "draft", "r", "rwd"):
+        (cluster.share_directory / "draft").rename(cluster.share_directory / "copy")
+        cluster.run_cli("share", "refresh", "data")
+        assert get_status(session.rename, "data", "copy", "draft") == "SHARING_VIOLATION"
+    session.rename("data", "copy", "draft")
 
 
 def test_creation_time_does_not_pass_to_other_directory(ext4_directory, ext4_cluster, connect):

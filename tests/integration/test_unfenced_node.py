@@ -1,14 +1,22 @@
 """What clients can do while a silent node cannot be fenced."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
 
 from administration.helpers import make_set_arguments
+from local_cluster import wait_until
+from name_helpers import get_status
 
 
-def test_directories_are_renamed_once_the_nodes_lease_has_ended(start_cluster, connect):
-    cluster = start_cluster(arguments=make_set_arguments(
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(arguments=make_set_arguments(
         "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
         "2:testing.host_id=other"))
+
+
+def test_directories_are_renamed_once_the_nodes_lease_has_ended(cluster, connect):
     session = connect(cluster, 0)
     session.mkdir("data", "old")
     assert connect(cluster, 2).listdir("data", "old") == []
@@ -26,3 +34,21 @@ def test_directories_are_renamed_once_the_nodes_lease_has_ended(start_cluster, c
             assert cluster.get_node_status(2)["state"] == "fencing"
         finally:
             cluster.resume_node(2)
+
+
+def test_open_file_keeps_its_directory_from_being_renamed(cluster, connect):
+    session = connect(cluster, 0)
+    for path in ("used", "used/plans", "unused"):
+        session.mkdir("data", path)
+    connect(cluster, 2).open("data", "used/plans/deck", "rw", "r", "create")
+
+    with ThreadPoolExecutor(2) as executor:
+        cluster.pause_node(2)
+        try:
+            rename = executor.submit(get_status, session.rename, "data", "used", "moved")
+            executor.submit(session.rename, "data", "unused", "renamed").result(timeout=20)
+            wait([rename], timeout=2)
+            assert session.listdir("data") == ["renamed", "used"]
+        finally:
+            cluster.resume_node(2)
+            wait_until(rename.done)

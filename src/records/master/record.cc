@@ -56,6 +56,7 @@ Status ApplyOpen(Record& record, Version version, const wire::Operation::Open& o
       id, locking::NameHash{open.name()}, DecodeShareMode(open), GetOpenState(open), version);
   if (!link) return ApplyProbe(record, open, result);
   result.set_link(ToInteger(*link));
+  result.set_may_have_other_open(record.delegations || record.table.GetOpens().HasOtherHandle(id));
   DescribeLink(record, id, result);
   return Status::kSuccess;
 }
@@ -69,6 +70,7 @@ Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::U
   if (message.is_delete_pending()) record.deletion_request = EntryId{message.request_id()};
   if (message.has_is_delete_pending()) update.is_delete_pending = message.is_delete_pending();
   const Status status = record.table.GetOpens().UpdateLink(id, std::move(update), version);
+  result.set_is_only_open(record.table.GetOpens().IsOnlyOpen(id));
   DescribeLink(record, id, result);
   return status;
 }

@@ -28,25 +28,9 @@ Report CheckHistory(const History& history, const FaultSchedule& faults, bool ch
       return fault.resets_times && fault.AffectsInterval(start, end);
     });
   };
-  // A deletion is on five nodes, or on all nodes of a smaller cluster.
-  std::set<decltype(Operation::node)> nodes;
-  for (const Operation& operation : history.operations) {
-    if (operation.kind == OperationKind::kConnect && operation.IsSuccessful()) {
-      nodes.insert(operation.node);
-    }
-  }
-  const std::size_t deletion_copy_count = std::clamp<std::size_t>(nodes.size(), 2, 5);
-  const auto may_undo_deletions = [&](Time start, Time end) {
-    std::size_t failed_node_count = 0;
-    for (const Fault& fault : faults) {
-      if (fault.AffectsInterval(start, end)) failed_node_count += fault.nodes.size();
-    }
-    return failed_node_count >= deletion_copy_count || MayHaveStorageError(faults, start, end);
-  };
   for (const auto& [object, indices] : indices_by_object) {
     if (object.type == ObjectType::kTree) {
-      CheckTree(history.operations, indices,
-                {get_release_time, may_reset_times, may_undo_deletions}, report);
+      CheckTree(history.operations, indices, {get_release_time, may_reset_times}, report);
       continue;
     }
     if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);

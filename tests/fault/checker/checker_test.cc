@@ -475,44 +475,31 @@ TEST_F(CheckerTest, NameIsAbsentOnlyFromTheLastCloseOfADeletedFileUntilAReplacem
   EXPECT_THAT(GetViolatedRules(), ElementsAre("saved_data_lost"));
 }
 
-TEST_F(CheckerTest, CleanupAfterAFailedReplacementCanDeleteTheName) {
+TEST_F(CheckerTest, CleanupAfterAFailedReplacementMustNotDeleteTheName) {
   AddReplacement(0, 10, {1});
   const Operation& temporary =
       AddOperation(1, 20, 21, {.kind = kOpen, .object = {ObjectType::kTemporaryFile}});
-  Operation& replacement = AddOperation(1, 22, 23,
-                                        {.kind = kReplace,
-                                         .access = kAllAccess,
-                                         .object = kReplaced,
-                                         .value = {2},
-                                         .open_index = GetIndex(temporary)},
-                                        Status::kUnexpectedIoError);
+  AddOperation(1, 22, 23,
+               {.kind = kReplace,
+                .access = kAllAccess,
+                .object = kReplaced,
+                .value = {2},
+                .open_index = GetIndex(temporary)},
+               Status::kUnexpectedIoError);
   AddOperation(2, 50, 51, {.kind = kOpen, .object = kReplaced}, Status::kObjectNameNotFound);
-  const auto is_data_lost = [this] {
-    return std::ranges::count(GetViolatedRules(), "saved_data_lost") > 0;
-  };
-  EXPECT_TRUE(is_data_lost());
   AddRequest(temporary, 40, {.kind = kDelete});
-  EXPECT_TRUE(is_data_lost());
   AddRequest(temporary, 45, {.kind = kClose});
-  EXPECT_FALSE(is_data_lost());
-
-  replacement.status = Status::kAccessDenied;
-  EXPECT_TRUE(is_data_lost());
-  replacement.status = Status::kUnexpectedIoError;
-  AddRequest(AddReader(0, 30, {1}), 35, {.kind = kClose});
-  EXPECT_TRUE(is_data_lost());
+  EXPECT_THAT(GetViolatedRules(), testing::Contains("saved_data_lost"));
 }
 
-TEST_F(CheckerTest, DeletedFileRemainsOnlyIfTheNodeOfItsLastHandleDies) {
+TEST_F(CheckerTest, DeletedFileIsNotOpenedEvenIfTheNodeOfItsLastHandleDies) {
   AddReplacement(0, 10, {1});
   const Operation& survivor = AddReader(1, 20, {1});
   AddRequest(AddReader(0, 20, {1}), 25, {.kind = kDelete});
-  Operation& close = AddRequest(survivor, 30, {.kind = kClose});
+  AddRequest(survivor, 30, {.kind = kClose});
   AddReader(2, 30'000, {1});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("deleted_file_opened"));
   FailFirstNode(40);
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  close.send_time = close.first_send_time = close.receive_time = ToTime(20'000);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("deleted_file_opened"));
 }
 

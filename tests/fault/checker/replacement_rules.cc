@@ -15,7 +15,6 @@ namespace {
 struct Handle {
   OperationIndex index = kNoOperation;  // Its kOpen or kReplace.
   const Operation* read = nullptr;
-  bool was_closed = false;              // Its client's close was answered.
   Time deletion_request_time = kNever;  // From then on it may have made the name delete-pending.
   const Operation* deletion = nullptr;  // The successful kDelete or kClose that did.
 };
@@ -75,7 +74,7 @@ class ReplacementChecker {
     const Operation& operation = operations_[index];
     if (!operation.MayHaveEffect()) return;
     if (operation.kind == OperationKind::kReplace) {
-      handles_[index] = {.index = index, .deletion_request_time = FindCleanupTime(index)};
+      handles_[index] = {.index = index};
       return AddHandle(files_[operation.value], handles_[index]);
     }
     if (operation.kind == OperationKind::kOpen) {
@@ -91,27 +90,12 @@ class ReplacementChecker {
     if (operation.kind == OperationKind::kRead) handle.read = &operation;
     if (operation.kind == OperationKind::kDelete) handle.deletion = &operation;
     if (operation.kind != OperationKind::kClose) return;
-    handle.was_closed = true;
     if (operations_[handle.index].is_delete_on_close) handle.deletion = &operation;
-  }
-
-  // After a failed kReplace, the client deletes its temporary file through the same handle. If the
-  // rename took effect and only its sync failed, that deletes the target's name.
-  Time FindCleanupTime(OperationIndex index) const {
-    const Operation& replacement = operations_[index];
-    if (replacement.IsSuccessful()) return kNever;
-    for (const Operation& later : operations_ | std::views::drop(index)) {
-      if (later.kind == OperationKind::kOpen || later.open_index != replacement.open_index)
-        continue;
-      if (later.kind == OperationKind::kDelete && later.MayHaveEffect()) return later.send_time;
-      if (later.kind == OperationKind::kClose) break;
-    }
-    return kNever;
   }
 
   void IdentifyFile(const Handle& handle) {
     if (operations_[handle.index].kind == OperationKind::kReplace) return;
-    if (handle.read == nullptr) return unidentified_handles_.push_back(&handle);
+    if (handle.read == nullptr) return;  // Its session ended before a read.
     const auto file = files_.find(handle.read->value);
     if (file == files_.end() ||
         GetReplacement(file->second).send_time > operations_[handle.index].receive_time) {
@@ -150,15 +134,9 @@ class ReplacementChecker {
     for (const auto& [index, handle] : handles_) {
       if (handle.deletion_request_time == kNever) continue;
       const Operation& open = operations_[index];
-      const bool is_cleanup = open.kind == OperationKind::kReplace;
-      // A file that had the name before and after the rename shows that it had no effect.
-      if (is_cleanup && certain_files_.FindGreater(open.send_time, open.receive_time, index))
-        continue;
       const Time end =
           GetReplacementTime(open.IsSuccessful() ? open.receive_time : GetEnd(index).latest);
-      const Operation* identification = is_cleanup ? &open : handle.read;
-      const auto file =
-          identification != nullptr ? files_.find(identification->value) : files_.end();
+      const auto file = handle.read != nullptr ? files_.find(handle.read->value) : files_.end();
       const Time last_open_time = file != files_.end() ? file->second.last_open_time : Time::min();
       possible_deletions_.AddEntry(handle.deletion_request_time, end, index);
       possible_absences_.AddEntry(std::max(handle.deletion_request_time, last_open_time), end,
@@ -168,34 +146,12 @@ class ReplacementChecker {
     possible_absences_.BuildIndex();
   }
 
-  // A deleted file remains only if the nodes of its last handles die.
   void CheckDeletion(const File& file, const Operation& deletion) {
-    Time pending_end_time = deletion.send_time;  // The name is delete-pending at least until then.
-    for (const Handle* handle : file.handles) {
-      if (operations_[handle->index].receive_time > deletion.send_time) continue;
-      pending_end_time = std::max(pending_end_time, GetEnd(handle->index).earliest);
-    }
     for (const Handle* handle : file.handles) {
       const Operation& open = operations_[handle->index];
-      if (open.send_time < deletion.receive_time) continue;
-      const auto may_have_died_last = [&](const Handle* other) {
-        return other != handle && MayHaveDied(*other, pending_end_time, open.receive_time);
-      };
-      if (std::ranges::none_of(file.handles, may_have_died_last) &&
-          std::ranges::none_of(unidentified_handles_, may_have_died_last)) {
+      if (open.send_time >= deletion.receive_time)
         report_.AddViolation("deleted_file_opened", open, &deletion);
-      }
     }
-  }
-
-  // Whether a node's death, or a close that could not unlink, may have ended `handle` between
-  // `start` and `end`.
-  bool MayHaveDied(const Handle& handle, Time start, Time end) const {
-    start = std::max(start, GetEnd(handle.index).earliest);
-    end = std::min(end, GetEnd(handle.index).latest);
-    return !handle.was_closed && start < end &&
-           (MayHaveNodeFailure(context_.faults, start, end) ||
-            MayHaveStorageError(context_.faults, start, end));
   }
 
   // Returns the time by which some kReplace that was sent after `time` had taken effect, or kNever.
@@ -214,9 +170,8 @@ class ReplacementChecker {
   const std::vector<Operation>& operations_;
   Report& report_;
   std::map<OperationIndex, Handle> handles_;
-  std::vector<const Handle*> unidentified_handles_;  // Their sessions ended before a read.
-  std::map<Value, File> files_;                      // By content.
-  std::map<Time, Time> replacement_times_;           // See GetReplacementTime.
+  std::map<Value, File> files_;             // By content.
+  std::map<Time, Time> replacement_times_;  // See GetReplacementTime.
   PrefixMaximum<Time> certain_files_;
   PrefixMaximum<Time> possible_deletions_;
   PrefixMaximum<Time> possible_absences_;

@@ -88,8 +88,6 @@ Status AssignName(const Operation& operation, TreeState& tree) {
     }
   }
   target.is_uppercase = is_uppercase;
-  // The server can need two calls to replace a name and change its letter case.
-  if (!operation.IsSuccessful()) target.is_uppercase.reset();
   return kSuccess;
 }
 

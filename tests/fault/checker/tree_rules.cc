@@ -58,7 +58,7 @@ void AddRemovals(const Operation& change, std::vector<TreeState>& states) {
       if (!deadline) continue;
       const TreeState state = states[index];
       if (time < deadline) states.push_back(state);
-      // A handle that ended without a successful close may have left the name in place.
+      // A deletion that was not acknowledged may have left the name in place.
       if (deadline == kNever) states.emplace_back(state)[entry].removal_deadline.reset();
       states[index][entry] = {};
     }
@@ -101,12 +101,8 @@ class TreeChecker {
     }
     for (const auto& [index, handle] : handles_) {
       all_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
-      if (!handle.is_closed) {
-        lost_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
-      }
     }
     all_handles_.BuildIndex();
-    lost_handles_.BuildIndex();
   }
 
   // Returns false at the first answer that no state explains, because later states are undefined.
@@ -182,12 +178,7 @@ class TreeChecker {
     TreeChange change{operation, index, handle.is_closed, kNever};
     if (operation.kind != kDelete || !operation.IsSuccessful()) return change;
     const auto last = all_handles_.FindGreater(handle.end_time, Time::min(), kNoOperation);
-    const Time deadline = handles_.at(*last).end_time;
-    const auto lost = lost_handles_.FindGreater(handle.end_time, operation.send_time, kNoOperation);
-    if (!lost || !faults_.may_undo_deletions(
-                     std::min(operations_[*lost].send_time, operation.send_time), deadline)) {
-      change.removal_deadline = deadline;
-    }
+    change.removal_deadline = handles_.at(*last).end_time;
     return change;
   }
 
@@ -195,11 +186,6 @@ class TreeChecker {
     const Operation& operation = operations_[index];
     const OperationIndex own = operation.kind == kOpen ? index : operation.open_index;
     return all_handles_.FindGreater(operation.receive_time, operation.send_time, own).has_value();
-  }
-
-  bool MayBeSplit(const Operation& operation) const {
-    return faults_.splits_renames && operation.kind == kRename && !HasKnownOutcome(operation) &&
-           !operation.CanReplace() && !operation.NamesDirectory();
   }
 
   // Reports a violation and returns no state if none explains the answer.
@@ -217,13 +203,6 @@ class TreeChecker {
       if (!HasKnownOutcome(operation) ||
           (is_conflict && (MayHaveOtherHandle(index) || IsTargetOwnFile(operation, state)))) {
         next_states.insert(state);
-      }
-      if (MayBeSplit(operation)) {
-        Operation link = operation;
-        link.kind = kLink;
-        TreeState linked = state;
-        if (ApplyChange({link, index, change.is_saved}, linked) == Status::kSuccess)
-          next_states.insert(linked);
       }
       const Status expected = ApplyChange(change, state);
       if (HasKnownOutcome(operation) && operation.status != expected &&
@@ -248,7 +227,6 @@ class TreeChecker {
   Report& report_;
   std::map<OperationIndex, Handle> handles_;  // By the operation that opened it.
   PrefixMaximum<Time> all_handles_;
-  PrefixMaximum<Time> lost_handles_;
   std::vector<Step> steps_{{.states = {CreateEmptyTree()}}};
   std::map<OperationIndex, std::size_t> step_counts_;  // After each change.
   PrefixMaximum<std::size_t> completed_steps_;

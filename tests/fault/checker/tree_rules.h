@@ -14,12 +14,6 @@ struct TreeFaults {
   absl::FunctionRef<Time(const Operation&)> get_release_time;
   // Returns whether the storage can have reset a file's time to that of its last write.
   absl::FunctionRef<bool(Time start, Time end)> may_reset_times;
-  // Returns whether a storage error, or the failure of more than one node, can have made the
-  // cluster forget a deletion.
-  absl::FunctionRef<bool(Time start, Time end)> may_undo_deletions;
-  // A rename that must not replace is a link and an unlink, so an unanswered one can leave both
-  // names.
-  bool splits_renames = false;
 };
 
 // Checks the names, sizes, times and data of one kTree. `indices` are all operations on it.

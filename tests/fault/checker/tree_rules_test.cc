@@ -58,8 +58,7 @@ class TreeRulesTest : public testing::Test {
     Report report;
     CheckTree(
         operations_, indices,
-        {[](const Operation&) { return Time(1s); }, [this](Time, Time) { return may_reset_times; },
-         [this](Time, Time) { return may_undo_deletions; }, splits_renames},
+        {[](const Operation&) { return Time(1s); }, [this](Time, Time) { return may_reset_times; }},
         report);
     std::vector<std::string_view> rules;
     rules.reserve(report.violations.size());
@@ -68,8 +67,6 @@ class TreeRulesTest : public testing::Test {
   }
 
   bool may_reset_times = false;
-  bool may_undo_deletions = false;
-  bool splits_renames = false;
 
  private:
   std::vector<Operation> operations_;
@@ -188,18 +185,14 @@ TEST_F(TreeRulesTest, DeletionSurvivesTheLossOfItsLastHandle) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   stat.send_time = stat.receive_time = Time(2s);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_name"));
-  may_undo_deletions = true;
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
-TEST_F(TreeRulesTest, UnansweredRenameLeavesBothNamesOnlyIfTheStorageSplitsIt) {
+TEST_F(TreeRulesTest, UnansweredRenameDoesNotLeaveBothNames) {
   AddChange({.kind = kRename, .tree = {.entry = kFirst, .new_entry = kSecond}},
             Status::kSessionLost);
   AddOpen(kFirst, Status::kObjectNameCollision).disposition = Disposition::kCreate;
   AddOpen(kSecond, Status::kObjectNameCollision).disposition = Disposition::kCreate;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_name"));
-  splits_renames = true;
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
 TEST_F(TreeRulesTest, ManyFailedChangesStillLeaveTheNamesKnown) {

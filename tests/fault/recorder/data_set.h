@@ -64,8 +64,6 @@ struct DataSet {
 
   std::string directory = "fault-test";  // In the share.
   std::uint32_t object_count = 4;        // Of each type but kHeldFile.
-  // If false, every rename also permits replacing, because the server can need a link for another.
-  bool has_hard_links = true;
 };
 
 }  // namespace godwit::fault

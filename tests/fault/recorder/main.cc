@@ -151,7 +151,6 @@ void AddWorkloadOptions(CLI::App& command, Arguments& arguments) {
   command.add_flag("--replacing", workload.is_replacing,
                    "Also replace and delete files, and force closes");
   command.add_flag("--copying", workload.is_copying, "Only read a large file");
-  command.add_flag("!--no-hard-links", arguments.data_set.has_hard_links, "Create no hard links");
   command.add_flag("--unrelated", arguments.is_unrelated, "Conflict with no other client");
   command.add_option("--seed", workload.seed, "Selects the steps");
 }

@@ -83,14 +83,13 @@ Task<> TreeClient::ChangeData(const Success& open, EntryIndex entry) {
 
 Task<> TreeClient::ChangeName(const Success& open, EntryIndex entry) {
   const bool is_directory = IsDirectoryEntry(entry);
-  const bool has_hard_links = session_.GetContext().data_set.has_hard_links;
   const TreeArguments names{
       .entry = entry,
       .new_entry = is_directory ? SelectElement(kDirectoryEntries) : SelectElement(kFileEntries),
       .is_uppercase = GenerateOneIn(2),
-      .can_replace = GenerateOneIn(2) || !has_hard_links};
+      .can_replace = GenerateOneIn(2)};
   OperationKind kind = SelectElement(std::array{kRename, kRename, kLink, kDelete, kDelete});
-  const bool can_link = has_hard_links && !is_directory && names.new_entry != entry;
+  const bool can_link = !is_directory && names.new_entry != entry;
   if (kind == kLink && !can_link) kind = kRename;
   co_await session_.SendRequest(open, {.kind = kind, .tree = names});
 }

@@ -252,10 +252,7 @@ Task<> WorkloadClient::OpenCurrentName(Operation request) {
   const auto open = co_await session_->SendRequest(request);
   if (!open) co_return;
   if (HasSoleAccess(request, kDeleteAccess)) {
-    co_await session_->SendRequest(*open,
-                                   {.kind = kRename,
-                                    .value = {name->value.count + 1},
-                                    .tree = {.can_replace = !context_.data_set.has_hard_links}});
+    co_await session_->SendRequest(*open, {.kind = kRename, .value = {name->value.count + 1}});
   }
   co_await session_->SendRequest(*open, {.kind = kClose});
 }

@@ -22,7 +22,6 @@ class LoadSize:
     # For these two, see WorkloadOptions in recorder/workload.h.
     is_repetitive: bool = False
     is_replacing: bool = False
-    has_hard_links: bool = True
 
 
 @dataclasses.dataclass
@@ -61,8 +60,6 @@ class Load:
             arguments.append("--repetitive")
         if self.size.is_replacing:
             arguments.append("--replacing")
-        if not self.size.has_hard_links:
-            arguments.append("--no-hard-links")
         with self._log_path.open("a") as log:
             command = [*command_prefix, *self._command, "run", *arguments]
             client = Client(name, index, start_process(*command, stdout=log, stderr=log))

@@ -35,8 +35,12 @@ bool IsPossibleStatus(Request::BodyCase type, Status status) {
       return is_one_of({kRetry, kLockNotGranted, kCancelled, kRangeNotLocked});
     case Request::kRead:
       return is_one_of({kFileLockConflict, kEndOfFile});
+    // Only the file of a handle that a rename has replaced gives kDeletePending.
     case Request::kWrite:
-      return status == kFileLockConflict;
+      return is_one_of({kFileLockConflict, kDeletePending});
+    case Request::kClose:
+    case Request::kLogoff:
+      return status == kDeletePending;
     case Request::kAdmin:
       return is_one_of({kRetry, kCompareFailed});
     case Request::kSessionSetup:

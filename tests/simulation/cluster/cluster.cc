@@ -8,6 +8,7 @@ namespace godwit::simulation {
 namespace {
 
 constexpr Duration kMaxLateWriteDelay = 10s;
+constexpr std::string_view kIntentDirectory = "/storage/cluster/intents";
 
 }  // namespace
 
@@ -23,7 +24,7 @@ Cluster::Cluster(Simulation& simulation, Scenario scenario)
   simulation_.SetStorageLatency(1us, scenario_.max_storage_latency);
   Volume& volume = simulation_.GetVolume();
   ConfigureVolume();
-  volume.CreateDirectories(kClusterDirectory);
+  volume.CreateDirectories(kIntentDirectory);
   volume.CreateDirectories(kShareDirectory);
   const auto result = log_.CreateCluster(simulation_.GetRandom().DrawBits());
   GODWIT_CHECK(result, "cannot create the cluster in {}", kClusterDirectory);
@@ -189,7 +190,11 @@ std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
     }
   }
   if (call.path.starts_with(kShareDirectory)) return share_faults_.DrawFault(call);
-  return hooks_.inject_error ? hooks_.inject_error(call) : std::nullopt;
+  const auto fault = hooks_.inject_error ? hooks_.inject_error(call) : std::nullopt;
+  // A rename or deletion reports the failure of its intent.
+  if (fault && call.path.starts_with(kIntentDirectory))
+    share_faults_.RecordError("fault.intent_error", call.caller.id);
+  return fault;
 }
 
 void Cluster::RecordImports(Daemon& daemon) {

@@ -76,9 +76,7 @@ class TreeWorkload final : public Workload {
       return Time(session_histories_.at(operation.connect_index)->release_time);
     };
     const auto may_reset_times = [](Time, Time) { return false; };
-    const auto may_undo_deletions = std::bind_front(&TreeWorkload::MayUndoDeletions, this);
-    const fault::TreeFaults faults{get_release_time, may_reset_times, may_undo_deletions,
-                                   !cluster_.GetScenario().has_no_replace_rename};
+    const fault::TreeFaults faults{get_release_time, may_reset_times};
     fault::Report report;
     for (const auto& [tree, indices] : trees) {
       fault::CheckTree(operations, indices, faults, report);
@@ -92,27 +90,9 @@ class TreeWorkload final : public Workload {
   }
 
  private:
-  // A deletion is on five nodes, or on all members of a smaller cluster. An absent member gets no
-  // copy, so it counts as failed.
-  bool MayUndoDeletions(Time start, Time end) {
-    int failure_count = 0;
-    int member_count = 0;
-    for (Daemon& daemon : cluster_.GetDaemons()) {
-      const DaemonHistory& history = daemon.GetHistory();
-      if (Time(history.admission_time) > end || Time(history.death_time) < start) continue;
-      const bool was_absent = std::ranges::any_of(history.return_times, [&](Duration time) {
-        return Time(time) >= start && Time(time) <= end;
-      });
-      const Time failure_time(std::min(history.stop_time, history.eviction_time));
-      failure_count += was_absent || failure_time <= end;
-      member_count += Time(history.admission_time) <= start;
-    }
-    return failure_count >= std::clamp(member_count, 1, 5) ||
-           cluster_.GetShareFaults().HasErrorSince(start.time_since_epoch());
-  }
-
   Task<> RunClient(ClientSession& session, Task<> (fault::TreeClient::*run_requests)()) {
-    // A power loss of the storage can undo deletions, so clients then continue in another tree.
+    // A power loss of the storage can undo changes of attributes, so clients then continue in
+    // another tree.
     const fault::Object tree{fault::ObjectType::kTree, cluster_.GetStoragePowerLossCount()};
     if (tree.number >= kTreeCount) co_return;
     const fault::RecorderContext context{

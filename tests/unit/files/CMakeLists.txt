@@ -12,6 +12,7 @@ godwit_add_test(files
     listing_test.cc
     lost_writes_test.cc
     name_errors_test.cc
+    name_recovery_test.cc
     names_test.cc
     network_storage_test.cc
     open_test.cc

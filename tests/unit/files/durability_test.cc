@@ -70,7 +70,7 @@ TEST_F(SyncCountTest, CloseDoesNotSyncAFileThatItDeletes) {
   OpenFile file = first.Open("temporary", options);
   EXPECT_EQ(file.Write("data"), kSuccess);
   EXPECT_EQ(file.Close(), kSuccess);
-  EXPECT_THAT(synced_paths, ElementsAre());
+  EXPECT_THAT(synced_paths, ElementsAre("/share"));
 }
 
 TEST_F(SyncCountTest, ConcurrentRenamesShareTheSyncOfTheirDirectory) {

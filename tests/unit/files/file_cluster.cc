@@ -78,6 +78,8 @@ FileCluster::FileCluster(FileServiceOptions options, std::uint64_t seed,
                          std::optional<MountInfo> mount)
     : simulation(seed), options_(std::move(options)) {
   if (mount) volume.SetMountInfo(*std::move(mount));
+  options_.cluster_directory = "/cluster";
+  volume.CreateDirectories(options_.cluster_directory);
   volume.WriteFile("/share/file", "old");
   volume.CreateDirectories("/share/directory");
   for (int node = 0; node < kNodeCount; ++node) StartNode(node);

@@ -247,7 +247,8 @@ TEST_F(FileClusterTest, DirectoryRenameWaitsUntilAnEvictedNodeIsDeclaredDead) {
 }
 
 TEST_F(FileClusterTest, DirectoryRenameDoesNotAwaitANodeWhoseLeaseHasEnded) {
-  second.Open("directory/file", MakeOptions("rw", "", Disposition::kCreate));
+  second.Open("other", MakeOptions("rw", "", Disposition::kCreate));
+  EXPECT_EQ(second.Stat("directory/absent"), kObjectNameNotFound);
   EXPECT_EQ(second.Stat("file"), kSuccess);
   PublishView(/*evicted_node=*/1);
   Future rename(first.StartRename("directory", "moved"));

@@ -24,8 +24,8 @@ TEST_P(SemanticsTest, HandlesOfAReplacedFileKeepItsContent) {
   OpenFile older = second.Open("file", "r");
   EXPECT_EQ(Save(first, "newest"), kSuccess);
 
-  EXPECT_EQ(oldest.Write("O"), kSuccess);
-  EXPECT_EQ(oldest.Read(), "Old");
+  EXPECT_EQ(oldest.Write("O"), kDeletePending);
+  EXPECT_EQ(oldest.Read(), "old");
   EXPECT_EQ(older.Read(), "newer");
   EXPECT_EQ(first.Open("file", "rwd", "").Read(), "newest");
   EXPECT_EQ(oldest.GetInfo().path, "file");

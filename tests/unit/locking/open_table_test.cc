@@ -91,7 +91,7 @@ TEST_F(OpenTableTest, LinkStateFollowsRename) {
 TEST_F(OpenTableTest, RefusesRenameOfDeletePendingLinkOrToAnOpenName) {
   const EntryId id = Open(kName);
   Open(kOtherName);
-  EXPECT_EQ(SetNames(id, {{kName, "old"}, {kOtherName, "new"}}), Status::kRetry);
+  EXPECT_EQ(SetNames(id, {{kName, "old"}, {kOtherName, "new"}}), Status::kOtherLinkConflict);
   ASSERT_EQ(SetDeletePending(id), Status::kSuccess);
   EXPECT_EQ(SetNames(id, {{kName, "old"}, {NameHash{300}, "new"}}), Status::kDeletePending);
 }
@@ -125,6 +125,13 @@ TEST_F(OpenTableTest, OpensWaitWhileTheLastHandleOfADeletedFileCloses) {
   table.Restore(LinkState{.id = link, .original_name = kName, .is_delete_pending = true});
   EXPECT_EQ(Check(kName), Status::kRetry);
   EXPECT_EQ(table.CheckOpen(kName, {}, OpenState::kReplacing), Status::kRetry);
+}
+
+TEST_F(OpenTableTest, RenameWaitsForAnAdoptedDeletionOfItsNewName) {
+  const LinkId link{ToInteger(kOtherName)};
+  table.Restore(OpenEntry{.id = EntryId{9}, .link = link, .state = OpenState::kClosing});
+  table.Restore(LinkState{.id = link, .original_name = kOtherName, .is_delete_pending = true});
+  EXPECT_EQ(SetNames(Open(kName), {{kName, "old"}, {kOtherName, "new"}}), Status::kRetry);
 }
 
 TEST_F(OpenTableTest, AbortsOnConflictingClaims) {

@@ -193,7 +193,9 @@ TEST_F(SessionTest, DisconnectOfManyHandlesYieldsToAClose) {
 }
 
 TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {
-  const auto stall = StallCalls(0, files::FileOperation::kWrite);
+  const auto stall = simulation.StallStorage([](const files::FileCall& call) {
+    return call.operation == files::FileOperation::kWrite && call.path == "/share/file";
+  });
   const Future write(session->CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new"));
   RunUntilIdle();
   manager.AbandonSession(*session);

@@ -1,7 +1,6 @@
 """Failures on a real CephFS, with Ceph's default timeouts and the shipped fence agent."""
 
 import contextlib
-import dataclasses
 import functools
 import os
 import signal
@@ -16,11 +15,8 @@ from .network import block_directions, exclude_nodes
 # Longer than P3's deadline, so that the cluster has to recover while the host is silent.
 SILENCE_TIME = 16
 
-# Saves by rename and locked updates of shared files, through both protocols. On ceph-fuse, a file
-# with several links loses its name if the node that replaces it fails.
-OFFICE_LOAD = LoadSize(
-    session_count=24, smb_session_count=18, object_count=4, is_replacing=True, has_hard_links=False
-)
+# Saves by rename and locked updates of shared files, through both protocols.
+OFFICE_LOAD = LoadSize(session_count=24, smb_session_count=18, object_count=4, is_replacing=True)
 
 register_cephfs_scenario = functools.partial(
     register_scenario,
@@ -86,9 +82,7 @@ def fence_live_node(experiment):
             experiment.network.restore_connectivity()
 
 
-@register_cephfs_scenario(
-    "cephfs-mds-restart", load_size=dataclasses.replace(OFFICE_LOAD, has_hard_links=True)
-)
+@register_cephfs_scenario("cephfs-mds-restart")
 def restart_metadata_server(experiment):
     """The metadata server is down for 5 s; no session may end."""
     with experiment.record_fault("restart", extends_deadlines=True, resets_times=True):

@@ -1,0 +1,151 @@
+#include "files/deletion_request.h"
+
+#include "files/context.h"
+#include "files/intents.h"
+
+namespace godwit::files {
+namespace {
+
+// Makes a change of delete-pending and that of its intent one step.
+Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key) {
+  const locking::NameHash hash{HashName("/intents")};  // No entry has this name.
+  return context.locks.LockName(records::MakeNameKey(key.file_system_id, key.inode, hash));
+}
+
+proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
+  proto::Intent intent;
+  intent.set_file_system_id(key.file_system_id);
+  intent.set_inode(key.inode);
+  intent.set_name_hash(ToInteger(name));
+  return intent;
+}
+
+// Requires: the link is delete-pending, so no further rename starts.
+Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& handle) {
+  const locking::LinkState& link = *context.locks.FindLinkState(*handle.claim);
+  const std::size_t name_count = link.names.size();
+  locking::LinkName name = GetCandidateNames(handle, &link).front();
+  if (name_count == 0) name.hash = link.original_name;
+  if (name_count <= 1) co_return name;
+
+  // A rename in progress holds the lock of the old name.
+  const Directory parent{.file_system_id = handle.tree->options.file_system_id,
+                         .metadata = {.inode = name.parent_inode}};
+  std::ignore = co_await context.locks.LockName(parent.GetNameKey(GetLastName(name.path)),
+                                                locking::RangeMode::kShared);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  co_await permit.Acquire();
+  const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
+  if (!location) co_return Fail(location.error());
+  name = GetLinkName(*location);
+  if (IsInternalName(GetLastName(GetParentPath(name.path)))) name.hash = locking::kHiddenNameHash;
+  co_return name;
+}
+
+Task<Status> WriteDeletionIntent(Context& context, const proto::Intent& intent) {
+  const SystemResult<> written = co_await context.storage.Run([&](FileSystem& file_system) {
+    return WriteIntent(file_system, context.options.cluster_directory, intent);
+  });
+  if (written) co_return Status::kSuccess;
+  context.environment.logger.warn("cannot store the deletion of path={:?}: {}",
+                                  intent.file().opened_path(),
+                                  std::make_error_code(written.error()).message());
+  // Only deletions can free a full volume. The backup nodes still have this one.
+  co_return ToStatus(written) == Status::kDiskFull ? Status::kSuccess : Status::kUnexpectedIoError;
+}
+
+Task<Status> StoreDeletion(Context& context, const Handle& handle) {
+  auto name = co_await FindDeletedName(context, handle);
+  if (!name) co_return Status::kUnexpectedIoError;
+  if (name->IsHidden()) co_return Status::kSuccess;
+  proto::Intent intent = MakeIntent(GetFileKey(handle), name->hash);
+  *intent.mutable_file() = DescribeRemovalTarget(handle);
+  intent.mutable_file()->set_opened_path(name->path);
+  const Status status = co_await WriteDeletionIntent(context, intent);
+  // A replacement removes the intent of its target, but can have preceded this one.
+  name = co_await FindDeletedName(context, handle);
+  if (!name || name->IsHidden()) co_await context.name_recovery.RequestPass();
+  co_return status;
+}
+
+Task<Status> UpdateDeletion(Context& context, Handle& handle, locking::LinkUpdate update) {
+  return context.modifications.RunModification(
+      handle, Modification::kAttributes,
+      context.locks.UpdateLink(*handle.claim, std::move(update)));
+}
+
+}  // namespace
+
+Task<Status> RequestDeletion(Context& context, Handle& handle,
+                             DeletionAcknowledgement acknowledgement) {
+  // The client takes the file for its temporary one, but it may have replaced a document.
+  if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
+  if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
+    const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
+    const bool was_pending = link != nullptr && link->is_delete_pending;
+    bool is_only_open = false;
+    const Status status = co_await context.modifications.RunModification(
+        handle, Modification::kAttributes,
+        context.locks.UpdateLinkBeforeClose(*handle.claim, MakeDeletion(handle), &is_only_open));
+    handle.is_only_deleter = is_only_open && !was_pending;
+    if (status != Status::kSuccess || handle.is_only_deleter) co_return status;
+  }
+  const records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
+  const Status status = co_await UpdateDeletion(context, handle, MakeDeletion(handle));
+  co_return status == Status::kSuccess ? co_await StoreDeletion(context, handle) : status;
+}
+
+Task<Status> CancelDeletion(Context& context, Handle& handle) {
+  const records::RecordKey key = GetFileKey(handle);
+  const records::ScopedLock lock = co_await LockIntents(context, key);
+  const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
+  if (link != nullptr && link->is_delete_pending) {
+    const Status status = co_await RemoveDeletionIntents(context, key, *link);
+    if (status != Status::kSuccess) co_return status;
+  }
+  co_return co_await UpdateDeletion(context, handle, {.is_delete_pending = false});
+}
+
+Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,
+                                   const locking::LinkState& link) {
+  std::vector<proto::Intent> intents;
+  if (link.names.empty()) intents.push_back(MakeIntent(key, link.original_name));
+  for (const locking::LinkName& name : link.names) {
+    if (!name.IsHidden()) intents.push_back(MakeIntent(key, name.hash));
+  }
+  for (const proto::Intent& intent : intents) {
+    const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
+      return RemoveIntent(file_system, context.options.cluster_directory, intent);
+    });
+    if (!removed) co_return Status::kUnexpectedIoError;
+  }
+  co_return Status::kSuccess;
+}
+
+Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent) {
+  const records::RecordKey key = GetFileKey(intent);
+  const auto check_intent = [&](FileSystem& file_system) {
+    return HasIntent(file_system, context.options.cluster_directory, intent);
+  };
+  const auto grant =
+      co_await context.locks.Open(key, {.name = locking::NameHash{intent.name_hash()}});
+  if (!grant) co_return grant.error() == Status::kDeletePending ? Status::kSuccess : grant.error();
+  Status status = Status::kSuccess;
+  {
+    const records::ScopedLock lock = co_await LockIntents(context, key);
+    const SystemResult<bool> is_lost = co_await context.storage.Run(check_intent);
+    status = ToStatus(is_lost);
+    if (is_lost == true) {
+      context.environment.counters.Increment("files.restored_deletions");
+      locking::LinkUpdate update{.is_delete_pending = true,
+                                 .removal_target = intent.file().SerializeAsString()};
+      status = co_await context.locks.UpdateLink(*grant->claim, std::move(update));
+    }
+  }
+  std::ignore = co_await context.locks.Close(*grant->claim, [&](const locking::LinkState& link) {
+    return TryRemoveOrphanedLink(context, key, link);
+  });
+  co_return status;
+}
+
+}  // namespace godwit::files

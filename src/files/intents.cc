@@ -1,0 +1,135 @@
+#include "files/intents.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "files/location.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+constexpr char kDirectoryName[] = "intents";
+constexpr std::size_t kMaxIntentSize = 8 * (kMaxPathSize + 1);
+
+SystemResult<ScopedDescriptor> OpenDirectory(FileSystem& file_system, const std::string& path) {
+  return file_system.OpenRoot(path).map(
+      [&](Descriptor directory) { return ScopedDescriptor(file_system, directory); });
+}
+
+SystemResult<ScopedDescriptor> OpenIntentDirectory(FileSystem& file_system,
+                                                   const std::string& cluster_directory) {
+  return OpenDirectory(file_system, JoinPath(cluster_directory, kDirectoryName));
+}
+
+SystemResult<> CreateIntentDirectory(FileSystem& file_system,
+                                     const std::string& cluster_directory) {
+  return OpenDirectory(file_system, cluster_directory)
+      .and_then([&](const ScopedDescriptor& parent) {
+        const auto created = file_system.CreateDirectory(*parent, kDirectoryName, 0700);
+        // The call can fail although it took effect; see entry_jobs.h.
+        const bool exists = created || file_system.GetMetadataAt(*parent, kDirectoryName);
+        return exists ? file_system.SyncFile(*parent) : created;
+      });
+}
+
+// Returns "" if the file is absent.
+SystemResult<std::string> ReadContent(FileSystem& file_system, Descriptor directory,
+                                      const std::string& name) {
+  std::string content(kMaxIntentSize, '\0');
+  const auto size =
+      file_system.OpenFile(directory, name, OpenMode::kRead).and_then([&](Descriptor file) {
+        return file_system.ReadFile(*ScopedDescriptor(file_system, file), 0, content);
+      });
+  if (!size && !IsRemovalError(size.error())) return Fail(size.error());
+  content.resize(size.value_or(0));
+  return content;
+}
+
+// A partial write lacks the last field.
+std::string EncodeIntent(proto::Intent intent) {
+  intent.set_is_complete(true);
+  return intent.SerializeAsString();
+}
+
+}  // namespace
+
+records::RecordKey GetFileKey(const proto::Intent& intent) {
+  return records::MakeFileKey(intent.file_system_id(), intent.inode());
+}
+
+std::string GetIntentName(const proto::Intent& intent) {
+  return fmt::format("{}-{:x}-{:x}-{:x}", intent.has_rename() ? "rename" : "deletion",
+                     intent.file_system_id(), intent.inode(), intent.name_hash());
+}
+
+SystemResult<> WriteIntent(FileSystem& file_system, const std::string& cluster_directory,
+                           const proto::Intent& intent) {
+  auto directory = OpenIntentDirectory(file_system, cluster_directory);
+  if (!directory && IsRemovalError(directory.error())) {
+    directory = CreateIntentDirectory(file_system, cluster_directory).and_then([&] {
+      return OpenIntentDirectory(file_system, cluster_directory);
+    });
+  }
+  if (!directory) return Fail(directory.error());
+  const std::string name = GetIntentName(intent);
+  const auto created = file_system.CreateFile(**directory, name, 0600);
+  const auto opened = created ? created : file_system.OpenFile(**directory, name, OpenMode::kWrite);
+  if (!opened) return Fail(created.error());
+  const ScopedDescriptor file(file_system, *opened);
+  const std::string content = EncodeIntent(intent);
+  return file_system.WriteFile(*file, 0, content)
+      .and_then([&] {
+        return created ? SystemResult<>() : file_system.TruncateFile(*file, content.size());
+      })
+      .and_then([&] { return file_system.SyncFile(*file); })
+      .and_then([&] { return file_system.SyncFile(**directory); });
+}
+
+SystemResult<> RemoveIntent(FileSystem& file_system, const std::string& cluster_directory,
+                            const proto::Intent& intent) {
+  const auto removed =
+      OpenIntentDirectory(file_system, cluster_directory)
+          .and_then([&](const ScopedDescriptor& directory) {
+            return file_system.UnlinkFile(*directory, GetIntentName(intent)).and_then([&] {
+              return file_system.SyncFile(*directory);
+            });
+          });
+  return removed == Fail(errc::no_such_file_or_directory) ? SystemResult<>() : removed;
+}
+
+SystemResult<bool> HasIntent(FileSystem& file_system, const std::string& cluster_directory,
+                             const proto::Intent& intent) {
+  return OpenIntentDirectory(file_system, cluster_directory)
+      .and_then([&](const ScopedDescriptor& directory) {
+        return ReadContent(file_system, *directory, GetIntentName(intent));
+      })
+      .map([&](const std::string& content) { return content == EncodeIntent(intent); });
+}
+
+IntentList ListIntents(FileSystem& file_system, const std::string& cluster_directory) {
+  const auto directory = OpenIntentDirectory(file_system, cluster_directory);
+  auto entries = directory.and_then(
+      [&](const ScopedDescriptor& opened) { return file_system.ListDirectory(*opened); });
+  IntentList list;
+  if (!entries) {
+    if (entries.error() != errc::no_such_file_or_directory) list.result = Fail(entries.error());
+    return list;
+  }
+  std::ranges::sort(*entries, {}, &DirectoryEntry::name);
+  for (const DirectoryEntry& entry : *entries) {
+    const auto content = ReadContent(file_system, **directory, entry.name);
+    proto::Intent intent;
+    if (!content) {
+      list.result = Fail(content.error());
+    } else if (intent.ParseFromString(*content) && intent.is_complete() &&
+               GetIntentName(intent) == entry.name) {
+      list.intents.push_back(std::move(intent));
+    }
+  }
+  return list;
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,107 @@
+#include "files/name_recovery.h"
+
+#include <algorithm>
+
+#include "files/context.h"
+#include "files/deletion_request.h"
+#include "files/intents.h"
+#include "files/rename_recovery.h"
+
+namespace godwit::files {
+namespace {
+
+// A step that keeps failing stops delaying requests after this time, and is still repeated.
+constexpr Duration kMaxBlockingTime = 5s;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+// The delays between the attempts of one step.
+class Backoff {
+ public:
+  explicit Backoff(Scheduler& scheduler)
+      : scheduler_(scheduler), start_time_(scheduler.GetTime()) {}
+
+  bool ShouldBlockRequests() const { return GetElapsedTime() < kMaxBlockingTime; }
+  Task<> WaitForNextAttempt() const {
+    co_await SleepFor(scheduler_, std::clamp(GetElapsedTime() / 2, kMinRetryDelay, kMaxRetryDelay));
+  }
+
+ private:
+  Duration GetElapsedTime() const { return scheduler_.GetTime() - start_time_; }
+
+  Scheduler& scheduler_;
+  Time start_time_;
+};
+
+}  // namespace
+
+void NameRecovery::HandleView(FileService& service) {
+  const MemberPoll& poll = context_.poll;
+  if (!poll.GetView().HasMember(context_.environment.self)) return;
+  const auto is_live = [&poll](Member member) { return poll.IsLive(member); };
+  if (live_members_.empty() || !std::ranges::all_of(live_members_, is_live)) StartPass(service);
+  live_members_ = poll.GetLiveMembers();
+}
+
+Task<> NameRecovery::RequestPass() {
+  proto::FilesMessage request;
+  request.set_recover_names(true);
+  co_await context_.poll.AskMembers(std::move(request));
+}
+
+void NameRecovery::StartPass(FileService& service) {
+  tasks_.Spawn(CompleteIntents(++last_pass_id_));
+  for (AmbiguousLink& link : ListAmbiguousLinks(context_))
+    tasks_.Spawn(ResolveLink(service, std::move(link)));
+}
+
+// A later pass takes over whatever an earlier one has failed to do.
+Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
+  std::optional<records::ScopedLock> block = context_.gate.BlockAllPaths();
+  std::set<std::string> started_names;
+  for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
+    IntentList list = co_await context_.storage.Run([this](FileSystem& file_system) {
+      return ListIntents(file_system, context_.options.cluster_directory);
+    });
+    for (proto::Intent& intent : list.intents) {
+      if (started_names.insert(GetIntentName(intent)).second)
+        tasks_.Spawn(CompleteIntent(pass_id, std::move(intent)));
+    }
+    if (list.result) break;
+    if (block && !backoff.ShouldBlockRequests()) {
+      context_.environment.logger.error("cannot read the intents in cluster_directory={:?}: {}",
+                                        context_.options.cluster_directory,
+                                        std::make_error_code(list.result.error()).message());
+      block.reset();
+    }
+    co_await backoff.WaitForNextAttempt();
+  }
+}
+
+Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent) {
+  std::vector<records::ScopedLock> blocks;
+  blocks.push_back(context_.gate.BlockPath(intent.file().opened_path()));
+  if (intent.has_rename()) blocks.push_back(context_.gate.BlockPath(intent.rename().target_path()));
+  for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
+    const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent)
+                                                        : RestoreDeletion(context_, intent));
+    if (status == Status::kSuccess) break;
+    if (!blocks.empty() && !backoff.ShouldBlockRequests()) {
+      context_.environment.logger.error("cannot complete intent={} of path={:?} yet: {}",
+                                        GetIntentName(intent), intent.file().opened_path(),
+                                        GetStatusName(status));
+      blocks.clear();
+    }
+    co_await backoff.WaitForNextAttempt();
+  }
+}
+
+Task<> NameRecovery::ResolveLink(FileService& service, AmbiguousLink link) {
+  const std::uint64_t pass_id = last_pass_id_;
+  for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
+    if (co_await ResolveLinkNames(service, context_, link) == Status::kSuccess) break;
+    co_await backoff.WaitForNextAttempt();
+  }
+}
+
+}  // namespace godwit::files

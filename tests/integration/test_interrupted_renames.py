@@ -1,0 +1,144 @@
+"""Renames that a node's death or a storage error interrupts, and the handles of their files."""
+
+import errno
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import wait_until
+from name_helpers import get_status, list_intents, read_file, write_file
+
+
+@pytest.fixture
+def site(start_slow_cluster, connect):
+    """(cluster, storage, a session of node 1, a function that kills node 0 during a rename)."""
+    with ThreadPoolExecutor() as pool:
+        cluster, storage = start_slow_cluster()
+
+        def interrupt_rename(rule, path, new_path, replace=False, before_kill=None):
+            with rule:
+                rename = pool.submit(
+                    get_status, connect(cluster, 0).rename, "data", path, new_path, replace)
+                rule.wait_until_blocked()
+                request = before_kill and pool.submit(before_kill)
+                time.sleep(0.3 if request else 0)
+                cluster.kill_node(0)
+            rename.result(30)
+            if request:
+                request.result(30)
+            wait_until(lambda: 0 not in cluster.get_active_node_ids())
+
+        yield cluster, storage, connect(cluster, 1), interrupt_rename
+        storage.disable_rules()
+
+
+@pytest.mark.parametrize("has_effect", [False, True])
+def test_handles_follow_outcome_of_interrupted_replacement(site, has_effect):
+    _, storage, session, interrupt_rename = site
+    for name in ("old", "new"):
+        session.mkdir("data", name)
+        write_file(session, f"{name}/plan", name.encode())
+    source = session.open("data", "old/plan", "r", "rwd")
+    target = session.open("data", "new/plan", "r", "rwd")
+    rule = storage.add_rule("rename", path="*/plan", block=True, after_effect=has_effect,
+                            error=0 if has_effect else errno.EIO)
+    interrupt_rename(rule, "old/plan", "new/plan", replace=True)
+    expected_state = ("new/plan", True) if has_effect else ("old/plan", False)
+    wait_until(lambda: (source.stat().path, target.stat().is_delete_pending) == expected_state, 10)
+    assert (source.read(0, 3), target.read(0, 3)) == (b"old", b"new")
+    target.close()
+    unused_directory = "old" if has_effect else "new"
+    wait_until(
+        lambda: get_status(session.rename, "data", unused_directory, "moved") == "SUCCESS", 10)
+
+
+@pytest.mark.parametrize("is_link_waiting", [False, True])
+def test_deletion_after_interrupted_rename_spares_other_link(site, is_link_waiting):
+    _, storage, session, interrupt_rename = site
+    write_file(session, "draft", b"content")
+    session.link("data", "draft", "archive")
+    reader = session.open("data", "draft", "r", "rwd")
+
+    def add_link():
+        session.link("data", "archive", "draft")
+
+    rule = storage.add_rule("rename", path="*/final", block=True, after_effect=True)
+    interrupt_rename(rule, "draft", "final", True, add_link if is_link_waiting else None)
+    if not is_link_waiting:
+        add_link()
+    session.delete("data", "final")
+    reader.close()
+    wait_until(lambda: len(session.listdir("data")) == 2)
+    assert session.listdir("data") == ["archive", "draft"]
+
+
+@pytest.mark.parametrize("step", ["link", "create"])
+def test_survivor_completes_rename_of_two_steps(site, step):
+    cluster, storage, session, interrupt_rename = site
+    write_file(session, "source", b"content")
+    reader = session.open("data", "source", "r", "rwd")
+    storage.add_rule("rename", path="data/*", error=errno.EINVAL, max_count=1)  # As on NFS.
+    if step == "create":
+        storage.add_rule("link", path="data/*", error=errno.EPERM)
+    rule = storage.add_rule(step, path="data/target", block=True, after_effect=True)
+    interrupt_rename(rule, "source", "target")
+    wait_until(lambda: session.listdir("data") == ["target"], 10)
+    assert read_file(session, "target") == b"content"
+    wait_until(lambda: reader.stat().path == "target" and not list_intents(cluster))
+
+
+def test_survivor_completes_change_of_case_after_replacement(site):
+    _, storage, session, interrupt_rename = site
+    write_file(session, "plan", b"old")
+    write_file(session, "temporary", b"new")
+    rule = storage.add_rule("rename", path="data/temporary", block=True, after_effect=True)
+    interrupt_rename(rule, "temporary", "PLAN", replace=True)
+    wait_until(lambda: session.listdir("data") == ["PLAN"], 10)
+    assert read_file(session, "plan") == b"new"
+
+
+def test_change_of_case_after_replacement_outlasts_error(site):
+    _, storage, session, _ = site
+    write_file(session, "plan", b"old")
+    write_file(session, "temporary", b"new")
+    with storage.add_rule("rename", path="data/PLAN", error=errno.EIO, max_count=1):
+        assert get_status(
+            session.rename, "data", "temporary", "PLAN", replace=True) == "UNEXPECTED_IO_ERROR"
+    assert session.listdir("data") == ["PLAN"]
+
+
+@pytest.mark.parametrize("operation, expected_content", [("fsyncdir", b"new"), ("rename", b"old")])
+@pytest.mark.parametrize("delete_on_close", [False, True])
+def test_cleanup_after_failed_save_keeps_document(
+        site, operation, expected_content, delete_on_close):
+    _, storage, session, _ = site
+    write_file(session, "document", b"old")
+    handle = session.open("data", "temporary", "rwd", "", "create", delete_on_close=delete_on_close)
+    handle.write(0, b"new")
+    handle.flush()
+    with storage.add_rule(operation, path="data*", error=errno.EIO, max_count=1):
+        assert get_status(handle.rename, "document", replace=True) == "UNEXPECTED_IO_ERROR"
+    get_status(handle.set_info, is_delete_pending=True)
+    get_status(handle.close)
+    assert session.listdir("data") == ["document"]
+    assert read_file(session, "document") == expected_content
+
+
+@pytest.mark.parametrize("has_other_link", [False, True])
+def test_replaced_file_accepts_changes_only_if_it_has_a_name(
+        cluster, connect, test_directory, has_other_link):
+    writer, saver = connect(cluster, 0), connect(cluster, 1)
+    document, temporary, link = (f"{test_directory}/{name}" for name in ("plan", "new", "link"))
+    handle = writer.open("data", document, "rw", "rwd", "create")
+    handle.write(0, b"first")
+    if has_other_link:
+        writer.link("data", document, link)
+    write_file(saver, temporary, b"other")
+    saver.rename("data", temporary, document, replace=True)
+    assert handle.read(0, 5) == b"first"
+    statuses = [get_status(handle.write, 0, b"saved"), get_status(handle.set_info, size=5),
+                get_status(handle.flush), get_status(handle.close)]
+    assert statuses == ["SUCCESS" if has_other_link else "DELETE_PENDING"] * 4
+    if has_other_link:
+        assert read_file(saver, link) == b"saved"

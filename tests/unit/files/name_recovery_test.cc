@@ -1,0 +1,97 @@
+// Changes of names that a crash interrupts after each of their events.
+
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+using enum Status;
+using testing::AnyOf;
+
+// Calls `interrupt(event_count)` with increasing counts until it returns true.
+void InterruptAfterEachEvent(const std::function<bool(int)>& interrupt) {
+  bool is_complete = false;
+  for (int event_count = 0; !is_complete && !testing::Test::HasFailure(); ++event_count) {
+    SCOPED_TRACE(fmt::format("event_count={}", event_count));
+    is_complete = interrupt(event_count);
+  }
+}
+
+// Returns true if `request` had completed before the crash of node 0, or of all nodes.
+bool CrashDuringRequest(FileCluster& cluster, Task<Status> request, int event_count,
+                        bool crashes_all_nodes) {
+  Future result(std::move(request));
+  EXPECT_TRUE(cluster.simulation.RunUntil([&] { return result.IsReady() || event_count-- == 0; }));
+  const int node_count = crashes_all_nodes ? FileCluster::kNodeCount : 1;
+  for (int node = 0; node < node_count; ++node) cluster.CrashNode(node);
+  for (int node = 0; crashes_all_nodes && node < node_count; ++node) cluster.StartNode(node);
+  cluster.PublishView();
+  if (result.IsReady()) EXPECT_EQ(result.GetResult(), kSuccess);
+  return result.IsReady();
+}
+
+void ExpectNoLeftovers(FileCluster& cluster) {
+  cluster.RunUntilIdle();
+  EXPECT_FALSE(cluster.volume.FindInode("/share/.godwit:links"));
+  const auto intents = cluster.volume.FindInode("/cluster/intents");
+  if (!intents) return;
+  // A crash can leave an intent without content.
+  for (const auto& [name, entry] : intents->entries)
+    EXPECT_EQ(cluster.volume.ReadFile("/cluster/intents/" + name), "");
+}
+
+class NameRecoveryTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(CrashesAllNodes, NameRecoveryTest, testing::Bool());
+
+TEST_P(NameRecoveryTest, SaveOverAHardLinkedFileOnCephFuseKeepsTheName) {
+  InterruptAfterEachEvent([](int event_count) {
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "fuse.ceph-fuse"});
+    cluster.volume.WriteFile("/share/temporary", "new");
+    Client saver = cluster.Connect(0);
+    EXPECT_EQ(saver.Link("file", "link"), kSuccess);
+    const bool is_complete =
+        CrashDuringRequest(cluster, saver.StartRename("temporary", "FILE", /*can_replace=*/true),
+                           event_count, GetParam());
+    Client reader = cluster.Connect(1);
+    EXPECT_THAT(reader.ListNames(""), AnyOf(ElementsAre("directory", "file", "link", "temporary"),
+                                            ElementsAre("directory", "FILE", "link")));
+    ExpectNoLeftovers(cluster);
+    EXPECT_EQ(cluster.volume.ReadFile("/share/file").value_or("old"), "old");
+    EXPECT_EQ(cluster.volume.ReadFile("/share/FILE").value_or("new"), "new");
+    return is_complete;
+  });
+}
+
+TEST_P(NameRecoveryTest, RenameByLinkAndUnlinkLeavesOneName) {
+  InterruptAfterEachEvent([](int event_count) {
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});
+    cluster.volume.DisableNoReplaceRename();
+    Client renamer = cluster.Connect(0);
+    const bool is_complete =
+        CrashDuringRequest(cluster, renamer.StartRename("file", "new"), event_count, GetParam());
+    EXPECT_THAT(cluster.Connect(1).ListNames(""),
+                AnyOf(ElementsAre("directory", "file"), ElementsAre("directory", "new")));
+    ExpectNoLeftovers(cluster);
+    return is_complete;
+  });
+}
+
+TEST_P(NameRecoveryTest, FileThatOpensAfterAnInterruptedDeletionIsNotDeletedLater) {
+  InterruptAfterEachEvent([](int event_count) {
+    FileCluster cluster;
+    Client deleter = cluster.Connect(0);
+    OpenFile file = deleter.Open("file", "d");
+    const bool is_complete = CrashDuringRequest(
+        cluster, file.service.SetDeletePending(file.handle, true), event_count, GetParam());
+    const bool exists = cluster.Connect(1).TryOpen("file", MakeOptions("rw")) == kSuccess;
+    EXPECT_FALSE(exists && is_complete);
+    cluster.CrashNode(2);
+    cluster.PublishView();
+    ExpectNoLeftovers(cluster);
+    EXPECT_EQ(cluster.volume.FindInode("/share/file") != nullptr, exists);
+    return is_complete;
+  });
+}
+
+}  // namespace
+}  // namespace godwit::files

@@ -51,8 +51,11 @@ class Host {
 
   // Runs the fence agent against `target`, concurrently with any others. Calls `completion` once,
   // on the control loop, after the agent has exited or was killed at its configured timeout.
+  // That timeout also applies while this process is stopped, and its exit kills the agent.
   virtual void RunFenceAgent(Member target, const MountNames& mounts,
                              FenceCompletion completion) = 0;
+
+  virtual Duration GetFenceAgentTimeout() const = 0;
 
   // Stops the record loop for good, completes its modifying calls and syncs its files. Then calls
   // `completion` on the control loop, unless one of those steps blocks or fails.

@@ -36,6 +36,8 @@ void EventLoop::Stop() {
   if (wakeup_) events_.Cancel(*std::exchange(wakeup_, std::nullopt));
 }
 
+void EventLoop::DiscardPosts() { std::exchange(posts_, {}); }
+
 void EventLoop::ScheduleWakeup() {
   if (is_stopped_ || pause_count_ > 0 || (posts_.empty() && timers_.empty())) return;
   Duration delay = Duration::max();

@@ -36,6 +36,8 @@ class EventLoop final : public Scheduler {
 
   // No callback starts after this call.
   void Stop();
+  // Destroys the callbacks that have not run. Requires: the loop is stopped.
+  void DiscardPosts();
 
  private:
   void ScheduleWakeup();

@@ -61,6 +61,7 @@ class LinuxHost final : public membership::Host {
   void ArmKillTimer(Time deadline) override;
   membership::ThreadActivity GetRecordThreadActivity() const override;
   bool IsLinkUp() const override;
+  Duration GetFenceAgentTimeout() const override { return options_.fence_agent_timeout; }
   // These two require that options.fence_agent is not empty.
   void IdentifyMounts(MountCompletion completion) override;
   void RunFenceAgent(Member target, const membership::MountNames& mounts,

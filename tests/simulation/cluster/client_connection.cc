@@ -330,11 +330,14 @@ void ClientConnection::RecordLossDuringMove(Daemon& reporter) {
   cluster_.RecordEvent("client.lost_during_move", reporter.GetId());
   std::vector<Daemon*> hosts(GetNewHosts().begin(), GetNewHosts().end());
   if (!session_->HasEnded()) hosts.push_back(daemon_);
+  // The thawed generation is older than a host's death while another node is unfenced.
+  history_.death_generation = reporter.GetNode().GetThawedGeneration();
   for (Daemon* host : hosts) {
+    history_.death_generation =
+        std::max(history_.death_generation, host->GetHistory().death_generation);
     history_.end_time =
         std::min({history_.end_time, host->GetHistory().stop_time, host->GetHistory().death_time});
   }
-  history_.death_generation = reporter.GetNode().GetThawedGeneration();
   if (history_.end_time == kNever) {
     cluster_.ReportViolation(fmt::format("a move lost a session: session={}", index_));
     MarkAbandoned({});

@@ -24,6 +24,7 @@ class Clone final : membership::Host, DatagramTransport {
   membership::ThreadActivity GetRecordThreadActivity() const override { return {}; }
   bool IsLinkUp() const override { return true; }
   void IdentifyMounts(MountCompletion completion) override;
+  Duration GetFenceAgentTimeout() const override { return 2s; }
   void RunFenceAgent(Member target, const membership::MountNames& mounts,
                      FenceCompletion completion) override;
   void StopServing(Callback completion) override { PostCallback(std::move(completion)); }

@@ -31,6 +31,12 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
   record_storage_.SetLeaseExpiry(Time::min());
 }
 
+// A posted task can hold the last reference to a session, whose destructor uses `node_`.
+Daemon::~Daemon() {
+  process_.Crash();
+  process_.GetEventLoop().DiscardPosts();
+}
+
 void Daemon::Kill() {
   if (!process_.IsRunning()) return;
   Simulation& simulation = cluster_.GetSimulation();

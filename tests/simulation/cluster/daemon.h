@@ -30,7 +30,7 @@ struct DaemonHistory {
 class Daemon final : membership::Host {
  public:
   Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity);
-  ~Daemon() override { process_.Crash(); }
+  ~Daemon() override;
 
   NodeId GetId() const { return process_.GetMember().id; }
   Process& GetProcess() { return process_; }
@@ -52,6 +52,7 @@ class Daemon final : membership::Host {
   membership::ThreadActivity GetRecordThreadActivity() const override { return {}; }
   bool IsLinkUp() const override { return true; }
   void IdentifyMounts(MountCompletion completion) override;
+  Duration GetFenceAgentTimeout() const override { return 2s; }
   void RunFenceAgent(Member target, const membership::MountNames& mounts,
                      FenceCompletion completion) override;
   // The process dies before its clean exit is complete.

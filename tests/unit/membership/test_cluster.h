@@ -29,6 +29,7 @@ class TestDaemon final : public Host {
   ThreadActivity GetRecordThreadActivity() const override { return record_thread; }
   bool IsLinkUp() const override { return is_link_up; }
   void IdentifyMounts(MountCompletion completion) override;
+  Duration GetFenceAgentTimeout() const override { return 10s; }
   void RunFenceAgent(Member target, const MountNames& mounts, FenceCompletion completion) override;
   void StopServing(Callback completion) override;
   void RestartProcess() override { process.Kill(); }

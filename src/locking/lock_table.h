@@ -29,6 +29,7 @@ class LockTable {
 
   // See RangeTable.
   bool IsComplete() const { return !ranges_ || ranges_->IsComplete(); }
+  bool IsThrottled() const { return ranges_ && ranges_->IsThrottled(); }
   bool HasWork() const { return ranges_ && ranges_->HasWork(); }
 
   // Returns the number of opens, ranges and waiters.

@@ -18,6 +18,7 @@ bool AcceptWaiter(const WaiterQueue::Waiter& /*waiter*/) { return true; }
 
 RangeOutcome RangeTable::Acquire(RangeRequest request) {
   const Decision decision = DecideRequest(request, WaiterQueue::kEndRank);
+  uncharged_step_count_ += decision.skipped_count;
   if (decision.outcome == RangeOutcome::kGranted) {
     GrantRequest(request, request.version);
   } else if (decision.outcome == RangeOutcome::kWaiting) {
@@ -136,6 +137,9 @@ void RangeTable::ContinueWork(std::size_t step_count, Version version,
     const Waiter* waiter = queue_->TakeWokenWaiter();
     if (waiter == nullptr) break;
     completed_count += ResolveWaiter(*waiter, version, resolutions);
+  }
+  if (completed_count < step_count) {
+    uncharged_step_count_ -= std::min(uncharged_step_count_, step_count - completed_count);
   }
 }
 

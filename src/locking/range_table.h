@@ -80,7 +80,12 @@ class RangeTable {
 
   // Returns false while restored ranges are not yet indexed, or erased ones still are.
   bool IsComplete() const { return unindexed_.empty() && erased_.empty(); }
-  bool HasWork() const { return !IsComplete() || (queue_ && queue_->HasWokenWaiter()); }
+  // Acquire takes a step for each waiter that its request passes. Returns true while further calls
+  // should wait until ContinueWork has charged those steps to its portions.
+  bool IsThrottled() const { return uncharged_step_count_ > kMaxUnchargedStepCount; }
+  bool HasWork() const {
+    return !IsComplete() || IsThrottled() || (queue_ && queue_->HasWokenWaiter());
+  }
   // Performs about `step_count` steps of O(log n) time. `version` is the record's.
   void ContinueWork(std::size_t step_count, Version version, std::vector<Resolution>& resolutions);
 
@@ -94,6 +99,8 @@ class RangeTable {
 
  private:
   using Waiter = WaiterQueue::Waiter;
+
+  static constexpr std::size_t kMaxUnchargedStepCount = 16384;  // About 1 ms.
 
   struct Decision {
     RangeOutcome outcome = RangeOutcome::kGranted;
@@ -122,6 +129,7 @@ class RangeTable {
   std::vector<std::vector<RangeEntry>> unindexed_;  // No element is empty.
   std::vector<RangeEntry> erased_;                  // Still in `granted_`.
   std::unique_ptr<WaiterQueue> queue_;              // Null until a request waits.
+  std::size_t uncharged_step_count_ = 0;
   // The delayed waiters that have passed another. The release of a lock can block them again.
   absl::btree_set<std::pair<SessionId, EntryId>> passing_waiters_;
 };

@@ -130,7 +130,8 @@ Record* LocationMaster::PrepareRecord(const RecordKey& key, bool has_waiter) {
 bool LocationMaster::MustSuspend(const RecordKey& key, Record& record, NodeId origin,
                                  const wire::Operation& operation) {
   const auto entry = suspended_.find(key);
-  const bool has_predecessor = entry != suspended_.end() && entry->second.HasPredecessor(operation);
+  const bool has_predecessor =
+      entry != suspended_.end() && entry->second.HasPredecessor(operation, HasBound(key));
   return MustWait(key, record, origin, operation) || has_predecessor;
 }
 
@@ -138,6 +139,7 @@ bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origi
                               const wire::Operation& operation) {
   const bool is_registered = RegisterOperation(key, record, origin, operation);
   if (delegator_.RecallConflicts(key, record, operation) || !is_registered) return true;
+  if (operation.has_acquire() && record.table.IsThrottled()) return true;
   return FindConflictingBound(key, record, operation) || FollowsHeldWaiter(key, operation);
 }
 
@@ -173,8 +175,10 @@ void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
   const auto operations = suspended_.find(key);
   if (operations == suspended_.end()) return;
   Record& record = store_.FindOrCreate(key);
-  if (!record.table.IsComplete()) return data_master_.ScheduleWork(key);
-  operations->second.ExecuteEntries([&](SuspendedOperations::Entry& entry) {
+  if (!record.table.IsComplete() || record.table.IsThrottled()) {
+    return data_master_.ScheduleWork(key);
+  }
+  operations->second.ExecuteEntries(HasBound(key), [&](SuspendedOperations::Entry& entry) {
     auto& [operation, handler, arrival_time] = entry.pending;
     if (!buckets_.IsActive(entry.origin) || MustWait(key, record, entry.origin, operation)) {
       return false;

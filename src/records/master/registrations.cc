@@ -10,6 +10,7 @@ bool Registrations::RegisterScope(const RecordKey& key, const locking::Scope& sc
                                   bool is_only_user) {
   Registration& registration = registrations_[key];
   registration.is_used = true;
+  registration.used_scope.AddScope(scope);
   if (!registration.scope.Covers(scope)) {
     registration.scope.AddScope(scope);
     if (is_only_user) WidenScope(registration.scope);
@@ -32,12 +33,14 @@ bool Registrations::IsWidened(const RecordKey& key) const {
 // Coalesced ranges can make `scope` exceed the previous one, so it needs an acknowledgement too.
 void Registrations::ReplaceScope(const RecordKey& key, locking::Scope scope) {
   SendRegistration(key, scope);
-  registrations_[key] = {std::move(scope), RequestAcknowledgement()};
+  registrations_[key] = {
+      .scope = scope, .serial_number = RequestAcknowledgement(), .used_scope = std::move(scope)};
 }
 
 void Registrations::RestoreScope(const RecordKey& key, const locking::Scope& scope) {
   Registration& registration = registrations_[key];
   registration.scope.AddScope(scope);
+  registration.used_scope.AddScope(scope);
   registration.serial_number = last_serial_number_ + 1;  // RepeatRegistrations requests that.
 }
 
@@ -124,24 +127,31 @@ void Registrations::ScheduleIdleCheck() {
 void Registrations::WithdrawIdleRegistrations() {
   boost::unordered::erase_if(registrations_, [&](auto& entry) {
     auto& [key, registration] = entry;
-    if (std::exchange(registration.is_used, false)) return false;
+    const bool is_used = std::exchange(registration.is_used, false);
+    locking::Scope used_scope = std::exchange(registration.used_scope, {});
     const FileClaims* file = claims_.Find(key);
-    if (file == nullptr) {
+    if (file == nullptr && !is_used) {
       SendRegistration(key, {});
       return true;
     }
-    // The claims lack the waiters.
-    if (!registration.is_widened ||
-        std::ranges::any_of(file->handles, &HandleClaim::pending_request_count)) {
-      return false;
-    }
-    locking::Scope needed = file->GetScope();
-    WidenScope(needed);
-    if (needed.Covers(registration.scope) || !registration.scope.Covers(needed)) return false;
-    SendRegistration(key, registration.scope = std::move(needed));
+    if (file != nullptr) NarrowRegistration(*file, std::move(used_scope), registration);
     return false;
   });
   ScheduleIdleCheck();
+}
+
+void Registrations::NarrowRegistration(const FileClaims& file, locking::Scope used_scope,
+                                       Registration& registration) {
+  // The claims lack the waiters, and the ranges of an adoption in progress.
+  if (std::ranges::any_of(file.handles, &HandleClaim::pending_request_count) ||
+      file.HasTransfer()) {
+    return;
+  }
+  locking::Scope needed = std::move(used_scope);
+  needed.AddScope(file.GetScope());
+  if (registration.is_widened) WidenScope(needed);
+  if (needed.Covers(registration.scope) || !registration.scope.Covers(needed)) return;
+  SendRegistration(file.key, registration.scope = std::move(needed));
 }
 
 }  // namespace godwit::records

@@ -61,7 +61,9 @@ class Registrations {
     locking::Scope scope;
     std::uint64_t serial_number = 0;  // Of its latest change.
     bool is_widened = false;
-    bool is_used = true;  // Since the last idle check.
+    // Both since the last idle check.
+    bool is_used = true;
+    locking::Scope used_scope;
   };
 
   // A sole member needs no witness, unless an evicted node may still be taking its buckets over.
@@ -73,6 +75,9 @@ class Registrations {
   void SendRegistration(const RecordKey& key, const locking::Scope& scope);
   void ScheduleIdleCheck();
   void WithdrawIdleRegistrations();
+  // Reduces `registration` to the claims of `file` and to `used_scope`.
+  void NarrowRegistration(const FileClaims& file, locking::Scope used_scope,
+                          Registration& registration);
 
   Environment environment_;
   Duration idle_time_;

@@ -1,6 +1,7 @@
 #include "records/master/suspended_operations.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <algorithm>
+#include <vector>
 
 #include "records/protocol/operation_scope.h"
 
@@ -39,56 +40,77 @@ std::uint64_t GetHandleId(const wire::Operation& operation) {
   return 0;
 }
 
-void AddWaiter(locking::Scope& waiter_scope, const wire::Operation& operation) {
-  if (IsWaiter(operation)) waiter_scope.AddRange(Decode(operation.acquire().entries(0)).lock);
+// Returns the ranges of an acquire or a release, as locks that conflict wherever they overlap.
+std::vector<locking::RangeLock> ListRanges(const wire::Operation& operation) {
+  std::vector<locking::RangeLock> locks;
+  const auto add_entry = [&](const wire::RangeEntry& entry) {
+    const locking::ByteRange range = Decode(entry).lock.range;
+    locks.push_back({{range.offset, std::max(range.length, 1UL)}, locking::RangeMode::kExclusive});
+  };
+  std::ranges::for_each(operation.acquire().entries(), add_entry);
+  if (operation.has_release()) add_entry(operation.release());
+  return locks;
 }
 
 }  // namespace
 
-bool SuspendedOperations::HasPredecessor(const wire::Operation& operation) const {
+void SuspendedOperations::Predecessors::AddOperation(const wire::Operation& operation) {
+  if (IsWaiter(operation)) waiter_scope_.AddRange(Decode(operation.acquire().entries(0)).lock);
   const std::uint64_t handle_id = GetHandleId(operation);
-  return (handle_id != 0 && entry_counts_.contains(handle_id)) ||
-         IsBehindWaiter(waiter_scope_, operation);
+  if (handle_id == 0) return;
+  HandleOperations& handle = handles_[handle_id];
+  const std::vector<locking::RangeLock> locks = ListRanges(operation);
+  if (locks.empty()) handle.has_only_ranges = false;
+  for (const locking::RangeLock lock : locks) handle.range_scope.AddRange(lock);
+}
+
+bool SuspendedOperations::Predecessors::MustPrecede(const wire::Operation& operation,
+                                                    bool has_bound) const {
+  if (IsBehindWaiter(waiter_scope_, operation)) return true;
+  const auto handle = handles_.find(GetHandleId(operation));
+  if (handle == handles_.end()) return false;
+  if (!has_bound || !handle->second.has_only_ranges) return true;
+  const std::vector<locking::RangeLock> locks = ListRanges(operation);
+  return locks.empty() || std::ranges::any_of(locks, [&](locking::RangeLock lock) {
+           return handle->second.range_scope.HasRangeConflict(lock);
+         });
+}
+
+bool SuspendedOperations::HasPredecessor(const wire::Operation& operation, bool has_bound) const {
+  return predecessors_.MustPrecede(operation, has_bound);
 }
 
 void SuspendedOperations::Append(Entry entry) {
-  ++entry_counts_[GetHandleId(entry.pending.operation)];
-  AddWaiter(waiter_scope_, entry.pending.operation);
+  predecessors_.AddOperation(entry.pending.operation);
   entries_.push_back(std::move(entry));
 }
 
-void SuspendedOperations::ExecuteEntries(absl::FunctionRef<bool(Entry&)> try_execute) {
-  boost::unordered_flat_set<std::uint64_t> waiting_handle_ids;
-  locking::Scope waiter_scope;
+void SuspendedOperations::ExecuteEntries(bool has_bound,
+                                         absl::FunctionRef<bool(Entry&)> try_execute) {
+  Predecessors remaining;
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    const std::uint64_t handle_id = GetHandleId(entry->pending.operation);
-    if (!waiting_handle_ids.contains(handle_id) &&
-        !IsBehindWaiter(waiter_scope, entry->pending.operation) && try_execute(*entry)) {
-      CountRemoval(entry->pending.operation);
+    if (!remaining.MustPrecede(entry->pending.operation, has_bound) && try_execute(*entry)) {
       entry = entries_.erase(entry);
       continue;
     }
-    if (handle_id != 0) waiting_handle_ids.insert(handle_id);
-    AddWaiter(waiter_scope, entry->pending.operation);
+    remaining.AddOperation(entry->pending.operation);
     ++entry;
   }
-  waiter_scope_ = std::move(waiter_scope);
+  predecessors_ = std::move(remaining);
 }
 
 std::list<SuspendedOperations::Entry> SuspendedOperations::ExtractEntries(NodeId origin) {
   std::list<Entry> extracted;
+  predecessors_ = {};
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
-    if (entry->origin != origin) continue;
-    CountRemoval(entry->pending.operation);
-    extracted.splice(extracted.end(), entries_, entry);
+    if (entry->origin == origin) {
+      extracted.splice(extracted.end(), entries_, entry);
+    } else {
+      predecessors_.AddOperation(entry->pending.operation);
+    }
   }
   return extracted;
-}
-
-void SuspendedOperations::CountRemoval(const wire::Operation& operation) {
-  const auto count = entry_counts_.find(GetHandleId(operation));
-  if (--count->second == 0) entry_counts_.erase(count);
 }
 
 }  // namespace godwit::records

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "records/leases/lease_breaker.h"
+#include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
 namespace {
@@ -60,6 +61,7 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
 std::optional<wire::Operation> RangeRequests::PrepareRelease(HandleClaim& handle,
                                                              const locking::RangeEntry& entry) {
   handle.RemoveRange(entry);
+  unversioned_locks_.erase(entry.id);
   if (delegate_.TryRelease(entry)) return std::nullopt;
   hand_offs_.HandleRelease(handle, entry.id);
   return MakeRelease(entry);
@@ -126,6 +128,7 @@ void RangeRequests::HandleResolution(locking::Resolution resolution, Version ver
   Request* request = FindRequest(resolution.id);
   if (request == nullptr) {
     environment_.counters.Increment("records.resolution_after_end");
+    if (resolution.is_granted) StoreHandOffVersion(resolution.id, version);
     return;
   }
   if (!resolution.is_granted) return HandleRefusal(*request, resolution.blocker);
@@ -172,10 +175,26 @@ void RangeRequests::HandleHandOff(const wire::HandOff& message) {
     environment_.counters.Increment("records.hand_off_ignored");
     return;
   }
-  // Only the data master knows the version of this grant. The request's own is a lower bound, with
-  // which the lock precedes only the waiters that were behind it.
-  HandleGrant(*request, request->position.value_or(QueuePosition{}));
+  // Only the data master knows the version of this grant. If it fails before it has sent that, the
+  // lock follows all waiters that it has queued.
+  unversioned_locks_[id] = {request->handle.file->key, request->ranges.GetEntry(0)};
+  HandleGrant(*request, buckets_.GetMaxVersion());
   environment_.counters.Increment("records.hand_offs");
+}
+
+void RangeRequests::StoreHandOffVersion(EntryId id, Version version) {
+  const auto lock = unversioned_locks_.find(id);
+  if (lock == unversioned_locks_.end()) return;
+  auto [key, entry] = lock->second;
+  unversioned_locks_.erase(lock);
+  FileClaims* file = claims_.Find(key);
+  if (file == nullptr) return;
+  entry.grant_version = version;
+  for (HandleClaim& handle : file->handles) {
+    if (handle.open.id == entry.owner && handle.ranges && handle.ranges->Erase(entry)) {
+      return handle.AddRange(entry);
+    }
+  }
 }
 
 void RangeRequests::StartWait(Request& request) {
@@ -214,6 +233,9 @@ void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result
 void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> blocker) {
   const Status status =
       request.ranges.IsReservation() ? Status::kFileLockConflict : Status::kLockNotGranted;
+  // A timeout must not wait for a silent node to confirm its grant. Even if a takeover discards
+  // that, its request was ahead of this one, which is a cause for a timeout.
+  if (request.cancel_status && blocker && !buckets_.IsPresent(GetOrigin(*blocker))) blocker.reset();
   const auto handle_outcome = [this, id = request.ranges.id, status](bool is_confirmed) {
     Request* refused = FindRequest(id);
     if (refused == nullptr) return;

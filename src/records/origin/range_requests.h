@@ -100,10 +100,17 @@ class RangeRequests {
     std::optional<Result<Grant>> result;
   };
 
+  // A lock that came by a hand-off, until the data master's resolution brings its version.
+  struct UnversionedLock {
+    RecordKey key;
+    locking::RangeEntry entry;
+  };
+
   static WaiterClaim MakeWaiterClaim(const Request& request);
   // Forgets that the data master has the request, and repeats or ends it unless it has a position.
   void RestartRequest(Request& request);
   void HandleHandOff(const wire::HandOff& message);
+  void StoreHandOffVersion(locking::EntryId id, Version version);
   // Ends the handle's requests with kRangeNotLocked, and returns their ranges.
   std::vector<locking::RangeEntry> EndRequests(HandleClaim& handle);
   void HandleGrant(Request& request, Version grant_version);
@@ -129,6 +136,7 @@ class RangeRequests {
   HandOffs hand_offs_;
   boost::unordered_flat_map<locking::EntryId, Request*> requests_;  // Owned by their tasks.
   absl::btree_set<std::pair<locking::EntryId, locking::EntryId>> request_ids_by_handle_;
+  boost::unordered_flat_map<locking::EntryId, UnversionedLock> unversioned_locks_;
   std::size_t unlock_count_ = 0;
 };
 

@@ -18,6 +18,9 @@ std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
 
 void RangeRequests::HandleChange() {
   hand_offs_.HandleChange();
+  boost::unordered::erase_if(unversioned_locks_, [this](const auto& entry) {
+    return buckets_.HasJustMoved(entry.second.key);
+  });
   for (const EntryId id : GetSortedIds()) {
     Request& request = *FindRequest(id);
     if (request.is_queued && buckets_.HasJustMoved(request.handle.file->key)) {

@@ -101,6 +101,10 @@ Version BucketMap::MakeVersion(SequenceNumber sequence_number) const {
           SequenceNumber{(change_count_ << kCounterSumShift) + ToInteger(sequence_number)}};
 }
 
+Version BucketMap::GetMaxVersion() const {
+  return MakeVersion(SequenceNumber{(std::uint64_t{1} << kCounterSumShift) - 1});
+}
+
 bool BucketMap::IsCurrent(const RecordKey& key, NodeId sender, Epoch epoch) const {
   if (sender == self_) return IsCurrent(key, epoch);
   if (!IsPresent(sender) && !IsMember(sender)) return false;

@@ -50,6 +50,8 @@ class BucketMap {
   const Presence& GetAnnouncedPresence(NodeId node) const;
   // Returns a version above those that any earlier map has given the key.
   Version MakeVersion(SequenceNumber sequence_number) const;
+  // Exceeds all versions so far, and none of a master to which a bucket moves later.
+  Version GetMaxVersion() const;
 
   NodeId GetMaster(const RecordKey& key) const { return GetBucket(key).master; }
   // Returns the epoch in which the key's bucket last moved.

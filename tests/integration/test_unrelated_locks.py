@@ -1,0 +1,144 @@
+"""Locks that a silent node, a takeover or a large queue must not affect."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import godwit
+import pytest
+
+from administration.helpers import make_set_arguments, open_file
+from local_cluster import wait_until
+
+FILE_COUNT = 24  # Each node is the master of some.
+
+
+@pytest.fixture
+def unfenceable_cluster(start_cluster):
+    """Three nodes. Node 2 can be paused for any time without being declared dead."""
+    return start_cluster(arguments=make_set_arguments(
+        "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+        "2:testing.host_id=other"))
+
+
+@pytest.fixture
+def files(unfenceable_cluster, connect):
+    """For each file, the handles of nodes 0, 1 and 2."""
+    sessions = [connect(unfenceable_cluster, node_id) for node_id in range(3)]
+    return [[open_file(session, f"file{index}") for session in sessions]
+            for index in range(FILE_COUNT)]
+
+
+@pytest.fixture
+def executor(unfenceable_cluster, files, exit_stack):
+    return exit_stack.enter_context(ThreadPoolExecutor(FILE_COUNT))
+
+
+@pytest.fixture
+def silence_node(unfenceable_cluster, executor, exit_stack):
+    """A function that pauses node 2 until the end of the test, and returns after its eviction."""
+
+    def silence():
+        unfenceable_cluster.pause_node(2)
+        exit_stack.callback(unfenceable_cluster.resume_node, 2)
+        with unfenceable_cluster.connect(0) as session:
+            wait_until(lambda: session.administer("cluster_status").nodes[2].state == "fencing")
+
+    return silence
+
+
+def count_unfinished_calls(executor, calls):
+    return len(wait([executor.submit(*call) for call in calls], timeout=10).not_done)
+
+
+def test_unlock_passes_its_handles_request_for_a_silent_nodes_range(files, executor, silence_node):
+    for _, holder, silent in files:
+        silent.lock(0, 1)
+        holder.lock(1000, 1)
+    waiters = [waiter.lock_async(1000, 1) for waiter, _, _ in files]
+    assert all(waiter.wait_until_queued(10) for waiter in waiters)
+    silence_node()
+    attempts = [holder.lock_async(0, 1, timeout=0) for _, holder, _ in files]
+    assert count_unfinished_calls(executor, [(file[1].unlock, 1000, 1) for file in files]) == 0
+    for waiter in waiters:
+        waiter.result(10)
+    for attempt in attempts:
+        if attempt.done():
+            with pytest.raises(godwit.LockNotGranted):
+                attempt.result()
+
+
+def test_lock_that_was_released_10_s_before_the_silence_delays_nothing(
+        files, executor, silence_node):
+    for _, _, silent in files:
+        silent.lock(0, 1)
+        silent.unlock(0, 1)
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:  # The use of another range must not preserve that one.
+        for _, _, silent in files[::2]:
+            silent.lock(1000, 1)
+            silent.unlock(1000, 1)
+        time.sleep(1)
+    silence_node()
+    assert count_unfinished_calls(executor, [(file[1].lock, 0, 1) for file in files]) == 0
+    for other, _, _ in files:
+        with pytest.raises(godwit.LockNotGranted):
+            other.lock(0, 1)
+
+
+def test_waiter_times_out_while_the_holders_node_is_silent(
+        unfenceable_cluster, connect, files, silence_node):
+    observer = connect(unfenceable_cluster, 1)
+    (blocker, _, older_waiter), *files = files
+    blocker.lock(0, 1)
+    assert older_waiter.lock_async(0, 1).wait_until_queued(10)
+    waiters = []
+    for index, (_, _, holder) in enumerate(files, 1):
+        holder.lock(0, 1)
+        file = {"share": "data", "path": f"file{index}"}
+        if observer.administer("inspect", subject="RECORD", file=file).record.location_master != 2:
+            waiters.append(open_file(observer, file["path"]).lock_async(0, 1, timeout=3))
+    assert waiters and all(waiter.wait_until_queued(10) for waiter in waiters)
+    silence_node()
+    wait_until(lambda: all(waiter.done() for waiter in waiters), 10, "the timeouts")
+    for waiter in waiters:
+        with pytest.raises(godwit.LockNotGranted):
+            waiter.result()
+
+
+def test_handed_off_lock_keeps_its_order_among_waiters_in_a_takeover(start_cluster, connect):
+    cluster = start_cluster(4)
+    sessions = [connect(cluster, node_id) for node_id in (0, 1, 2, 0)]
+    files = []
+    for index in range(40):
+        holder, first, second, earlier = (open_file(item, f"file{index}") for item in sessions)
+        holder.lock(0, 10)
+        requests = []
+        for handle, offset, length in ((first, 0, 10), (second, 0, 10), (earlier, 9, 10)):
+            requests.append(handle.lock_async(offset, length))
+            assert requests[-1].wait_until_queued(10)
+        for handle, request in zip((holder, first), requests):
+            handle.unlock(0, 10)
+            request.result(10)
+        files.append(second)
+    cluster.kill_node(3)
+    wait_until(lambda: cluster.get_node_status(3)["state"] == "down")
+    for second in files:
+        with pytest.raises(godwit.LockNotGranted):
+            second.lock(15, 1)
+
+
+def test_locks_that_pass_many_waiters_do_not_block_their_node(start_cluster, connect):
+    cluster = start_cluster()
+    bystanders = [open_file(connect(cluster, node_id), f"other{node_id}") for node_id in range(3)]
+    holder = open_file(connect(cluster, 0), "file")
+    for handle in (*bystanders, holder):
+        handle.lock(0, 1)
+    waiters = []
+    for _ in range(100):
+        handle = open_file(connect(cluster, 1), "file")
+        waiters += [handle.lock_async(0, 1 << 20) for _ in range(500)]
+        assert waiters[-1].wait_until_queued(30)
+    for request in [holder.lock_async(100 + index, 1, timeout=0) for index in range(2000)]:
+        request.result(120)
+    for bystander in bystanders:
+        bystander.unlock(0, 1)

@@ -19,6 +19,7 @@ class AddressService {
   void HandleView(const cluster_log::View& view);
   // Call it after each extension of the lease, which extends the addresses' lifetimes.
   void HandleLeaseRenewal() { holder_.RequestPoll(); }
+  void RetainAddressesUntil(Time deadline) { holder_.RetainAddressesUntil(deadline); }
   // Sessions move in recoveries, so an address may no longer be pinned.
   void HandleThaw() { holder_.RequestPoll(); }
   void HandleMessage(NodeId sender, const proto::AddressesMessage& message);

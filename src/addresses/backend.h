@@ -31,6 +31,13 @@ class Backend {
   // answering for it at about `expiry` or when the process exits.
   virtual Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) = 0;
 
+  // Keeps the host answering for the held `address` until about `deadline`, although the lease ends
+  // earlier. Otherwise the keepalive probes of a suspended node would end its clients' sessions.
+  virtual Task<> RetainAddress(const std::string& /*address*/, Time /*deadline*/) { co_return; }
+
+  // Returns false while no client can reach this node at `address`, because its link is down.
+  virtual bool IsLinkUp(const std::string& /*address*/) const { return true; }
+
   // Stops accepting clients before its first suspension, then removes `address` from the host.
   virtual Task<> ReleaseAddress(const std::string& address) = 0;
 

@@ -7,6 +7,10 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kConnectionListInterval = 1s;
 constexpr int kToleratedFailureCount = 3;
 constexpr Duration kIneligibilityAfterFailure = 10s;
+// Without a link, this node first hands over the sessions that can move, and then gives up its
+// addresses despite the others.
+constexpr Duration kLinkIneligibilityDelay = 2s;
+constexpr Duration kForcedReleaseDelay = 4s;
 
 // The interval doubles, so the last one follows the address's expiry on a crashed holder's host.
 constexpr int kAnnouncementCount = 5;
@@ -65,10 +69,14 @@ bool Holder::IsIdle() const {
 // describes a release that is still in progress.
 Task<> Holder::MaintainAddresses() {
   while (true) {
+    UpdateLinkState();
     co_await ReleaseRequestedAddresses();
     for (const auto& [address, home] : options_.home_nodes) {
       if (ShouldHold(address)) {
         if (lease_.IsValid()) co_await HoldAddress(address);
+        if (retention_deadline_ > lease_.GetExpiry() && held_addresses_.contains(address)) {
+          co_await backend_->RetainAddress(address, retention_deadline_);
+        }
       } else if (held_addresses_.erase(address) > 0) {
         co_await backend_->ReleaseAddress(address);  // The master's configuration lacks it.
       }
@@ -82,7 +90,8 @@ Task<> Holder::MaintainAddresses() {
 Task<> Holder::ReleaseRequestedAddresses() {
   while (!requested_addresses_.empty()) {
     const std::string address = requested_addresses_.extract(requested_addresses_.begin()).value();
-    if (held_addresses_.contains(address) && !clients_.DrainAddress(address)) {
+    if (held_addresses_.contains(address) && !clients_.DrainAddress(address) &&
+        !HasLinkBeenDownFor(kForcedReleaseDelay)) {
       environment_.counters.Increment("addresses.release_refused");
       continue;
     }
@@ -123,6 +132,21 @@ bool Holder::ShouldHold(const std::string& address) const {
          !released_addresses_.contains(address);
 }
 
+void Holder::UpdateLinkState() {
+  const bool is_link_up = std::ranges::all_of(
+      options_.home_nodes, [this](const auto& entry) { return backend_->IsLinkUp(entry.first); });
+  if (is_link_up) {
+    link_loss_time_.reset();
+  } else if (!link_loss_time_) {
+    link_loss_time_ = environment_.scheduler.GetTime();
+    environment_.logger.warn("the link of public_interface is down");
+  }
+}
+
+bool Holder::HasLinkBeenDownFor(Duration duration) const {
+  return link_loss_time_ && environment_.scheduler.GetTime() >= *link_loss_time_ + duration;
+}
+
 void Holder::RecordFailure(std::string_view message) {
   const Time now = environment_.scheduler.GetTime();
   if (now < eligibility_time_) return;
@@ -135,11 +159,14 @@ void Holder::SendReportIfChanged() {
   proto::AddressesMessage message;
   proto::AddressReport& report = *message.mutable_report();
   report.set_state_index(state_index_);
-  report.set_is_eligible(environment_.scheduler.GetTime() >= eligibility_time_);
+  report.set_is_eligible(environment_.scheduler.GetTime() >= eligibility_time_ &&
+                         !HasLinkBeenDownFor(kLinkIneligibilityDelay));
   report.set_has_handled_release_request(has_release_request_ && requested_addresses_.empty());
   for (const std::string& address : released_addresses_) report.add_released_addresses(address);
   for (const auto& [address, held] : held_addresses_) {
-    if (clients_.IsPinned(address)) report.add_used_addresses(address);
+    if (clients_.IsPinned(address) && !HasLinkBeenDownFor(kForcedReleaseDelay)) {
+      report.add_used_addresses(address);
+    }
   }
   std::string encoded = report.SerializeAsString();
   if (encoded == sent_report_) return;

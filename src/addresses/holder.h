@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -27,6 +28,8 @@ class Holder {
 
   void HandleView(const cluster_log::View& view);
   void RequestPoll() { poll_timer_.Expire(); }
+  // Keeps the held addresses on the host without a lease.
+  void RetainAddressesUntil(Time deadline) { retention_deadline_ = deadline; }
   void HandleAssignment(const proto::AddressAssignment& message);
   void HandleReleaseRequest(const proto::AddressReleaseRequest& request);
   void HandleConnections(const proto::AddressConnections& update) { lists_.ApplyUpdate(update); }
@@ -47,6 +50,8 @@ class Holder {
   Task<> ReleaseRequestedAddresses();
   Task<> HoldAddress(const std::string& address);
   bool ShouldHold(const std::string& address) const;
+  void UpdateLinkState();
+  bool HasLinkBeenDownFor(Duration duration) const;
   void RecordFailure(std::string_view message);
   void SendReportIfChanged();
   void SendConnectionLists();
@@ -70,6 +75,8 @@ class Holder {
   ConnectionLists lists_;
   std::string sent_report_;
   Time eligibility_time_ = Time::min();
+  Time retention_deadline_ = Time::min();
+  std::optional<Time> link_loss_time_;
   Time next_list_time_ = Time::min();
   PollTimer poll_timer_;
   TaskScope tasks_;

@@ -1,6 +1,7 @@
 # What a client needs as well.
 godwit_add_library(network
   SOURCES
+    host/link_state.cc
     kerberos/gssapi.cc
     network/client_socket.cc
     network/connection.cc
@@ -37,7 +38,6 @@ godwit_add_library(platform
   SOURCES
     host/child_process.cc
     host/kill_timer.cc
-    host/link_state.cc
     host/linux_host.cc
     host/open_files.cc
     host/thread_activity.cc

@@ -24,10 +24,14 @@ def set_namespace(namespace_file):
 class NamespaceCluster(LocalCluster):
     """Requires root. From `start` to `stop`, the calling thread is the clients' host."""
 
-    def __init__(self, directory, subnet):
-        """`subnet` is an address with a prefix length, and `{}` in place of the host number."""
+    def __init__(self, directory, subnet, public_interface="eth0"):
+        """`subnet` is an address with a prefix length, and `{}` in place of the host number.
+
+        With public_interface="eth1", each host has a second link, for its public addresses.
+        """
         super().__init__(directory)
         self._subnet = subnet
+        self._public_interface = public_interface
         self._namespace = f"godwit-{uuid.uuid4().hex[:8]}"
         self._cleanup = contextlib.ExitStack()
 
@@ -59,8 +63,12 @@ class NamespaceCluster(LocalCluster):
     def set_link_state(self, node_id, state):
         run_ip(f"-n {self._namespace} link set port{node_id} {state}")
 
+    def set_second_link_state(self, node_id, state):
+        run_ip(f"-n {self._namespace} link set second{node_id} {state}")
+
     def list_interface_addresses(self, node_id):
-        [link] = json.loads(run_ip(f"-n {self._namespace}-{node_id} -json address show dev eth0"))
+        [link] = json.loads(run_ip(
+            f"-n {self._namespace}-{node_id} -json address show dev {self._public_interface}"))
         return [address["local"] for address in link["addr_info"]]
 
     def _reports_all_nodes_active(self, node_id):
@@ -81,6 +89,10 @@ class NamespaceCluster(LocalCluster):
                 f"type veth peer eth0 netns {namespace}"
             )
             self._configure_host(namespace, host_number=10 + node_id)
+            if self._public_interface == "eth1":
+                run_ip(f"-n {self._namespace} link add second{node_id} master eth0 up "
+                       f"type veth peer eth1 netns {namespace}")
+                run_ip(f"-n {namespace} link set eth1 up")
         original_file = self._cleanup.enter_context(open("/proc/thread-self/ns/net"))
         self._cleanup.callback(set_namespace, original_file)
         with open(f"/run/netns/{self._namespace}") as namespace_file:
@@ -99,7 +111,7 @@ class NamespaceCluster(LocalCluster):
         storage_directory = self.share_directory.parent
         arguments = ["--dir", self.directory, "--storage", storage_directory]
         settings = ["cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]',
-                    "public_interface=eth0", "state_directory=state"]
+                    f"public_interface={self._public_interface}", "state_directory=state"]
         for node_id in range(self.node_count):
             arguments += ["--host", self._subnet.format(10 + node_id).partition("/")[0]]
             arguments += ["--public-address", self._subnet.format(100 + node_id)]

@@ -1,5 +1,6 @@
 #include "platform/network/public_addresses.h"
 
+#include "platform/host/link_state.h"
 #include "platform/network/address_announcement.h"
 #include "platform/runtime/clock.h"
 
@@ -55,17 +56,32 @@ InterfaceBackend::InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry
 
 Task<Result<void, std::string>> InterfaceBackend::HoldAddress(const std::string& address,
                                                               Time expiry) {
-  const InterfaceAddress& configured = addresses_.at(address);
-  bool has_expired = false;
-  const auto added = co_await storage_.Run([&](FileSystem&) -> Result<void, std::string> {
-    const auto lifetime =
-        std::chrono::floor<std::chrono::seconds>(expiry + kLifetimeRounding - ReadBootClock());
-    has_expired = lifetime <= 0s;
-    if (has_expired) return {};
-    return AddInterfaceAddress(configured, lifetime);
-  });
-  if (!added || has_expired) co_return added;
+  const auto is_added = co_await AddAddressUntil(address, expiry);
+  if (!is_added) co_return Fail(is_added.error());
+  if (!*is_added) co_return {};
   co_return co_await ListeningBackend::HoldAddress(address, expiry);
+}
+
+// HoldAddress reports a lasting failure.
+Task<> InterfaceBackend::RetainAddress(const std::string& address, Time deadline) {
+  std::ignore = co_await AddAddressUntil(address, deadline);
+}
+
+bool InterfaceBackend::IsLinkUp(const std::string& address) const {
+  const auto entry = addresses_.find(address);
+  return entry == addresses_.end() || IsInterfaceRunning(entry->second.interface_name);
+}
+
+Task<Result<bool, std::string>> InterfaceBackend::AddAddressUntil(const std::string& address,
+                                                                  Time expiry) {
+  return storage_.Run(
+      [&configured = addresses_.at(address), expiry](FileSystem&) -> Result<bool, std::string> {
+        const Time now = ReadBootClock();
+        if (expiry <= now) return false;
+        const auto lifetime =
+            std::chrono::floor<std::chrono::seconds>(expiry + kLifetimeRounding - now);
+        return AddInterfaceAddress(configured, std::max(lifetime, 1s)).map([] { return true; });
+      });
 }
 
 Task<> InterfaceBackend::ReleaseAddress(const std::string& address) {

@@ -61,12 +61,17 @@ class InterfaceBackend final : public ListeningBackend {
     addresses_.insert(addresses.begin(), addresses.end());
   }
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
+  Task<> RetainAddress(const std::string& address, Time deadline) override;
+  bool IsLinkUp(const std::string& address) const override;
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
                          const addresses::TcpConnections& old_connections) override;
   addresses::TcpConnections ListConnections(const std::string& address) const override;
 
  private:
+  // Returns false if `expiry` has passed.
+  Task<Result<bool, std::string>> AddAddressUntil(const std::string& address, Time expiry);
+
   Storage& storage_;
   spdlog::logger& logger_;
   std::map<std::string, InterfaceAddress> addresses_;  // Jobs use only references to its values.

@@ -16,6 +16,10 @@ namespace {
 // A working fence agent has usually succeeded by then, so a join does not overlap the failover.
 constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 
+// Staggers the members that declare a death for the master.
+constexpr Duration kDeclarationRankDelay = 100ms;
+constexpr Duration kMaxDeclarationRankDelay = 1s;
+
 }  // namespace
 
 Election::Election(const Context& context, const FailureDetector& detector,
@@ -92,13 +96,14 @@ std::optional<View> Election::PlanTakeover() {
 std::optional<View> Election::PlanSuccessor() {
   if (!context_.HasLease()) {
     round_.eviction_wait_start.reset();
+    round_.declaration_wait_start.reset();
     WithdrawOutdatedEviction({});
     return std::nullopt;
   }
   const auto evicted_ids = SelectEvictions();
   if (!evicted_ids) return std::nullopt;
   if (!evicted_ids->empty()) return BuildView(*evicted_ids, {});
-  if (!context_.IsMaster()) return std::nullopt;
+  if (!context_.IsMaster()) return PlanOverdueDeclaration();
 
   const View& current_view = context_.GetView();
   const Joiners joiners = SelectJoiners();
@@ -116,6 +121,21 @@ std::optional<View> Election::PlanSuccessor() {
   return view;
 }
 
+std::optional<View> Election::PlanOverdueDeclaration() {
+  const View& view = context_.GetView();
+  if (std::ranges::none_of(view.evicted,
+                           [this](Member member) { return fencer_.CanDeclareDead(member); })) {
+    return std::nullopt;
+  }
+  const Duration now = context_.running_clock.GetElapsed();
+  if (!round_.declaration_wait_start) round_.declaration_wait_start = now;
+  const auto rank = std::ranges::find(view.members, context_.self) - view.members.begin();
+  const Duration delay =
+      kMasterTimeout + std::min(rank * kDeclarationRankDelay, kMaxDeclarationRankDelay);
+  if (now - *round_.declaration_wait_start < delay) return std::nullopt;
+  return BuildView({}, {});
+}
+
 Joiners Election::SelectJoiners() const {
   const bool is_due = context_.GetView().AreEvictedNodesFenced()
                           ? round_.is_recovered
@@ -124,7 +144,7 @@ Joiners Election::SelectJoiners() const {
   if (!is_due) return {};
   return admission_.SelectJoiners([this](NodeId id) {
     return std::ranges::count(context_.GetView().evicted, id, &Member::id) > 0 ||
-           fencer_.GetAgentTargets().contains(id) || detector_.IsAnyPeerRunningAgent(id);
+           fencer_.GetAgentTargets().contains(id) || detector_.MayPeerRunAgent(id);
   });
 }
 
@@ -151,7 +171,10 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
     return plan.evicted_ids;
   }
   const Duration now = context_.running_clock.GetElapsed();
-  if (!round_.eviction_wait_start) round_.eviction_wait_start = now;
+  if (!round_.eviction_wait_start || round_.is_eviction_master_task != plan.is_master_task) {
+    round_.eviction_wait_start = now;
+    round_.is_eviction_master_task = plan.is_master_task;
+  }
   if (!is_confirmed) return std::nullopt;
   const Duration wait_time = now - *round_.eviction_wait_start;
   if (plan.fence_delay && wait_time >= *plan.fence_delay && IsBlockedByStorage()) {
@@ -230,7 +253,19 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
   }
   // The longer delay stays, because the suspect may have been paused while it seemed alive.
   if (context_.running_clock.HasResumedRecently()) round_.report_wait->delay = kEvictionTimeout;
-  return now - round_.report_wait->start >= round_.report_wait->delay;
+  if (now - round_.report_wait->start < round_.report_wait->delay) return false;
+  // The other end of such a link counts as heard for kSilenceTimeout, although it may be dead.
+  const Duration min_heard_time = round_.report_wait->start + GetHeartbeatInterval(members.size());
+  return std::ranges::none_of(detector_.GetPeers(), [&](const auto& entry) {
+    const NodeId id = entry.first.id;
+    return entry.second.heard_at < min_heard_time && !std::ranges::binary_search(evicted_ids, id) &&
+           std::ranges::any_of(
+               members,
+               [&](const MemberHealth& member) {
+                 return heard_ids.contains(member.id) &&
+                        std::ranges::count(member.silent_ids, id) > 0;
+               });
+  });
 }
 
 View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& joiners) const {

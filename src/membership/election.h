@@ -55,7 +55,9 @@ class Election {
     bool is_new_view_requested = false;
     std::optional<ModeChange> mode_change;
     std::set<NodeId> failed_ids;
-    // Both on the running clock.
+    bool is_eviction_master_task = false;  // See EvictionPlan.
+    // These are on the running clock.
+    std::optional<Duration> declaration_wait_start;
     std::optional<Duration> eviction_wait_start;
     std::optional<ReportWait> report_wait;
   };
@@ -64,6 +66,8 @@ class Election {
   bool MustRepeatState() const;
   std::optional<cluster_log::View> PlanTakeover();
   std::optional<cluster_log::View> PlanSuccessor();
+  // For a member other than the master, which has not declared a node dead in time.
+  std::optional<cluster_log::View> PlanOverdueDeclaration();
   Joiners SelectJoiners() const;
   std::vector<MemberHealth> ListMemberHealth() const;
   // Returns nullopt while the delay of a planned eviction runs, or an append is in progress.

@@ -105,6 +105,17 @@ void SetDelays(const std::vector<MemberHealth>& members, const NodeSet& side, No
   if (rank == 0) plan.fence_delay = fence_delay;
 }
 
+// Returns whether the master has the same reasons to evict each of `evicted_ids`.
+bool IsEvictionUndisputed(const std::vector<MemberHealth>& members,
+                          const std::vector<NodeId>& evicted_ids, NodeId master) {
+  const MemberHealth& master_health = *std::ranges::find(members, master, &MemberHealth::id);
+  return std::ranges::all_of(members, [&](const MemberHealth& member) {
+    return !std::ranges::binary_search(evicted_ids, member.id) || member.is_dead ||
+           member.has_failed ||
+           (!member.has_report && std::ranges::count(master_health.evictable_ids, member.id) > 0);
+  });
+}
+
 }  // namespace
 
 EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,
@@ -132,7 +143,8 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
       ++renewing_count;
     }
   }
-  if (self != master && !std::ranges::binary_search(plan.evicted_ids, master)) return {};
+  plan.is_master_task = self != master && !std::ranges::binary_search(plan.evicted_ids, master);
+  if (plan.is_master_task && !IsEvictionUndisputed(members, plan.evicted_ids, master)) return {};
   const bool is_excluded =
       !SelectConnectedSubset(silent_links, late_links, candidates, master, std::nullopt)
            .test(ToInteger(self));
@@ -142,6 +154,10 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
     SetDelays(members, side, self, master, is_link_up, plan);
   }
   if (renewing_count > (is_excluded ? 0 : side.count())) plan.delay += kOutnumberedDelay;
+  if (plan.is_master_task) {
+    plan.delay += kMasterTimeout;
+    plan.fence_delay.reset();
+  }
   return plan;
 }
 

@@ -30,11 +30,13 @@ struct EvictionPlan {
   // The wait before `self` may fence those nodes without the log's arbitration, if that is its
   // task.
   std::optional<Duration> fence_delay;
+  // The master stays a member, and `delay` includes its time to propose this eviction itself.
+  bool is_master_task = false;
 };
 
 // Chooses a large side that contains `self` and whose members all reach each other, and evicts the
 // other members that have failed or are evictable. The plan is empty if there are none, or if
-// proposing it is the master's task. `members` is sorted by ID, and `self` has a report.
+// the master stays and may disagree. `members` is sorted by ID, and `self` has a report.
 // `is_link_up` tests the link of `self`, and is called only for a side without a majority.
 EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,
                            absl::FunctionRef<bool()> is_link_up);

@@ -14,6 +14,16 @@ constexpr Duration kMaxRetransmissionTimeout = 120s;  // Of Linux's TCP.
 
 void FailureDetector::HandleView() {
   const cluster_log::View& view = context_.GetView();
+  for (const Member member : view.evicted) eviction_generations_[member.id] = view.generation;
+  for (const auto& [member, peer] : peers_) {
+    if (view.HasMember(member)) continue;
+    const proto::Heartbeat& heartbeat = peer.message.heartbeat();
+    for (const std::uint32_t target_id : heartbeat.agent_target_ids()) {
+      Time& deadline = orphaned_agent_deadlines_[static_cast<NodeId>(target_id)];
+      deadline = std::max(
+          deadline, context_.GetTime() + std::chrono::milliseconds(heartbeat.agent_timeout_ms()));
+    }
+  }
   std::erase_if(peers_, [&](const auto& entry) { return !view.HasMember(entry.first); });
   for (const Member member : view.members) {
     if (member != context_.self) {
@@ -70,10 +80,19 @@ bool FailureDetector::IsAnyPeerOverloaded() const {
       peers_, [](const auto& entry) { return entry.second.message.heartbeat().is_overloaded(); });
 }
 
-bool FailureDetector::IsAnyPeerRunningAgent(NodeId target) const {
-  return std::ranges::any_of(peers_, [target](const auto& entry) {
-    return std::ranges::count(entry.second.message.heartbeat().agent_target_ids(),
-                              ToInteger(target)) > 0;
+bool FailureDetector::MayPeerRunAgent(NodeId target) const {
+  if (context_.options.fencing_method == FencingMethod::kProcess) return false;
+  const auto deadline = orphaned_agent_deadlines_.find(target);
+  if (deadline != orphaned_agent_deadlines_.end() && context_.GetTime() < deadline->second) {
+    return true;
+  }
+  const auto eviction = eviction_generations_.find(target);
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const proto::MembershipMessage& message = entry.second.message;
+    // A peer can start an agent until it has read the declaration of death.
+    return (eviction != eviction_generations_.end() &&
+            Generation{message.generation()} <= eviction->second) ||
+           std::ranges::count(message.heartbeat().agent_target_ids(), ToInteger(target)) > 0;
   });
 }
 

@@ -34,7 +34,8 @@ class FailureDetector {
   Duration GetSilence(const Peer& peer) const;
   bool HasMajorityHeartbeats() const;
   bool IsAnyPeerOverloaded() const;
-  bool IsAnyPeerRunningAgent(NodeId target) const;
+  // Also considers the agents that no heartbeat has announced yet, and those of former members.
+  bool MayPeerRunAgent(NodeId target) const;
   // Considers only the peers that this node hears.
   bool IsAnyPeerSuspended() const;
   // Returns whether the files of the peer `member` are worth polling.
@@ -55,6 +56,8 @@ class FailureDetector {
 
   const Context& context_;
   std::map<Member, Peer> peers_;
+  std::map<NodeId, Time> orphaned_agent_deadlines_;    // By target.
+  std::map<NodeId, Generation> eviction_generations_;  // The last view with that node as evicted.
   Generation own_first_generation_{};
   Duration own_suspension_time_{};  // When this node last had no lease.
   Duration outage_grace_end_{};     // For the peers that were suspended together with this node.

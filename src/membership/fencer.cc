@@ -12,6 +12,9 @@ namespace {
 
 // An evicted node that still runs exits cleanly within this time, so its host is not fenced.
 constexpr Duration kAgentStartDelay = 500ms;
+// From the eviction until a second member runs the agent too. The master can fail just before its
+// agent succeeds, and an agent that started only then would exceed P3's 15 s.
+constexpr Duration kBackupAgentStartDelay = 1250ms;
 constexpr Duration kAgentRetryDelay = 1s;
 // Between the turns of non-members to run an agent. Rebooted hosts prove their death before the
 // first.
@@ -81,6 +84,9 @@ bool Fencer::CanDeclareDead(Member member) const {
 
 void Fencer::ReportResults(proto::Heartbeat& heartbeat) const {
   for (const NodeId id : agent_target_ids_) heartbeat.add_agent_target_ids(ToInteger(id));
+  if (!agent_target_ids_.empty()) {
+    heartbeat.set_agent_timeout_ms(context_.host.GetFenceAgentTimeout() / 1ms);
+  }
   for (const auto& [member, target] : targets_) {
     if (target.is_fenced) heartbeat.add_fenced_incarnations(ToInteger(member.incarnation));
     if (target.is_fenced || target.error.empty()) continue;
@@ -173,7 +179,9 @@ Task<cluster_log::LogResult<std::uint64_t>> Fencer::ReadCounter(Member member) c
 // acts on a host, no node can fence that one, so they take turns to fence another's.
 bool Fencer::IsResponsibleFor(Member member) const {
   const cluster_log::View& view = context_.GetView();
-  if (!view.members.empty()) return context_.IsMaster() && context_.HasLease();
+  if (!view.members.empty()) {
+    return context_.HasLease() && (context_.IsMaster() || IsBackupFor(member));
+  }
   if (context_.options.fencing_method == FencingMethod::kCephFs)
     return member.id == context_.self.id;
   if (log_follower_.GetStateTime() < context_.GetTime() - kMaxNonMemberViewAge) return false;
@@ -182,6 +190,19 @@ bool Fencer::IsResponsibleFor(Member member) const {
   return member.id != context_.self.id &&
          member == view.evicted[(index + 1) % view.evicted.size()] &&
          context_.GetTime() >= view_time_ + (index + 1) * kNonMemberTurnInterval;
+}
+
+// The backup is the working member with the lowest ID, apart from the master.
+bool Fencer::IsBackupFor(Member member) const {
+  if (context_.GetTime() < *targets_.at(member).eviction_time + kBackupAgentStartDelay ||
+      context_.running_clock.HasResumedRecently()) {
+    return false;
+  }
+  return std::ranges::none_of(detector_.GetPeers(), [this](const auto& entry) {
+    const Member peer = entry.first;
+    return peer.id < context_.self.id && peer.id != context_.GetView().recovery_master &&
+           !detector_.MayHaveFailed(peer);
+  });
 }
 
 void Fencer::StartAgentIfDue(Member member, Target& target) {

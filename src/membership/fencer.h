@@ -60,6 +60,7 @@ class Fencer {
 
   Task<cluster_log::LogResult<std::uint64_t>> ReadCounter(Member member) const;
   bool IsResponsibleFor(Member member) const;
+  bool IsBackupFor(Member member) const;
   void StartAgentIfDue(Member member, Target& target);
   void HandleAgentResult(Member member, Result<void, std::string> result);
   void RecordFence(Member member);

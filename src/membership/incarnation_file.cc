@@ -82,7 +82,7 @@ LogResult<> CreateMarkerFile(const Directory& directory, const std::string& name
 }
 
 LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
-                                     const Registration& registration) {
+                                     const Registration& registration, bool has_survivor) {
   const auto file = ReadHostFile(directory, target);
   if (!file) return Fail(file.error());
   const bool is_same_kernel = file->boot_id() == registration.identity.boot_id;
@@ -101,8 +101,10 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
     // No second kernel has a local file system mounted.
     if (registration.mount.is_local) return DeathEvidence::kProof;
     // Until the old mounts are fenced, CephFS blocks the files that they have used.
-    const bool needs_agent = registration.fencing_method == FencingMethod::kCephFs && !is_upgrade;
-    return needs_agent ? DeathEvidence::kNone : DeathEvidence::kReboot;
+    const bool needs_agent =
+        registration.fencing_method == FencingMethod::kCephFs ||
+        (registration.fencing_method == FencingMethod::kCommand && has_survivor);
+    return needs_agent && !is_upgrade ? DeathEvidence::kNone : DeathEvidence::kReboot;
   }
   // After the lock is free, because until then `target` can create this file.
   return directory.HasFile(GetRemoteStorageFileName(target)).map([](bool has_remote_storage) {
@@ -167,11 +169,11 @@ LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self) {
 }
 
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
-                                           const Registration& registration) {
+                                           const Registration& registration, bool has_survivor) {
   const auto is_published = directory.HasFile(GetDeathFileName(target));
   if (!is_published) return Fail(is_published.error());
   if (*is_published) return DeathEvidence::kProof;
-  auto evidence = InspectLock(directory, target, registration);
+  auto evidence = InspectLock(directory, target, registration, has_survivor);
   // A full volume prevents the publication, which only other hosts need.
   if (evidence == DeathEvidence::kProof) std::ignore = PublishDeath(directory, target);
   return evidence;

@@ -49,14 +49,15 @@ LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self);
 enum class DeathEvidence : std::uint8_t {
   kNone,
   // Its lock is free, and its host seems to have rebooted. So does a clone of a host whose locks
-  // the storage has revoked, so this takes the place of the fence agent but not of the lease's end.
+  // the storage has revoked. So this never replaces the lease's end, and replaces the fence agent
+  // only if no member has survived to run that.
   kReboot,
   kProof,
 };
 
-// Publishes a new proof.
+// Publishes a new proof. `has_survivor` is false if all members have failed together.
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
-                                           const Registration& registration);
+                                           const Registration& registration, bool has_survivor);
 
 // States to every host that `member` can no longer write.
 LogResult<> PublishDeath(const Directory& directory, Member member);

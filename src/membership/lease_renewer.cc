@@ -25,11 +25,12 @@ void LeaseRenewer::Start(const Registration& registration) {
   tasks_.Spawn(RenewPeriodically());
 }
 
-void LeaseRenewer::PostponeKillTimer() {
+std::optional<Time> LeaseRenewer::PostponeKillTimer() {
   const Time deadline = context_.GetTime() + kKillPostponement;
-  if (deadline <= kill_deadline_ || !detector_.HasMajorityHeartbeats()) return;
+  if (deadline <= kill_deadline_ || !detector_.HasMajorityHeartbeats()) return std::nullopt;
   context_.counters.Increment("membership.kill_timer_postponement");
   ArmKillTimer(deadline);
+  return deadline;
 }
 
 Task<> LeaseRenewer::RenewPeriodically() {

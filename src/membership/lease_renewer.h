@@ -32,7 +32,8 @@ class LeaseRenewer {
   std::uint64_t GetCounter() const { return counter_; }
 
   // Keeps a node alive through an outage of the whole storage.
-  void PostponeKillTimer();
+  // Returns the new deadline.
+  std::optional<Time> PostponeKillTimer();
 
   // A joiner can stop after the view that admits it and before its first renewal. Its death can
   // then be proven only if its timer is already armed.

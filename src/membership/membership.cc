@@ -205,7 +205,10 @@ void Membership::HandleTick() {
   }
   if (context_.IsMember()) {
     if (context_.GetTime() >= next_heartbeat_time_) BroadcastHeartbeat();
-    lease_renewer_.PostponeKillTimer();
+    const std::optional<Time> deadline = lease_renewer_.PostponeKillTimer();
+    if (deadline && !context_.running_clock.HasResumedRecently()) {
+      listener_.handle_postponement(*deadline);
+    }
   } else {
     lease_renewer_.ArmJoinerKillTimer();
     joiner_.RequestAdmission(is_ready_to_join_);

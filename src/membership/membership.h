@@ -40,6 +40,8 @@ struct Listener {
   // Receives each change of the other members that are suspected of being silent; see
   // SilenceMonitor. They are members of the view that `handle_view` received last.
   Function<void(std::vector<Member> suspects)> handle_suspicion;
+  // Receives the kill timer's deadline while renewals are late but a majority is heard.
+  Function<void(Time deadline)> handle_postponement = [](Time /*deadline*/) {};
 };
 
 // Joins the cluster, keeps the lease, detects failures and proposes views. Every method runs on

@@ -40,6 +40,10 @@ inline constexpr Duration kStarvationTimeout = 20s;
 inline constexpr Duration kOverloadThreshold = 500ms;
 inline constexpr Duration kOverloadHoldTime = 5s;
 
+// How long the other members leave a due eviction or declaration of death to the master, whose
+// storage may be slow.
+inline constexpr Duration kMasterTimeout = 2s;
+
 // How long a member's counter must not change before a non-member evicts it.
 inline constexpr Duration kTakeoverTimeout = 4s;
 

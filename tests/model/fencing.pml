@@ -25,6 +25,7 @@
 #define EXIT_WITHOUT_SYNC 13
 #define CLONE_IGNORES_LOCK 14
 #define REBOOT_WITHOUT_LEASE_END 15
+#define REBOOT_TRUSTED_BESIDE_SURVIVOR 16
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -127,15 +128,22 @@ end:
 }
 
 /* A host with the node's identity and a new boot ID. After a real reboot no write is queued.
- * Assumed: a node that has a clone, and whose lock the storage has dropped, has no write in flight. */
+ * Assumed only if no member has survived to run the agent: a node that has a clone, and whose lock
+ * the storage has dropped, has no write in flight. */
 proctype StartSuccessor() {
+  bool has_survivor;
+  if
+  :: has_survivor = true
+  :: skip
+  fi;
   if
   :: d_step { is_running = false; write = NO_WRITE }
   :: d_step { is_running && !is_local } /* A clone. */
   fi;
 end:
   d_step {
-    (MUTATION == CLONE_IGNORES_LOCK || (IS_LOCK_FREE && write == NO_WRITE)) &&
+    (!has_survivor || MUTATION == REBOOT_TRUSTED_BESIDE_SURVIVOR) &&
+    (MUTATION == CLONE_IGNORES_LOCK || (IS_LOCK_FREE && (has_survivor || write == NO_WRITE))) &&
     (HAS_LEASE_ENDED || MUTATION == REBOOT_WITHOUT_LEASE_END) -> has_death_file = true
   }
 }

@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -20,6 +21,10 @@ namespace {
 constexpr off_t kMaxReportedOutputSize = 512;
 constexpr off_t kMaxReturnedOutputSize = off_t{64} << 10;
 constexpr int kExecFailureStatus = 127;
+// Every command runs under this program of coreutils. The caller waits only for its exec, so a
+// command on blocked storage blocks no event loop. It also kills the command's process group at the
+// timeout while this process is stopped, and at once on SIGALRM.
+constexpr char kSupervisorPath[] = "/usr/bin/timeout";
 
 // Awaits the exit of one child.
 class ExitWatcher final : private EventLoop::Watcher {
@@ -48,7 +53,8 @@ int ImportDescriptor(int descriptor) {
 }
 
 // Runs in the child, on the parent's memory, so it makes only system calls.
-[[noreturn]] void ExecuteProgram(char* const* arguments, int input, int output) {
+[[noreturn]] void ExecuteProgram(char* const* arguments, int input, int output,
+                                 int parent_death_signal) {
   dup2(input, STDIN_FILENO);
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
@@ -56,6 +62,7 @@ int ImportDescriptor(int descriptor) {
   setpgid(0, 0);
   umask(S_IWGRP | S_IWOTH);
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) signal(signal_number, SIG_DFL);
+  prctl(PR_SET_PDEATHSIG, parent_death_signal);
   UnblockAllSignals();
   execv(arguments[0], arguments);
   _exit(kExecFailureStatus);
@@ -63,11 +70,16 @@ int ImportDescriptor(int descriptor) {
 
 // posix_spawn cannot replace the daemon's umask of 0, and fork would copy its page tables.
 // The error is an errno code.
-Result<pid_t, int> SpawnProcess(std::vector<std::string>& arguments, int input, int output) {
-  if (input < 0 || output < 0 || access(arguments.front().c_str(), X_OK) != 0) return Fail(errno);
+Result<pid_t, int> SpawnProcess(const ChildCommand& command, int input, int output) {
+  if (input < 0 || output < 0 || access(kSupervisorPath, X_OK) != 0) return Fail(errno);
+  const std::chrono::duration<double> timeout = std::max<Duration>(command.timeout, 1ms);
+  std::vector<std::string> arguments = {kSupervisorPath, "--signal=KILL", "--",
+                                        fmt::format("{:f}", timeout.count())};
+  arguments.insert(arguments.end(), command.arguments.begin(), command.arguments.end());
+  const int parent_death_signal = command.is_killed_at_exit ? SIGALRM : 0;
   const std::vector<char*> pointers = MakeArgumentVector(arguments);
   const pid_t process_id = vfork();  // NOLINT(bugprone-unsafe-functions): see above.
-  if (process_id == 0) ExecuteProgram(pointers.data(), input, output);
+  if (process_id == 0) ExecuteProgram(pointers.data(), input, output, parent_death_signal);
   if (process_id < 0) return Fail(errno);
   return process_id;
 }
@@ -117,10 +129,10 @@ Task<Result<std::string, std::string>> ProcessLauncher::ReadCommandOutput(ChildC
       pwrite(*input, command.input.data(), command.input.size(), 0) != std::ssize(command.input)) {
     co_return fail_to_start(errno);
   }
+  const Time deadline = loop_.GetTime() + command.timeout;
   Result<pid_t, int> process_id;
   parent_thread_.RunJob([&] {
-    process_id =
-        SpawnProcess(command.arguments, ImportDescriptor(*input), ImportDescriptor(*output));
+    process_id = SpawnProcess(command, ImportDescriptor(*input), ImportDescriptor(*output));
     closefrom(STDERR_FILENO + 1);
   });
   if (!process_id) co_return fail_to_start(process_id.error());
@@ -132,13 +144,11 @@ Task<Result<std::string, std::string>> ProcessLauncher::ReadCommandOutput(ChildC
     co_return fail_to_start(error);
   }
 
-  Timer timeout_timer(loop_);
-  timeout_timer.Start(command.timeout, [&] { killpg(*process_id, SIGKILL); });
   co_await ExitWatcher(loop_, *process).WaitForExit();
   const int status = ReapProcess(*process_id);
   if (status == 0) co_return ReadOutputSuffix(*output, kMaxReturnedOutputSize, command.secrets);
   const std::string outcome =
-      timeout_timer.IsPending()
+      loop_.GetTime() < deadline || WIFEXITED(status)
           ? DescribeExitStatus(status)
           : fmt::format("was killed after timeout_ms={}", ToMilliseconds(command.timeout));
   co_return Fail(fmt::format("{:?} {}; output={:?}", program, outcome,

@@ -15,6 +15,7 @@ struct ChildCommand {
   std::string input;                   // Its standard input.
   Duration timeout{};                  // After which its process group is killed.
   std::vector<std::string> secrets;    // Masked in the output. None is empty.
+  bool is_killed_at_exit = false;      // Also when this process restarts.
 };
 
 // Runs programs for one event loop. Requires: it is constructed before the process opens a file on

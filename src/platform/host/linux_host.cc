@@ -135,7 +135,9 @@ Task<> LinuxHost::FenceNode(NodeId target, membership::MountNames mounts,
   std::map<std::string, std::string> parameters = options_.fence_parameters[target];
   parameters.try_emplace("action", "off");
   parameters.try_emplace("nodename", fmt::format("{}", target));
-  ChildCommand command{.arguments = options_.fence_agent, .timeout = options_.fence_agent_timeout};
+  ChildCommand command{.arguments = options_.fence_agent,
+                       .timeout = options_.fence_agent_timeout,
+                       .is_killed_at_exit = true};
   for (const auto& [key, value] : parameters) {
     command.input += fmt::format("{}={}\n", key, value);
     if (IsSecretKey(key)) command.secrets.push_back(value);

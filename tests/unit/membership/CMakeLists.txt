@@ -6,6 +6,7 @@ godwit_add_test(membership
     fencing_test.cc
     lease_test.cc
     link_fault_test.cc
+    master_failure_test.cc
     mount_fencing_test.cc
     proof_of_death_test.cc
     random_fault_test.cc

@@ -46,10 +46,11 @@ TEST(FencingTest, RemovedLeaseFileProvesNoDeath) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 15s));
 }
 
-TEST(FencingTest, BlockedCounterFileDelaysARebootedNodeByOneLease) {
+TEST(FencingTest, BlockedCounterFileDelaysAFencedNodeByOneLease) {
   TestCluster cluster(3, kCommand);
-  cluster.fence_agent = [](Member, Host::FenceCompletion completion) {
-    completion(Fail("failed"));
+  bool is_agent_working = false;
+  cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+    is_agent_working ? completion({}) : completion(Fail("failed"));
   };
   cluster.StartAllNodes();
   const std::string name = GetIncarnationFileName(cluster.GetDaemon(2).process.GetMember());
@@ -58,6 +59,7 @@ TEST(FencingTest, BlockedCounterFileDelaysARebootedNodeByOneLease) {
     return call.operation == simulation::FileOperation::kRead && call.path.ends_with(name);
   });
   cluster.RunFor(5s);
+  is_agent_working = true;
   cluster.nodes[2].identity.boot_id = "next boot";
   cluster.StartNode(2);
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 2s + kLeaseDuration));
@@ -170,16 +172,17 @@ TEST(FencingTest, OnlyItsOwnSuccessorWaitsForAnUnfencedNode) {
 
 TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   TestCluster cluster(5, kCommand);
-  std::map<int, Host::FenceCompletion> agents;
+  std::map<int, std::vector<Host::FenceCompletion>> agents;  // The master's, then the backup's.
   cluster.fence_agent = [&](Member target, Host::FenceCompletion completion) {
-    EXPECT_TRUE(agents.emplace(ToInteger(target.id), std::move(completion)).second);
+    agents[ToInteger(target.id)].push_back(std::move(completion));
   };
   cluster.StartAllNodes();
   cluster.PowerOffNode(3);
   cluster.PowerOffNode(4);
   cluster.RunFor(5s);
   ASSERT_EQ(agents.size(), 2);
-  agents.at(3)({});
+  ASSERT_EQ(agents.at(3).size(), 2);
+  for (Host::FenceCompletion& complete : agents.at(3)) complete({});
   cluster.RunFor(10s);
   EXPECT_EQ(cluster.latest_view.evicted, std::vector{cluster.GetDaemon(4).process.GetMember()});
 
@@ -196,8 +199,11 @@ TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   cluster.StartNode(4);
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 3}, 1s));
   EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 5s));
-  agents.at(4)(Fail(std::string("timeout")));
-  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 200ms));
+  ASSERT_EQ(agents.at(4).size(), 2);
+  agents.at(4)[0](Fail(std::string("timeout")));
+  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 1s));
+  agents.at(4)[1](Fail(std::string("timeout")));
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 200ms + GetHeartbeatInterval(4)));
 }
 
 TEST(FencingTest, SuspendedNodeThatHearsNoMajorityIsKilled) {

@@ -85,31 +85,45 @@ TEST(ProofOfDeathTest, CloneDoesNotDeclareThePausedOriginalDead) {
     const auto registration =
         RegisterIncarnation(*directory, {NodeId{2}, Incarnation{1}}, identity, kCommand);
     ASSERT_TRUE(registration);
-    EXPECT_EQ(FindDeathEvidence(*directory, original, *registration).value(), DeathEvidence::kNone);
+    EXPECT_EQ(
+        FindDeathEvidence(*directory, original, *registration, /*has_survivor=*/false).value(),
+        DeathEvidence::kNone);
     EXPECT_TRUE(RemovePredecessors(*directory, *registration));
     EXPECT_TRUE(directory->HasFile(GetIncarnationFileName(original)).value());
     EXPECT_FALSE(cluster.WaitForMembers({0, 1}, 10s));
   }
 }
 
-TEST(ProofOfDeathTest, RebootReplacesTheAgentButNotTheLeaseEnd) {
+// The peers cannot tell it from a clone of a host whose lock the storage has dropped.
+TEST(ProofOfDeathTest, NewBootDoesNotReplaceTheAgentOfASurvivor) {
   TestCluster cluster(3, kCommand);
   StartWithFailingAgent(cluster, kKernelMount);
   cluster.PowerOffNode(2);
   cluster.StartNode(2);
+  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 30s));
+  EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) { completion({}); };
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 6s));
+}
+
+TEST(ProofOfDeathTest, RebootOfAllHostsReplacesTheAgentButNotTheLeaseEnd) {
+  TestCluster cluster(3, kCommand);
+  StartWithFailingAgent(cluster, kKernelMount);
+  for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
+  for (const int index : {0, 1, 2}) cluster.StartNode(index);
   cluster.RunFor(kLeaseDuration);
   EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 6s));
 }
 
 TEST(ProofOfDeathTest, NewBootOnOtherHardwareIsNoReboot) {
-  TestCluster cluster(3, kCommand);
-  cluster.nodes[2].identity.hardware_id = "original";
+  TestCluster cluster(1, kCommand);
+  cluster.nodes[0].identity.hardware_id = "original";
   StartWithFailingAgent(cluster, kKernelMount);
-  cluster.PowerOffNode(2);
-  cluster.nodes[2].identity.hardware_id = "copy";
-  cluster.StartNode(2);
-  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 30s));
+  cluster.PowerOffNode(0);
+  cluster.nodes[0].identity.hardware_id = "copy";
+  cluster.StartNode(0);
+  EXPECT_FALSE(cluster.WaitForMembers({0}, 30s));
 }
 
 TEST(ProofOfDeathTest, ClusterStartsAfterACrashOfAllDaemonsByFencingEach) {

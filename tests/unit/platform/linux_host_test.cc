@@ -57,7 +57,9 @@ TEST(FenceAgentTest, IsKilledAtItsTimeout) {
 }
 
 TEST(FenceAgentTest, ReportsAMissingProgram) {
-  EXPECT_EQ(RunAgent({"/nonexistent"}), R"(cannot run "/nonexistent": No such file or directory)");
+  EXPECT_THAT(RunAgent({"/nonexistent"}),
+              testing::AllOf(HasSubstr(R"("/nonexistent" exited with status=127)"),
+                             HasSubstr("No such file or directory")));
 }
 
 TEST(FenceAgentTest, NamesOneMountPerPath) {

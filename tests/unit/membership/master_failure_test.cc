@@ -1,0 +1,97 @@
+#include <gtest/gtest.h>
+
+#include "unit/membership/test_cluster.h"
+
+namespace godwit::membership {
+namespace {
+
+using enum FencingMethod;
+
+// Returns the node indexes, with the master's first.
+NodeIndexes ListNodesByRole(const TestCluster& cluster) {
+  NodeIndexes indexes = MakeRange(0, static_cast<int>(cluster.nodes.size()));
+  const auto master = indexes.begin() + ToInteger(cluster.latest_view.recovery_master);
+  std::rotate(indexes.begin(), master, master + 1);
+  return indexes;
+}
+
+bool IsListed(const cluster_log::View& view, Member member) {
+  return view.HasMember(member) || std::ranges::count(view.evicted, member) > 0;
+}
+
+TEST(MasterFailureTest, AnotherMemberReplacesAMasterThatCannotAppend) {
+  for (const Duration stall_delay : {Duration{}, Duration{4s}}) {
+    TestCluster cluster(3, kCommand);
+    cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+      cluster.Schedule(2s, std::bind_front(std::move(completion), Result<void, std::string>()));
+    };
+    cluster.StartAllNodes();
+    const NodeIndexes indexes = ListNodesByRole(cluster);
+    const Member master = cluster.GetDaemon(indexes[0]).process.GetMember();
+    const Member victim = cluster.GetDaemon(indexes[2]).process.GetMember();
+    cluster.PowerOffNode(indexes[2]);
+    cluster.RunFor(stall_delay);
+    cluster.StallStorage([&](const simulation::FileCall& call) {
+      return call.caller == master && call.operation == simulation::FileOperation::kLink;
+    });
+    EXPECT_TRUE(cluster.RunUntil([&] { return !IsListed(cluster.latest_view, victim); }, 10s));
+    EXPECT_TRUE(cluster.latest_view.HasMember(master));
+  }
+}
+
+TEST(MasterFailureTest, SlowFenceSurvivesTheMastersFailureAtAnyTime) {
+  for (Duration failure_delay = 4s; failure_delay <= 11s; failure_delay += 1s) {
+    TestCluster cluster(5, kCommand);
+    cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+      cluster.Schedule(8s, std::bind_front(std::move(completion), Result<void, std::string>()));
+    };
+    cluster.StartAllNodes();
+    const NodeIndexes indexes = ListNodesByRole(cluster);
+    const Member victim = cluster.GetDaemon(indexes[4]).process.GetMember();
+    cluster.PowerOffNode(indexes[4]);
+    cluster.RunFor(failure_delay);
+    cluster.PowerOffNode(indexes[0]);
+    EXPECT_TRUE(cluster.RunUntil([&] { return !IsListed(cluster.latest_view, victim); },
+                                 15s - failure_delay))
+        << "failure_delay_ms=" << ToMilliseconds(failure_delay);
+  }
+}
+
+TEST(MasterFailureTest, TargetIsNotReadmittedWhileAFormerMembersAgentCanRun) {
+  TestCluster cluster(4, kCommand);
+  cluster.has_kill_timer = false;
+  cluster.StartAllNodes();
+  const NodeIndexes indexes = ListNodesByRole(cluster);
+  const Member victim = cluster.GetDaemon(indexes[3]).process.GetMember();
+  bool has_started = false;
+  // Only the first agent, the master's, does not end.
+  cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+    if (std::exchange(has_started, true)) completion({});
+  };
+  cluster.PowerOffNode(indexes[3]);
+  ASSERT_TRUE(cluster.RunUntil([&] { return has_started; }, 5s));
+  cluster.RunFor(500ms);
+  cluster.GetDaemon(indexes[0]).process.Pause();
+  cluster.StartNode(indexes[3]);
+  const auto is_readmitted = [&] {
+    return std::ranges::count(cluster.latest_view.members, victim.id, &Member::id) > 0;
+  };
+  EXPECT_FALSE(cluster.RunUntil(is_readmitted, 9500ms));
+  EXPECT_TRUE(cluster.RunUntil(is_readmitted, 5s));
+}
+
+// The master hears the dying node once more than the healthy one does.
+TEST(MasterFailureTest, LastHeartbeatOfADeadNodeEvictsNoHealthyOne) {
+  TestCluster cluster(3, kCommand);
+  cluster.StartAllNodes();
+  const NodeIndexes indexes = ListNodesByRole(cluster);
+  const Member healthy = cluster.GetDaemon(indexes[2]).process.GetMember();
+  cluster.Partition({indexes[1]}, {indexes[2]});
+  cluster.RunFor(2700ms);
+  cluster.PowerOffNode(indexes[1]);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(cluster.latest_view.HasMember(healthy));
+}
+
+}  // namespace
+}  // namespace godwit::membership

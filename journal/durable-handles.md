@@ -42,11 +42,6 @@ each of them.
 - By reading: an upgrade to write caching left a backup that guarded only reads, and a withdrawal from a dead node
   completed before its waiter waited.
 
-## Known limit
-
-A writeback error that a background sync finds is noticed at the handle's next change. If the node crashes before that, the
-restored handle reports the error only if the storage reports it again.
-
 ## Results
 
 3,000 seeds had 7,607 reconnections, of which about 4,200 moved a lease, and 472 leases restored after a death. 28 more were

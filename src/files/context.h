@@ -79,7 +79,7 @@ struct Context {
   PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths, gate};
   NestedVolumes volumes{resolver, roots, options.volumes};
   LinkLocator locator{environment, storage, closer, locks, resolver, budget};
-  LostWrites lost_writes{environment, poll, [this](records::RecordKey file, Status status) {
+  LostWrites lost_writes{environment, poll, locks, [this](records::RecordKey file, Status status) {
                            descriptors.FailWriters(file, status);
                          }};
   DescriptorCache descriptors{environment,

@@ -22,9 +22,11 @@ class LostWrites {
   // Calls AddHandle for this node's handles that have unsynced writes to the file.
   using FailWriters = Function<void(records::RecordKey, Status)>;
 
-  LostWrites(Environment environment, MemberPoll& poll, FailWriters fail_writers)
+  LostWrites(Environment environment, MemberPoll& poll, records::LockService& locks,
+             FailWriters fail_writers)
       : environment_(environment),
         poll_(poll),
+        locks_(locks),
         fail_writers_(std::move(fail_writers)),
         call_completion_(environment.scheduler) {}
 
@@ -61,6 +63,7 @@ class LostWrites {
 
   Environment environment_;
   MemberPoll& poll_;
+  records::LockService& locks_;
   FailWriters fail_writers_;
   std::map<records::RecordKey, LocalFile> local_files_;
   std::map<std::pair<records::RecordKey, Member>, Status> remote_files_;

@@ -106,6 +106,13 @@ void LeaseTable::SetBackedUp(const HandleClaim& handle, bool is_backed_up) {
   if (!is_backed_up) entry.file.change.NotifyAll();
 }
 
+void LeaseTable::WithdrawBackup(const HandleClaim& handle) {
+  if (handle.lease == nullptr) return;
+  const LeaseHandle& member =
+      *std::ranges::find(handle.lease->handles, &handle, &LeaseHandle::claim);
+  if (member.is_backed_up) handlers_.withdraw_backup(member);
+}
+
 bool LeaseTable::WithdrawBackups(const RecordKey& key, const Revocation& revocation) {
   const LeasedFile* file = FindFile(key);
   if (file == nullptr || file->backup_count == 0) return false;

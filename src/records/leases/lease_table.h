@@ -140,6 +140,8 @@ class LeaseTable {
   void ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handle);
   void RemovePlaceholder(HandleClaim& placeholder);
   static void SetBackedUp(const HandleClaim& handle, bool is_backed_up);
+  // Starts to withdraw the backup of `handle`, if it has one.
+  void WithdrawBackup(const HandleClaim& handle);
   // Returns true if Grant could add write caching to an existing lease, once it has no backup.
   bool MayGainWriteCaching(const HandleClaim& handle, const LeaseRequest& request) const;
 

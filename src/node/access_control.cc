@@ -46,7 +46,11 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   }
   if (request.has_confirm_dead())
     co_return co_await cluster_.ConfirmDeath(request.confirm_dead().node_id());
-  if (request.has_node_mode()) co_return co_await cluster_.SetNodeMode(request.node_mode());
+  if (request.has_node_mode()) {
+    auto response = co_await cluster_.SetNodeMode(request.node_mode());
+    if (response) settings_.RecordModeChange();
+    co_return response;
+  }
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
   if (request.has_node_action())
     co_return co_await inspector_->RunNodeAction(request.node_action());
@@ -56,7 +60,7 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_setting_set()) {
     auto response = co_await settings_.SetSetting(request.setting_set());
     if (response && request.setting_set().key() == "help_desk_group") {
-      co_await settings_.FindHelpDeskSid(GetPrincipalLookup(), /*should_look_up=*/true);
+      co_await settings_.FindHelpDeskSid(/*should_look_up=*/true);
     }
     co_return response;
   }
@@ -81,8 +85,7 @@ Task<bool> AccessControl::MayAdminister(const sessions::User& user,
                                         const proto::AdminRequest& request) {
   if (co_await identities_.IsAdministrator(user)) co_return true;
   if (!IsHelpDeskRequest(request)) co_return false;
-  std::string sid =
-      co_await settings_.FindHelpDeskSid(GetPrincipalLookup(), /*should_look_up=*/false);
+  std::string sid = co_await settings_.FindHelpDeskSid(/*should_look_up=*/false);
   co_return !sid.empty() && co_await identities_.IsInGroup(user, std::move(sid));
 }
 

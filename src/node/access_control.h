@@ -25,7 +25,9 @@ class AccessControl final : public sessions::AccessPolicy {
         databases_(databases),
         cluster_(cluster),
         settings_(settings),
-        inspector_(inspector) {}
+        inspector_(inspector) {
+    settings.SetPrincipalLookup(identities.GetPrincipalLookup());
+  }
 
   Task<Result<sessions::User>> Authenticate(sessions::LogonAttempt attempt,
                                             std::string password) override;

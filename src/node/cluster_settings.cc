@@ -13,19 +13,32 @@ using persistent::kSettingPrefix;
 // The value of a setting that was unset. A restore would bring a deleted key back.
 constexpr std::string_view kUnsetValue{"\0", 1};
 
+template <typename Value>
+Task<> IgnoreResult(Task<Value> task) {
+  std::ignore = co_await std::move(task);
+}
+
 auto FailWithoutDaemon() { return FailRequest(Status::kNotSupported, "this node has no daemon"); }
 
 }  // namespace
 
 void ClusterSettings::HandleReservedChange() {
   SettingValues values = ReadEntries(kSettingPrefix);
-  if (daemon_ == nullptr || values == applied_values_) return;
-  applied_values_ = std::move(values);
-  daemon_->ApplySettings(applied_values_);
+  if (daemon_ == nullptr) return;
+  if (values != applied_values_) {
+    applied_values_ = std::move(values);
+    daemon_->ApplySettings(applied_values_);
+  }
+  // The name can come from a file, or its group can have been added just now.
+  if (help_desk_task_.IsEmpty())
+    help_desk_task_.Spawn(IgnoreResult(FindHelpDeskSid(/*should_look_up=*/false)));
 }
 
-Task<std::string> ClusterSettings::FindHelpDeskSid(identity::PrincipalLookup& principals,
-                                                   bool should_look_up) {
+void ClusterSettings::RecordModeChange() {
+  mode_tasks_.Spawn(IgnoreResult(WriteEntry("mode-change", "")));
+}
+
+Task<std::string> ClusterSettings::FindHelpDeskSid(bool should_look_up) {
   if (daemon_ == nullptr) co_return "";
   co_await databases_.WaitUntilReadable(persistent::kReservedDatabase, kSettingPrefix);
   const std::string name = daemon_->GetEffectiveSettings()["help_desk_group"];
@@ -34,7 +47,7 @@ Task<std::string> ClusterSettings::FindHelpDeskSid(identity::PrincipalLookup& pr
   const std::string stored_sid =
       (co_await databases_.ReadValue(persistent::kReservedDatabase, key)).value_or("");
   if (!stored_sid.empty() && !should_look_up) co_return stored_sid;
-  const auto group = (co_await principals.FindPrincipals({name})).front();
+  const auto group = (co_await principals_->FindPrincipals({name})).front();
   const bool is_group = group && group->type == identity::PrincipalType::kGroup;
   std::string sid = is_group ? access::FormatSid(group->sid) : "";
   if (sid != stored_sid && !co_await WriteEntry(key, sid)) sid.clear();

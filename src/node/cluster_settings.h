@@ -27,7 +27,13 @@ class ClusterSettings {
 
   // Returns the SID of the help desk's group, or "" if there is none. The first group that is found
   // under that name keeps the role when another takes its name, unless `should_look_up`.
-  Task<std::string> FindHelpDeskSid(identity::PrincipalLookup& principals, bool should_look_up);
+  Task<std::string> FindHelpDeskSid(bool should_look_up);
+  // Must precede all other calls.
+  void SetPrincipalLookup(identity::PrincipalLookup& principals) { principals_ = &principals; }
+
+  // Commits a transaction in the background. A replica then proves a rollback of the log to before
+  // the latest change of a node's mode, even after a compaction has deleted the views.
+  void RecordModeChange();
 
   Task<sessions::AdminResult> ListSettings();
   Task<sessions::AdminResult> SetSetting(const proto::SettingSetRequest& request);
@@ -47,7 +53,10 @@ class ClusterSettings {
   identity::Cryptography& cryptography_;
   ClusterAdministration& cluster_;
   DaemonControl* daemon_;
+  identity::PrincipalLookup* principals_ = nullptr;
   SettingValues applied_values_;
+  TaskScope help_desk_task_;
+  TaskScope mode_tasks_;
 };
 
 }  // namespace godwit::node

@@ -185,7 +185,7 @@ std::string DescribeRetainedModes(const cluster_log::NodeModes& modes) {
 
 Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
                                                      const std::string& cluster_directory,
-                                                     Replica& replica) {
+                                                     Replica& replica, NodeId self) {
   const auto loaded = LoadVerifiedReplica(replica);
   if (!loaded) {
     return Fail("cannot load the replica, which needs this node to be stopped: " + loaded.error());
@@ -222,9 +222,11 @@ Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
   }
   if (!remark) return Fail(remark.error().message);
 
-  // Either history can have a restriction that the other lacks.
+  // Either history can have a restriction that the other lacks. This node was a member in the
+  // replica's, and some node must be able to start.
   cluster_log::NodeModes& modes = comparison->state.view.modes;
   modes = SelectLastingModes(std::move(modes));
+  modes.erase(self);
   for (const auto& [id, mode] : loaded->last_view.modes) modes[id] = std::max(modes[id], mode);
 
   const Store& store = uses_replica ? loaded->store : *log_store;

@@ -68,6 +68,6 @@ std::string DescribeRetainedModes(const cluster_log::NodeModes& modes);
 // node has reported a later replica.
 Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
                                                      const std::string& cluster_directory,
-                                                     Replica& replica);
+                                                     Replica& replica, NodeId self);
 
 }  // namespace godwit::persistent

@@ -226,3 +226,39 @@ def test_restore_refuses_every_log_entry(start_cluster):
     for path in get_log_directory(cluster).iterdir():
         assert cluster.run_cli("db", "restore", path, check=False).returncode == 2, path
     assert get_value(cluster) == "value"
+
+
+def test_recovery_leaves_its_own_node_able_to_start(start_cluster):
+    cluster = start_cluster(2)
+    cluster.run_cli("node", "ban", 1)
+    cluster.stop()
+    revert = take_snapshot(cluster)
+    cluster.start()
+    cluster.run_cli("node", "enable", 1)
+    wait_until(lambda: cluster.get_active_node_ids() == {0, 1})
+    cluster.run_cli("node", "remove", 0)
+    commit_to_replica(cluster, 1, b"later")
+    cluster.stop()
+    revert()
+    assert "Nodes [0] stay" in run_daemon(cluster, 1, "--recover-from-rollback").stdout
+    cluster.start_node(1)
+    assert get_value(cluster) == "later"
+
+
+def test_compaction_does_not_hide_a_lost_removal(start_cluster):
+    cluster = start_cluster(2)
+    commit_to_all_replicas(cluster, b"value")
+    cluster.stop()
+    revert = take_snapshot(cluster)
+    shutil.rmtree(get_state_directory(cluster, 1))
+    cluster.start_node(0)
+    cluster.run_cli("node", "remove", 1)
+    wait_until(lambda: find_files_with(get_state_directory(cluster, 0), b"mode-change"))
+    cluster.stop()
+    revert()
+    cluster.start_node(1)
+    with cluster.connect(1) as session:
+        for index in range(300):
+            session.commit("diverged", put={b"key": b"%d" % index})
+    wait_until(lambda: list(get_cluster_directory(cluster).glob("snapshots/*")))
+    assert "was rolled back" in run_daemon(cluster, 0, check=False).stderr

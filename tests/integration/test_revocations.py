@@ -11,6 +11,7 @@ import godwit
 from local_cluster import wait_until
 from protocol.raw_client import RawClient
 from protocol.tcp_proxy import TcpProxy
+from test_persistent import find_files_with, get_log_directory
 
 # The request, the command that undoes it, and the listing with a text that shows its effect.
 CHANGES = {
@@ -83,6 +84,16 @@ def test_help_desk_role_stays_with_its_sid(help_desk_cluster, connect):
         session.administer("inspect")
     cluster.run_cli("config", "set", "help_desk_group", "support")
     session.administer("inspect")
+
+
+def test_help_desk_group_of_a_file_is_bound_before_its_first_use(start_cluster, connect):
+    cluster = start_cluster(1, arguments=["--set", "help_desk_group=support"])
+    cluster.run_cli("group", "add", "support")
+    wait_until(lambda: find_files_with(get_log_directory(cluster), b"help-desk/support"))
+    cluster.run_cli("group", "remove", "support")
+    cluster.run_cli("user", "import", "-", input="name,password,groups\nerik,secret,support")
+    with pytest.raises(godwit.AccessDenied):
+        connect(cluster, user="erik", password="secret").administer("inspect")
 
 
 def test_disabled_user_cannot_write_during_its_own_query(help_desk_cluster):

@@ -73,8 +73,9 @@ int CreateCluster(const Configuration& configuration) {
 int RecoverFromRollback(const Configuration& configuration) {
   const auto file_system = platform::CreateLinuxFileSystem(nullptr);
   platform::SqliteReplica replica(configuration.state_directory);
-  const auto report = persistent::RecoverFromRollback(
-      *file_system, configuration.node.membership.cluster_directory, replica);
+  const auto report =
+      persistent::RecoverFromRollback(*file_system, configuration.node.membership.cluster_directory,
+                                      replica, configuration.node_id);
   if (!report) return ReportError(report.error(), EXIT_FAILURE);
   fmt::print("{}\n", *report);
   return RecordAuditGap(*file_system, configuration, "the cluster directory was rolled back");

@@ -95,6 +95,11 @@ def test_copy_keeps_the_lines_that_precede_it():
 
 @pytest.mark.parametrize("text", [
     "[s]|path = /s|-valid = no",
+    "[s]|path = /s|vfs objects = worm:archive",
+    "[s]|path = /s|vfs objects = /usr/lib/vfs/readonly.so",
+    "config file = other.conf|[s]|path = /s",
+    "root dir = /jail|[s]|path = /s",
+    "username map = /etc/samba/users|[s]|path = /s",
     "smb encrypt = required|[s]|path = /s|smb encrypt = desired",
     "hosts deny = 10.|[s]|path = /s|hosts deny =",
     "[s]|path = /s|[global]|hosts allow = 10.",

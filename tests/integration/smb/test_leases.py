@@ -200,8 +200,12 @@ def test_file_that_keeps_being_broken_gets_no_lease(start_cluster, connect_leasi
     assert count_broken_leases(holder, writer, "file") > TOLERATED_BREAK_COUNT
 
 
-def test_each_lease_is_broken_while_the_writer_gets_delegations(holder, other, path):
-    assert count_broken_leases(holder, other, path) > 0
+@pytest.mark.parametrize("writer_node", [0, 1])
+def test_each_lease_is_broken_while_the_writer_gets_delegations(
+    cluster, connect_leasing, holder, path, writer_node
+):
+    lease_count = count_broken_leases(holder, connect_leasing(cluster, writer_node), path)
+    assert lease_count > (TOLERATED_BREAK_COUNT if writer_node == 0 else 0)
 
 
 def test_leases_end_with_their_node(fresh_cluster, connect_leasing):

@@ -36,7 +36,8 @@ class RollbackTest : public DatabaseCluster {
   }
 
   Result<std::string, std::string> RecoverOn(int id) {
-    return RecoverFromRollback(administrator.GetFileSystem(), kClusterDirectory, replicas[id]);
+    return RecoverFromRollback(administrator.GetFileSystem(), kClusterDirectory, replicas[id],
+                               static_cast<NodeId>(id));
   }
 
   simulation::Process administrator{simulation, NodeId{100}};

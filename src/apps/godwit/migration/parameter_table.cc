@@ -1,6 +1,7 @@
 #include "apps/godwit/migration/parameter_table.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include <absl/strings/ascii.h>
@@ -15,6 +16,12 @@ bool HasKey(KeyList keys, std::string_view key) {
   return std::ranges::count(SplitList(keys), key) > 0;
 }
 
+// A module is a name or a path, and can have an instance's name after a colon.
+bool IsRestrictingModule(const std::string& module) {
+  return HasKey("worm readonly",
+                std::filesystem::path(module.substr(0, module.find(':'))).stem().native());
+}
+
 constexpr std::pair<KeyList, std::string_view> kSynonyms[] = {
     {"writeable writable writeok", "readonly"},  // With the opposite value.
     {"public", "guestok"},
@@ -24,6 +31,7 @@ constexpr std::pair<KeyList, std::string_view> kSynonyms[] = {
     {"allowhosts", "hostsallow"},
     {"denyhosts", "hostsdeny"},
     {"smbencrypt", "serversmbencrypt"},
+    {"root rootdir", "rootdirectory"},
     {"vfsobject", "vfsobjects"}};
 
 constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
@@ -54,7 +62,7 @@ constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
      "not needed: locks and share modes always apply, on all nodes"},
     {"browseable browsable accessbasedshareenum", "each user sees the shares that it may read"},
     {"loadprinters printing printcapname disablespoolss", "Godwit serves no printers"},
-    {"include configbackend registryshares",
+    {"include configfile configbackend registryshares",
      "this command reads neither the registry nor a file whose name has a variable; pass it the "
      "output of `testparm -s`, with --ignore include"}};
 
@@ -76,12 +84,16 @@ bool IsShareParameter(std::string_view key) {
 bool CanRestrictAccess(std::string_view key) {
   return HasKey(
       "hostsallow hostsdeny invalidusers vetofiles dontdescend serversmbencrypt include vfsobjects "
-      "preexecclose rootpreexecclose",
+      "preexecclose rootpreexecclose configfile configbackend rootdirectory usernamemap "
+      "usernamemapscript",
       key);
 }
 
 bool AppliesToServer(std::string_view key) {
-  return HasKey("hostsallow hostsdeny serversmbencrypt include", key);
+  return HasKey(
+      "hostsallow hostsdeny serversmbencrypt include configfile configbackend rootdirectory "
+      "usernamemap usernamemapscript",
+      key);
 }
 
 bool RestrictsAccess(const Parameter& parameter) {
@@ -90,7 +102,9 @@ bool RestrictsAccess(const Parameter& parameter) {
   if (value.empty() || !CanRestrictAccess(key)) return false;
   if (key == "invalidusers") return value != "root";  // No client acts as root.
   if (key == "serversmbencrypt") return HasKey("required mandatory force forced enforced", value);
-  if (key == "vfsobjects") return HasKey(value, "worm") || HasKey(value, "readonly");
+  if (key == "vfsobjects") return std::ranges::any_of(SplitList(value), IsRestrictingModule);
+  if (key == "configbackend") return value != "file";
+  if (key == "rootdirectory") return value != "/";
   if (key.ends_with("preexecclose")) return !HasKey("no false off 0", value);
   return true;
 }

@@ -9,3 +9,6 @@ no third node knew of the session, and one whose token named an ended incarnatio
 if no node has announced the session itself.
 
 **Test.** `HandoverTest.MembersKnowTheDestinationThatIsSilentBeforeItsAnnouncement`.
+
+A later seed showed a variant: a node that joined while the destination was paused never got its announcement. A node now
+reports no session lost until it has the first announcement of every live node. That variant has no directed test.

@@ -48,7 +48,6 @@ struct Context : Environment {
   ClientAddresses client_addresses;
   const records::BucketMap& buckets;
   cluster_log::View view;
-  Generation settled_generation{};  // Of the latest settled view.
 };
 
 }  // namespace godwit::handover

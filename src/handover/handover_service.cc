@@ -46,17 +46,18 @@ void HandoverService::HandleView(const cluster_log::View& view) {
     for (const Member node : *nodes) {
       if (!view.HasMember(node) && std::ranges::count(view.evicted, node) == 0) {
         EraseMovedSessions(node.id);
+        announced_nodes_.erase(node.id);
         std::erase_if(yielded_sessions_,
                       [&](const auto& entry) { return entry.second == node.id; });
       }
     }
   }
-  AnnounceClientAddress(std::exchange(context_.view, view).members);
+  const cluster_log::View previous_view = std::exchange(context_.view, view);
   placement_.HandleView();
   destination_.HandleView();
   source_.HandleView();
-  if (view.AreEvictedNodesFenced()) context_.settled_generation = view.generation;
   AnnounceMovedSessions();
+  AnnounceClientAddress(previous_view);
   poll_timer_.Expire();
 }
 
@@ -91,6 +92,7 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
     root_checker_.HandleProbe(sender, message);
   } else if (message.has_client_address()) {
     context_.client_addresses[sender] = message.client_address();
+    announced_nodes_.insert(sender);
   } else if (message.has_probe_answer() || message.has_prepared() || message.has_is_imported() ||
              message.has_adopted()) {
     source_.HandleMessage(sender, message);
@@ -100,11 +102,12 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
 }
 
 // A node that has not restarted since can have an earlier address of this one.
-void HandoverService::AnnounceClientAddress(const std::vector<Member>& previous_members) {
+void HandoverService::AnnounceClientAddress(const cluster_log::View& previous_view) {
   Message message;
   message.set_client_address(context_.GetClientAddress(context_.self.id));
   for (const Member member : context_.view.members) {
-    if (member != context_.self && std::ranges::count(previous_members, member) == 0) {
+    const bool is_new = !previous_view.HasMember(member) || !previous_view.HasMember(context_.self);
+    if (member != context_.self && is_new) {
       context_.SendMessage(member.id, /*transfer_id=*/0, message);
     }
   }
@@ -181,11 +184,13 @@ std::optional<NodeId> HandoverService::FindMovedSession(sessions::SessionId id) 
   const auto entry = moved_sessions_.find(id);
   if (entry != moved_sessions_.end()) return entry->second;
   if (yielded_sessions_.contains(id)) return yielded_sessions_.at(id);
-  // A node that joined beside an unfenced one lacks its announcement, so any session may be there.
-  if (context_.settled_generation != Generation{} || context_.view.evicted.empty()) {
-    return std::nullopt;
+  // A node that joined beside a silent one lacks its announcement, so any session may be there.
+  for (const auto* nodes : {&context_.view.members, &context_.view.evicted}) {
+    for (const Member node : *nodes) {
+      if (node != context_.self && !announced_nodes_.contains(node.id)) return node.id;
+    }
   }
-  return context_.view.evicted.front().id;
+  return std::nullopt;
 }
 
 std::string HandoverService::GetClientAddress(NodeId node) const {
@@ -320,8 +325,7 @@ Task<> HandoverService::CloseSession(SessionPointer session) {
                        session->GetUser().name, session->GetAttachment().client_address);
   context_.counters.Increment("handover.closed_sessions");
   ++close_count_;
-  std::ignore = co_await dependencies_.sessions.ForceCloseSession(session->GetId(),
-                                                                  sessions::DurableHandles::kKeep);
+  std::ignore = co_await dependencies_.sessions.CloseSessionForDrain(session);
   --close_count_;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -70,7 +71,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   void RequestOwnMode();
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);
-  void AnnounceClientAddress(const std::vector<Member>& previous_members);
+  void AnnounceClientAddress(const cluster_log::View& previous_view);
   void AnnounceMovedSessions();
   void EraseMovedSessions(NodeId host);
 
@@ -85,6 +86,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // As announced by their sources, for a destination that is silent before its own announcement.
   std::map<sessions::SessionId, NodeId> yielded_sessions_;
   std::map<NodeId, Generation> announcement_generations_;
+  // Their first announcements, which end with their client address, have arrived.
+  std::set<NodeId> announced_nodes_;
   std::optional<Time> join_start_time_;  // Until the thaw.
   Time failback_time_ = Time::min();
   std::optional<Time> force_start_time_;  // While IsForced.

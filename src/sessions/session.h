@@ -40,6 +40,7 @@ namespace godwit::sessions {
 struct DurableHandle;
 class DurableService;
 class DurableTable;
+class RetainedHandles;
 
 // kUnconfirmed is for closes whose status no client receives; see FileService::AbandonHandle.
 enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
@@ -58,7 +59,9 @@ struct Context {
   std::shared_ptr<SlowRequestMonitor> slow_request_monitor =
       std::make_shared<SlowRequestMonitor>(environment.scheduler);
   std::shared_ptr<ShareStatisticsMap> share_statistics = std::make_shared<ShareStatisticsMap>();
-  DurableService* durable_service = nullptr;  // Set by the SessionManager.
+  // Set by the SessionManager.
+  DurableService* durable_service = nullptr;
+  RetainedHandles* retained_handles = nullptr;
 };
 
 struct OpenedFile {
@@ -283,6 +286,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<AdminResult> Administer(const proto::AdminRequest& request);
 
  private:
+  friend class RetainedHandles;
   friend class SessionManager;
   friend class SessionTransfer;
 
@@ -363,6 +367,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Takes a busy handle. Gives it back, and fails, unless `status` is kSuccess.
   Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, std::shared_ptr<DurableHandle> handle,
                                          Status status);
+  // Fails with kHandleRetained if the handle has left this node since it was located.
+  Task<Result<OpenedFile>> ConnectRetainedHandle(TreeId tree_id, const ReconnectRequest& request);
   // Makes the entry's durable handle busy, or returns false if it must be closed.
   bool SuspendHandle(HandleEntry& entry);
   // Both update the handle's backup before they return.
@@ -413,6 +419,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   boost::unordered_flat_map<HandleId, HandleEntry> handles_;
   // Indexes `handles_`, so that a disconnect costs no more than its own handles.
   boost::unordered_flat_map<TreeId, boost::unordered_flat_set<HandleId>> handle_ids_by_tree_;
+  // Of each handle of a retention session.
+  boost::unordered_flat_map<HandleId, std::shared_ptr<proto::durable::Handle>> retained_states_;
   boost::unordered_flat_map<RequestId, Waiter> waiters_;
   boost::intrusive::list<PendingOpen, boost::intrusive::constant_time_size<false>> pending_opens_;
   std::size_t charged_tree_count_ = 0;  // The most that `trees_` has had.

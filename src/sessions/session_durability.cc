@@ -5,6 +5,7 @@
 #include "files/stream_format.h"
 #include "identity/names.h"
 #include "sessions/durable/durable_service.h"
+#include "sessions/durable/retained_handles.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -25,12 +26,15 @@ std::optional<records::LeaseKey> GetLeaseKey(const DurableHandle& handle) {
   return lease ? lease->key : std::nullopt;
 }
 
+bool HasCreateGuid(const proto::durable::Handle& state, const ReconnectRequest& request) {
+  // A handle of version 1 has the null GUID.
+  const std::string create_id = std::string(sizeof(records::Guid), '\0') + state.create_id();
+  return !request.create_guid || create_id.ends_with(*request.create_guid);
+}
+
 // MS-SMB2 3.3.5.9.7 and 3.3.5.9.12.
 Status CheckReconnection(const DurableHandle& handle, const ReconnectRequest& request) {
-  // A handle of version 1 has the null GUID.
-  const std::string create_id = std::string(sizeof(records::Guid), '\0') + handle.state.create_id();
-  if (GetLeaseKey(handle) != request.lease_key ||
-      (request.create_guid && !create_id.ends_with(*request.create_guid))) {
+  if (GetLeaseKey(handle) != request.lease_key || !HasCreateGuid(handle.state, request)) {
     return Status::kObjectNameNotFound;
   }
   return Status::kSuccess;
@@ -75,8 +79,10 @@ Task<Result<OpenedFile>> Session::OpenDurable(TreeId tree_id, std::string_view p
   if (!opened) co_return opened;
 
   if (HasHandleCaching(opened->lease)) opened->durable_timeout = SelectTimeout(request.timeout);
-  if (!opened->durable_timeout && !can_be_replayed) co_return opened;
+  if (!opened->durable_timeout && !can_be_replayed && !request.is_always_reconnected)
+    co_return opened;
   proto::durable::Handle state;
+  state.set_is_always_reconnected(request.is_always_reconnected);
   state.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
   if (can_be_replayed) state.set_replay_action(ToInteger(opened->action));
   state.set_create_id(std::move(request.create_id));
@@ -92,7 +98,12 @@ Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view pat
   DurableService::Message::Locate query;
   query.set_id(ToInteger(request.handle_id));
   query.set_user_sid(user_.sid);
-  const auto handle = co_await context_.durable_service->AcquireHandle(std::move(query));
+  auto handle = co_await context_.durable_service->AcquireHandle(query);
+  while (handle == Fail(kHandleRetained)) {
+    auto file = co_await ConnectRetainedHandle(tree_id, request);
+    if (file != Fail(kHandleRetained)) co_return file;
+    handle = co_await context_.durable_service->AcquireHandle(query);
+  }
   if (!handle) {
     co_await context_.lease.WaitUntilValid();
     co_return Fail(handle.error() == kHandleConnected ? Status::kObjectNameNotFound
@@ -248,6 +259,44 @@ Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePoi
                        .info = *info,
                        .maximal_access = handle->handle->access,
                        .lease = handle->GetLease()};
+}
+
+Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id,
+                                                        const ReconnectRequest& request) {
+  const auto tree = co_await FindTree(tree_id);
+  co_await context_.lease.WaitUntilValid();
+  if (!tree) co_return Fail(tree.error());
+  if (!trees_.contains(tree_id)) co_return Fail(Status::kNetworkNameDeleted);
+  const HandleId handle_id = request.handle_id;
+  const proto::durable::Handle* retained = context_.retained_handles->FindState(handle_id);
+  if (retained == nullptr) co_return Fail(kHandleRetained);
+  const records::LeaseState lease = DecodeLease(retained->ended_lease());
+  if ((retained->has_ended_lease() && lease.key != request.lease_key) ||
+      !HasCreateGuid(*retained, request) ||
+      identity::FoldName(trees_.at(tree_id).share) != identity::FoldName(retained->share())) {
+    co_return Fail(Status::kObjectNameNotFound);
+  }
+  if (handles_.size() >= context_.limits.max_handle_count) {
+    co_return Fail(Status::kInsufficientResources);
+  }
+  proto::durable::Handle state = *retained;
+  files::Handle& handle = context_.retained_handles->TakeHandle(handle_id);
+  handle.claim->session = id_;
+  AddHandle(handle_id, handle, tree_id, state.path().size());
+  AdjustLockCount(handle_id, static_cast<std::ptrdiff_t>(handle.claim->ranges->GetSize()));
+  AddDurableHandle(handle_id, std::move(state));
+  const files::AccessMask access = handle.access;
+  const auto info = co_await CallOnHandle(handle_id, &files::FileService::QueryInfo);
+  if (!info) {
+    std::ignore = co_await Close(handle_id);
+    co_return Fail(Status::kObjectNameNotFound);
+  }
+  context_.environment.counters.Increment("durable.reconnections");
+  co_return OpenedFile{.handle_id = handle_id,
+                       .action = files::CreateAction::kOpened,
+                       .info = *info,
+                       .maximal_access = access,
+                       .lease = lease};
 }
 
 bool Session::SuspendHandle(HandleEntry& entry) {

@@ -6,6 +6,7 @@
 #include "identity/constant_time.h"
 #include "membership/timing.h"
 #include "sessions/durable/durable_service.h"
+#include "sessions/durable/retained_handles.h"
 
 namespace godwit::sessions {
 namespace {
@@ -24,6 +25,8 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
     : context_(context),
       dependencies_(std::move(dependencies)),
       serving_clock_timer_(context.environment.scheduler) {
+  retained_handles_ = std::make_unique<RetainedHandles>(*this);
+  context_.retained_handles = retained_handles_.get();
   durable_service_ = std::make_unique<DurableService>(
       context_.environment, context_.files,
       [this](NodeId recipient, DurableService::Message content) {
@@ -31,7 +34,8 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
         *message.mutable_durable() = std::move(content);
         messenger_.SendMessage(recipient, std::move(message));
       },
-      [this](SessionId id) { return sessions_.contains(id); });
+      [this](SessionId id) { return sessions_.contains(id); },
+      std::bind_front(&RetainedHandles::LocateHandle, retained_handles_.get()));
   context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
       {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
@@ -337,6 +341,11 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
   if (link != nullptr) link->HandleDetached();
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
+}
+
+Task<Status> SessionManager::CloseSessionForDrain(SessionPointer session) {
+  retained_handles_->RetainHandles(*session);
+  co_return co_await ForceCloseSession(session->GetId(), DurableHandles::kKeep);
 }
 
 std::vector<SessionPointer> SessionManager::ListSessions() const {

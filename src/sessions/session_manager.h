@@ -108,6 +108,9 @@ class SessionManager {
   Task<Status> ForceCloseSession(SessionId id,
                                  DurableHandles durable_handles = DurableHandles::kClose);
 
+  // For a forced drain: closes the session, and keeps what its client can reconnect.
+  Task<Status> CloseSessionForDrain(SessionPointer session);
+
   // Returns the sessions that have not ended, in ID order.
   std::vector<SessionPointer> ListSessions() const;
   SessionPointer FindSession(SessionId id) const;
@@ -127,6 +130,7 @@ class SessionManager {
   Time GetDepartedLeaseEndTime() const { return departed_lease_end_time_; }
 
  private:
+  friend class RetainedHandles;
   friend class SessionMessenger;
   friend class SessionTransfer;
 
@@ -167,6 +171,7 @@ class SessionManager {
   std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};
+  std::unique_ptr<RetainedHandles> retained_handles_;
   std::unique_ptr<DurableService> durable_service_;
   TaskScope tasks_;
 };

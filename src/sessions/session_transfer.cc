@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "records/codec.h"
+#include "sessions/durable/retained_handles.h"
 
 namespace godwit::sessions {
 namespace {
@@ -29,16 +30,43 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
   if (!options.credentials) return;
   message.mutable_credentials()->set_uid(options.credentials->uid);
   message.mutable_credentials()->set_gid(options.credentials->gid);
+  const auto& gids = options.credentials->supplementary_gids;
+  message.mutable_credentials()->mutable_supplementary_gids()->Assign(gids.begin(), gids.end());
+  if (!options.token) return;
+  const access::TokenOptions& user = options.token->GetOptions();
+  wire::TreeOptions::Token& token = *message.mutable_token();
+  token.set_user_sid(access::FormatSid(user.user_sid));
+  for (const access::Sid& sid : user.group_sids) token.add_group_sids(access::FormatSid(sid));
+  token.set_is_guest(user.is_guest);
+  token.set_is_administrator(user.is_administrator);
 }
 
-files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message) {
+access::TokenPointer DecodeToken(const wire::TreeOptions::Token& token, const Credentials& ids) {
+  access::TokenOptions user{.user_sid = access::ParseSid(token.user_sid()).value(),
+                            .uid = ids.uid,
+                            .gid = ids.gid,
+                            .supplementary_gids = ids.supplementary_gids,
+                            .is_guest = token.is_guest(),
+                            .is_administrator = token.is_administrator()};
+  for (const std::string& sid : token.group_sids()) {
+    user.group_sids.push_back(access::ParseSid(sid).value());
+  }
+  return std::make_shared<access::Token>(std::move(user));
+}
+
+files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message,
+                                     const access::IdentityMap& identities) {
   files::TreeOptions options{message.root_path(), message.file_system_id(), message.is_read_only()};
   options.volume = {message.volume_id(), message.colocated_path()};
   options.path_in_share = message.path_in_share();
   options.max_cache_age = Duration(message.max_cache_age());
-  if (message.has_credentials()) {
-    options.credentials = {message.credentials().uid(), message.credentials().gid()};
-  }
+  if (!message.has_credentials()) return options;
+  const wire::TreeOptions::Credentials& ids = message.credentials();
+  options.credentials = {
+      ids.uid(), ids.gid(), {ids.supplementary_gids().begin(), ids.supplementary_gids().end()}};
+  if (!message.has_token()) return options;
+  options.token = DecodeToken(message.token(), *options.credentials);
+  options.identities = &identities;
   return options;
 }
 
@@ -82,7 +110,7 @@ RootKey GetRootKey(const files::TreeOptions& options) {
 }
 
 RootKey GetRootKey(const wire::TreeOptions& message) {
-  return GetRootKey(DecodeTreeOptions(message));
+  return {message.root_path(), message.file_system_id(), message.volume_id()};
 }
 
 std::map<RootKey, wire::TreeOptions> SessionTransfer::ExportRoots(const Session& session) {
@@ -123,6 +151,7 @@ std::size_t SessionTransfer::EstimateExportSize(const Session& session) const {
   for (const auto& [id, entry] : session.handles_) {
     size += handles_.EstimateExportSize(*entry.handle);
   }
+  for (const auto& [id, state] : session.retained_states_) size += state->ByteSizeLong();
   return size;
 }
 
@@ -148,6 +177,9 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
     handle.set_options_index(
         get_options_index(files::HandleTransfer::GetTreeOptions(*entry.handle)));
     handles_.ExportHandle(*entry.handle, handle);
+    if (session.retained_states_.contains(id)) {
+      *handle.mutable_retained_state() = *session.retained_states_.at(id);
+    }
   }
   for (const auto& [id, entry] : session.trees_) {
     wire::Session::Tree& tree = *state.add_trees();
@@ -212,7 +244,9 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
 }
 
 Task<bool> SessionTransfer::CanOpenRoot(const wire::TreeOptions& root) {
-  co_return (co_await manager_.context_.files.ConnectTree(DecodeTreeOptions(root))).has_value();
+  const files::TreeOptions options =
+      DecodeTreeOptions(root, manager_.context_.policy.GetIdentityMap());
+  co_return (co_await manager_.context_.files.ConnectTree(options)).has_value();
 }
 
 Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session state) {
@@ -222,7 +256,8 @@ Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session st
     std::ignore = co_await manager_.context_.policy.ListShares(user);
   }
   for (const wire::TreeOptions& options : copy.state.tree_options()) {
-    auto tree = co_await manager_.context_.files.ConnectTree(DecodeTreeOptions(options));
+    auto tree = co_await manager_.context_.files.ConnectTree(
+        DecodeTreeOptions(options, manager_.context_.policy.GetIdentityMap()));
     if (!tree) co_return std::nullopt;
     copy.trees.push_back(std::move(*tree));
   }
@@ -262,7 +297,13 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
     session->AddHandle(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
                        TreeId{handle.tree_id()}, handle.opened_path().size());
     session->AdjustLockCount(id, handle.claim().ranges_size());
+    if (handle.has_retained_state()) {
+      session->retained_states_[id] =
+          std::make_shared<proto::durable::Handle>(handle.retained_state());
+    }
   }
+  if (!session->retained_states_.empty())
+    manager_.context_.retained_handles->AddSession(session->id_);
   for (const wire::Waiter& waiter : update.waiters()) {
     manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
   }

@@ -74,6 +74,9 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
       reconnect != nullptr ? OplockLevel::kLease : OplockLevel{request.oplock_level},
       extras.contexts.lease, negotiation.GetDialect(), negotiation.GetClientGuid());
   if (reconnect != nullptr && extras.lease) reconnect->lease_key = extras.lease->key;
+  if (auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability)) {
+    durable->is_always_reconnected = exchange.IsFromLinux();
+  }
   return Status::kSuccess;
 }
 

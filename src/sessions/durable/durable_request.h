@@ -20,6 +20,8 @@ struct DurableRequest {
   bool is_replay = false;
   // The handle is only durable, but its client reconnects it as soon as it has a new connection.
   bool is_persistent = false;
+  // Its client attempts a reconnection even if the handle has not become durable.
+  bool is_always_reconnected = false;
 };
 
 struct ReconnectRequest {

@@ -24,10 +24,12 @@ Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) 
 }  // namespace
 
 DurableService::DurableService(Environment environment, files::FileService& files,
-                               PeerSender<Message> send, SessionFilter is_session_open)
+                               PeerSender<Message> send, SessionFilter is_session_open,
+                               RetainedHandleLocator locate_retained_handle)
     : environment_(environment),
       files_(files),
       is_session_open_(std::move(is_session_open)),
+      locate_retained_handle_(std::move(locate_retained_handle)),
       poll_(environment.scheduler, std::move(send)) {
   files.GetLockService().GetLeaseAdopter().SetChangeHandler(
       [this](std::span<const NodeId> dead_nodes) {
@@ -141,7 +143,12 @@ DurableService::Message::Response DurableService::ServeLocate(NodeId sender,
   std::vector<DurableHandlePointer> handles;
   Status status = Status::kPending;
   if (!handle) {
-    if (!store_.HasBackup(query)) return response;
+    if (const Status refusal = locate_retained_handle_(sender, query);
+        refusal != Status::kSuccess) {
+      status = refusal;
+    } else if (!store_.HasBackup(query)) {
+      return response;
+    }
   } else if (sender != environment_.self.id && !handle->is_discarded) {
     status = CheckAvailable(*handle, query.user_sid());
     if (status == Status::kSuccess) status = PrepareTransfer(*handle, handles);

@@ -16,14 +16,16 @@ class DurableService {
  public:
   using Message = proto::durable::Message;
   using SessionFilter = Function<bool(SessionId)>;
+  // See RetainedHandles::LocateHandle.
+  using RetainedHandleLocator = Function<Status(NodeId requester, const Message::Locate&)>;
 
   DurableService(Environment environment, files::FileService& files, PeerSender<Message> send,
-                 SessionFilter is_session_open);
+                 SessionFilter is_session_open, RetainedHandleLocator locate_retained_handle);
 
   DurableTable& GetTable() { return table_; }
 
   // Returns the handle, busy and on this node. Fails with kObjectNameNotFound, with kAccessDenied
-  // if it is another user's, and with kHandleConnected.
+  // if it is another user's, and with kHandleConnected or kHandleRetained.
   Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query);
 
   // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
@@ -45,6 +47,7 @@ class DurableService {
   Environment environment_;
   files::FileService& files_;
   SessionFilter is_session_open_;
+  RetainedHandleLocator locate_retained_handle_;
   DurablePoll poll_;
   DurableTable table_{environment_, files_, poll_};
   BackupStore store_{environment_, files_, table_};

@@ -239,7 +239,6 @@ def test_watch_has_the_groups_that_its_user_has_now(root_site, exit_stack):
     assert encode_text("marker") in responses[-1].body
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="not fixed yet")
 def test_moved_handle_keeps_the_groups_of_its_user(fresh_cluster, connect):
     if os.geteuid() != 0:
         pytest.skip("files of several users need root")

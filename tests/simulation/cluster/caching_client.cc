@@ -153,6 +153,13 @@ Task<bool> CachingClient::Reconnect() {
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
     if (!opened) co_return opened.error();
     if (!IsConnected()) co_return Status::kSessionLost;
+    // A forced drain keeps a locked handle without its lease, unless that has write caching.
+    if (opened->lease->caching == Caching::kNone && !HasAny(cache_.caching, Caching::kWrite) &&
+        cluster_.SumCounters().contains("durable.retained")) {
+      StoreCaching(Caching::kNone);
+      unanswered_break_.reset();
+      cache_.break_time = kNever;
+    }
     if (opened->lease->caching != cache_.caching || cache_.break_time != kNever) {
       cluster_.ReportViolation(fmt::format("a reconnection changed a lease: client={}", index_));
     }

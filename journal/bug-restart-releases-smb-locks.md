@@ -1,0 +1,20 @@
+# A planned stop gave an SMB client's lock to a waiter
+
+**Found by** a review of the manual against P2, and reproduced with Linux's client by an independent tester (a model).
+
+**Cause.** A forced drain closes SMB sessions. Only write caching protected a disconnected handle's locks, and a file
+that two clients use has none. So exactly the locks that mattered were released.
+
+**Fix, in part.** The locked handles that can reconnect pass to a session without a client. That moves by the ordinary
+handover, so no lock is released at any moment, and it moves again to the node at which the client reconnects. It ends
+after 14 s.
+
+**Still open.** A handle that is not durable cannot reconnect, so keeping its lock would only delay the loss. That needs
+a migration of SMB connections, which was not attempted. A handle with write caching is still closed by another client's
+open before it reconnects: keeping it without its lease would let that client overtake its cached writes. A handle with
+a lock request in progress is closed too, because the outcome would reach nobody.
+
+**Cost.** If the client does not reconnect, such a handle's locks and share mode last 14 s longer, also against its own
+user's next open.
+
+**Tests.** `tests/integration/smb/test_retained_locks.py`, with two expected failures.

@@ -34,8 +34,12 @@ void ClusterSettings::HandleReservedChange() {
     help_desk_task_.Spawn(IgnoreResult(FindHelpDeskSid(/*should_look_up=*/false)));
 }
 
+// It has no key, so no read waits for it.
 void ClusterSettings::RecordModeChange() {
-  mode_tasks_.Spawn(IgnoreResult(WriteEntry("mode-change", "")));
+  proto::DatabaseCommitRequest commit;
+  commit.set_database(std::string(persistent::kReservedDatabase));
+  commit.set_transaction_id(cryptography_.GenerateRandomBytes(persistent::kTransactionIdSize));
+  mode_tasks_.Spawn(IgnoreResult(databases_.CommitTransaction(std::move(commit))));
 }
 
 Task<std::string> ClusterSettings::FindHelpDeskSid(bool should_look_up) {

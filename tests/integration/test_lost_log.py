@@ -48,6 +48,16 @@ def commit_to_replica(cluster, node_id, value):
     wait_until(lambda: find_files_with(get_state_directory(cluster, node_id), value))
 
 
+def read_replica_index(cluster, node_id):
+    """Returns the index of the replica's last batch, or 0 if a write has spoiled this copy."""
+    copy = shutil.copytree(get_state_directory(cluster, node_id), cluster.directory / "copy",
+                           dirs_exist_ok=True)
+    with contextlib.closing(sqlite3.connect(copy / "replica.sqlite")) as replica:
+        with contextlib.suppress(sqlite3.DatabaseError):
+            return replica.execute("SELECT log_index FROM position").fetchone()[0]
+    return 0
+
+
 def get_value(cluster):
     return cluster.run_cli("db", "get", "test", "key").stdout
 
@@ -253,7 +263,7 @@ def test_compaction_does_not_hide_a_lost_removal(start_cluster):
     shutil.rmtree(get_state_directory(cluster, 1))
     cluster.start_node(0)
     cluster.run_cli("node", "remove", 1)
-    wait_until(lambda: find_files_with(get_state_directory(cluster, 0), b"mode-change"))
+    wait_until(lambda: read_replica_index(cluster, 0) > cluster.get_status()["generation"])
     cluster.stop()
     revert()
     cluster.start_node(1)

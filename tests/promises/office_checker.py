@@ -1,0 +1,130 @@
+"""Rules for office_load.py. An operation has its allowed statuses in `expects`, and the values of
+the registers that it writes and reads in `changes` and `observes`."""
+
+import bisect
+import collections
+import itertools
+
+INFINITY = float("inf")
+READ_CACHING, WRITE_CACHING = 1, 4
+
+
+def check_tokens(operations, report):
+    locks = sorted((each for each in operations if each.token), key=lambda each: each.answered)
+    times, highest = [each.answered for each in locks], list(
+        itertools.accumulate((each.token for each in locks), max)
+    )
+    for lock in locks:
+        report.counts["fencing tokens checked"] += 1
+        if (index := bisect.bisect_left(times, lock.sent)) and highest[index - 1] >= lock.token:
+            report.add_violation("token_not_increasing", highest[index - 1], lock)
+
+
+def check_register(writes, reads, initial_value, report):
+    """A read needs a write of its value that no completed access of another value certainly
+    follows."""
+    completed = sorted(
+        (each for each in writes + reads if each[0].answered), key=lambda each: each[0].answered
+    )
+    times = [operation.answered for operation, _ in completed]
+    writes_by_value = collections.defaultdict(list, {initial_value: [(0, 0)]})
+    for operation, value in writes:
+        writes_by_value[value].append(
+            (operation.sent, operation.answered or operation.session.max_end)
+        )
+    for read, value in reads:
+        report.counts[f"values checked in {read.target[:12]}"] += 1
+        end = max(
+            (end for start, end in writes_by_value[value] if start < read.answered), default=None
+        )
+        index = bisect.bisect_left(times, read.sent)
+        later = [
+            each
+            for each, other in completed[max(0, index - 30):index]
+            if other != value and each.sent > (end or 0)
+        ]
+        if end is None or later:
+            report.add_violation("stale_value", f"value={value} written_by={end}", *later[:1], read)
+
+
+def check_leases(operations, report):
+    """A reconnection extends the period of its predecessor's caching and share mode."""
+    opens = [each for each in operations if each.kind == "open" and each.status == "SUCCESS"]
+    writes = [
+        each for each in operations if each.kind in ("write", "lock") and each.status == "SUCCESS"
+    ]
+    for each in operations:
+        if each.reconnects:
+            report.counts[f"reconnections {each.status}"] += 1
+        handle = each if each.reconnects else each.handle
+        if each.status != "SUCCESS" or not handle or not handle.lease_key or each.kind == "close":
+            continue
+        start, caching, enforced = (
+            (handle.reconnects or handle).answered,
+            handle.caching,
+            handle.caching,
+        )
+        for time, retained in handle.breaks:
+            caching &= retained if time <= each.answered or each is handle else 7
+        for time, retained in handle.acknowledgements:
+            enforced &= retained if time <= each.sent else 7
+        report.counts["lease states checked"] += 1
+        for other in writes if caching & READ_CACHING else ():
+            if (
+                start < other.sent
+                and other.answered < each.sent
+                and other.handle.lease_key != handle.lease_key
+            ):
+                report.add_violation(
+                    f"{other.kind}_before_{'restored_lease' if each is handle else 'read_break'}",
+                    handle,
+                    other,
+                    each,
+                )
+        for other in opens:
+            if (
+                start < other.sent
+                and other.answered < each.sent
+                and other.lease_key != handle.lease_key
+                and (
+                    enforced & WRITE_CACHING
+                    or other.access & ~handle.share
+                    or handle.access & ~other.share
+                )
+            ):
+                report.add_violation("open_beside_lease", handle, other, each)
+
+
+def check_target(target, operations, report):
+    writes, reads = collections.defaultdict(list), collections.defaultdict(list)
+    is_leased = target.startswith("office/leased")
+    for each in operations:
+        if each.expects and each.status not in (None, "RETRY"):
+            report.counts[f"statuses checked in {target[:12]}"] += 1
+            if each.status not in each.expects:
+                report.add_violation(
+                    f"wrong_status {target.split('/')[1]} {each.kind} {each.status}", each
+                )
+        if each.status == "SUCCESS" and getattr(each, "expected_value", each.value) != each.value:
+            report.add_violation("replaced_content_changed", each)
+        if (
+            each.status == "SUCCESS"
+            and hasattr(each, "expected_handle_id")
+            and not each.is_incomplete
+            and (each.expected_handle_id not in each.handle_ids)
+        ):
+            report.add_violation("handle_not_listed", each)
+        for name in each.changes if each.status in (None, "SUCCESS") else ():
+            writes[name].append((each, each.changes[name]))
+        for name in each.observes:
+            reads[name].append((each, each.observes[name]))
+        if is_leased and (each.kind, each.status) in (
+            ("write", None),
+            ("write", "SUCCESS"),
+            ("read", "SUCCESS"),
+        ):
+            (writes if each.kind == "write" else reads)["content"].append((each, each.value))
+    for name in reads:
+        check_register(writes[name], reads[name], b"0/40" if name == "content" else None, report)
+    if is_leased:
+        check_leases(operations, report)

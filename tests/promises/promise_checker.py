@@ -1,0 +1,652 @@
+"""Checks a history. A request takes effect at some instant between `sent` and `answered`, and a
+rule
+reports only what no choice of those instants explains."""
+
+import bisect
+import collections
+import itertools
+
+import office_checker
+from promise_clients import WRITE
+
+INFINITY = float("inf")
+RELEASE_DEADLINE = 15.0
+ORDER_MARGIN = (
+    0.5  # Requests that were sent this far apart have a request order without an interim answer.
+)
+
+PROMISES_BY_RULE = {
+    "share_mode_conflict": "P1",
+    "lock_conflict": "P1",
+    "lock_not_enforced": "P2",
+    "session_lost_without_fault": "P2",
+    "refusal_without_cause": "P3",
+    "late_answer": "P3",
+    "late_release": "P3",
+    "waiter_overtaken": "P3",
+    "early_timeout": "P4",
+    "unexpected_status": "P4",
+    "commit_not_visible": "P5",
+    "transaction_order": "P5",
+    "written_data_lost": "data",
+    "late_write": "data",
+    "directory_renamed_above_handle": "names",
+    "open_file_deleted": "names",
+    "deleted_file_opened": "names",
+}
+EXPECTED_FAILURES = {
+    "open": {"SHARING_VIOLATION"},
+    "lock": {"LOCK_NOT_GRANTED"},
+    "read": {"FILE_LOCK_CONFLICT", "END_OF_FILE"},
+    "write": {"FILE_LOCK_CONFLICT"},
+    "commit": {"COMPARE_FAILED"},
+    "hard_link": {"NAME_COLLISION"},
+    "rename": {"NAME_COLLISION"},
+}
+
+
+class Report:
+    def __init__(self):
+        self.violations = []  # (rule, description)
+        self.notes = []  # Observations that the documents allow, as (name, description).
+        self.counts = collections.Counter()
+        self.release_times = []  # (seconds from the fault to the next grant, fault name)
+
+    def add_violation(self, rule, *operations):
+        self.violations.append((rule, "\n    ".join(map(str, operations))))
+
+    def merge_report(self, other):
+        self.violations += other.violations
+        self.notes += other.notes
+        self.counts += other.counts
+        self.release_times += other.release_times
+
+
+def bound_sessions(sessions, faults, report):
+    """Sets `min_end`, `death` and `max_end`: the earliest end of each session, the instant from
+    which
+    the 15 s count, and the latest end."""
+    for session in sessions:
+        logoff = session.logoff
+        session.min_end = logoff.sent if logoff else INFINITY
+        session.death = session.max_end = logoff and logoff.answered or INFINITY
+        session.fault = None
+        if session.lost is None:
+            continue
+        recent = [
+            fault
+            for fault in faults
+            if fault.start <= session.lost and fault.end >= session.last_alive
+        ]
+        may_be_moving = (
+            session.uses_public_address
+            or session.protocol == "native"
+            and (
+                session.node_id != session.home_node_id
+                or any(
+                    fault.is_handover
+                    and fault.start <= session.lost
+                    and fault.end + 3 >= session.last_alive
+                    for fault in faults
+                )
+            )
+        )
+        causes = []
+        for fault in recent:
+            node_ids = fault.lethal_node_ids + (
+                fault.smb_node_ids if session.protocol == "smb" else ()
+            )
+            if session.node_id in node_ids or may_be_moving and node_ids:
+                causes.append(fault)
+        if not causes:
+            if logoff is None:  # After a logoff, a reset connection can lose only the answer.
+                report.add_violation("session_lost_without_fault", vars(session))
+            session.min_end = min(session.min_end, session.lost if logoff else session.last_alive)
+            session.death = session.lost
+        else:
+            session.fault = causes[-1]
+            session.min_end = min(session.min_end, max(session.last_alive, causes[0].start))
+            session.death = max(session.last_alive, causes[-1].start)
+        session.max_end = RELEASE_DEADLINE + max(
+            [session.death] + [fault.end for fault in recent if fault.suspends_deadline]
+        )
+
+
+class Entry:
+    """A request for a share mode or a range, and the bounds of the grant that it may have got.
+
+    If `is_granted`, the grant began by `answered` and lasted at least until `min_end`. Whatever the
+    request held or queued had ended by `max_end`.
+    """
+
+    __slots__ = (
+        "operation",
+        "handle",
+        "sent",
+        "answered",
+        "is_granted",
+        "may_hold",
+        "min_end",
+        "max_end",
+        "mode",
+        "start",
+        "end",
+        "access",
+        "share",
+        "needs_cause_from",
+        "waiting_until",
+        "blockers",
+        "is_lost",
+    )
+
+    def __init__(self, operation, handle, release=None):
+        session = operation.session
+        self.operation, self.handle = operation, handle
+        self.sent, self.answered = operation.sent, operation.answered or session.max_end
+        self.is_granted = operation.status == "SUCCESS"
+        releases = [each for each in (release, handle.close) if each]
+        self.min_end = max(self.sent, min([session.min_end] + [each.sent for each in releases]))
+        self.max_end = min(
+            [session.max_end]
+            + [each.answered for each in releases if each.answered and each.status == "SUCCESS"]
+        )
+        self.is_lost = session.lost is not None and self.max_end == session.max_end
+        # A request that its handle's close ends can have been granted at the data master.
+        self.may_hold = operation.status in (None, "SUCCESS", "RANGE_NOT_LOCKED")
+        if not self.may_hold:
+            self.max_end = self.answered
+        self.needs_cause_from = self.waiting_until = self.blockers = None
+
+    def __repr__(self):
+        return f"{self.operation} min_end={self.min_end:.6f} max_end={self.max_end:.6f}"
+
+
+def iterate_concurrent_pairs(entries):
+    """Yields (earlier, later) by `sent`, for the entries whose [sent, max_end] intersect."""
+    active = []
+    for entry in sorted(entries, key=lambda each: each.sent):
+        active = [each for each in active if each.max_end >= entry.sent]
+        for earlier in active:
+            yield earlier, entry
+        active.append(entry)
+
+
+def check_exclusion(first, second, rule, report):
+    """Two conflicting grants must have an order in which one ends before the other begins."""
+    if not (first.is_granted and second.is_granted):
+        return
+    report.counts[f"{rule} pairs checked"] += 1
+    if first.min_end > second.answered and second.min_end > first.answered:
+        report.add_violation(rule, first, second)
+        return
+    for holder, successor in ((first, second), (second, first)):
+        if (
+            holder.is_lost and successor.min_end > holder.answered
+        ):  # The later grant proves the release.
+            holder.max_end = min(holder.max_end, successor.answered)
+
+
+def apply_cause(refused, cause):
+    if (
+        refused.needs_cause_from is not None
+        and cause.sent <= refused.answered
+        and cause.max_end >= refused.needs_cause_from
+    ):
+        refused.needs_cause_from = None
+
+
+def check_share_modes(operations, report):
+    entries = []
+    for operation in operations:
+        if (
+            operation.kind != "open"
+            or operation.is_directory
+            or operation.status
+            not in (
+                None,
+                "SUCCESS",
+                None if operation.target.startswith("office") else "SHARING_VIOLATION",
+            )
+        ):
+            continue
+        entry = Entry(operation, operation)
+        entry.access, entry.share = operation.access, operation.share
+        entries.append(entry)
+        if (
+            operation.disposition == "OVERWRITE"
+        ):  # The truncation counts as write access during the open.
+            entry = Entry(operation, operation)
+            entry.access, entry.share = operation.access | WRITE, operation.share
+            entry.min_end, entry.max_end, entry.is_lost = entry.sent, entry.answered, False
+            entries.append(entry)
+        if operation.status == "SHARING_VIOLATION":
+            entry.needs_cause_from = entry.sent
+    for first, second in iterate_concurrent_pairs(entries):
+        if (
+            first.access
+            and second.access
+            and first.operation is not second.operation
+            and (first.access & ~second.share or second.access & ~first.share)
+        ):
+            check_exclusion(first, second, "share_mode_conflict", report)
+            if first.may_hold:
+                apply_cause(second, first)
+            if second.may_hold:
+                apply_cause(first, second)
+    for entry in entries:
+        if entry.needs_cause_from is not None:
+            report.add_violation("refusal_without_cause", entry)
+    return entries
+
+
+def has_mode_conflict(requested, held):
+    """The rules of docs/file-semantics.md, for overlapping ranges. `held` is a lock."""
+    if requested.mode == "exclusive":
+        return True
+    if held.mode == "exclusive":
+        return requested.handle is not held.handle
+    return requested.mode == "write"
+
+
+def has_overlap(first, second):
+    return first.start < second.end and second.start < first.end
+
+
+def make_range_entries(operations):
+    entries, siblings = [], {}
+    for operation in operations:
+        if operation.kind in ("read", "write") and operation.status in (
+            "SUCCESS",
+            "FILE_LOCK_CONFLICT",
+        ):
+            entry = Entry(operation, operation.handle)
+            entry.mode, entry.start, entry.end = (
+                operation.kind,
+                operation.offset,
+                operation.offset + operation.length,
+            )
+            entry.min_end, entry.max_end, entry.may_hold, entry.is_lost = (
+                entry.sent,
+                entry.answered,
+                False,
+                False,
+            )
+            entry.needs_cause_from = None if entry.is_granted else entry.sent
+            entries.append(entry)
+        elif operation.kind == "lock":
+            group = []
+            for index, (offset, length, is_exclusive) in enumerate(operation.ranges):
+                entry = Entry(operation, operation.handle, operation.unlocks.get(index))
+                entry.mode, entry.start, entry.end = (
+                    "exclusive" if is_exclusive else "shared",
+                    offset,
+                    offset + length,
+                )
+                if operation.status == "LOCK_NOT_GRANTED":
+                    entry.needs_cause_from = min(
+                        entry.answered, entry.sent + operation.timeout * 0.9
+                    )
+                if (
+                    operation.timeout
+                ):  # The request is certainly waiting or granted until `waiting_until`.
+                    entry.waiting_until = (
+                        entry.min_end
+                        if entry.is_granted
+                        and not operation.cancel_sent
+                        and (entry.answered < entry.sent + operation.timeout)
+                        else min(
+                            entry.min_end,
+                            entry.sent + operation.timeout * 0.9,
+                            operation.cancel_sent or INFINITY,
+                        )
+                    )
+                    entry.blockers = []
+                group.append(entry)
+            if any(
+                has_overlap(*pair) and has_mode_conflict(pair[1], pair[0])
+                for pair in itertools.combinations(group, 2)
+            ):
+                group[0].needs_cause_from = None
+            siblings[operation] = group
+            entries += group
+    return entries, siblings
+
+
+def get_longest_gap(start, end, intervals):
+    """Returns the length of the longest part of [start, end] that no interval covers."""
+    longest = 0.0
+    for low, high in sorted(intervals):
+        longest, start = max(longest, min(low, end) - start), max(start, high)
+    return max(longest, end - start)
+
+
+def check_ranges(operations, faults, end_time, report):
+    entries, siblings = make_range_entries(operations)
+    overtakings = []
+    lock_modes = ("exclusive", "shared")
+    for first, second in iterate_concurrent_pairs(entries):
+        if (
+            not (first.start < second.end and second.start < first.end)
+            or first.operation is second.operation
+        ):
+            continue
+        are_locks = first.mode in lock_modes and second.mode in lock_modes
+        for requested, held in ((first, second), (second, first)):
+            if held.mode not in lock_modes:
+                continue
+            is_conflict = has_mode_conflict(requested, held)
+            is_queue_conflict = (
+                are_locks
+                and held.waiting_until is not None
+                and (is_conflict or has_mode_conflict(held, requested))
+            )
+            if is_conflict and held.may_hold or is_queue_conflict:
+                apply_cause(requested, held)
+            if requested.blockers is not None and (is_conflict or is_queue_conflict):
+                requested.blockers.append(held)
+            if (
+                is_conflict
+                and requested.is_granted
+                and held.is_granted
+                and not (are_locks and requested.handle is not held.handle)
+            ):
+                if held.answered < requested.sent and requested.answered < held.min_end:
+                    report.add_violation(
+                        "lock_conflict" if are_locks else "lock_not_enforced", held, requested
+                    )
+        if are_locks and first.handle is not second.handle and has_mode_conflict(second, first):
+            check_exclusion(first, second, "lock_conflict", report)
+            if first.waiting_until is not None and second.is_granted:
+                is_queued = (
+                    first.operation.queued is not None and first.operation.queued < second.sent
+                )
+                report.counts["waiter pairs checked"] += is_queued
+                if second.answered < first.waiting_until and (
+                    is_queued or first.sent + ORDER_MARGIN < second.sent
+                ):
+                    overtakings.append((first, second, is_queued))
+
+    for waiter, successor, is_queued in overtakings:
+        if any(
+            held.handle is successor.handle
+            and held.may_hold
+            and held.operation is not successor.operation
+            and held.sent < successor.answered
+            and held.max_end > successor.sent
+            for held in waiter.blockers
+        ):
+            report.counts["waiters overtaken by a handle that they wait for"] += 1
+        elif is_queued:
+            report.add_violation("waiter_overtaken", waiter, successor)
+        else:
+            report.notes.append(("overtaken_before_interim_answer", f"{waiter}\n    {successor}"))
+
+    suspensions = [(fault.start, fault.end) for fault in faults if fault.suspends_deadline]
+    for entry in entries:
+        group = siblings.get(entry.operation, [entry])
+        if entry is group[0] and all(each.needs_cause_from is not None for each in group):
+            report.add_violation("refusal_without_cause", entry)
+        if entry.blockers is None:
+            continue
+        operation = entry.operation
+        end = min(
+            operation.answered or min(operation.session.min_end, end_time), operation.session.death
+        )
+        if end - entry.sent > RELEASE_DEADLINE:
+            # A dead node's grant is no reason to wait, and neither is a waiter behind this one.
+            intervals = suspensions + [
+                (
+                    (
+                        held.sent
+                        if held.sent < (operation.queued or end) or not held.operation.timeout
+                        else held.answered if held.is_granted else INFINITY
+                    ),
+                    min(held.max_end, held.operation.session.death),
+                )
+                for held in entry.blockers
+            ]
+            intervals = [(low, high) for low, high in intervals if low < high]
+            if (gap := get_longest_gap(entry.sent, end, intervals)) > RELEASE_DEADLINE:
+                report.add_violation("late_answer", f"no live holder for {gap:.1f} s", entry)
+
+    # The role `holder` has the only lock that its file's waiters wait for.
+    for entry in entries:
+        session = entry.operation.session
+        if not (
+            entry.is_granted
+            and entry.is_lost
+            and session.fault
+            and session.name.startswith("holder")
+        ):
+            continue
+        successor = min(
+            (
+                each
+                for each in entries
+                if each.is_granted
+                and each.mode in lock_modes
+                and each.answered > entry.answered
+                and has_overlap(each, entry)
+            ),
+            key=lambda each: each.answered,
+            default=None,
+        )
+        if successor and successor.sent < session.death:
+            report.release_times.append(
+                (successor.answered - session.fault.start, session.fault.name)
+            )
+            if successor.answered > session.max_end:
+                report.add_violation(
+                    "late_release",
+                    f"after {successor.answered - session.death:.1f} s",
+                    entry,
+                    successor,
+                )
+
+
+def check_statuses(operations, faults, end_time, report):
+    suspensions = [(fault.start, fault.end) for fault in faults if fault.suspends_deadline]
+    for operation in operations:
+        kind, status, handle = operation.kind, operation.status, operation.handle
+        end = min(
+            operation.answered or min(operation.session.min_end, end_time), operation.session.death
+        )
+        if (
+            not operation.timeout
+            and end - operation.sent > RELEASE_DEADLINE
+            and get_longest_gap(operation.sent, end, suspensions) > RELEASE_DEADLINE
+        ):
+            report.add_violation("late_answer", operation)
+        if (
+            status == "LOCK_NOT_GRANTED"
+            and operation.answered - operation.sent < operation.timeout * 0.98 - 0.001
+        ):
+            if not operation.target.startswith(("ranges", "bursts")):  # There, LOCK-8 applies.
+                report.add_violation("early_timeout", operation)
+        if status in (None, "SUCCESS", "RETRY") or status in EXPECTED_FAILURES.get(kind, ()):
+            continue
+        if (operation.target or "").startswith("office"):
+            continue
+        releases = [
+            each
+            for each in (handle and handle.close, operation.session.logoff)
+            if each and each is not operation
+        ]
+        is_closing = any(each.sent < operation.answered for each in releases)
+        has_variable_name = kind == "open" and operation.path not in (
+            operation.target,
+            f"{operation.target}.link",
+        )
+        is_marker = kind == "open" and operation.target.startswith("markers")
+        if not (
+            status == "CANCELLED"
+            and operation.cancel_sent
+            or is_closing
+            and (status == "FILE_CLOSED" or kind == "lock" and status == "RANGE_NOT_LOCKED")
+            or (has_variable_name or is_marker)
+            and status in ("NAME_NOT_FOUND", "PATH_NOT_FOUND")
+            or status == "DELETE_PENDING"
+            and (is_marker or kind == "open" and operation.path.endswith(".temporary"))
+            or status == "NAME_COLLISION"
+            and operation.disposition == "CREATE"
+            or status == "ACCESS_DENIED"
+            and kind == "rename"
+            and handle.is_directory
+            or (operation.target or "").startswith("bursts")
+            and (kind, status) in (("unlock", "RANGE_NOT_LOCKED"), ("rename", "PATH_NOT_FOUND"))
+        ):
+            report.add_violation("unexpected_status", operation)
+
+
+def check_registers(operations, report):
+    """Replays the critical sections of each register in the order of their grants."""
+    registers = collections.defaultdict(lambda: collections.defaultdict(list))
+    for operation in operations:
+        if operation.section:
+            registers[getattr(operation, "offset", 0)][operation.section].append(operation)
+    for sections in registers.values():
+        allowed_values, unconfirmed_values, last_write = None, set(), None
+        for grant in sorted(sections, key=lambda each: each.answered):
+            if not any(
+                each.kind == "read" and each.status in ("SUCCESS", "END_OF_FILE")
+                for each in sections[grant]
+            ):
+                continue
+            for operation in sections[grant]:
+                if operation.kind == "read" and operation.status in ("SUCCESS", "END_OF_FILE"):
+                    value = operation.value or b""
+                    report.counts["register reads checked"] += 1
+                    if allowed_values is not None and value not in allowed_values:
+                        rule = "late_write" if value in unconfirmed_values else "written_data_lost"
+                        report.add_violation(
+                            rule, f"expected one of {allowed_values}", last_write, operation
+                        )
+                    allowed_values = {value}
+                elif operation.kind != "read" and operation.status == "SUCCESS":
+                    allowed_values, last_write = {operation.value}, operation
+                elif operation.kind != "read" and operation.status is None:
+                    allowed_values = allowed_values and allowed_values | {operation.value}
+                    unconfirmed_values.add(operation.value)
+                    report.counts["unanswered writes under a grant"] += 1
+
+
+def check_transactions(operations, report):
+    """Each value is `COUNT WRITER`, and each commit increments COUNT by compare-and-swap."""
+    commits = {each.value: each for each in operations if each.kind == "commit"}
+    observations = [
+        each for each in operations if each.kind in ("get", "commit") and each.status == "SUCCESS"
+    ]
+    observations.sort(key=lambda each: each.answered)
+    counts = [int(each.value.split()[0]) if each.value else 0 for each in observations]
+    answer_times = [each.answered for each in observations]
+    highest_counts = [0, *itertools.accumulate(counts, max)]
+    values_by_count = {}
+    for operation, count in zip(observations, counts):
+        minimum = highest_counts[bisect.bisect_left(answer_times, operation.sent)] + (
+            operation.kind == "commit"
+        )
+        if count < minimum:
+            report.add_violation("commit_not_visible", f"expected count >= {minimum}", operation)
+        commit = commits.get(operation.value)
+        if operation.value and (
+            values_by_count.setdefault(count, operation.value) != operation.value
+            or not commit
+            or commit.status not in (None, "SUCCESS")
+            or commit.sent > operation.answered
+        ):
+            report.add_violation("transaction_order", values_by_count[count], commit, operation)
+
+
+def find_covering_entry(entries, maximum_ends, answer_times, operation):
+    """Returns a grant that was certainly held during all of `operation`."""
+    index = bisect.bisect_left(answer_times, operation.sent)
+    if index and maximum_ends[index - 1] > operation.answered:
+        return next(each for each in reversed(entries[:index]) if each.min_end > operation.answered)
+    return None
+
+
+def check_names(target, operations, open_entries, report):
+    granted = sorted(
+        (each for each in open_entries if each.is_granted), key=lambda each: each.answered
+    )
+    lookup = (
+        granted,
+        list(itertools.accumulate((each.min_end for each in granted), max)),
+        [each.answered for each in granted],
+    )
+    if target.startswith("directories"):
+        for operation in operations:
+            if (
+                operation.kind == "rename"
+                and operation.status == "SUCCESS"
+                and operation.path != operation.handle.path
+            ):
+                report.counts["directory renames checked"] += 1
+                if entry := find_covering_entry(*lookup, operation):
+                    # Another handle's rename can have given the directory this name already.
+                    if not entry.operation.path.startswith(operation.path):
+                        report.add_violation("directory_renamed_above_handle", entry, operation)
+    if not target.startswith("markers"):
+        return
+    opens = sorted((each for each in operations if each.kind == "open"), key=lambda each: each.sent)
+    for operation in opens:
+        if (
+            operation.status == "NAME_NOT_FOUND"
+            or operation.status == "SUCCESS"
+            and operation.was_created
+        ):
+            if entry := find_covering_entry(*lookup, operation):
+                report.add_violation("open_file_deleted", entry, operation)
+    # After a delete-on-close handle is closed, the name cannot be opened until it is created again.
+    # If the nodes of the remaining handles die, the file remains, which docs/file-semantics.md
+    # allows.
+    deletions = sorted(
+        (
+            each.close
+            for each in opens
+            if each.delete_on_close and each.close and each.close.status == "SUCCESS"
+        ),
+        key=lambda each: each.answered,
+    )
+    deletion_times = [each.answered for each in deletions]
+    explanations = sorted(
+        [
+            (each.sent, each.answered)
+            for each in opens
+            if each.status == "SUCCESS" and each.was_created
+        ]
+        + [
+            (each.sent, each.operation.session.max_end)
+            for each in open_entries
+            if each.is_lost and each.may_hold
+        ]
+    )
+    explanation_starts = [start for start, _ in explanations]
+    explanation_ends = [0, *itertools.accumulate((end for _, end in explanations), max)]
+    for operation in opens:
+        index = bisect.bisect_left(deletion_times, operation.sent)
+        if operation.status == "SUCCESS" and not operation.was_created and index:
+            report.counts["opens after a deletion checked"] += 1
+            if (
+                explanation_ends[bisect.bisect_left(explanation_starts, operation.answered)]
+                < deletions[index - 1].sent
+            ):
+                report.add_violation("deleted_file_opened", deletions[index - 1], operation)
+
+
+def check_target(target, operations, faults, end_time):
+    """Requires `bound_sessions`."""
+    report = Report()
+    check_statuses(operations, faults, end_time, report)
+    office_checker.check_tokens(operations, report)
+    if target and target.startswith("office"):
+        office_checker.check_target(target, operations, report)
+        if target.startswith("office/leased"):
+            check_share_modes(operations, report)
+    elif target is not None:
+        open_entries = check_share_modes(operations, report)
+        check_ranges(operations, faults, end_time, report)
+        check_registers(operations, report)
+        check_transactions(operations, report)
+        check_names(target, operations, open_entries, report)
+    return report

@@ -11,3 +11,7 @@ of death, and so becomes the master. The slow node stays a member, because its c
 
 **Test.** `test_master_with_slow_storage_does_not_delay_a_release`,
 `MasterFailureTest.AnotherMemberReplacesAMasterThatCannotAppend`.
+
+**A bug of this fix.** A member can now become the master twice, and then repeated an old coherence challenge for a
+joiner's new proof, so that joiner refused to serve (1 of 3,000 simulator seeds). A change of the master now resets the
+challenges. Only the simulator covers this.

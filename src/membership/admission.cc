@@ -38,6 +38,15 @@ void Admission::HandleView(const cluster_log::View& previous_view) {
   for (const Member member : view.members) {
     if (!previous_view.HasMember(member)) RemovePendingJoin(member.id);
   }
+  // A joiner prepares its proof anew for a member that becomes the master again.
+  if (view.recovery_master != previous_view.recovery_master) {
+    for (auto& [id, join] : pending_joins_) {
+      join.challenge_state = ChallengeState::kNone;
+      if (const auto file = std::exchange(join.challenge_file, std::nullopt)) {
+        context_.CloseFile(*file);
+      }
+    }
+  }
   // Readiness refers to the members of one view.
   for (auto& [id, join] : pending_joins_) join.ready_time.reset();
 }
@@ -73,7 +82,10 @@ void Admission::HandleRequest(Member sender, const proto::MembershipMessage& mes
     join.ready_time = join.request_time;
   }
 
-  if (Incarnation{request.challenger_incarnation()} != context_.self.incarnation) return;
+  if (Incarnation{request.challenger_incarnation()} != context_.self.incarnation ||
+      Generation{message.generation()} != context_.GetView().generation || !context_.IsMaster()) {
+    return;
+  }
   if (join.challenge_state == ChallengeState::kWritten) {
     SendChallenge(sender);
   } else if (join.challenge_state == ChallengeState::kNone) {

@@ -295,12 +295,15 @@ Task<Result<ReservedEnd>> ReserveEnd(Context& context, const CachedDescriptor& e
                                      std::uint64_t length) {
   records::HandleClaim& claim = *entry.handle.claim;
   auto size = co_await ReadSize(context, entry);
-  while (size) {
-    // Reserving all that follows stops every extending write, so the second size is final. If a
-    // lock lies beyond the append, only the append's own range can be reserved, and a write that
-    // has completed between the two ReadSize calls makes that range the wrong one.
-    auto reserved = co_await context.locks.ReserveRange(
-        claim, {{*size, kMaxOffset - *size}, RangeMode::kAppend});
+  for (bool has_raced = false; size; has_raced = true) {
+    // A write that completes between the two ReadSize calls makes the append's own range the wrong
+    // one. Reserving all that follows stops every extending write, so the second size is final. But
+    // that is refused if a lock lies beyond the append, and waits if a silent node may have one.
+    Result<records::ScopedLock> reserved = Fail(Status::kFileLockConflict);
+    if (has_raced) {
+      reserved = co_await context.locks.ReserveRange(
+          claim, {{*size, kMaxOffset - *size}, RangeMode::kAppend});
+    }
     const bool is_rest_reserved = reserved.has_value();
     if (!is_rest_reserved) {
       reserved = co_await context.locks.ReserveRange(claim, {{*size, length}, RangeMode::kAppend});

@@ -85,6 +85,17 @@ def test_lock_that_was_released_10_s_before_the_silence_delays_nothing(
             other.lock(0, 1)
 
 
+def test_append_does_not_wait_for_a_silent_nodes_lock_beyond_it(
+        unfenceable_cluster, connect, files, executor, silence_node):
+    session = connect(unfenceable_cluster, 1)
+    appenders = [open_file(session, f"file{index}", "a") for index in range(FILE_COUNT)]
+    for _, _, silent in files:
+        silent.lock(0x7FFFFF00, 1)
+    silence_node()
+    assert count_unfinished_calls(executor, [(file.write, 0, b"data") for file in appenders]) == 0
+    assert {reader.read(0, 10) for reader, _, _ in files} == {b"data"}
+
+
 def test_waiter_times_out_while_the_holders_node_is_silent(
         unfenceable_cluster, connect, files, silence_node):
     observer = connect(unfenceable_cluster, 1)
@@ -103,6 +114,32 @@ def test_waiter_times_out_while_the_holders_node_is_silent(
     for waiter in waiters:
         with pytest.raises(godwit.LockNotGranted):
             waiter.result()
+
+
+def test_refusal_by_a_live_holder_does_not_wait_for_a_silent_node(files, silence_node):
+    for holder, _, silent in files:
+        silent.lock(0, 1)
+        silent.unlock(0, 1)
+        holder.lock(0, 1)
+    silence_node()
+    attempts = [other.lock_async(0, 1, timeout=0) for _, other, _ in files]
+    wait_until(lambda: all(attempt.done() for attempt in attempts), 10, "the refusals")
+    for attempt in attempts:
+        with pytest.raises(godwit.LockNotGranted):
+            attempt.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a request that waits for a silent node's bound cannot time out")
+def test_request_times_out_while_it_waits_for_a_bound(files, silence_node):
+    for _, _, silent in files:
+        silent.lock(0, 1)
+    try:
+        silence_node()
+    except AssertionError as error:
+        raise RuntimeError("the node was not evicted") from error
+    waiters = [other.lock_async(0, 1, timeout=0.1) for _, other, _ in files]
+    wait_until(lambda: all(waiter.done() for waiter in waiters), 3, "the timeouts")
 
 
 def test_handed_off_lock_keeps_its_order_among_waiters_in_a_takeover(start_cluster, connect):

@@ -7,7 +7,8 @@ that two clients use has none. So exactly the locks that mattered were released.
 
 **Fix, in part.** The locked handles that can reconnect pass to a session without a client. That moves by the ordinary
 handover, so no lock is released at any moment, and it moves again to the node at which the client reconnects. It ends
-after 14 s.
+after 14 s. That sufficed for SIGTERM, but after a forced drain Linux reconnected before the address had moved, and repeated
+its refused logon on that connection. Such a logon now resets the connection.
 
 **Still open.** A handle that is not durable cannot reconnect, so keeping its lock would only delay the loss. That needs
 a migration of SMB connections, which was not attempted. A handle with write caching is still closed by another client's

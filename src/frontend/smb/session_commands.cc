@@ -5,8 +5,9 @@
 namespace godwit::frontend::smb {
 namespace {
 
-// An SMB client need not repeat a logon, so it waits for a node that is about to serve. If the
-// address moves away meanwhile, the connection is reset, and the client reconnects.
+// An SMB client need not repeat a logon, so it waits for a node that is about to serve. After that
+// the connection is reset: its address can have moved, and Linux would repeat a refused logon on
+// it.
 Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& connection,
                                                          std::uint64_t session_id,
                                                          const sessions::User& user) {
@@ -19,7 +20,10 @@ Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& conne
     auto core = server.sessions.CreateSession(user, connection.GetAttachment(),
                                               sessions::SessionId{session_id});
     if (core != Fail(Status::kRetry)) co_return core;
-    if (scheduler.GetTime() >= deadline) co_return Fail(Status::kRequestNotAccepted);
+    if (scheduler.GetTime() >= deadline) {
+      connection.GetAttachment().link->HandleDetached();
+      break;
+    }
     co_await SleepFor(scheduler, kPollInterval);
   }
   co_return Fail(Status::kSessionLost);

@@ -9,6 +9,7 @@ import pytest
 import godwit
 from smb.leasing_client import LeasingClient
 from smb.raw_client import HEADER, UNLOCK, Status
+from smb.samba_programs import get_credentials
 
 RANGE = (0, 10)
 
@@ -83,6 +84,14 @@ def test_lock_ends_if_only_another_user_reconnects(
     waiter.result()
     status = connect_leasing(fresh_cluster, 0).reconnect_handle("file", handle).status
     assert status == Status.OBJECT_NAME_NOT_FOUND
+
+
+def test_logon_at_a_drained_node_ends_its_connection(fresh_cluster, connect_socket):
+    """Its client then connects to the address's new holder, in time for its retained handles."""
+    client = connect_socket(fresh_cluster, 1, LeasingClient)
+    drain_node(fresh_cluster)
+    with pytest.raises(ConnectionError):
+        client.log_on(*get_credentials(fresh_cluster))
 
 
 @contextlib.contextmanager

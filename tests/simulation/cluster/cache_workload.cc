@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 
+#include "sessions/durable/retained_handles.h"
 #include "simulation/cluster/caching_client.h"
 #include "simulation/cluster/workload.h"
 
@@ -24,6 +25,10 @@ class CacheWorkload final : public Workload {
   }
 
   Task<> CheckFinalState(ClientSession& session) override {
+    // A retained handle's timeout does not run while its client could not reconnect.
+    if (cluster_.SumCounters().contains("durable.retained")) {
+      co_await SleepFor(session.GetScheduler(), sessions::RetainedHandles::kRetentionTimeout);
+    }
     std::vector<OpenArguments> files;
     files.reserve(models_.size());
     for (const CacheModel& model : models_) files.push_back({.path = model.GetPath()});

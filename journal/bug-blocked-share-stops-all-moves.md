@@ -11,6 +11,9 @@ also trees without a handle. One failure refused the session, and one blocked ca
 session is quiesced, with a timeout and one storage job per root. Only the sessions with such a handle stay. After
 15 s a forced drain closes just those handles, and moves the session.
 
+The first version also closed sessions for an outdated refusal, during a stall of all storage, which the simulator found.
+Now only a new refusal closes anything, and a stop waits until its timeout for a session that has no other handle.
+
 **Cost.** A move opens each root once more. A forced drain waits 15 s for a share that no node can open.
 
 **Tests.** `test_blocked_share_keeps_only_its_own_handles_from_moving` and

@@ -25,6 +25,14 @@ constexpr Duration kMaxFailbackDelay = 500ms;
 constexpr Duration kForcedCloseDelay = 15s;
 constexpr std::size_t kMinRefusalCount = 3;
 
+// Returns the ID of the transfer in which the latest of `refusals` occurred, or zero.
+std::uint64_t GetLatestTransferId(const Refusals* refusals) {
+  std::uint64_t id = 0;
+  if (refusals == nullptr) return id;
+  for (const auto& [node, refusal] : *refusals) id = std::max(id, refusal.transfer_id);
+  return id;
+}
+
 }  // namespace
 
 HandoverService::HandoverService(Dependencies dependencies, ClientAddresses client_addresses)
@@ -268,6 +276,13 @@ NodeId HandoverService::AvoidRefusingNodes(const Session& session, NodeId prefer
 }
 
 Task<bool> HandoverService::ExecuteMoves(Moves moves) {
+  std::vector<std::pair<SessionPointer, std::uint64_t>> previous_refusal_ids;
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) {
+      previous_refusal_ids.emplace_back(session,
+                                        GetLatestTransferId(source_.FindRefusals(*session)));
+    }
+  }
   for (const SessionPointer& session : co_await source_.MoveSessions(moves)) {
     context_.logger.warn("cannot hand over the session of user={:?} client={}: it is too large",
                          session->GetUser().name, session->GetAttachment().client_address);
@@ -275,8 +290,10 @@ Task<bool> HandoverService::ExecuteMoves(Moves moves) {
   }
   if (IsForced() && force_start_time_ &&
       context_.scheduler.GetTime() >= *force_start_time_ + kForcedCloseDelay) {
-    for (const auto& [destination, sessions] : moves) {
-      for (const SessionPointer& session : sessions) CloseRefusedHandles(session);
+    for (const auto& [session, previous_id] : previous_refusal_ids) {
+      // The cause of an earlier refusal can have ended.
+      if (GetLatestTransferId(source_.FindRefusals(*session)) > previous_id)
+        CloseRefusedHandles(session);
     }
   }
   co_return std::ranges::all_of(moves, [](const auto& entry) {
@@ -307,7 +324,11 @@ void HandoverService::CloseRefusedHandles(const SessionPointer& session) {
   });
   if (handle_ids.empty()) return;
   // A client learns of its session's end at once, but of a handle's only at its next use.
-  if (handle_ids.size() == session->GetHandleCount()) return tasks_.Spawn(CloseSession(session));
+  if (handle_ids.size() == session->GetHandleCount()) {
+    // The volume can still return before a stop's timeout, which ends the session anyway.
+    if (!is_stopping_) tasks_.Spawn(CloseSession(session));
+    return;
+  }
   context_.logger.warn("closing handles that cannot be handed over: user={:?} client={} count={}",
                        session->GetUser().name, session->GetAttachment().client_address,
                        handle_ids.size());

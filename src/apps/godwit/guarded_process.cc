@@ -16,6 +16,13 @@ namespace {
 constexpr Duration kRenewalInterval = 100ms;
 constexpr Duration kTerminationTime = 300ms;
 
+// The command has inherited that disposition, as under nohup, so the signal does not interrupt it.
+bool IsSignalIgnored(int signal_number) {
+  struct sigaction action{};
+  sigaction(signal_number, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
+}
+
 }  // namespace
 
 GuardedProcess::GuardedProcess(const client::File& file)
@@ -112,11 +119,9 @@ void GuardedProcess::SetDeadline(Time lease_end_time) {
 void GuardedProcess::HandleSessionEvent(client::SessionEvent event) {
   switch (event) {
     case client::SessionEvent::kDisconnected:
-      is_stopped_ = true;
-      return SignalProcesses(SIGSTOP);
+      return StopProcesses();
     case client::SessionEvent::kResumed:
-      is_stopped_ = false;
-      return SignalProcesses(SIGCONT);
+      return ContinueProcesses();
     case client::SessionEvent::kLost:
       return TerminateProcesses(SIGKILL);
   }
@@ -136,10 +141,13 @@ void GuardedProcess::HandleSignal(int signal_number) {
     has_launcher_answered_ = !is_running_;
     if (!IsLauncherAlive()) TerminateProcesses(SIGKILL);
   } else if (group_) {
-    forwarded_signal_ = signal_number;
     killpg(*group_, signal_number);
+    if (IsSignalIgnored(signal_number)) return;
+    forwarded_signal_ = signal_number;
+    if (!is_stopped_) killpg(*group_, SIGCONT);
   } else {
     SignalProcesses(signal_number);
+    ContinueSignaledProcesses();
   }
 }
 
@@ -157,13 +165,14 @@ void GuardedProcess::ReapChildren() {
   if (group_) return;
   const bool is_interrupted = is_terminated_ || forwarded_signal_ || WIFSIGNALED(wait_status_);
   if (pid < 0 || !is_interrupted) {
-    if (is_stopped_) SignalProcesses(SIGCONT);
+    ContinueProcesses();
     is_running_ = false;
     state_change_.NotifyAll();
   } else if (is_terminated_) {
     SignalProcesses(SIGKILL);
   } else if (group) {
     SignalDescendants(SIGTERM, forwarded_signal_ == SIGTERM ? group : std::nullopt);
+    ContinueSignaledProcesses();
   }
 }
 
@@ -172,6 +181,24 @@ void GuardedProcess::SignalProcesses(int signal_number) {
   if (!is_running_) return;
   if (group_) killpg(*group_, signal_number);
   SignalDescendants(signal_number, group_);
+}
+
+void GuardedProcess::StopProcesses() {
+  if (!is_running_ || std::exchange(is_stopped_, true)) return;
+  if (group_) killpg(*group_, SIGSTOP);
+  already_stopped_ids_ = StopDescendants(group_);
+}
+
+void GuardedProcess::ContinueProcesses() {
+  if (!is_running_ || !std::exchange(is_stopped_, false)) return;
+  ContinueDescendants(already_stopped_ids_);
+  if (group_) killpg(*group_, SIGCONT);
+}
+
+// A stopped process acts on a signal only when it continues.
+void GuardedProcess::ContinueSignaledProcesses() {
+  already_stopped_ids_.clear();
+  if (is_running_ && !is_stopped_) ContinueDescendants();
 }
 
 void GuardedProcess::TerminateProcesses(int signal_number) {

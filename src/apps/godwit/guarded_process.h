@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,9 @@ class GuardedProcess final : private platform::EventLoop::Watcher {
   void HandleSignal(int signal_number);
   void ReapChildren();
   void SignalProcesses(int signal_number);
+  void StopProcesses();
+  void ContinueProcesses();
+  void ContinueSignaledProcesses();
   void TerminateProcesses(int signal_number);
   bool IsLauncherAlive() const { return getppid() == launcher_; }
 
@@ -53,6 +57,8 @@ class GuardedProcess final : private platform::EventLoop::Watcher {
   std::optional<pid_t> group_;  // Until its leader is reaped, so the ID is never a reused one.
   int wait_status_ = 0;
   std::optional<int> forwarded_signal_;  // The latest.
+  // At the latest stop. A nested `godwit lock` may have stopped them, so a resume leaves them so.
+  std::set<pid_t> already_stopped_ids_;
   bool is_running_ = false;
   bool is_stopped_ = false;
   bool is_terminated_ = false;

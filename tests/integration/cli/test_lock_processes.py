@@ -159,3 +159,74 @@ def test_command_gets_the_terminal_and_returns_it(cluster, remote_directory, exi
             output += terminal.read(100)
     terminal.write(b"second\n")
     assert shell.wait(30) == 0
+
+
+@pytest.fixture
+def start_proxied_command(cluster, remote_directory, start_cli, exit_stack, tmp_path):
+    """A function (*command) that returns `godwit lock` and the proxy of its connection."""
+    host, port = get_node_address(cluster, 0)
+    proxy = TcpProxy((host, port))
+    exit_stack.callback(proxy.close)
+    config_path = cluster.directory / f"proxied_{proxy.port}.toml"
+    config_path.write_text(cluster.config_path.read_text().replace(
+        f"{host}:{port}", f"127.0.0.1:{proxy.port}"))
+    return lambda *command: (
+        start_cli(config_path, "--node", 0, "lock", f"{remote_directory}/lock", "--", *command),
+        proxy)
+
+
+def reset_and_await_resume(proxy):
+    relay_count = len(proxy.relays)
+    proxy.reset_connections()
+    wait_until(lambda: len(proxy.relays) > relay_count)
+    time.sleep(0.5)
+
+
+def test_shell_with_job_control_sees_no_stop(start_proxied_command):
+    process, proxy = start_proxied_command(
+        "bash", "-c", "set -m; sh -c 'echo started; cat; echo first'; echo second")
+    assert process.stdout.readline() == b"started\n"
+    for _ in range(3):
+        reset_and_await_resume(proxy)
+    assert process.communicate(timeout=30)[0].split() == [b"first", b"second"]
+
+
+def test_resume_continues_no_process_that_another_has_stopped(start_proxied_command):
+    process, proxy = start_proxied_command(*SHELL, "setsid", *WORKER)
+    worker_pid = int(process.stdout.readline())
+    os.kill(worker_pid, signal.SIGSTOP)
+    wait_until(lambda: get_process_state(worker_pid) == "T")
+    reset_and_await_resume(proxy)
+    assert get_process_state(worker_pid) == "T"
+
+
+@pytest.mark.parametrize("prefix", [[], SHELL, [*SHELL, "setsid"]])
+def test_termination_ends_stopped_process(cluster, remote_directory, start_worker, prefix):
+    process, worker_pid = start_worker(cluster.config_path, f"{remote_directory}/lock", *prefix)
+    os.kill(worker_pid, signal.SIGSTOP)
+    wait_until(lambda: get_process_state(worker_pid) == "T")
+    process.terminate()
+    assert process.wait(15) == 128 + signal.SIGTERM
+    assert has_ended(worker_pid)
+
+
+def test_ignored_signal_is_no_interruption(cluster, remote_directory, exit_stack):
+    process = exit_stack.enter_context(subprocess.Popen(
+        ["nohup", get_program_path("godwit"), "--config", cluster.config_path, "lock",
+         f"{remote_directory}/lock", "--", "sh", "-c", "sleep 60 & echo $! $PPID; cat"],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    worker_pid, guard_pid = map(int, process.stdout.readline().split())
+    os.kill(guard_pid, signal.SIGHUP)
+    process.stdin.close()
+    assert process.wait(15) == 0
+    assert not has_ended(worker_pid)
+    os.kill(worker_pid, signal.SIGKILL)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="unshare needs root")
+def test_descendants_end_in_pid_namespace_with_outer_proc(cluster, remote_directory):
+    result = subprocess.run(
+        ["unshare", "--pid", "--fork", "--kill-child", *SHELL, get_program_path("godwit"),
+         "--config", cluster.config_path, "lock", f"{remote_directory}/lock", "--", "sh", "-c",
+         "setsid sh -c 'kill $PPID; exec sleep 60' & wait"], timeout=15)
+    assert result.returncode == 128 + signal.SIGTERM

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "base/parse_integer.h"
 #include "platform/runtime/signals.h"
 
 namespace godwit::cli {
@@ -35,6 +36,32 @@ CommandResult WriteBytes(int descriptor, std::string_view data, const std::strin
 bool IsStream(const std::filesystem::path& path) {
   std::error_code ignored_error;
   return is_other(status(path, ignored_error));
+}
+
+std::optional<std::filesystem::path> FindDescriptorLink(std::filesystem::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  for (int count = 0; count < kMaxLinkCount && is_symlink(path, error); ++count) {
+    const std::filesystem::path directory = canonical(absolute(path, error).parent_path(), error);
+    if (directory.native().starts_with("/proc/") && directory.filename() == "fd")
+      return directory / path.filename();
+    path = directory / read_symlink(path, error);
+  }
+  return std::nullopt;
+}
+
+platform::UniqueDescriptor OpenOutputStream(const std::filesystem::path& path) {
+  const auto link = FindDescriptorLink(path);
+  if (!link) return platform::UniqueDescriptor(open(path.c_str(), O_WRONLY));
+  std::error_code ignored_error;
+  const auto own_directory = std::filesystem::canonical("/proc/self", ignored_error) / "";
+  const auto number = ParseInteger<unsigned>(link->filename().string());
+  // Only an inherited descriptor lacks FD_CLOEXEC. Its duplicate shares its offset.
+  if (number && link->native().starts_with(own_directory.native()) &&
+      fcntl(static_cast<int>(*number), F_GETFD) == 0) {
+    return platform::UniqueDescriptor(dup(static_cast<int>(*number)));
+  }
+  return platform::UniqueDescriptor(open(path.c_str(), O_WRONLY | O_APPEND));
 }
 
 Result<FileReplacement, Error> FileReplacement::Create(const std::filesystem::path& path,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,13 @@ CommandResult WriteBytes(int descriptor, std::string_view data, const std::strin
 
 // Returns true for a pipe, a socket or a device, and false if `path` cannot be examined.
 bool IsStream(const std::filesystem::path& path);
+
+// Returns the link in a process's /proc/PID/fd to which `path` leads, as /dev/stdout does.
+std::optional<std::filesystem::path> FindDescriptorLink(std::filesystem::path path);
+
+// Opens a pipe, a device, or a descriptor link, whose file keeps its content. Sets errno if it
+// fails.
+platform::UniqueDescriptor OpenOutputStream(const std::filesystem::path& path);
 
 // New contents for a local path. They are written to a temporary file beside it, which Commit syncs
 // and renames, and which the destructor otherwise deletes. A symbolic link is followed.

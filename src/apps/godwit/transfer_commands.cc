@@ -30,8 +30,8 @@ CommandTask DownloadToStream(const client::File& file, const std::string& path,
   platform::ThreadPoolStorage worker(file.GetSession().GetLoop(), nullptr);
   UniqueDescriptor stream;
   const auto opened = co_await worker.Run([&](FileSystem& /*file_system*/) -> CommandResult {
-    stream = UniqueDescriptor(path == kStandardStream ? dup(STDOUT_FILENO)
-                                                      : open(path.c_str(), O_WRONLY));
+    stream =
+        path == kStandardStream ? UniqueDescriptor(dup(STDOUT_FILENO)) : OpenOutputStream(path);
     if (!stream.IsOpen()) return FailSystemCall("open", path);
     return {};
   });
@@ -59,7 +59,7 @@ mode_t GetReplacementMode(const std::filesystem::path& path) {
 // Reads to the end of the file, because another node's cached size can be outdated.
 CommandTask DownloadToPath(const client::File& file, std::filesystem::path path) {
   ProgressLine progress(file.GetOpenResponse().info().size());
-  if (path == kStandardStream || IsStream(path)) {
+  if (path == kStandardStream || IsStream(path) || FindDescriptorLink(path)) {
     co_return co_await DownloadToStream(file, path, progress);
   }
   auto output = FileReplacement::CreateWithSignalCleanup(path, GetReplacementMode(path));
@@ -73,9 +73,7 @@ CommandTask DownloadToPath(const client::File& file, std::filesystem::path path)
 
 CommandTask RunGet(Context& context, const TransferArguments& arguments) {
   const RemotePath source = RemotePath::Parse(arguments.source);
-  // Following that link would replace the file to which standard output is redirected.
-  std::filesystem::path destination =
-      arguments.destination == "/dev/stdout" ? kStandardStream : arguments.destination;
+  std::filesystem::path destination = arguments.destination;
   if (std::error_code ignored_error; is_directory(destination, ignored_error))
     destination /= source.path.empty() ? source.share : source.GetFileName();
   if (arguments.is_recursive) {
@@ -139,13 +137,13 @@ CommandTask UploadToPath(client::Session& session, int input, const std::string&
        .share_access = proto::SHARE_ACCESS_NONE,
        .disposition = proto::OpenRequest::CREATE,
        .temporary = true});
-  if (!file) co_return Fail(file.error());
-  CommandResult result = co_await UploadContents(input, input_name, *file);
+  CommandResult result = file.map([](const client::File& /*file*/) {});
+  if (result) result = co_await UploadContents(input, input_name, *file);
   if (result) result = co_await file->Flush();
   if (result) result = co_await file->Publish(destination.path);
   if (result) co_return co_await file->Close();
-  // By name, because a rename that reports a storage error may have taken effect.
-  std::ignore = co_await file->Close();
+  if (file) std::ignore = co_await file->Close();
+  // By name, because a creation or a rename that reports a storage error may have taken effect.
   std::ignore = co_await destination.GetShare(session).Remove(destination.GetSibling(name).path);
   co_return result;
 }

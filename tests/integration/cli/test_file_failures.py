@@ -147,3 +147,26 @@ def test_get_appends_to_redirected_standard_output(cluster, remote_directory, st
         subprocess.run([get_program_path("godwit"), "--config", cluster.config_path, "get",
                         f"{remote_directory}/file", "/dev/stdout"], stdout=log, check=True)
     assert (tmp_path / "log").read_text() == "old new"
+
+
+@pytest.mark.parametrize("destination", [
+    "/dev/fd/1", "/proc/self/fd/1", "/dev/stderr", "link", "/proc/{pid}/fd/{descriptor}"])
+def test_get_appends_to_redirected_descriptor(cluster, remote_directory, tmp_path, destination):
+    cluster.run_cli("put", "-", f"{remote_directory}/file", input="new\n")
+    (tmp_path / "link").symlink_to("/dev/stdout")
+    (tmp_path / "log").write_text("before\n")
+    with (tmp_path / "log").open("a") as log:
+        subprocess.run(
+            [get_program_path("godwit"), "--config", cluster.config_path, "get",
+             f"{remote_directory}/file",
+             destination.format(pid=os.getpid(), descriptor=log.fileno())],
+            stdout=log, stderr=log, cwd=tmp_path, check=True)
+        log.write("after\n")
+    assert (tmp_path / "log").read_text() == "before\nnew\nafter\n"
+
+
+def test_failed_open_of_put_leaves_no_temporary_file(start_slow_cluster):
+    cluster, storage = start_slow_cluster(1)
+    with storage.add_rule("getattr", path="data/.godwit-*", error=errno.EIO, max_count=1):
+        assert cluster.run_cli("put", "-", "data/file", input="new", check=False).returncode == 1
+    assert not list(cluster.share_directory.glob(".godwit-*"))

@@ -39,16 +39,24 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
   for (auto& [destination, sessions] : moves) {
     std::erase_if(sessions, [](const SessionPointer& session) { return session->HasEnded(); });
   }
-  co_await QuiesceSessions(moves);
-  for (auto& [destination, sessions] : moves) {
-    LimitTransferSize(sessions);
-    if (!context_.view.HasNode(destination)) {
-      ContinueSessions(sessions);
-    } else if (!sessions.empty()) {
-      CopySessions(destination, std::move(sessions));
-    }
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) context_.transfer.SetQuiesced(*session, true);
   }
-  co_await WaitForDecisions();
+  context_.counters.Increment("handover.quiesced");
+
+  // A busy session stays quiesced while the idle ones move, or it would start another slow request.
+  const int doubling_count = std::min(GetMinFailureCount(moves), kMaxDoublingCount);
+  const Time deadline = context_.scheduler.GetTime() + kFirstQuiesceTimeout * (1 << doubling_count);
+  while (true) {
+    co_await TransferSessions(
+        co_await TakeIdleSessions(moves, deadline, /*should_interrupt=*/doubling_count > 0));
+    if (moves.empty() || context_.scheduler.GetTime() >= deadline) break;
+    ++transfer_id_;
+  }
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) ++failure_counts_[session->GetId()];
+    ContinueSessions(sessions);
+  }
   for (const SessionPointer& session : oversized_sessions_) ++failure_counts_[session->GetId()];
   co_return std::exchange(oversized_sessions_, {});
 }
@@ -112,31 +120,36 @@ void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
   refusals[destination] = {transfer_id_, std::move(roots)};
 }
 
-Task<> Source::QuiesceSessions(Moves& moves) {
-  SessionList busy_sessions;
-  for (const auto& [destination, sessions] : moves) {
-    busy_sessions.insert(busy_sessions.end(), sessions.begin(), sessions.end());
+Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_interrupt) {
+  Moves idle_moves;
+  while (true) {
+    for (auto& [destination, sessions] : moves) {
+      std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
+        // A lease break can outlast a stop. The client repeats such a request at the destination.
+        if (should_interrupt) session->InterruptBreakWaits();
+        if (!context_.transfer.PrepareExport(*session)) return false;
+        idle_moves[node].push_back(session);
+        return true;
+      });
+    }
+    std::erase_if(moves, [](const auto& entry) { return entry.second.empty(); });
+    const Time now = context_.scheduler.GetTime();
+    if (!idle_moves.empty()) deadline = std::min(deadline, now + kFirstQuiesceTimeout);
+    if (moves.empty() || now >= deadline) co_return idle_moves;
+    co_await SleepFor(context_.scheduler, kQuiescePollInterval);
   }
-  for (const SessionPointer& session : busy_sessions) context_.transfer.SetQuiesced(*session, true);
-  context_.counters.Increment("handover.quiesced");
+}
 
-  const int doubling_count = std::min(GetMinFailureCount(moves), kMaxDoublingCount);
-  const Time start_time = context_.scheduler.GetTime();
-  Time deadline = start_time + kFirstQuiesceTimeout * (1 << doubling_count);
-  while (!busy_sessions.empty() && context_.scheduler.GetTime() < deadline) {
-    const std::size_t idle_count = std::erase_if(busy_sessions, [&](const SessionPointer& session) {
-      // A lease break can outlast a stop. The client repeats such an open at the destination.
-      if (doubling_count > 0) session->InterruptWaitingOpens();
-      return context_.transfer.PrepareExport(*session);
-    });
-    if (idle_count > 0) deadline = start_time + kFirstQuiesceTimeout;
-    if (!busy_sessions.empty()) co_await SleepFor(context_.scheduler, kQuiescePollInterval);
-  }
-  for (const SessionPointer& session : busy_sessions) ++failure_counts_[session->GetId()];
-  ContinueSessions(busy_sessions);
+Task<> Source::TransferSessions(Moves moves) {
   for (auto& [destination, sessions] : moves) {
-    std::erase_if(sessions, [](const auto& session) { return !session->IsQuiesced(); });
+    LimitTransferSize(sessions);
+    if (!context_.view.HasNode(destination)) {
+      ContinueSessions(sessions);
+    } else if (!sessions.empty()) {
+      CopySessions(destination, std::move(sessions));
+    }
   }
+  co_await WaitForDecisions();
 }
 
 // A session that does not fit moves in a later transfer, unless it exceeds the limit by itself.

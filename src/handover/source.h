@@ -68,8 +68,10 @@ class Source {
   void RecordRefusal(const sessions::Session& session, NodeId destination,
                      std::set<sessions::RootKey> roots);
   int GetMinFailureCount(const Moves& moves) const;
-  // Removes the sessions that do not become idle in time from `moves`.
-  Task<> QuiesceSessions(Moves& moves);
+  // Removes the quiesced sessions that become idle from `moves`, and returns them. Waits at most
+  // until `deadline`, and only briefly once one is idle.
+  Task<Moves> TakeIdleSessions(Moves& moves, Time deadline, bool should_interrupt);
+  Task<> TransferSessions(Moves moves);
   void LimitTransferSize(SessionList& sessions);
   void CopySessions(NodeId destination, SessionList sessions);
   Task<> WaitForDecisions();

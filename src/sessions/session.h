@@ -159,11 +159,15 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                                 NativeOpenOptions native_options = {});
   // Makes an open fail with kCancelled if it has not started, or if it needs a lease break.
   void CancelOpen(RequestId request_id);
-  // Makes each open that waits for a lease break fail with kRetry, so that the session can move.
-  void InterruptWaitingOpens();
+  // Ends each wait for a lease break, so that the session can move. A request whose effect follows
+  // its wait fails with kRetry.
+  void InterruptBreakWaits();
   Task<Status> Close(HandleId handle_id);
   // For an administrator. It also ends the client's caching.
   Task<Status> ForceClose(HandleId handle_id);
+  // Returns the first failure of such a close, which the client has not received. A save in
+  // progress counts as kUnexpectedIoError: a session that moves never gets its outcome.
+  Status GetForcedCloseStatus() const;
 
   // A replay returns the handle of the first execution, on whichever node that is, and kRetry while
   // that runs. Any other use of its create ID fails with kDuplicateObjectId.
@@ -341,7 +345,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   audit::Event MakeEvent(std::string_view type) const;
   audit::Event MakeEvent(std::string_view type, TreeId tree_id, std::string_view path) const;
   audit::Event MakeEvent(std::string_view type, HandleId handle_id) const;
-  // Records `event` if the change may have taken effect. Returns `status`.
+  // Records `event` if the change may have taken effect. Returns the status for the client.
   Status RecordChange(audit::Event&& event, Status status);
 
   // Changes whenever a result of AuthorizeTree may have changed.
@@ -406,6 +410,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Attachment attachment_;
   Duration expiry_time_{};        // On the SessionManager's serving clock, while there is no link.
   Duration remaining_timeout_{};  // Replaces `expiry_time_` while the session is quiesced.
+  std::uint32_t forced_save_count_ = 0;  // Forced closes of modified handles, in progress.
+  Status forced_close_status_ = Status::kSuccess;
   bool has_ended_ = false;
   bool is_quiesced_ = false;
   std::size_t request_count_ = 0;

@@ -91,7 +91,8 @@ Status Session::RecordChange(audit::Event&& event, Status status) {
     event.status = status;
     context_.policy.RecordEvent(std::move(event));
   }
-  return status;
+  // Only InterruptBreakWaits cancels a change of a session that continues.
+  return status == Status::kCancelled && !has_ended_ ? Status::kRetry : status;
 }
 
 }  // namespace godwit::sessions

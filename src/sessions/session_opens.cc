@@ -2,6 +2,7 @@
 
 #include "files/handle.h"
 #include "files/open_rules.h"
+#include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
 #include "sessions/durable/durable_table.h"
 #include "sessions/session.h"
@@ -94,12 +95,13 @@ void Session::CancelOpen(RequestId request_id) {
   }
 }
 
-void Session::InterruptWaitingOpens() {
+void Session::InterruptBreakWaits() {
   for (PendingOpen& open : pending_opens_) {
     if (open.interruption || !open.break_wait->IsPending()) continue;
     open.interruption = Status::kRetry;
     open.break_wait->Cancel();
   }
+  context_.files.GetLockService().GetLeaseBreaker().CancelWaits(id_);
 }
 
 void Session::CancelBreakWaits(TreeId tree_id) {

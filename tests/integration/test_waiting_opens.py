@@ -1,4 +1,4 @@
-"""Native opens that wait for the lease of an SMB client which does not answer."""
+"""Native requests that wait for the storage, or for an SMB client which does not answer."""
 
 import concurrent.futures
 import signal
@@ -95,4 +95,51 @@ def test_blocked_session_stalls_no_other_in_drain(start_slow_cluster, connect, p
         rule.wait_until_blocked(len(blocked_handles))
         drain = pool.submit(cluster.run_cli, "--node", 2, "--timeout", 100, "node", "drain", 0)
         assert max(pool.map(measure_latency_until_moved, sessions, timeout=90)) < 3.5
+    drain.result()
+
+
+@pytest.mark.parametrize("operation", ["handle_rename"])
+def test_stop_moves_session_with_waiting_name_change(fresh_cluster, connect, holder, pool,
+                                                     operation):
+    session = connect(fresh_cluster, 0)
+    handle = session.open("data", "source", "rwd", "rwd", "create")
+    handle.lock(0, 1)
+    change = pool.submit({
+        "rename": lambda: session.rename("data", "leased", "renamed"),
+        "replace": lambda: session.rename("data", "source", "leased", replace=True),
+        "link": lambda: session.link("data", "source", "leased", replace=True),
+        "delete": lambda: session.delete("data", "leased"),
+        "handle_rename": lambda: handle.rename("leased", replace=True),
+    }[operation])
+    holder.receive_break()
+    fresh_cluster.terminate_node(0)
+    handle.unlock(0, 1)
+    holder.close_file(holder.handle.file_id)
+    change.result()
+    expected_names = {"rename": ["renamed", "source"], "link": ["leased", "source"],
+                      "delete": ["source"]}.get(operation, ["leased"])
+    assert sorted(session.listdir("data")) == expected_names
+
+
+def test_busy_session_stays_quiesced_while_another_moves(start_slow_cluster, connect, pool):
+    """Otherwise it could start one slow request after another, until a stop's timeout."""
+    cluster, storage = start_slow_cluster()
+    sessions = [connect(cluster, 0) for _ in range(2)]
+    rules = []
+    for index, session in enumerate(sessions):
+        handle = session.open("data", f"file{index}", "w", "", "create")
+        rules.append(storage.add_rule("write", path=f"data/file{index}", block=True))
+        pool.submit(handle.write, 0, b"data")
+        rules[-1].wait_until_blocked()
+    drain = pool.submit(cluster.run_cli, "--node", 2, "--timeout", 100, "node", "drain", 0)
+    while True:  # The rounds last 0.5, 1, 2, 4 and 8 s. This waits for the last of them.
+        start_time = time.monotonic()
+        request = pool.submit(sessions[1].stat, "data", "")
+        if not concurrent.futures.wait([request], timeout=6).done:
+            break
+        time.sleep(0.05)
+    rules[0].disable()
+    request.result()
+    assert time.monotonic() - start_time > 7.5
+    rules[1].disable()
     drain.result()

@@ -46,6 +46,10 @@ void LeaseBreaker::SetSessionEnding(SessionId session, bool is_ending) {
     return;
   }
   ending_sessions_.insert(session);
+  CancelWaits(session);
+}
+
+void LeaseBreaker::CancelWaits(SessionId session) {
   for (auto [entry, end] = waits_.equal_range(session); entry != end; ++entry) {
     entry->second->Cancel();
   }

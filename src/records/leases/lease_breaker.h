@@ -43,6 +43,8 @@ class LeaseBreaker {
   Task<> BreakOwnHandleLeases(std::set<RecordKey> files);
   // Fails with kCancelled.
   Task<Status> WaitForBreak(BreakWait& wait);
+  // Cancels the session's current waits.
+  void CancelWaits(SessionId session);
   // Cancels the session's current and later waits, or stops doing so.
   void SetSessionEnding(SessionId session, bool is_ending);
 

@@ -7,6 +7,6 @@ lived, and for 10 s if a response was unread at the exit.
 
 **Fix.** A fork handler closes the child's descriptors, and an exit handler sends FIN.
 
-**Cost.** An `atexit` handler that was registered before `import godwit` finds its sessions closed.
+That handler first ran too early; see [its correction](bug-exit-handler-loses-writes.md).
 
 **Tests.** `test_session_ends_with_its_process` in `tests/integration/protocol/test_python_outcomes.py`.

@@ -37,6 +37,8 @@ class Call:
     is_cancelled = False
     is_abandoned = False
     has_earlier_copy = False  # It is a change that a lost session has transmitted too.
+    may_have_created_file = False  # It is an open_if that a lost session has transmitted too.
+    is_failure_reported = False
 
     def __init__(
         self, request: messages.Request, handle_epoch: int | None, data: bytes | memoryview = b""
@@ -51,8 +53,9 @@ class Call:
         head: bytes = self.request.SerializeToString()
         return head + _DATA_TAG + _encode_varint(len(self.data)) if self.data else head
 
-    def get_response(self) -> messages.Response:
-        """Returns the successful response, or raises the failure."""
+    def get_response(self, can_be_discarded: bool = False) -> messages.Response:
+        """Returns the successful response, or raises the failure. `can_be_discarded` means that
+        the exception may not reach the program."""
         assert self.outcome is not None
         if isinstance(self.outcome, Error):
             error = type(self.outcome)(str(self.outcome), self.outcome.status)
@@ -61,6 +64,7 @@ class Call:
             error = make_error(self.outcome.status, detail.rstrip())
         else:
             return self.outcome
+        self.is_failure_reported |= not can_be_discarded
         if self.has_earlier_copy and error.status in _INCONCLUSIVE_STATUSES:
             detail = f"the outcome in the lost session is unknown; the repetition got {error}"
             raise make_error(Status.USER_SESSION_DELETED, detail)
@@ -98,6 +102,8 @@ class Call:
     def record_session_loss(self) -> None:
         if self.is_transmitted and self._get_idempotency() == admin_messages.IDEMPOTENT:
             self.has_earlier_copy = True
+        if self.is_transmitted and self.request.open.disposition == messages.OpenRequest.OPEN_IF:
+            self.may_have_created_file = True
 
     def deduct_elapsed_time(self) -> None:
         """Shortens a lock timeout, so that a retry does not extend it."""

@@ -56,6 +56,11 @@ class Channel:
         self._reconnection: Reconnection | None = None
         self._has_session = True
         self._is_release_confirmed = False  # A node has reported the end of the latest session.
+        self._logoff: Call | None = None
+        self._had_handles_at_logoff = False
+        self._close_error: Error | None = None
+        self._has_close_returned = False
+        self._exit_thread_id: int | None = None  # Once set, only this thread starts requests.
         self._state = SessionState()
         self._calls: dict[int, Call] = {}  # Unanswered, in request ID order.
         self._last_request_id = SETUP_REQUEST_ID
@@ -92,6 +97,13 @@ class Channel:
                 self.wait_until(call.is_settled)
             raise
 
+    def execute_once(self, call: Call) -> None:
+        """Starts `call` unless an earlier caller has, and waits for its outcome."""
+        with self._mutex:
+            if not call.has_started(self._calls):
+                self._start(call)
+        self.wait_until(lambda: call.outcome is not None)
+
     def wait_until(self, predicate: Callable[[], bool], timeout: float | None = None) -> bool:
         """Processes responses until `predicate` holds. Returns False after `timeout` seconds."""
         deadline = float("inf") if timeout is None else time.monotonic() + timeout
@@ -126,6 +138,10 @@ class Channel:
         with self._mutex:
             return self._state.has_unsaved_writes(handle_id)
 
+    def is_handle_open(self, handle_id: int) -> bool:
+        with self._mutex:
+            return self._state.is_handle_open(handle_id)
+
     def check_epoch(self, epoch: int) -> None:
         """Raises if the handles of `epoch` are known to be lost."""
         with self._mutex:
@@ -135,35 +151,43 @@ class Channel:
 
     def close(self) -> None:
         """Logs off. Raises if written data was not saved, also because a session was lost, and if
-        no node has confirmed the release of the open handles."""
-        logoff = Call(messages.Request(logoff={}), self.epoch)
+        no node has confirmed the release of the open handles. Concurrent calls share one logoff
+        and its outcome; a later call does nothing."""
+        if self._has_close_returned:
+            return
         try:
             with self._mutex:
-                if has_session := self._has_session and not self.is_closed:
-                    logoff.handle_epoch = self.epoch
-                    has_handles = self._state.has_handles()
-                    self._start(logoff)
-            if has_session:
-                self.wait_until(lambda: logoff.outcome is not None or self._has_resume_stalled())
+                if self._logoff is None and self._has_session and not self.is_closed:
+                    self._had_handles_at_logoff = self._state.has_handles()
+                    self._logoff = self._start(Call(messages.Request(logoff={}), self.epoch))
+            self.wait_until(self._has_logoff_ended)
         finally:
             with self._mutex:
                 self._shut_down()
         with self._mutex:
-            if message := self._state.take_loss_message():
-                raise make_error(Status.USER_SESSION_DELETED, message)
-        if not has_session:
-            return
-        if has_handles and isinstance(logoff.outcome, Error) and not self._is_release_confirmed:
-            message = "no node answered the logoff, so the handles and locks may still be held"
-            raise make_error(Status.USER_SESSION_DELETED, message)
-        with contextlib.suppress(SessionLost):
-            logoff.get_response()
+            if self._close_error is None:
+                try:
+                    self._state.check_unreported_losses()
+                    self._check_logoff()
+                except Error as error:
+                    self._close_error = error
+            self._has_close_returned = True
+        if failure := self._close_error:
+            raise type(failure)(str(failure), failure.status)
 
     def close_from_finalizer(self) -> None:
         """Ends the session without taking the mutex, which the interrupted code may hold."""
         self.is_closed = True
         if connection := self._connection:
             connection.shut_down()
+
+    def prepare_exit(self) -> None:
+        """The kernel resets a connection with unread input, and the node would then await a
+        resume. An idle session has none, and remains usable for destructors."""
+        with self._mutex:
+            self._exit_thread_id = threading.get_ident()
+            if self._calls:
+                self.close_from_finalizer()
 
     def detach_after_fork(self) -> None:
         """Closes this object in a child process, and leaves the session to the parent."""
@@ -172,15 +196,28 @@ class Channel:
         self._state_change = threading.Condition(self._mutex)
         self._reader = ReaderRole(self._state_change)
         self._state = SessionState()
+        self._has_close_returned = True
         self._reconnection = None
-        if self._connection is not None:
-            self._connection.close_descriptors()
-            self._connection = None
+        self._connection = None
+
+    def _has_logoff_ended(self) -> bool:
+        logoff = self._logoff
+        return logoff is None or logoff.outcome is not None or self._has_resume_stalled()
+
+    def _check_logoff(self) -> None:
+        if self._logoff is None:
+            return
+        is_confirmed = self._is_release_confirmed or not isinstance(self._logoff.outcome, Error)
+        if self._had_handles_at_logoff and not is_confirmed:
+            message = "no node answered the logoff, so the handles and locks may still be held"
+            raise make_error(Status.USER_SESSION_DELETED, message)
+        with contextlib.suppress(SessionLost):
+            self._logoff.get_response()
 
     # Sending.
 
     def _start(self, call: Call) -> Call:
-        if self.is_closed:
+        if self.is_closed or self._exit_thread_id not in (None, threading.get_ident()):
             call.outcome = make_error(Status.USER_SESSION_DELETED, "the session is closed")
         elif call.handle_epoch not in (None, self.epoch):
             call.outcome = self._state.get_loss_cause(call.handle_epoch)
@@ -298,7 +335,7 @@ class Channel:
         if self._silence_timeout > _SILENCE_TIMEOUT and not call.request.HasField("echo"):
             self._silence_timeout = _SILENCE_TIMEOUT
         if status != Status.FILE_NOT_AVAILABLE or not self._schedule_retry(call):
-            self._state.record_response(call.request, response, self._last_request_id)
+            self._state.record_response(call, response, self._last_request_id)
             call.response_epoch = self.epoch
             call.outcome = response
             if call.is_abandoned:
@@ -454,18 +491,22 @@ class Channel:
         self._lose_session(make_error(Status.USER_SESSION_DELETED, "the session is closed"))
 
 
-def _close_channels_at_exit() -> None:
-    """The kernel would reset a connection with unread input, and the node would await a resume."""
-    for channel in list(_channels):
-        channel.close_from_finalizer()
+class _ExitHandler:
+    """Acts in its destructor: `atexit` releases its handlers only after the last one has run, and
+    those that were registered earlier than this one can use sessions too."""
+
+    def __call__(self) -> None:
+        pass
+
+    def __del__(self) -> None:
+        for channel in list(_channels):
+            channel.prepare_exit()
 
 
 def _detach_channels_after_fork() -> None:
-    """A child's descriptors would keep the sessions alive after the end of their process."""
     for channel in list(_channels):
         channel.detach_after_fork()
 
 
-# At the import, so that the program's own exit handlers, which are registered later, run first.
-atexit.register(_close_channels_at_exit)
+atexit.register(_ExitHandler())
 os.register_at_fork(after_in_child=_detach_channels_after_fork)

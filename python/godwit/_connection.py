@@ -2,11 +2,13 @@
 
 import collections
 import contextlib
+import os
 import select
 import socket
 import ssl
 import struct
 import time
+import weakref
 
 import godwit.proto.client_pb2 as messages
 from godwit._config import Address, Config
@@ -16,6 +18,8 @@ MAX_FRAME_SIZE = 2 << 20
 
 _BULK_RECEIVE_SIZE = 256 << 10
 _PROBE_BACKLOG = 128  # Each planned move during one pause takes an entry.
+
+_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 
 
 class Connection:
@@ -39,6 +43,7 @@ class Connection:
         self._probe_listener: socket.socket | None = None
         self._socket = socket.create_connection(address, timeout)
         self._descriptor = self._socket.fileno()
+        _connections.add(self)
         try:
             self._socket.setblocking(False)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
@@ -170,3 +175,12 @@ class Connection:
             raise ConnectionResetError("the node closed the connection")
         self._tls_input.write(data)
         return True
+
+
+def _close_descriptors_after_fork() -> None:
+    """A child's descriptors would keep the sessions alive after the end of their process."""
+    for connection in list(_connections):
+        connection.close_descriptors()
+
+
+os.register_at_fork(after_in_child=_close_descriptors_after_fork)

@@ -73,8 +73,10 @@ class Handle:
         self._epoch = open_call.response_epoch
         self._open_response = open_call.get_response().open
         self._is_closed = False
+        self._has_close_returned = False
         self._has_reported_loss = False
         self.id: int = self._open_response.handle_id
+        self._close_call = Call(messages.Request(close={"handle_id": self.id}), self._epoch)
 
     def __enter__(self) -> Self:
         return self
@@ -90,7 +92,7 @@ class Handle:
                 return
             if exception_type is GeneratorExit:
                 # The garbage collector discards this exception, so Session.close repeats it.
-                call.get_response()
+                call.get_response(can_be_discarded=True)
             self._get_response(call)
         except Error:
             if not is_failure_ignored:
@@ -112,7 +114,7 @@ class Handle:
 
     def close(self) -> None:
         """Saves written data, and releases the locks and the share mode. Does nothing if the
-        handle or its session was closed before."""
+        handle or its session was closed before. After an interruption, it continues that close."""
         if call := self._execute_close():
             self._get_response(call)
 
@@ -261,15 +263,19 @@ class Handle:
         return self._get_response(self._channel.execute(request, self._epoch))
 
     def _execute_close(self) -> Call | None:
-        if self._is_closed or self._channel.is_closed:
+        if self._has_close_returned or (
+            self._channel.is_closed and not self._channel.has_unsaved_writes(self.id)
+        ):
             return None
         self._is_closed = True
-        return self._channel.execute(messages.Request(close={"handle_id": self.id}), self._epoch)
+        self._channel.execute_once(self._close_call)
+        self._has_close_returned = True
+        return self._close_call
 
     def _get_grant(self, call: Call) -> FencingToken | None:
         """Raises also if the lock was granted, but has ended with its handle since."""
         response = self._get_response(call, requires_live_session=True)
-        if self._is_closed:
+        if self._is_closed or not self._channel.is_handle_open(self.id):
             raise make_error(Status.FILE_CLOSED, f"lock handle_id={self.id}")
         return decode_fencing_token(response.lock)
 

@@ -92,7 +92,8 @@ class [[nodiscard]] Call {
   std::uint32_t epoch_ = 0;
   State state_ = State::kUnsent;
   bool is_cancelled_ = false;
-  bool has_earlier_copy_ = false;  // It is a change that a lost session has sent too.
+  bool has_earlier_copy_ = false;       // It is a change that a lost session has sent too.
+  bool may_have_created_file_ = false;  // It is an open_if that a lost session has sent too.
   std::coroutine_handle<> awaiting_task_ = std::noop_coroutine();
   Timer resume_timer_;
   Hook hook_;

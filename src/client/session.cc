@@ -175,7 +175,8 @@ void Session::HandleResponse(proto::Response& response) {
     }
   }
   if (HasStatus(response, Status::kSessionLost)) return HandleLoss();
-  unsaved_writes_.RecordResponse(call->request_, response, next_request_id_ - 1);
+  unsaved_writes_.RecordResponse(call->request_, response, next_request_id_ - 1,
+                                 call->may_have_created_file_);
   call->Finish(response).resume();
 }
 
@@ -349,6 +350,7 @@ void Session::HandleLoss(const std::string& cause) {
                                     [this](Call* call) { call->FinishWithError(GetLossError()); });
   for (Call& call : sent_calls_) {
     call.has_earlier_copy_ = platform::GetIdempotency(call.request_.admin()) == proto::IDEMPOTENT;
+    call.may_have_created_file_ = call.request_.open().disposition() == proto::OpenRequest::OPEN_IF;
   }
   unsent_calls_.splice(unsent_calls_.begin(), retrying_calls_);
   unsent_calls_.splice(unsent_calls_.begin(), sent_calls_);

@@ -5,7 +5,7 @@
 namespace godwit::client {
 
 void UnsavedWrites::RecordResponse(const proto::Request& request, const proto::Response& response,
-                                   std::uint64_t last_request_id) {
+                                   std::uint64_t last_request_id, bool may_have_created_file) {
   // A close or a logoff closes handles also if it fails, and its caller gets the error.
   if (request.has_close()) {
     unsaved_request_ids_.erase(request.close().handle_id());
@@ -17,7 +17,7 @@ void UnsavedWrites::RecordResponse(const proto::Request& request, const proto::R
   } else if (request.has_open()) {
     const std::uint64_t handle_id = response.open().handle_id();
     if (request.open().write_through()) write_through_handle_ids_.insert(handle_id);
-    if (response.open().action() != proto::OpenResponse::OPENED &&
+    if ((response.open().action() != proto::OpenResponse::OPENED || may_have_created_file) &&
         !request.open().delete_on_close() && !request.open().temporary()) {
       unsaved_request_ids_[handle_id] = request.id();
     }

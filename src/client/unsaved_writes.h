@@ -15,7 +15,7 @@ class UnsavedWrites {
  public:
   // `last_request_id` is the latest that the session has sent.
   void RecordResponse(const proto::Request& request, const proto::Response& response,
-                      std::uint64_t last_request_id);
+                      std::uint64_t last_request_id, bool may_have_created_file);
   void RecordSessionEnd();
   // A call on the handle has told its caller of the loss.
   void RecordReportedLoss(std::uint64_t handle_id) { lost_handle_ids_.erase(handle_id); }

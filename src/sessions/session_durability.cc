@@ -166,7 +166,20 @@ Task<Status> Session::ForceClose(HandleId handle_id) {
       SendLeaseBreak(handle_id, {*lease, Caching::kNone});
     }
   }
-  co_return co_await Close(handle_id);
+  while (is_quiesced_) co_await state_change_.Wait();
+  const files::Handle* handle = FindHandle(handle_id);
+  const bool is_modified = handle != nullptr && handle->is_modified;
+  if (is_modified) ++forced_save_count_;
+  const Status status = co_await Close(handle_id);
+  if (is_modified) --forced_save_count_;
+  if (forced_close_status_ == Status::kSuccess && status != Status::kFileClosed)
+    forced_close_status_ = status;
+  co_return status;
+}
+
+Status Session::GetForcedCloseStatus() const {
+  const bool is_unknown = forced_close_status_ == Status::kSuccess && forced_save_count_ > 0;
+  return is_unknown ? Status::kUnexpectedIoError : forced_close_status_;
 }
 
 DurableTable& Session::GetDurableTable() const { return context_.durable_service->GetTable(); }

@@ -324,7 +324,9 @@ Task<> ClientConnection::LogOff(Exchange& exchange) {
   is_logging_off_ = true;
   const std::string token = session_->GetResumeToken();
   server_.logoff_statuses[token] = std::nullopt;
-  const Status status = co_await server_.sessions.EndSession(session_);
+  const sessions::SessionPointer session = session_;
+  Status status = co_await server_.sessions.EndSession(session);
+  if (status == Status::kSuccess) status = session->GetForcedCloseStatus();
   server_.logoff_statuses[token] = status;
   server_.logoff_order.push_back(token);
   if (server_.logoff_order.size() > server_.limits.max_connection_count) {

@@ -1,10 +1,12 @@
 """What the Python client reports after a failure is what has happened."""
 
+import concurrent.futures
 import contextlib
 import errno
 import os
 import re
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -228,3 +230,133 @@ def test_failed_redirect_is_revised(fresh_cluster, connect, exit_stack):
         "ls", "data"]))
     assert connect(fresh_cluster, 0).node_id != target_id
     assert command.wait() == 0
+
+
+@pytest.mark.parametrize("user", ["handler", "destructor"])
+def test_session_is_usable_during_the_exit(cluster, session, path, user):
+    program = f"""import atexit, sys
+class Writer:
+    def save(self):
+        self.handle.write(0, b"saved")
+        self.handle.close()
+writer = Writer()
+{"atexit.register(writer.save)" if user == "handler" else "Writer.__del__ = Writer.save"}
+import godwit
+writer.handle = godwit.connect(sys.argv[1]).open("data", sys.argv[2], "w", "r", "create")"""
+    subprocess.run([sys.executable, "-c", program, cluster.config_path, path], check=True,
+                   env=os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")})
+    assert session.open("data", path, "r", "rw").read(0, 10) == b"saved"
+
+
+@pytest.fixture
+def written_handle(start_slow_cluster):
+    """The cluster, its storage, a session, and that session's written handle of "data/file"."""
+    cluster, storage = start_slow_cluster()
+    session = cluster.connect(0)
+    handle = session.open("data", "file", "w", "", "create")
+    handle.write(0, b"data")
+    return cluster, storage, session, handle
+
+
+@pytest.mark.parametrize("operation", ["repeated_close", "close", "disconnect_tree"])
+def test_failure_of_interrupted_close_is_reported_once(written_handle, operation):
+    _, storage, session, handle = written_handle
+    with storage.add_rule("fsync", path="data/file", block=True, error=errno.ENOSPC) as rule:
+        with interrupt_soon():
+            session.disconnect_tree("data") if operation == "disconnect_tree" else handle.close()
+        rule.wait_until_blocked()
+    with pytest.raises(godwit.Error, match="DISK_FULL"):
+        handle.close() if operation == "repeated_close" else session.close()
+    handle.close()
+    session.close()
+
+
+def test_close_repeats_failed_save_that_ended_a_generator(written_handle):
+    _, storage, session, handle = written_handle
+
+    def use_handle():
+        with handle:
+            yield
+
+    next(generator := use_handle())
+    with storage.add_rule("fsync", path="data/file", error=errno.ENOSPC):
+        with contextlib.suppress(godwit.Error):  # As the garbage collector does.
+            generator.close()
+    with pytest.raises(godwit.Error, match="DISK_FULL"):
+        session.close()
+
+
+@pytest.mark.parametrize("has_moved", [False])
+def test_close_reports_failed_save_of_forced_close(written_handle, has_moved):
+    cluster, storage, session, handle = written_handle
+    with storage.add_rule("fsync", path="data/file", error=errno.ENOSPC):
+        cluster.run_cli("handle", "close", f"{session.id:016x}:{handle.id}", check=False)
+    if has_moved:
+        cluster.run_cli("node", "drain", 0)
+    with pytest.raises(godwit.Error, match="DISK_FULL"):
+        session.close()
+
+
+@pytest.mark.parametrize("error", [0, errno.ENOSPC])
+def test_concurrent_closes_have_one_outcome(written_handle, error):
+    _, storage, session, _ = written_handle
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        with storage.add_rule("fsync", path="data/file", block=True, error=error) as rule:
+            closes = [pool.submit(session.close) for _ in range(2)]
+            rule.wait_until_blocked()
+            assert not concurrent.futures.wait(closes, timeout=0.5).done
+    for close in closes:
+        assert "DISK_FULL" in str(close.exception()) if error else close.exception() is None
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_pending_lock_reports_no_grant_after_close(cluster, connect, path, is_forced):
+    session = connect(cluster, 0)
+    handle = session.open("data", path, "rw", "rw", "create")
+    pending = handle.lock_async(0, 1)
+    wait_until(pending.done)
+    if is_forced:
+        cluster.run_cli("handle", "close", f"{session.id:016x}:{handle.id}")
+        with pytest.raises(godwit.Error, match="FILE_CLOSED"):
+            handle.stat()
+    else:
+        session.disconnect_tree("data")
+    with pytest.raises(godwit.Error, match="FILE_CLOSED"):
+        pending.result()
+
+
+def test_creation_by_repeated_open_counts_as_unsaved(fresh_cluster, connect_through_proxy):
+    proxy, client = connect_through_proxy(fresh_cluster)
+    client.connect_tree("data")
+    proxy.drop_responses()
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        opening = pool.submit(client.open, "data", "file", "w", "rw", "open_if")
+        wait_until((fresh_cluster.share_directory / "file").exists)
+        fresh_cluster.kill_node(0)
+        proxy.close()
+        proxy.reset_connections()
+    opening.result()
+    fresh_cluster.run_cli("--node", client.node_id, "session", "close", f"{client.id:016x}")
+    with pytest.raises(godwit.SessionLost, match="data/file"):
+        client.close()
+
+
+def test_child_keeps_no_socket_of_a_connect_in_progress(cluster, tmp_path):
+    program = """import os, sys, threading, godwit
+threading.Thread(target=godwit.connect, args=[sys.argv[1], 0], daemon=True).start()
+sys.stdin.readline()
+os.fork() or sys.stdin.read()
+os._exit(0)"""
+    host, port = get_node_address(cluster, 0)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        config_path = cluster.directory / f"{tmp_path.name}.toml"
+        config_path.write_text(cluster.config_path.read_text().replace(
+            f"{host}:{port}", f"127.0.0.1:{listener.getsockname()[1]}"))
+        with subprocess.Popen(
+            [sys.executable, "-c", program, config_path], stdin=subprocess.PIPE, bufsize=0,
+            env=os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")}
+        ) as process, listener.accept()[0] as connection:
+            connection.settimeout(10)
+            assert connection.recv(1 << 16)  # The start of the TLS handshake.
+            process.stdin.write(b"\n")
+            assert connection.recv(1) == b""

@@ -176,6 +176,22 @@ TEST_F(SessionTest, LogOffReportsLostCreationThatNoAwaitedCallHasReported) {
             Status::kSessionLost);
 }
 
+TEST_F(SessionTest, LogOffReportsLostHandleOfRepeatedOpenThatCanHaveCreatedItsFile) {
+  proto::Request request;
+  request.mutable_open()->set_disposition(proto::OpenRequest::OPEN_IF);
+  Call open(session, request);
+  ReceiveRequest(node);
+  LoseSession();
+  proto::Response response;
+  response.set_id(ReceiveRequest(node).id());
+  response.mutable_open()->set_action(proto::OpenResponse::OPENED);
+  node.SendResponse(response);
+  ASSERT_EQ(WaitForStatus(open), Status::kSuccess);
+  LoseSession();
+  EXPECT_EQ(LogOff([&](const auto& logoff) { node.SendStatus(logoff, Status::kSuccess); }),
+            Status::kSessionLost);
+}
+
 TEST_F(SessionTest, LogOffGetsItsStatusAfterReset) {
   for (const Status status : {Status::kSuccess, Status::kDiskFull}) {
     ASSERT_TRUE(RunTask(loop, session.Connect()));

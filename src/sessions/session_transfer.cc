@@ -190,6 +190,7 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   state.add_resume_tokens(session.resume_token_);
   EncodeUser(session.user_, state);
   state.set_client_address(session.attachment_.client_address);
+  state.set_forced_close_status(ToInteger(session.GetForcedCloseStatus()));
   state.set_probe_port(session.attachment_.probe_port);
   state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
   state.set_home_node_id(ToInteger(session.home_node_));
@@ -284,6 +285,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   session->remaining_timeout_ = Duration(state.resume_timeout());
   session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
   session->attachment_.client_address = state.client_address();
+  session->forced_close_status_ = Status{state.forced_close_status()};
   session->attachment_.probe_port = static_cast<std::uint16_t>(state.probe_port());
   session->home_node_ = static_cast<NodeId>(state.home_node_id());
   session->last_handle_id_ = state.last_handle_id();

@@ -286,7 +286,7 @@ def test_close_repeats_failed_save_that_ended_a_generator(written_handle):
         session.close()
 
 
-@pytest.mark.parametrize("has_moved", [False])
+@pytest.mark.parametrize("has_moved", [False, True])
 def test_close_reports_failed_save_of_forced_close(written_handle, has_moved):
     cluster, storage, session, handle = written_handle
     with storage.add_rule("fsync", path="data/file", error=errno.ENOSPC):

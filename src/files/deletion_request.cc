@@ -2,6 +2,7 @@
 
 #include "files/context.h"
 #include "files/intents.h"
+#include "files/mount_session.h"
 
 namespace godwit::files {
 namespace {
@@ -100,7 +101,10 @@ Task<Status> CancelDeletion(Context& context, Handle& handle) {
   const records::ScopedLock lock = co_await LockIntents(context, key);
   const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
   if (link != nullptr && link->is_delete_pending) {
-    const Status status = co_await RemoveDeletionIntents(context, key, *link);
+    Status status = co_await RemoveDeletionIntents(context, key, *link);
+    // A fenced mount can report an intent as absent, and a survivor would then delete the file.
+    if (status == Status::kSuccess)
+      status = co_await ConfirmMountSession(context.storage, *handle.tree->root);
     if (status != Status::kSuccess) co_return status;
   }
   co_return co_await UpdateDeletion(context, handle, {.is_delete_pending = false});

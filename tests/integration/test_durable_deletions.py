@@ -51,6 +51,18 @@ def test_deletion_survives_crash_of_all_nodes(fresh_cluster, connect, method):
     wait_until(lambda: not session.listdir("data") and not list_intents(fresh_cluster))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a deletion has no intent while the cluster directory's volume is full")
+def test_deletion_on_full_cluster_volume_survives_crash_of_all_nodes(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    write_file(session, "plan", b"old")
+    with storage.add_rule("write", path="cluster/intents/*", error=errno.ENOSPC):
+        session.open("data", "plan", "d", "rwd").set_info(is_delete_pending=True)
+    restart_after_crash(cluster)
+    assert get_status(read_file, connect(cluster), "plan") != "SUCCESS"
+
+
 def test_cancelled_or_completed_deletion_is_not_repeated(fresh_cluster, connect):
     session = connect(fresh_cluster, 0)
     for name in ("kept", "archive", "replaced"):

@@ -178,7 +178,14 @@ void Cluster::StartDaemon(NodeId node) {
 
 std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
   if (call.caller == Member{} || !hosts_.contains(call.caller.id)) return std::nullopt;
-  if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call)) return fault;
+  // A rename or deletion reports the failure of its intent.
+  const auto record_intent_error = [&](std::optional<FileFault> fault) {
+    if (fault && call.path.starts_with(kIntentDirectory))
+      share_faults_.RecordError("fault.intent_error", call.caller.id);
+    return fault;
+  };
+  if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call))
+    return record_intent_error(fault);
   if (call.operation == FileOperation::kLink) simulation_.Schedule({}, [this] { ReadViews(); });
   if (call.IsModifying() && call.path.starts_with(kShareDirectory)) {
     logger_.trace("storage call: node={} operation={} path={}", call.caller.id,
@@ -190,11 +197,7 @@ std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
     }
   }
   if (call.path.starts_with(kShareDirectory)) return share_faults_.DrawFault(call);
-  const auto fault = hooks_.inject_error ? hooks_.inject_error(call) : std::nullopt;
-  // A rename or deletion reports the failure of its intent.
-  if (fault && call.path.starts_with(kIntentDirectory))
-    share_faults_.RecordError("fault.intent_error", call.caller.id);
-  return fault;
+  return record_intent_error(hooks_.inject_error ? hooks_.inject_error(call) : std::nullopt);
 }
 
 void Cluster::RecordImports(Daemon& daemon) {

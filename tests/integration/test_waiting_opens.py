@@ -98,7 +98,10 @@ def test_blocked_session_stalls_no_other_in_drain(start_slow_cluster, connect, p
     drain.result()
 
 
-@pytest.mark.parametrize("operation", ["handle_rename"])
+@pytest.mark.parametrize("operation", ["handle_rename", *(
+    pytest.param(name, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a move cancels no wait of a request by path"))
+    for name in ("rename", "replace", "link", "delete"))])
 def test_stop_moves_session_with_waiting_name_change(fresh_cluster, connect, holder, pool,
                                                      operation):
     session = connect(fresh_cluster, 0)

@@ -74,6 +74,7 @@ struct MountEntry {
   std::uint64_t parent_id = 0;
   std::uint64_t device = 0;  // The subvolumes of one mount have other device numbers.
   std::string path;          // Absolute and normalized, so "/" is "".
+  std::string root;          // Likewise: the directory of the file system that is mounted.
   MountInfo info;
 };
 

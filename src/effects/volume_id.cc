@@ -24,6 +24,13 @@ bool IsOnDevice(FileSystem& file_system, const std::string& path, std::uint64_t 
 
 }  // namespace
 
+SystemResult<Descriptor> OpenRootWithoutLinks(FileSystem& file_system, const std::string& path) {
+  return file_system.OpenRoot("/").and_then([&](Descriptor root) {
+    return file_system.OpenFile(*ScopedDescriptor(file_system, root), "." + path + "/.",
+                                OpenMode::kRead);
+  });
+}
+
 SystemResult<VolumeIdentity> StoreVolumeId(FileSystem& file_system, const std::string& path,
                                            std::uint64_t id, const std::string& cluster_directory) {
   const auto opened = file_system.OpenRoot(path);

@@ -8,6 +8,7 @@
 // store IDs at the same time therefore never overwrite each other's.
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
 
@@ -37,12 +38,16 @@ struct VolumeUseQuery {
   VolumeIdentity volume;
   std::uint64_t inode = 0;
   std::set<std::uint32_t> file_system_ids;
+  bool needs_all_nodes = true;  // Otherwise the nodes that do not answer at once are ignored.
 };
 
 struct VolumeUse {
   std::set<std::uint32_t> ids_on_device;
-  std::set<std::uint32_t> ids_on_other_devices;
+  std::map<std::uint32_t, std::string> ids_on_other_devices;  // With the path of one root.
 };
+
+// Like FileSystem::OpenRoot, but fails if the normalized `path` has a symbolic link.
+SystemResult<Descriptor> OpenRootWithoutLinks(FileSystem& file_system, const std::string& path);
 
 // Stores `id` durably in the directory at `path`, unless the daemon may not write there.
 SystemResult<VolumeIdentity> StoreVolumeId(FileSystem& file_system, const std::string& path,

@@ -3,6 +3,7 @@
 #include "access/access_check.h"
 #include "access/inheritance.h"
 #include "access/posix_mapping.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -14,6 +15,11 @@ using access::UnixIdType;
 
 AccessMask GetShareAccess(const Tree& tree) {
   return tree.options.is_read_only ? kFileAll & ~kModifyingRights : kFileAll;
+}
+
+// A change of the snapshots would falsify the previous versions.
+AccessMask GetPathAccess(const Tree& tree, std::string_view path) {
+  return tree.root->IsInSnapshots(path) ? kFileAll & ~kModifyingRights : GetShareAccess(tree);
 }
 
 AccessMask GetDirectoryAccess(const Tree& tree, const Directory& directory) {
@@ -120,13 +126,15 @@ AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file) {
 
 AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
   const AccessMask own_access = GetOwnAccess(tree, location.permissions.value());
-  if (!location.parent.permissions) return own_access & ~kDelete;
+  if (!location.parent.permissions)
+    return own_access & ~kDelete & GetPathAccess(tree, location.path);
   const bool can_list = HasAny(GetDirectoryAccess(tree, location.parent), kReadData);
   // Through a symbolic link, a deletion or rename would apply to a name that the client never gave.
   const bool can_delete =
       !location.is_symbolic_link_target && CanDelete(tree, location, own_access);
-  return (own_access & ~kDelete) | (can_list ? kReadAttributes : kNone) |
-         (can_delete ? kDelete : kNone);
+  return ((own_access & ~kDelete) | (can_list ? kReadAttributes : kNone) |
+          (can_delete ? kDelete : kNone)) &
+         GetPathAccess(tree, location.path);
 }
 
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
@@ -142,7 +150,7 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
   }
   AccessMask available = maximal_access;
   if (tree.token->GetOptions().is_administrator) {
-    available |= access::kAdministratorRights & GetShareAccess(tree);
+    available |= access::kAdministratorRights & GetPathAccess(tree, location.path);
   }
   AccessMask required = desired_access & kFileAll;
   // Many programs request all rights to a file that they only edit. POSIX reserves these two for

@@ -123,9 +123,16 @@ Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
 
 }  // namespace
 
+bool IsShareRoot(Context& context, const Handle& handle) {
+  if (!handle.is_directory) return false;
+  const auto paths = GetCandidatePaths(handle, context.locks.FindLinkState(*handle.claim));
+  return std::ranges::any_of(
+      paths, [&](const std::string& path) { return handle.tree->root->IsShareRoot(path); });
+}
+
 Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
                         DeletionAcknowledgement acknowledgement) {
-  if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
+  if (!CanRemoveName(handle) || IsShareRoot(context, handle)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context.handles, handle);
   const auto info = co_await service.QueryInfo(handle);
   if (!info) co_return info.error();

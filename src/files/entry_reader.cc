@@ -148,7 +148,7 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
       [&](FileSystem& file_system) { return job.ReadSpellings(file_system, spellings); });
   if (kept_file) *file = OwnedDescriptor(closer_, *kept_file);
   if (!entries) co_return Fail(ToDirectoryStatus(directory, entries.error()));
-  MarkMissingMounts(tree, directory, *entries);
+  MarkMissingMounts(directory, *entries);
   co_return *std::move(entries);
 }
 
@@ -181,7 +181,7 @@ Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
   for (const SystemResult<>& read : co_await RunConcurrently(scheduler_, std::move(parts))) {
     if (!read) co_return Fail(ToDirectoryStatus(directory, read.error()));
   }
-  for (auto& result : results) MarkMissingMounts(tree, directory, result);
+  for (auto& result : results) MarkMissingMounts(directory, result);
   co_return results;
 }
 
@@ -200,13 +200,13 @@ Task<Result<std::vector<names::ScannedName>>> EntryReader::ScanDirectory(const T
 }
 
 // The directory below a mount that this host lacks must be neither served nor cached.
-void EntryReader::MarkMissingMounts(const Tree& tree, const Directory& directory,
+void EntryReader::MarkMissingMounts(const Directory& directory,
                                     std::vector<StoredEntry>& entries) const {
   const auto& mount_paths = volumes_.get_root_paths().nested_volumes;
   if (mount_paths.empty()) return;
   for (StoredEntry& entry : entries) {
     FileMetadata& metadata = entry.value.metadata;
-    if (IsDirectory(metadata) && tree.root->HasDevice(metadata.device) &&
+    if (IsDirectory(metadata) && !metadata.is_mount_point &&
         mount_paths.contains(JoinPath(directory.path, entry.name))) {
       metadata.is_mount_point = true;
       metadata.device = 0;

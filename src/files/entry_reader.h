@@ -45,8 +45,7 @@ class EntryReader {
                                                               int scan_count);
 
  private:
-  void MarkMissingMounts(const Tree& tree, const Directory& directory,
-                         std::vector<StoredEntry>& entries) const;
+  void MarkMissingMounts(const Directory& directory, std::vector<StoredEntry>& entries) const;
   Status ToDirectoryStatus(const Directory& directory, std::errc error);
 
   Scheduler& scheduler_;

@@ -43,7 +43,9 @@ FileService::FileService(Environment environment, Storage& storage, records::Loc
                          names::NameService& names, PeerSender<proto::FilesMessage> send,
                          FileServiceOptions options)
     : context_(std::make_unique<Context>(environment, storage, locks, names, std::move(send),
-                                         std::move(options))) {}
+                                         std::move(options))) {
+  context_->roots.GetProtectedPaths().SetSnapshotDirectory(context_->options.snapshot_directory);
+}
 
 FileService::~FileService() = default;
 
@@ -141,6 +143,7 @@ Task<Result<VolumeUse, std::string>> FileService::FindVolumeUse(VolumeUseQuery q
 }
 
 void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {
+  context_->roots.ExpireRoots(file_system_id);
   context_->names.DiscardVolume(file_system_id);
   context_->paths.DiscardVolume(file_system_id);
   context_->directory_descriptors.DiscardAllDescriptors();

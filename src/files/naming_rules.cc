@@ -2,6 +2,7 @@
 
 #include "files/access_rules.h"
 #include "files/context.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 // The storage can have ACLs of its own kind, as NFS has, or be read-only. FUSE would need a request
@@ -30,6 +31,10 @@ Task<Status> CheckStorageWriteAccess(Context& context, const Tree& tree, Directo
 Result<std::optional<FilePermissions>> AuthorizeNaming(const Tree& tree, const Location& source,
                                                        const Location& target, bool is_hard_link,
                                                        bool is_replacing) {
+  if (tree.root->IsInSnapshots(source.path) || tree.root->IsInSnapshots(target.path) ||
+      tree.root->CanReceiveSnapshots(target.path)) {
+    return Fail(Status::kAccessDenied);
+  }
   const FileMetadata& metadata = source.metadata.value();
   if (!CanAddEntry(tree, target.parent, IsDirectory(metadata)) ||
       (is_replacing && !GrantAccess(tree, target, AccessMask::kDelete))) {

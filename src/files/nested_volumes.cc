@@ -23,7 +23,8 @@ Task<Result<TreePath>> NestedVolumes::EnterVolume(FileService& service, const Tr
   if (!address) co_return Fail(ToVolumeStatus(address.error().status));
   const auto known = tree.nested_trees.find(mount_point->path);
   if (known != tree.nested_trees.end() && known->second->root->HasDevice(mount_point->device) &&
-      known->second->options.file_system_id == address->file_system_id) {
+      known->second->options.file_system_id == address->file_system_id &&
+      known->second->root->check_time) {
     co_return TreePath{known->second, std::move(mount_point->remaining_path)};
   }
 

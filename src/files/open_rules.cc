@@ -2,6 +2,7 @@
 
 #include "files/access_rules.h"
 #include "files/handle.h"
+#include "files/share_roots.h"
 
 namespace godwit::files {
 
@@ -59,7 +60,7 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
   const auto access = GrantAccess(tree, location, options.access);
   if (!access ||
       (IsTruncating(options.disposition) && !GrantAccess(tree, location, AccessMask::kWriteData)) ||
-      (options.is_delete_on_close && location.is_root)) {
+      (options.is_delete_on_close && (location.is_root || tree.root->IsShareRoot(location.path)))) {
     return Fail(Status::kAccessDenied);
   }
   if (options.is_delete_on_close && location.IsReadOnly()) return Fail(Status::kCannotDelete);
@@ -69,8 +70,10 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
 Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
                                 const OpenOptions& options) {
   if (!CanCreate(options.disposition) || location.is_root) return Fail(Status::kObjectNameNotFound);
-  if (!CanAddEntry(tree, location.parent, options.kind == FileKind::kDirectory))
+  if (!CanAddEntry(tree, location.parent, options.kind == FileKind::kDirectory) ||
+      tree.root->IsInSnapshots(location.path)) {
     return Fail(Status::kAccessDenied);
+  }
   if (options.is_delete_on_close && options.is_created_read_only)
     return Fail(Status::kCannotDelete);
   // As in Windows, a creator gets what it requests, whatever the new file's descriptor says.

@@ -13,6 +13,8 @@ namespace godwit::files {
 namespace {
 
 constexpr char kCephDirectory[] = ".snap";
+// Separates the derived IDs from those of shares, which are assigned from 0 upwards.
+constexpr std::uint32_t kVersionIdFlag = std::uint32_t{1} << 31;
 
 bool IsCeph(const MountInfo& mount) {
   return mount.type == "ceph" || mount.type == "fuse.ceph-fuse";
@@ -67,7 +69,6 @@ Task<Result<std::shared_ptr<const ShareRoot>>> OpenSnapshot(Context& context, co
   const ShareRoot& live_root = *tree.root;
   auto& snapshots = live_root.snapshots;
   if (!snapshots.contains(time)) co_return Fail(Status::kObjectNameNotFound);
-  if (auto root = snapshots.at(time).root.lock()) co_return root;
 
   const std::string path = snapshots.at(time).path;
   OwnedDescriptor descriptor;
@@ -86,6 +87,12 @@ Task<Result<std::shared_ptr<const ShareRoot>>> OpenSnapshot(Context& context, co
       });
   if (!metadata) co_return Fail(ToStatus(metadata));
   if (!IsDirectory(*metadata)) co_return Fail(Status::kObjectNameNotFound);
+  const auto entry = snapshots.find(time);
+  if (entry == snapshots.end()) co_return Fail(Status::kObjectNameNotFound);
+  if (const auto root = entry->second.root.lock();
+      root && root->device == metadata->device && root->inode == metadata->inode) {
+    co_return root;
+  }
   const std::shared_ptr<const ShareRoot> root(
       new ShareRoot{.path = JoinPath(live_root.path, path),
                     .descriptor = std::move(descriptor),
@@ -95,7 +102,7 @@ Task<Result<std::shared_ptr<const ShareRoot>>> OpenSnapshot(Context& context, co
                     .is_on_fuse = live_root.is_on_fuse.load(),
                     .inode = metadata->inode,
                     .mount = live_root.mount});
-  if (const auto entry = snapshots.find(time); entry != snapshots.end()) entry->second.root = root;
+  entry->second.root = root;
   co_return root;
 }
 
@@ -133,8 +140,10 @@ Task<Result<TreePointer>> FileService::ConnectVersion(const Tree& tree, VersionT
   const boost::intrusive_ptr<Tree> version(new Tree());
   version->options = tree.options;
   version->options.root_path = (*root)->path;
-  version->options.file_system_id = static_cast<std::uint32_t>(
-      HashName(std::to_string(time.time_since_epoch().count()), tree.options.file_system_id));
+  // Another snapshot can get the name of one that is withdrawn.
+  const std::string name = fmt::format("{} {}", time.time_since_epoch().count(), (*root)->inode);
+  version->options.file_system_id =
+      kVersionIdFlag | static_cast<std::uint32_t>(HashName(name, tree.options.file_system_id));
   version->options.is_read_only = true;
   version->options.volume = {};
   version->root = *std::move(root);

@@ -99,6 +99,19 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
 }
 
 Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string directory) {
+  auto paths = co_await roots_.FindAliases(directory);
+  if (!paths) co_return Fail(Status::kUnexpectedIoError);
+  paths->insert(std::move(directory));
+  const auto barriers = std::make_shared<std::vector<records::ScopedLock>>();
+  for (const std::string& path : *paths) {
+    auto barrier = co_await RaiseBarrierAtPath(path);
+    if (!barrier) co_return barrier;
+    barriers->push_back(*std::move(barrier));
+  }
+  co_return records::ScopedLock([barriers] { barriers->clear(); });
+}
+
+Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrierAtPath(std::string directory) {
   // A barrier delays the opens below `directory` until the slowest operation there has completed.
   // This check spares them that if the rename would be refused anyway.
   if (co_await IsInUse(directory)) co_return Fail(Status::kAccessDenied);

@@ -87,6 +87,8 @@ class RenameBarriers {
   Task<> CheckUse(Member sender, std::uint64_t request_id, std::string directory, bool must_wait);
   bool HasOperationBelow(std::string_view directory) const;
   Task<> RespondWhenDrained(Member sender, std::uint64_t request_id);
+  // A directory has several paths if its file system has several mounts.
+  Task<Result<records::ScopedLock>> RaiseBarrierAtPath(std::string directory);
   void LowerBarrier(std::uint64_t barrier_id);
 
   Environment environment_;

@@ -59,6 +59,10 @@ Task<ShareResult<std::uint64_t>> ShareRoots::DiagnoseShare(ShareAddress address,
 
 Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& entry,
                                                                       ShareAddress address) {
+  const Time start_time = environment_.scheduler.GetTime();
+  const auto record_check = [&](ShareRoot& root) {
+    if (start_time >= entry.expiry_time) root.check_time = start_time;
+  };
   auto directory = co_await OpenShareDirectory(storage_, closer_, address);
   if (!directory) co_return Fail(directory.error());
   const FileMetadata metadata = directory->metadata;
@@ -69,6 +73,7 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& ent
   if (const auto root = entry.root.lock();
       is_current(root) && entry.error.empty() &&
       (root->mount.is_verified || now < entry.verification_time + kVerificationInterval)) {
+    record_check(*root);
     co_return root;
   }
 
@@ -89,15 +94,18 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& ent
     const auto moved = co_await MoveRoot(*root, *directory);
     if (!moved) co_return Fail(ToShareError(moved.error()));
   } else if (!is_current(root)) {
+    if (root) root->check_time.reset();
     root.reset(new ShareRoot{.path = address.path,
                              .descriptor = std::move(directory->descriptor),
                              .device = metadata.device,
                              .previous_device = metadata.device,
-                             .inode = metadata.inode});
+                             .inode = metadata.inode,
+                             .protected_paths = &protected_paths_});
     entry.root = root;
     users_.AddRoot(root, address.file_system_id);
   }
   SetMount(*root, std::move(*mount));
+  record_check(*root);
   co_return root;
 }
 
@@ -151,6 +159,14 @@ bool ShareRoots::NeedsMonitoring(const Entry& entry) const {
          environment_.scheduler.GetTime() < entry.request_time + kErrorLifetime;
 }
 
+void ShareRoots::ExpireRoots(std::uint32_t file_system_id) {
+  for (auto& [key, entry] : entries_) {
+    if (key.second != file_system_id) continue;
+    entry.expiry_time = environment_.scheduler.GetTime();
+    if (const auto root = entry.root.lock()) root->check_time.reset();
+  }
+}
+
 bool ShareRoots::IsRecorded(const std::string& path) const {
   const RootPaths& paths = callbacks_.get_root_paths();
   return paths.shares.contains(path) || paths.nested_volumes.contains(path);
@@ -163,6 +179,10 @@ bool ShareRoots::IsServing(std::uint32_t file_system_id) const {
 }
 
 bool ShareRoots::HasRootAtOrBelow(std::string_view directory) const {
+  // The cluster knows a nested volume by the path of its mount point.
+  const auto& mount_paths = callbacks_.get_root_paths().nested_volumes;
+  const auto mount_path = mount_paths.lower_bound(JoinPath(directory, ""));
+  if (mount_path != mount_paths.end() && IsBelow(*mount_path, directory)) return true;
   return std::ranges::any_of(entries_, [directory](const auto& entry) {
     return !entry.second.root.expired() && IsAtOrBelow(entry.first.first, directory);
   });

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "files/mount_guard.h"
+#include "files/protected_paths.h"
 #include "files/tree.h"
 #include "files/types.h"
 #include "files/volume_callbacks.h"
@@ -21,6 +22,23 @@ struct ShareRoot {
   // Returns false for a directory of another volume that is mounted inside the share.
   bool HasDevice(std::uint64_t other) const { return other == device || other == previous_device; }
 
+  // Returns false if `path` may name another directory by now, so that a tree must connect again.
+  // The roots on network storage are checked periodically.
+  bool IsCurrent(Time now, Duration max_age) const {
+    return check_time && (!mount.info.is_local || now - *check_time < max_age);
+  }
+
+  // See ProtectedPaths.
+  bool IsShareRoot(std::string_view other) const {
+    return protected_paths != nullptr && protected_paths->IsShareRoot(other);
+  }
+  bool IsInSnapshots(std::string_view other) const {
+    return protected_paths != nullptr && protected_paths->IsInSnapshots(other);
+  }
+  bool CanReceiveSnapshots(std::string_view other) const {
+    return protected_paths != nullptr && protected_paths->CanReceiveSnapshots(other);
+  }
+
   const std::string path;  // Absolute and normalized, so "/" is "".
   const OwnedDescriptor descriptor;
   std::atomic<std::uint64_t> device = 0;
@@ -33,6 +51,8 @@ struct ShareRoot {
   std::uint64_t inode = 0;
   Mount mount;
   bool has_moved = false;
+  std::optional<Time> check_time;                   // At which `path` last named it.
+  const ProtectedPaths* protected_paths = nullptr;  // Null for a snapshot.
 
   struct Snapshot {
     std::string path;  // Relative to this root.
@@ -53,6 +73,7 @@ class ShareRoots {
         poll_(poll),
         admit_mount_(std::move(admit_mount)),
         callbacks_(callbacks),
+        protected_paths_(callbacks),
         verifier_(environment, storage, closer, poll,
                   [this](std::uint32_t id) { return IsServing(id); }) {}
 
@@ -64,6 +85,12 @@ class ShareRoots {
   Task<ShareResult<std::uint64_t>> DiagnoseShare(ShareAddress address, bool should_probe);
 
   bool HasRootAtOrBelow(std::string_view directory) const;
+  // Makes each tree of that file system check its path before its next use.
+  void ExpireRoots(std::uint32_t file_system_id);
+  Task<SystemResult<std::set<std::string>>> FindAliases(std::string path) const {
+    return callbacks_.find_aliases(std::move(path));
+  }
+  ProtectedPaths& GetProtectedPaths() { return protected_paths_; }
   VolumeUsers& GetUsers() { return users_; }
 
   // Publishes why the volume at a mount point has no file system ID; "" if it has one.
@@ -85,6 +112,7 @@ class ShareRoots {
     std::string error;
     Time request_time;
     Time verification_time;
+    Time expiry_time;            // Of the latest ExpireRoots.
     bool was_recorded = false;   // At `request_time`. The error of a removed share is dropped.
     bool is_superseded = false;  // Its path has since been served with another file system ID.
   };
@@ -106,6 +134,7 @@ class ShareRoots {
   MemberPoll& poll_;
   MountGuard admit_mount_;
   const VolumeCallbacks& callbacks_;
+  ProtectedPaths protected_paths_;
   VolumeVerifier verifier_;
   VolumeUsers users_{storage_, closer_, poll_};
   std::map<EntryKey, Entry> entries_;  // Never erased: one exists per configured share.

@@ -24,6 +24,12 @@ struct VolumeCallbacks {
     static const RootPaths no_paths;
     return no_paths;
   };
+
+  // Returns the other paths that a directory has through second mounts of its file system.
+  std::function<Task<SystemResult<std::set<std::string>>>(std::string path)> find_aliases =
+      [](std::string) -> Task<SystemResult<std::set<std::string>>> {
+    co_return std::set<std::string>();
+  };
 };
 
 }  // namespace godwit::files

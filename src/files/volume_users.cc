@@ -8,6 +8,7 @@ namespace godwit::files {
 namespace {
 
 constexpr Duration kResponseTimeout = 5s;
+constexpr Duration kOptionalResponseTimeout = 300ms;
 
 }  // namespace
 
@@ -25,14 +26,16 @@ Task<Result<VolumeUse, std::string>> VolumeUsers::FindVolumeUse(VolumeUseQuery q
   body.set_colocated_path(query.volume.colocated_path);
   body.set_inode(query.inode);
   body.mutable_file_system_ids()->Add(query.file_system_ids.begin(), query.file_system_ids.end());
-  const MemberPoll::Outcome outcome =
-      co_await poll_.AskMembers([&](NodeId) { return request; }, kResponseTimeout);
-  if (!outcome.silent_members.empty())
+  const MemberPoll::Outcome outcome = co_await poll_.AskMembers(
+      [&](NodeId) { return request; },
+      query.needs_all_nodes ? kResponseTimeout : kOptionalResponseTimeout);
+  if (query.needs_all_nodes && !outcome.silent_members.empty())
     co_return Fail(fmt::format("node {} does not answer", outcome.silent_members.front().id));
   VolumeUse use;
   for (const auto& [node, response] : outcome.responses) {
     const auto& answer = response.volume_use();
-    if (!answer.error().empty()) co_return Fail(fmt::format("node {}: {}", node, answer.error()));
+    if (query.needs_all_nodes && !answer.error().empty())
+      co_return Fail(fmt::format("node {}: {}", node, answer.error()));
     use.ids_on_device.insert(answer.ids_on_device().begin(), answer.ids_on_device().end());
     use.ids_on_other_devices.insert(answer.ids_on_other_devices().begin(),
                                     answer.ids_on_other_devices().end());
@@ -61,10 +64,11 @@ Task<> VolumeUsers::AnswerQuery(Member sender, proto::FilesMessage request) {
     for (const auto& entry : roots_) {
       // A host without the directory cannot tell.
       if (!is_relevant(entry) || !directory || directory->metadata.inode != query.inode()) continue;
-      if (entry.first.lock()->HasDevice(directory->metadata.device)) {
+      const std::shared_ptr<const ShareRoot> root = entry.first.lock();
+      if (root->HasDevice(directory->metadata.device)) {
         answer.add_ids_on_device(entry.second);
       } else {
-        answer.add_ids_on_other_devices(entry.second);
+        (*answer.mutable_ids_on_other_devices())[entry.second] = root->path;
       }
     }
   }

@@ -28,8 +28,11 @@ Task<RequestResult<>> Registry::IdentifyDirectory(const std::string& path, Volum
     return StoreVolumeId(file_system, path, id, dependencies_.cluster_directory);
   });
   if (!stored) {
-    co_return FailRequest(Status::kUnexpectedIoError, "cannot store a volume ID in path={:?}: {}",
-                          path, std::make_error_code(stored.error()).message());
+    const bool is_full =
+        stored.error() == std::errc::no_space_on_device || stored.error() == std::errc{EDQUOT};
+    co_return FailRequest(is_full ? Status::kDiskFull : Status::kUnexpectedIoError,
+                          "cannot store a volume ID in path={:?}: {}", path,
+                          std::make_error_code(stored.error()).message());
   }
   volume = *stored;
   co_return {};

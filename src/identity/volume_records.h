@@ -26,7 +26,7 @@ struct VolumeRoot {
   std::uint32_t file_system_id = 0;
   VolumeIdentity volume;
   bool is_mount_point = false;
-  bool is_second_mount = false;  // Its ID's roots can be on several devices.
+  bool is_second_mount = false;  // It can be on another device than the other roots of its ID.
   // False for a record from an earlier release, or from a backup that lacks a later registration.
   bool is_registered = false;
 

@@ -22,12 +22,13 @@ std::optional<std::uint32_t> GetRequestedId(const proto::ShareSetRequest& reques
 
 const std::vector<VolumeRoot>& VolumeRegistry::GetRoots() {
   const std::uint64_t version = dependencies_.databases.GetReservedVersion();
-  if (std::exchange(cached_version_, version) == version) return roots_;
-  roots_ = ListVolumeRoots(Records(dependencies_.databases.GetStore()));
+  if (std::exchange(cached_version_, version) == version) return *roots_;
+  roots_ = std::make_shared<std::vector<VolumeRoot>>(
+      ListVolumeRoots(Records(dependencies_.databases.GetStore())));
   root_paths_ = {};
-  for (const VolumeRoot& root : roots_)
+  for (const VolumeRoot& root : *roots_)
     (root.IsNested() ? root_paths_.nested_volumes : root_paths_.shares).insert(root.path);
-  return roots_;
+  return *roots_;
 }
 
 const RootPaths& VolumeRegistry::GetRootPaths() {
@@ -86,7 +87,8 @@ Task<RequestResult<>> VolumeRegistry::AdoptShare(const proto::ShareSetRequest& r
 Task<RequestResult<>> VolumeRegistry::AdoptNestedRoot(VolumeRoot root) {
   const auto current = FindRoot(root);
   if (!current) co_return {};
-  if (const auto located = co_await LocateRoot(*current)) {
+  // A record without a volume ID matches any volume.
+  if (const auto located = co_await LocateRoot(*current); located && current->volume.id != 0) {
     if (co_await VerifyRoot(*current, located->device)) co_return {};
   }
   root.volume = {};
@@ -134,20 +136,60 @@ Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t 
       record = other;
     }
   }
+  bool is_provisional = false;
   if (record && !record->is_registered) {
     const auto resolved = co_await ResolveRoot(record->share_name, record->path);
-    if (!resolved) co_return Fail(resolved.error());
+    // Only clients can free the volume of the cluster log, if it is also that of a share.
+    is_provisional = !resolved && resolved.error().status == Status::kDiskFull;
+    if (!resolved && !is_provisional) co_return Fail(resolved.error());
+    if (resolved) record->is_second_mount = resolved->is_second_mount;
   }
-  if (record && root.volume.id == 0) {
+  if (record && (root.volume.id == 0 || record->IsNested())) {
     if (auto located = co_await LocateRoot(*record); !located) co_return Fail(located.error());
   }
-  const std::vector<VolumeRoot> roots = GetRoots();
-  const auto survey =
+  root.is_second_mount = !record || record->is_second_mount;
+  GetRoots();
+  const auto roots = roots_;
+  auto survey =
       co_await dependencies_.storage.Run(MakeRootJobKey(root.path), [&](FileSystem& file_system) {
-        return SurveyRoots(file_system, root, device, roots, SurveyPurpose::kVerification);
+        return SurveyRoots(file_system, root, device, *roots, SurveyPurpose::kVerification);
       });
   if (!survey) co_return DescribeFailedCall(root.path, survey.error());
-  co_return CheckConflicts(root, *survey);
+  for (SurveyedRoot& other : *survey) other.root.is_registered |= is_provisional;
+  if (auto checked = CheckConflicts(root, *survey); !checked) co_return checked;
+  co_return co_await CheckOtherNodes(root, device);
+}
+
+// Network storage gets another device number whenever it is mounted again, so only that of a local
+// file system proves a replacement.
+Task<RequestResult<>> VolumeRegistry::CheckOtherNodes(const VolumeRoot& root,
+                                                      std::uint64_t device) {
+  const auto confirmed = confirmed_devices_.find(root.file_system_id);
+  if (root.is_second_mount || !dependencies_.find_volume_use ||
+      (confirmed != confirmed_devices_.end() && confirmed->second == device)) {
+    co_return {};
+  }
+  const auto is_local = co_await dependencies_.storage.Run(
+      [&](FileSystem& file_system) { return IsOnLocalMount(file_system, root.path); });
+  if (!is_local) co_return DescribeFailedCall(root.path, is_local.error());
+  if (*is_local) {
+    const auto directory = co_await LocateRoot(root);
+    if (!directory) co_return Fail(directory.error());
+    VolumeUseQuery query{root.path,
+                         root.volume,
+                         directory->inode,
+                         {root.file_system_id},
+                         /*needs_all_nodes=*/false};
+    const auto use = co_await dependencies_.find_volume_use(std::move(query));
+    if (use && !use->ids_on_other_devices.empty()) {
+      co_return FailRequest(Status::kInvalidParameter,
+                            "clients use file_system_id={} on another volume than that of "
+                            "path={:?}; run `godwit share set NAME --adopt-directory`",
+                            root.file_system_id, root.path);
+    }
+  }
+  confirmed_devices_[root.file_system_id] = device;
+  co_return {};
 }
 
 Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
@@ -166,6 +208,9 @@ Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
     result = co_await IdentifyUnverifiedRoot(root, directory->device);
     if (root.is_registered && root.volume.id == 0) co_return result;
   }
+  // A full volume that clients already use must stay accessible. It gets its ID at a later start.
+  const bool is_automatic = root.IsNested() || registration.mode == RegistrationMode::kConfirmed;
+  if (!result && result.error().status == Status::kDiskFull && is_automatic) result = {};
   if (result) result = co_await CommitRegistration(registration, *directory, change);
   if (!result && needs_volume_id && root.volume.id != 0) {
     co_await dependencies_.storage.Run(
@@ -244,13 +289,17 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
 
 Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
     IdSelection selection, const FileMetadata& directory) {
-  const VolumeRoot& subject = selection.subject;
-  VolumeRoot surveyed_subject = subject;
   // No root has the ID of one without a record, so no other volume is touched because of it.
-  if (selection.mode == RegistrationMode::kNew) surveyed_subject.file_system_id = UINT32_MAX;
+  if (selection.mode == RegistrationMode::kNew) selection.subject.file_system_id = UINT32_MAX;
+  if (selection.mode == RegistrationMode::kAdopted && !selection.is_served)
+    selection.subject.is_second_mount = false;
+  const VolumeRoot& subject = selection.subject;
   auto survey = co_await dependencies_.storage.Run([&](FileSystem& file_system) {
-    return SurveyRoots(file_system, surveyed_subject, directory.device, selection.other_roots,
-                       SurveyPurpose::kSelection);
+    return IsOnLocalMount(file_system, subject.path).and_then([&](bool is_local) {
+      selection.is_local = is_local;
+      return SurveyRoots(file_system, subject, directory.device, selection.other_roots,
+                         SurveyPurpose::kSelection);
+    });
   });
   if (!survey) co_return DescribeFailedCall(subject.path, survey.error());
   selection.survey = *std::move(survey);
@@ -296,6 +345,22 @@ Task<RequestResult<std::optional<VolumeRoot>>> VolumeRegistry::FindSecondMountWi
                         subject.path, kSecondMountTimeout / 1s);
 }
 
+Task<SystemResult<std::set<std::string>>> VolumeRegistry::FindAliases(std::string path) {
+  const VolumeRoot* nearest = nullptr;
+  for (const VolumeRoot& root : GetRoots()) {
+    if (IsPathAtOrBelow(path, root.path) && (!nearest || root.path.size() > nearest->path.size()))
+      nearest = &root;
+  }
+  std::vector<VolumeRoot> roots;
+  std::ranges::copy_if(GetRoots(), std::back_inserter(roots), [&](const VolumeRoot& root) {
+    return nearest && root.file_system_id == nearest->file_system_id && root.path != nearest->path;
+  });
+  if (roots.empty()) co_return std::set<std::string>();
+  co_return co_await dependencies_.storage.Run(
+      MakeRootJobKey(nearest->path),
+      [&](FileSystem& file_system) { return ListAliases(file_system, path, roots); });
+}
+
 bool VolumeRegistry::IsInsideShare(const std::string& path) {
   return std::ranges::any_of(GetRootPaths().shares, [&](const std::string& share_path) {
     return path != share_path && IsPathAtOrBelow(path, share_path);
@@ -304,7 +369,6 @@ bool VolumeRegistry::IsInsideShare(const std::string& path) {
 
 Task<std::vector<VolumeRoot>> VolumeRegistry::ListServedRoots() {
   co_await WaitForLatestRecords();
-  co_await RegisterNestedMounts();
   std::vector<VolumeRoot> roots = GetRoots();
   std::erase_if(roots, [this](const VolumeRoot& root) {
     return root.IsNested() && !IsInsideShare(root.path);
@@ -331,20 +395,26 @@ Task<> VolumeRegistry::RegisterInBackground() {
         std::ignore = co_await RegisterRoot(std::move(registration), ChangeNothing);
       }
     }
-    co_await RegisterNestedMounts();
+    std::ignore = co_await RegisterNestedMounts();
   }
   is_examining_ = false;
 }
 
 // A host that lacks one of these mounts learns of it before a client has entered the volume.
-Task<> VolumeRegistry::RegisterNestedMounts() {
+Task<std::vector<std::string>> VolumeRegistry::RegisterNestedMounts() {
+  co_await WaitForLatestRecords();
+  std::vector<std::string> errors;
   const auto mounts = co_await dependencies_.storage.Run(
       [](FileSystem& file_system) { return file_system.ListMounts(); });
-  if (!mounts) co_return;
+  if (!mounts) co_return errors;
   for (const MountEntry& mount : *mounts) {
-    if (IsInsideShare(mount.path) && mount.info.type != "autofs")
-      std::ignore = co_await ResolveRoot("", mount.path);
+    if (!IsInsideShare(mount.path) || mount.info.type == "autofs") continue;
+    const auto root = co_await ResolveRoot("", mount.path);
+    // That status means that the mount is a file, or is covered by another.
+    if (!root && root.error().status != Status::kBadNetworkName)
+      errors.push_back(root.error().message);
   }
+  co_return errors;
 }
 
 }  // namespace godwit::identity

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -34,7 +36,12 @@ class VolumeRegistry {
   // need not have a record any more.
   Task<RequestResult<>> VerifyRoot(VolumeRoot root, std::uint64_t device);
 
-  // Returns the shares, and the nested volumes that are inside one, including new mounts.
+  // Returns the other paths under which shares reach the directory at `path`, through other mounts.
+  Task<SystemResult<std::set<std::string>>> FindAliases(std::string path);
+
+  // Returns the causes for the mounts inside the shares that it cannot register.
+  Task<std::vector<std::string>> RegisterNestedMounts();
+  // Returns the shares, and the nested volumes that are inside one.
   Task<std::vector<VolumeRoot>> ListServedRoots();
 
   // In the background, registers what lacks a registration, and the mounts inside the shares. The
@@ -67,15 +74,17 @@ class VolumeRegistry {
                                                            const FileMetadata& directory);
   Task<RequestResult<std::optional<VolumeRoot>>> FindSecondMountWithTimeout(
       VolumeRoot subject, std::vector<VolumeRoot> candidates);
+  // Fails if clients of any node still use the ID of `root` on a volume that it has replaced.
+  Task<RequestResult<>> CheckOtherNodes(const VolumeRoot& root, std::uint64_t device);
   Task<RequestResult<>> AdoptNestedRoot(VolumeRoot root);
   Task<> RegisterInBackground();
-  Task<> RegisterNestedMounts();
   bool IsInsideShare(const std::string& path);
 
   const Dependencies& dependencies_;
   Registry& registry_;
   std::optional<std::uint64_t> cached_version_;
-  std::vector<VolumeRoot> roots_;
+  std::shared_ptr<const std::vector<VolumeRoot>> roots_;      // Jobs share it.
+  std::map<std::uint32_t, std::uint64_t> confirmed_devices_;  // By ID; see CheckOtherNodes.
   RootPaths root_paths_;
   std::optional<std::vector<VolumeRoot>> examined_roots_;  // By RegisterInBackground.
   bool is_examining_ = false;

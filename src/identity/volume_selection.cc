@@ -5,6 +5,7 @@
 namespace godwit::identity {
 namespace {
 
+constexpr std::size_t kMaxConfirmedRootCount = 1000;  // In one transaction.
 constexpr char kAdoptionCommand[] = "`godwit share set NAME --adopt-directory`";
 
 // A directory without a volume ID may be the one below a missing mount. That root is refused
@@ -52,6 +53,24 @@ bool HasSecondMount(const IdSelection& selection, std::uint32_t id) {
           is_match(selection.subject));
 }
 
+// Returns true if the subject's device is recorded as a second mount of `id`.
+bool IsSecondMount(const IdSelection& selection, std::uint32_t id) {
+  const VolumeRoot& subject = selection.subject;
+  if ((selection.is_served || selection.mode == RegistrationMode::kConfirmed) &&
+      subject.file_system_id == id && subject.is_second_mount) {
+    return true;
+  }
+  return std::ranges::any_of(selection.survey, [id](const SurveyedRoot& other) {
+    return other.is_on_same_device && other.root.file_system_id == id && other.root.is_second_mount;
+  });
+}
+
+bool HasRegisteredNeighbor(const IdSelection& selection) {
+  return std::ranges::any_of(selection.survey, [](const SurveyedRoot& other) {
+    return other.is_on_same_device && !other.error && other.root.is_registered;
+  });
+}
+
 bool HasOtherRoot(const IdSelection& selection, std::uint32_t id) {
   return std::ranges::count(selection.other_roots, id, &VolumeRoot::file_system_id) > 0;
 }
@@ -70,8 +89,8 @@ std::optional<std::uint32_t> FindIdOfDevice(const IdSelection& selection) {
   }
   if (selection.is_served) ids.push_back(selection.subject.file_system_id);
   const auto found = std::ranges::find_if(ids, [&](std::uint32_t id) {
-    return HasSecondMount(selection, id) ||
-           (!selection.use.ids_on_other_devices.contains(id) &&
+    return IsSecondMount(selection, id) ||
+           ((HasSecondMount(selection, id) || !selection.use.ids_on_other_devices.contains(id)) &&
             FindOnOtherDevice(selection.subject, id, selection.survey) == nullptr);
   });
   return found == ids.end() ? std::nullopt : std::optional(*found);
@@ -85,15 +104,19 @@ RequestResult<VolumeRoot> ApplyRequestedId(const IdSelection& selection, std::ui
                        "path={:?} is on a file system that has an ID; expected file_system_id={}",
                        root.path, *device_id);
   }
-  if (id != device_id && !HasOtherRoot(selection, id) && selection.issued_ids.contains(id)) {
+  const bool is_elsewhere =
+      HasOtherRoot(selection, id) ||
+      (!selection.is_local && selection.use.ids_on_other_devices.contains(id));
+  if (id != device_id && !is_elsewhere && selection.issued_ids.contains(id)) {
     return FailRequest(Status::kInvalidParameter,
                        "file_system_id={} was used by a removed share; expected the ID of an "
                        "existing share, or an unused one",
                        id);
   }
   root.file_system_id = id;
-  root.is_second_mount =
-      id == device_id ? HasSecondMount(selection, id) : HasOtherRoot(selection, id);
+  root.is_second_mount = id == device_id && HasRegisteredNeighbor(selection)
+                             ? IsSecondMount(selection, id)
+                             : is_elsewhere;
   return root;
 }
 
@@ -117,8 +140,9 @@ RequestResult<VolumeRoot> SelectSubjectId(const IdSelection& selection) {
     while (selection.issued_ids.contains(*id) || HasOtherRoot(selection, *id)) ++*id;
   }
   root.file_system_id = *id;
-  root.is_second_mount = HasSecondMount(selection, *id) ||
-                         (selection.second_mount && selection.second_mount->file_system_id == *id);
+  const std::optional<VolumeRoot>& first = selection.second_mount;
+  root.is_second_mount = IsSecondMount(selection, *id) ||
+                         (first && first->file_system_id == *id && !first->is_second_mount);
   return root;
 }
 
@@ -137,16 +161,10 @@ RequestResult<> CheckConflicts(const VolumeRoot& subject, const VolumeSurvey& su
 }
 
 std::set<std::uint32_t> IdSelection::ListUnprovenIds() const {
-  std::set<std::uint32_t> ids = issued_ids;
-  for (const VolumeRoot& root : other_roots) {
-    if (root.is_registered) ids.erase(root.file_system_id);
-  }
-  if (mode != RegistrationMode::kAdopted) return ids;
-  ids.insert(subject.file_system_id);
-  for (const SurveyedRoot& other : survey) {
-    if (other.is_on_same_device) ids.insert(other.root.file_system_id);
-  }
-  return ids;
+  const bool is_upgrade =
+      mode == RegistrationMode::kConfirmed && !issued_ids.contains(subject.file_system_id);
+  if (mode != RegistrationMode::kAdopted && (is_upgrade || HasRegisteredNeighbor(*this))) return {};
+  return issued_ids;
 }
 
 std::vector<VolumeRoot> IdSelection::ListSecondMountCandidates() const {
@@ -157,6 +175,9 @@ std::vector<VolumeRoot> IdSelection::ListSecondMountCandidates() const {
     if (mode == RegistrationMode::kConfirmed) return root.file_system_id == subject.file_system_id;
     return root.is_registered;
   });
+  for (const auto& [id, path] : use.ids_on_other_devices) {
+    if (!HasOtherRoot(*this, id)) candidates.push_back({.path = path, .file_system_id = id});
+  }
   return candidates;
 }
 
@@ -166,10 +187,12 @@ RequestResult<std::vector<VolumeRoot>> IdSelection::SelectRoots() const {
   std::vector<VolumeRoot> roots = {*root};
   VolumeSurvey corrected_survey = survey;
   for (auto& [other, is_on_same_device, error] : corrected_survey) {
-    if (mode != RegistrationMode::kAdopted || !is_on_same_device || error ||
-        !IsEvidenceFor(*root, other) || other.file_system_id == root->file_system_id) {
-      continue;
-    }
+    const bool is_corrected = mode == RegistrationMode::kAdopted && IsEvidenceFor(*root, other) &&
+                              other.file_system_id != root->file_system_id;
+    const bool is_confirmed = mode == RegistrationMode::kConfirmed && !other.is_registered &&
+                              other.file_system_id == subject.file_system_id &&
+                              other.volume.id != 0 && roots.size() < kMaxConfirmedRootCount;
+    if (!is_on_same_device || error || !(is_corrected || is_confirmed)) continue;
     other.file_system_id = root->file_system_id;
     other.is_second_mount = root->is_second_mount;
     roots.push_back(other);

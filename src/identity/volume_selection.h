@@ -21,18 +21,20 @@ enum class RegistrationMode : std::uint8_t {
 };
 
 struct IdSelection {
-  // Returns the IDs under which clients may have files open although no other root proves their
-  // device, as after the removal of a share.
+  // Returns the IDs under which clients may have files of the subject's device open, as after the
+  // removal of a share or the renaming of its directory.
   std::set<std::uint32_t> ListUnprovenIds() const;
   // Returns the roots for FindSecondMount; none if its result would not matter.
   std::vector<VolumeRoot> ListSecondMountCandidates() const;
-  // Returns the records to register: the subject's, and those whose ID an adoption corrects.
+  // Returns the records to register: the subject's, those whose ID an adoption corrects, and
+  // those that its confirmation confirms too.
   RequestResult<std::vector<VolumeRoot>> SelectRoots() const;
 
   RegistrationMode mode = RegistrationMode::kNew;
   VolumeRoot subject;  // With the ID of its record, if it has one.
   // The subject's record is registered and describes its directory, so clients can connect.
   bool is_served = false;
+  bool is_local = false;  // Its file system cannot have a second device.
   std::optional<std::uint32_t> requested_id;
   std::vector<VolumeRoot> other_roots;
   std::set<std::uint32_t> issued_ids;

@@ -1,6 +1,7 @@
 #include "identity/volume_survey.h"
 
 #include <algorithm>
+#include <map>
 
 #include "identity/shares.h"
 
@@ -16,7 +17,7 @@ bool IsAbsenceError(errc error) {
 }
 
 // Returns the default if the table does not cover `path`, as in a chroot.
-MountEntry FindMount(const std::vector<MountEntry>& mounts, std::string_view path) {
+const MountEntry& FindMount(const std::vector<MountEntry>& mounts, std::string_view path) {
   std::vector<const MountEntry*> ancestors;
   for (const MountEntry& mount : mounts) {
     if (IsPathAtOrBelow(path, mount.path)) ancestors.push_back(&mount);
@@ -28,7 +29,8 @@ MountEntry FindMount(const std::vector<MountEntry>& mounts, std::string_view pat
   for (const MountEntry* mount : ancestors) {
     if (current == nullptr || mount->parent_id == current->id) current = mount;
   }
-  return current == nullptr ? MountEntry() : *current;
+  static const MountEntry no_mount;
+  return current == nullptr ? no_mount : *current;
 }
 
 // Returns true if the directory at `path` is also at `mount_path` plus some end of `path`.
@@ -57,14 +59,15 @@ SystemResult<bool> IsReachableThroughMount(FileSystem& file_system, const std::s
 SystemResult<std::optional<FileMetadata>> ProbeRoot(FileSystem& file_system,
                                                     const VolumeRoot& root) {
   std::optional<FileMetadata> metadata;
-  auto is_present = file_system.OpenRoot(root.path).and_then([&](Descriptor opened) {
+  auto is_present = OpenRootWithoutLinks(file_system, root.path).and_then([&](Descriptor opened) {
     const ScopedDescriptor directory(file_system, opened);
     return file_system.GetMetadata(opened).and_then([&](const FileMetadata& value) {
       metadata = value;
       return IsOnVolume(file_system, opened, value.device, root.volume);
     });
   });
-  if (is_present == true && root.is_mount_point && (root.volume.id == 0 || root.IsNested()))
+  if (is_present == true && root.is_mount_point && !metadata->is_mount_point &&
+      (root.volume.id == 0 || root.IsNested()))
     is_present = IsMountPoint(file_system, root.path);
   if (!is_present && !IsAbsenceError(is_present.error())) return Fail(is_present.error());
   return is_present == true ? metadata : std::nullopt;
@@ -75,26 +78,26 @@ SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot
                                        SurveyPurpose purpose) {
   const auto mounts = file_system.ListMounts();
   if (!mounts) return Fail(mounts.error());
-  const MountEntry own_mount = FindMount(*mounts, subject.path);
+  const MountEntry& own_mount = FindMount(*mounts, subject.path);
   const auto is_on_own_mount = [&](const VolumeRoot& root) {
     return FindMount(*mounts, root.path).device == own_mount.device;
   };
-  std::set<std::uint32_t> related_ids = {subject.file_system_id};
+  // A second mount is expected on another device than the other roots of its ID.
+  std::set<std::uint32_t> related_ids;
+  if (!subject.is_second_mount) related_ids.insert(subject.file_system_id);
   for (const VolumeRoot& root : roots) {
-    if (purpose == SurveyPurpose::kSelection && is_on_own_mount(root))
+    if (purpose == SurveyPurpose::kSelection && !root.is_second_mount && is_on_own_mount(root))
       related_ids.insert(root.file_system_id);
   }
-  // The other mounts of such an ID are expected, and can block independently.
-  for (const VolumeRoot& root : roots) {
-    if (root.is_second_mount) related_ids.erase(root.file_system_id);
-  }
+  // A subvolume is another device than its mount, and than its siblings.
+  const bool is_subvolume = own_mount.info.is_local && own_mount.device != device;
 
   VolumeSurvey survey;
   for (const VolumeRoot& root : roots) {
     const bool is_on_mount = is_on_own_mount(root);
-    if (!is_on_mount && !related_ids.contains(root.file_system_id)) continue;
-    // Only a local mount has subvolumes, which are other devices.
-    if (purpose == SurveyPurpose::kVerification && is_on_mount && !own_mount.info.is_local &&
+    if (!is_on_mount && (root.is_second_mount || !related_ids.contains(root.file_system_id)))
+      continue;
+    if (purpose == SurveyPurpose::kVerification && is_on_mount && !is_subvolume &&
         root.file_system_id == subject.file_system_id) {
       continue;
     }
@@ -108,6 +111,11 @@ SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot
   return survey;
 }
 
+SystemResult<bool> IsOnLocalMount(FileSystem& file_system, const std::string& path) {
+  return file_system.ListMounts().map(
+      [&](const std::vector<MountEntry>& mounts) { return FindMount(mounts, path).info.is_local; });
+}
+
 RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
                                                          const VolumeRoot& subject,
                                                          std::span<const VolumeRoot> candidates,
@@ -118,10 +126,20 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
   };
   const auto mounts = file_system.ListMounts();
   if (!mounts) return fail("the mount table", mounts.error());
-  const MountEntry own_mount = FindMount(*mounts, subject.path);
+  const MountEntry& own_mount = FindMount(*mounts, subject.path);
   if (own_mount.info.is_local) return std::nullopt;
+  // Without its volume, a share's path is on a local mount, which says nothing about the volume.
+  std::map<std::uint32_t, const VolumeRoot*> absent_shares;
+  std::set<std::uint32_t> present_ids;
   for (const VolumeRoot& root : candidates) {
-    const MountEntry mount = FindMount(*mounts, root.path);
+    const MountEntry& mount = FindMount(*mounts, root.path);
+    if (!mount.info.is_local || !root.volume.colocated_path.empty() || root.IsNested() ||
+        root.file_system_id == subject.file_system_id ||
+        ProbeRoot(file_system, root).value_or(std::nullopt)) {
+      present_ids.insert(root.file_system_id);
+    } else {
+      absent_shares[root.file_system_id] = &root;
+    }
     if (mount.device == own_mount.device || mount.info.type != own_mount.info.type) continue;
     auto is_same = IsReachableThroughMount(file_system, subject.path, mount.path, probe_id);
     if (is_same == false)
@@ -132,7 +150,44 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
     if (!metadata) return fail(DescribeRoot(root), metadata.error());
     if (*metadata) return root;
   }
+  for (const auto& [id, root] : absent_shares) {
+    if (present_ids.contains(id)) continue;
+    return FailRequest(Status::kUnexpectedIoError,
+                       "cannot compare path={:?} with {}, whose directory is missing; mount its "
+                       "volume or remove it",
+                       subject.path, DescribeRoot(*root));
+  }
   return std::nullopt;
+}
+
+SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const std::string& path,
+                                                std::span<const VolumeRoot> roots) {
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return Fail(mounts.error());
+  const MountEntry& own_mount = FindMount(*mounts, path);
+  const std::string inner_path = own_mount.root + path.substr(own_mount.path.size());
+  std::set<std::string> candidates;
+  for (const VolumeRoot& root : roots) {
+    const MountEntry& mount = FindMount(*mounts, root.path);
+    if (mount.id == own_mount.id) continue;
+    if (IsPathAtOrBelow(inner_path, mount.root))
+      candidates.insert(mount.path + inner_path.substr(mount.root.size()));
+    // The table does not say which part of network storage a mount shows.
+    for (std::size_t start = path.size(); start > 0 && mount.device != own_mount.device;) {
+      start = path.rfind('/', start - 1);
+      candidates.insert(mount.path + path.substr(start));
+    }
+  }
+  std::set<std::string> aliases;
+  if (candidates.empty()) return aliases;
+  const auto original = ProbeRoot(file_system, {.path = path});
+  if (!original) return Fail(original.error());
+  for (const std::string& candidate : candidates) {
+    const auto found = ProbeRoot(file_system, {.path = candidate});
+    if (!found) return Fail(found.error());
+    if (*found && *original && (*found)->inode == (*original)->inode) aliases.insert(candidate);
+  }
+  return aliases;
 }
 
 }  // namespace godwit::identity

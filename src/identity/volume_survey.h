@@ -27,7 +27,7 @@ using VolumeSurvey = std::vector<SurveyedRoot>;
 
 enum class SurveyPurpose : std::uint8_t {
   kSelection,
-  kVerification,  // Omits the roots that agree with the subject in ID and network mount.
+  kVerification,  // Omits the roots that agree with the subject in ID and mount.
 };
 
 // Probes those of `roots` that are on the file system of `subject`, which is on `device`, and
@@ -36,12 +36,20 @@ SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot
                                        std::uint64_t device, std::span<const VolumeRoot> roots,
                                        SurveyPurpose purpose);
 
+SystemResult<bool> IsOnLocalMount(FileSystem& file_system, const std::string& path);
+
 // Returns one of `candidates` that is on the same network storage as `subject`, through another
 // mount. The proof is that the random `probe_id`, stored through one mount, appears in the other.
-// Touches every mount of the subject's type that has a candidate.
+// Touches every mount of the subject's type that has a candidate, and fails if the volume of one is
+// missing.
 RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
                                                          const VolumeRoot& subject,
                                                          std::span<const VolumeRoot> candidates,
                                                          std::uint64_t probe_id);
+
+// Returns the paths that the directory at `path` has in the other mounts of `roots`, which are on
+// its file system.
+SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const std::string& path,
+                                                std::span<const VolumeRoot> roots);
 
 }  // namespace godwit::identity

@@ -100,6 +100,12 @@ void Doctor::AddProblem(Problem::Check check, NodeId node, std::string descripti
 Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
   proto::NodeDiagnosis diagnosis;
   if (diagnose_host_) diagnosis = co_await diagnose_host_();
+  for (const std::string& error :
+       co_await context_.identities.GetVolumes().RegisterNestedMounts()) {
+    *diagnosis.add_problems() =
+        MakeProblem(Problem::STORAGE, context_.environment.self.id,
+                    "cannot serve a volume inside a share: " + error, "repair or unmount it");
+  }
   for (const identity::VolumeRoot& root :
        co_await context_.identities.GetVolumes().ListServedRoots()) {
     const auto inode = co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), false);

@@ -40,7 +40,8 @@ files::FileServiceOptions MakeFileOptions(const Options& node_options,
   options.volumes = {
       std::bind_front(VerifyVolume, std::ref(identities)),
       std::bind_front(ResolveNestedVolume, std::ref(identities)),
-      std::bind_front(&identity::VolumeRegistry::GetRootPaths, &identities.GetVolumes())};
+      std::bind_front(&identity::VolumeRegistry::GetRootPaths, &identities.GetVolumes()),
+      std::bind_front(&identity::VolumeRegistry::FindAliases, &identities.GetVolumes())};
   options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
   return options;
 }

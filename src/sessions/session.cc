@@ -7,6 +7,7 @@
 #include "effects/concurrent_tasks.h"
 #include "effects/work_quota.h"
 #include "files/handle.h"
+#include "files/share_roots.h"
 #include "identity/names.h"
 #include "records/leases/lease_breaker.h"
 #include "sessions/durable/durable_service.h"
@@ -67,6 +68,10 @@ Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles) 
   }
   while (running_count > 0) co_await completion.Wait();
   co_return first_error;
+}
+
+bool HasCurrentRoot(const files::Tree& tree, const Environment& environment) {
+  return tree.root->IsCurrent(environment.scheduler.GetTime(), tree.options.max_cache_age);
 }
 
 }  // namespace
@@ -144,15 +149,17 @@ Task<Status> Session::DisconnectTree(TreeId tree_id) {
 
 bool Session::IsTreeWritable(TreeId tree_id) const {
   const auto entry = trees_.find(tree_id);
-  return entry != trees_.end() && !entry->second.tree->options.is_read_only;
+  return entry != trees_.end() && entry->second.tree && !entry->second.tree->options.is_read_only;
 }
 
 Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
   entry.policy_version = GetPolicyVersion();
   const auto options = co_await context_.policy.AuthorizeShare(user_, entry.share);
   Result<files::TreePointer> tree = options.map([&](const auto&) { return entry.tree; });
-  if (options && (!entry.tree || entry.tree->options != *options)) {
+  const bool has_same_options = options && entry.tree && entry.tree->options == *options;
+  if (options && !(has_same_options && HasCurrentRoot(*entry.tree, context_.environment))) {
     tree = co_await context_.files.ConnectTree(*options);
+    if (tree && has_same_options && (*tree)->root == entry.tree->root) tree = entry.tree;
   }
   co_await context_.lease.WaitUntilValid();
   if (!tree) co_return Fail(tree.error());
@@ -175,7 +182,11 @@ Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
   if (!connecting_tree_ids_.empty()) co_await WaitForTreeConnect(tree_id);
   auto entry = trees_.find(tree_id);
   if (entry == trees_.end()) co_return Fail(Status::kNetworkNameDeleted);
-  if (entry->second.policy_version == GetPolicyVersion()) co_return entry->second.tree;
+  if (const files::TreePointer& tree = entry->second.tree;
+      tree && entry->second.policy_version == GetPolicyVersion() &&
+      HasCurrentRoot(*tree, context_.environment)) {
+    co_return tree;
+  }
 
   const auto authorized = co_await AuthorizeTree(entry->second);
   if (!authorized) {

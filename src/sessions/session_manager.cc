@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/share_roots.h"
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
 #include "membership/timing.h"
@@ -70,6 +71,11 @@ void SessionManager::HandleIdentityChange() {
   std::vector<SessionPointer> revoked_sessions;
   for (const auto& [id, session] : sessions_) {
     if (!context_.policy.IsUserActive(session->GetUser())) revoked_sessions.push_back(session);
+    // A removed share's directory must be free to be renamed or unmounted.
+    for (auto& [tree_id, entry] : session->trees_) {
+      if (entry.tree && !entry.tree->root->IsShareRoot(entry.tree->root->path))
+        entry.tree = nullptr;
+    }
   }
   std::ranges::sort(revoked_sessions, {}, &Session::GetId);
   for (const SessionPointer& session : revoked_sessions) tasks_.Spawn(RevokeSession(session));

@@ -70,6 +70,9 @@ void DescriptorTable::CloseAll() {
 }
 
 std::string SimulatedFileSystem::JoinPath(std::string directory, std::string_view name) {
+  // OpenRootWithoutLinks names a directory "./PATH/.". Faults select calls by the plain path.
+  if (directory == "/" && name.starts_with("./") && name.ends_with("/.") && name.size() > 3)
+    return std::string(name.substr(1, name.size() - 3));
   if (!name.empty() && name != ".") directory.append("/").append(name);
   return directory;
 }

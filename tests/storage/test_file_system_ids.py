@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import errno
+import os
 import subprocess
 
 import pytest
@@ -242,6 +243,119 @@ def test_open_directories_never_move_below_a_nested_mount(
         wait_until(lambda: "storage_error" not in cluster.get_node_status(0))
         session.mkdir(share, directory + "after")
     assert [entry.name for entry in (tmp_path / "backing").iterdir()] == ["after"]
+
+
+def test_a_renamed_directory_keeps_its_locks_beside_its_old_share(
+        create_volume, start_cluster, connect):
+    volume = create_volume("volume", "cad")
+    cluster = start_cluster(2)
+    add_share(cluster, "cad", volume / "cad")
+    with open_exclusively(connect(cluster, 1), "cad"):
+        add_share(cluster, "new", (volume / "cad").rename(volume / "new"))
+        assert get_outcome(open_exclusively, connect(cluster, 0), "new") == "SHARING_VIOLATION"
+
+
+@pytest.mark.parametrize("arguments", [[], ["--file-system-id=1"]])
+def test_a_share_that_moves_to_a_second_mount_keeps_its_locks(
+        mount_slow_storage, start_cluster, connect, arguments):
+    first, second = mount_slow_storage(), mount_slow_storage()
+    (first.mount_point / "file").touch()
+    cluster = start_cluster(2)
+    add_share(cluster, "cad", first.mount_point)
+    with open_exclusively(connect(cluster, 1), "cad"):
+        cluster.run_cli("share", "remove", "cad")
+        add_share(cluster, "new", second.mount_point, *arguments)
+        assert get_outcome(open_exclusively, connect(cluster, 0), "new") == "SHARING_VIOLATION"
+
+
+def test_network_storage_is_not_added_while_another_share_is_unmounted(
+        fuse_support, start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    with SlowStorage(tmp_path / "backing", tmp_path / "first"):
+        add_share(cluster, "first", tmp_path / "first")
+    with SlowStorage(tmp_path / "backing", tmp_path / "second"):
+        result = add_share(cluster, "second", tmp_path / "second", check=False)
+    assert 'share="first", whose directory is missing' in result.stderr
+
+
+def test_a_second_mount_hides_no_copy(
+        create_volume, mount_slow_storage, start_cluster, connect, exit_stack):
+    first, second = mount_slow_storage().mount_point, mount_slow_storage().mount_point
+    cluster = start_cluster(2)
+    for name in ["hr", "public"]:
+        (first / name).mkdir()
+        add_share(cluster, name, first / name)
+    add_share(cluster, "alias", second / "hr")
+    volume = create_volume("volume")
+    subprocess.run(["cp", "--archive", first / "public", volume], check=True)
+    bind_directory(exit_stack, volume / "public", first / "public")
+    assert get_outcome(connect(cluster).listdir, "public") == "BAD_NETWORK_NAME"
+    cluster.run_cli("share", "set", "public", "--adopt-directory")
+    ids = get_file_system_ids(cluster)
+    assert ids["hr"] == ids["alias"] != ids["public"]
+
+
+def test_a_copy_does_not_get_the_id_of_the_originals_open_files(
+        create_volume, start_cluster, connect, exit_stack):
+    old, new = create_volume("old", "cad"), create_volume("new", "cad")
+    cluster = start_cluster(2)
+    add_share(cluster, "cad", old / "cad")
+    with open_exclusively(connect(cluster, 0), "cad"):
+        subprocess.run(["cp", "--archive", old / "cad", new], check=True)
+        bind_directory(exit_stack, new / "cad", old / "cad")
+        session = connect(cluster, 1)
+        assert get_outcome(open_exclusively, session, "cad") == "BAD_NETWORK_NAME"
+        cluster.run_cli("share", "set", "cad", "--adopt-directory")
+        assert get_outcome(open_exclusively, session, "cad") == "SUCCESS"
+
+
+def test_the_directory_below_a_missing_bind_mount_is_not_served(
+        fuse_support, start_cluster, connect, exit_stack):
+    cluster = start_cluster(1)
+    source, path = cluster.share_directory.with_name("scans"), cluster.share_directory / "scans"
+    source.mkdir()
+    bind_directory(exit_stack, source, path)
+    assert get_storage_problems(cluster) == []
+    connect(cluster).mkdir("data", "scans/first")
+    subprocess.run(["umount", "--lazy", path], check=True)
+    assert get_outcome(connect(cluster).mkdir, "data", "scans/second") == "ACCESS_DENIED"
+    assert "not mounted" in get_storage_problems(cluster)[0]["description"]
+
+
+def test_a_nested_volume_without_space_for_an_id_is_served_and_can_be_replaced(
+        fuse_support, start_cluster, connect, exit_stack, tmp_path):
+    cluster = start_cluster(2)
+    path = cluster.share_directory / "volume"
+    handles = []
+    for node_id, name in enumerate(["old", "new"]):
+        storage = exit_stack.enter_context(SlowStorage(tmp_path / name, path))
+        storage.add_rule("setxattr", error=errno.ENOSPC)
+        (path / name).touch()
+        if handles:
+            cluster.run_cli("share", "set", "data", "--adopt-directory")
+        handles.append(open_exclusively(connect(cluster, node_id), "data", f"volume/{name}"))
+    assert connect(cluster, 0).listdir("data", "volume") == ["new"]
+    assert os.listxattr(path) == []
+
+
+def test_a_directory_above_a_nested_volume_cannot_be_renamed(
+        fuse_support, start_cluster, connect, exit_stack):
+    cluster = start_cluster(1)
+    session = connect(cluster)
+    session.mkdir("data", "current")
+    mount_tmpfs(exit_stack, cluster.share_directory / "current/scans")
+    assert get_storage_problems(cluster) == []
+    assert get_outcome(session.rename, "data", "current", "2026") == "ACCESS_DENIED"
+
+
+def test_doctor_answers_for_a_thousand_shares(create_volume, start_cluster, connect):
+    volume = create_volume("volume")
+    cluster = start_cluster(1)
+    session = connect(cluster)
+    for index in range(1000):
+        (volume / str(index)).mkdir()
+        session.administer("share_set", create=True, name=str(index), path=str(volume / str(index)))
+    assert cluster.run_cli("doctor", check=False).returncode == 0
 
 
 def test_a_node_that_gets_a_peer_adopts_no_mount(

@@ -1,8 +1,85 @@
 """A share serves the directory that its path names now, and no client removes that."""
 
 import os
+import subprocess
 
-from volume_mounts import mount_tmpfs
+import pytest
+
+from local_cluster import wait_until
+from volume_mounts import bind_directory, get_outcome, mount_tmpfs
+
+
+def add_share(cluster, name, path, *arguments):
+    path.mkdir(parents=True, exist_ok=True)
+    cluster.run_cli("share", "add", name, path, "--write=admin", *arguments)
+    return path
+
+
+def test_the_root_of_a_share_cannot_be_deleted_through_another(start_cluster, connect):
+    cluster = start_cluster(2)
+    outer, inner = connect(cluster, 0), connect(cluster, 1)
+    outer.mkdir("data", "scans")
+    add_share(cluster, "scans", cluster.share_directory / "scans")
+    assert get_outcome(outer.delete, "data", "scans") == "ACCESS_DENIED"
+    assert get_outcome(outer.open, "data", "SCANS", "d", delete_on_close=True) == "ACCESS_DENIED"
+    inner.mkdir("scans", "pages")
+    inner.delete("scans", "pages")
+    cluster.run_cli("share", "remove", "scans")
+    outer.delete("data", "scans")
+
+
+@pytest.mark.parametrize("trigger", ["refresh", "cache age", "network storage"])
+def test_a_connected_session_follows_a_replaced_directory(
+        request, start_cluster, connect, trigger):
+    cluster = start_cluster(2)
+    parent = cluster.share_directory.parent
+    if trigger == "network storage":
+        parent = request.getfixturevalue("mount_slow_storage")().mount_point
+    path = add_share(cluster, "cad", parent / "cad",
+                     f"--max-cache-age={1 if trigger == 'cache age' else 3600}")
+    subprocess.run(["cp", "--archive", path, parent / "restored"], check=True)
+    session = connect(cluster, 0)
+    session.mkdir("cad", "damaged")
+    path.rename(parent / "old")
+    (parent / "restored").rename(path)
+    if trigger == "refresh":
+        cluster.run_cli("share", "refresh", "cad")
+    wait_until(lambda: session.listdir("cad") == [], timeout=0 if trigger == "refresh" else 20)
+    session.mkdir("cad", "new")
+    assert connect(cluster, 1).listdir("cad") == ["new"]
+
+
+def test_a_removed_share_releases_its_directory(start_cluster, connect):
+    cluster = start_cluster(2)
+    idle, other = connect(cluster, 0), connect(cluster, 1)
+    other.mkdir("data", "projects")
+    other.mkdir("data", "projects/bridge")
+    add_share(cluster, "bridge", cluster.share_directory / "projects/bridge")
+    idle.listdir("bridge")
+    assert get_outcome(other.rename, "data", "projects", "archive") == "ACCESS_DENIED"
+    cluster.run_cli("share", "remove", "bridge")
+    assert get_outcome(other.rename, "data", "projects", "archive") == "SUCCESS"
+    assert get_outcome(idle.listdir, "bridge") != "SUCCESS"
+
+
+@pytest.mark.parametrize("kind", ["bind", "network"])
+def test_open_files_refuse_a_rename_through_another_mount(
+        mount_slow_storage, start_cluster, connect, exit_stack, tmp_path, kind):
+    cluster = start_cluster(2)
+    volume = mount_tmpfs(exit_stack, tmp_path / "a") if kind == "bind" else (
+        mount_slow_storage().mount_point)
+    add_share(cluster, "first", volume / "cad")
+    if kind == "bind":
+        bind_directory(exit_stack, volume / "cad", tmp_path / "b")
+    add_share(cluster, "second", tmp_path / "b" if kind == "bind" else (
+        mount_slow_storage().mount_point / "cad"))
+    holder, other = connect(cluster, 0), connect(cluster, 1)
+    holder.mkdir("first", "project")
+    for share, other_share in [("first", "second"), ("second", "first")]:
+        with holder.open(share, "project/file", "r", disposition="open_if"):
+            assert get_outcome(other.rename, other_share, "project", "new") == "ACCESS_DENIED"
+    other.rename("second", "project", "new")
+    assert holder.listdir("first", "new") == ["file"]
 
 
 def test_refresh_covers_nested_volumes(fuse_support, start_cluster, connect, exit_stack):

@@ -36,6 +36,7 @@ SystemResult<std::vector<MountEntry>> ReadMountTable() {
     std::istringstream(line) >> mount.id >> mount.parent_id >> major_number >> separator >>
         minor_number >> root >> path;
     mount.device = makedev(major_number, minor_number);
+    if (root != "/") mount.root = UnescapePath(root);
     if (path != "/") mount.path = UnescapePath(path);
     MountInfo& info = mount.info;
     info.options = line.substr(line.rfind(' ') + 1);

@@ -517,11 +517,8 @@ TEST_F(CheckerTest, ForcedCloseEndsAHandleWithItsLocks) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("closed_handle_used", "refusal_without_cause"));
 }
 
-TEST_F(CheckerTest, ForcedCloseMissesASessionAtMostOnce) {
-  const Operation close{.kind = kForceClose, .target_index = 0};
-  AddOperation(2, 10, 11, close, Status::kObjectNameNotFound);
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  AddOperation(2, 20, 21, close, Status::kObjectNameNotFound);
+TEST_F(CheckerTest, ForcedCloseNeverMissesASession) {
+  AddOperation(2, 10, 11, {.kind = kForceClose, .target_index = 0}, Status::kObjectNameNotFound);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
 }
 
@@ -533,7 +530,7 @@ TEST_F(CheckerTest, RefusedForcedCloseHasAnEffectOnlyIfANodeFailsBeforeItsAnswer
   FailFirstNode(40);
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   close.receive_time = ToTime(39);
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause", "unexpected_status"));
 }
 
 TEST_F(CheckerTest, FailureOfAnotherNodeExcusesNoRefusedForcedClose) {
@@ -543,7 +540,7 @@ TEST_F(CheckerTest, FailureOfAnotherNodeExcusesNoRefusedForcedClose) {
   faults.push_back({ToTime(40), ToTime(40), {NodeId{0}}});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   faults[0].nodes = {NodeId{1}};
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause", "unexpected_status"));
 }
 
 TEST_F(CheckerTest, UnconfirmedForcedCloseReleasesALostSessionWithinFifteenSeconds) {

@@ -1,5 +1,3 @@
-#include <set>
-
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "fault/checker/rules.h"
@@ -16,15 +14,12 @@ void CheckForcedCloses(const CheckContext& context) {
   // The first ones, by target.
   boost::unordered_flat_map<OperationIndex, const Operation*> possible_closes;
   boost::unordered_flat_map<OperationIndex, const Operation*> confirmed_closes;
-  std::set<OperationIndex> missed_targets;
   for (const Operation& close : operations) {
     if (close.kind != OperationKind::kForceClose) continue;
-    if (MayHaveForcedClose(close, context.history, context.faults)) {
-      possible_closes.emplace(close.target_index, &close);
-    }
+    const bool may_have_closed = MayHaveForcedClose(close, context.history, context.faults);
+    if (may_have_closed) possible_closes.emplace(close.target_index, &close);
     if (close.IsSuccessful()) confirmed_closes.emplace(close.target_index, &close);
-    // One request can miss a session that moves at that moment, so the administrator sends two.
-    if (!close.IsRefused() || missed_targets.insert(close.target_index).second) continue;
+    if (!close.IsRefused() || may_have_closed) continue;
     if (context.end_bounds[close.target_index].earliest > close.receive_time) {
       context.report.AddViolation("refusal_without_cause", close, &operations[close.target_index]);
     }

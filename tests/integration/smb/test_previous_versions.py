@@ -4,6 +4,7 @@ import datetime
 import os
 import struct
 
+import godwit
 import pytest
 
 from smb.raw_client import Command, Control, Status, encode_read
@@ -55,6 +56,39 @@ def test_version_is_read_only_and_ignores_the_live_locks(snapshot_cluster, conne
     assert open_version(reader, "plan", "@GMT-2020.01.01-00.00.00")[0] == (
         Status.OBJECT_NAME_NOT_FOUND
     )
+
+
+def test_withdrawn_snapshot_is_not_served(snapshot_cluster, connect_smb):
+    client = connect_smb(snapshot_cluster, 0)
+    assert open_version(client, "plan", LABELS[1], share=0)[0] == Status.SUCCESS
+    snapshot = snapshot_cluster.share_directory / ".snapshots" / LABELS[1]
+    outside = snapshot.rename(snapshot_cluster.share_directory.with_name("staging"))
+    assert open_version(client, "", LABELS[1])[0] == Status.OBJECT_NAME_NOT_FOUND
+    snapshot.mkdir()
+    os.link(outside / "plan", snapshot / "other")
+    assert open_version(client, "other", LABELS[1])[0] == Status.SUCCESS
+
+
+def test_clients_cannot_change_the_snapshot_directory(snapshot_cluster, connect):
+    subdirectory = snapshot_cluster.share_directory / "team"
+    subdirectory.mkdir(mode=0o777)
+    for path in snapshot_cluster.share_directory.rglob("*"):
+        path.chmod(0o777)
+    snapshot_cluster.run_cli("share", "add", "team", subdirectory, "--write=admin")
+    session = connect(snapshot_cluster)
+    session.mkdir("team", "forged")
+    plan = f".snapshots/{LABELS[1]}/plan"
+    for function, *arguments in [
+            (session.open, "data", plan, "w"), (session.delete, "data", plan),
+            (session.rename, "data", ".snapshots", "other"),
+            (session.rename, "data", "plan", ".snapshots/plan"),
+            (session.link, "data", plan, "link"), (session.mkdir, "data", ".SNAPSHOTS/new"),
+            (session.mkdir, "team", ".snapshots"), (session.mkdir, "data", "team/.snapshots"),
+            (session.rename, "team", "forged", ".snapshots")]:
+        with pytest.raises(godwit.AccessDenied):
+            function(*arguments)
+    assert session.open("data", plan, "r").read(0, 9) == b"old"
+    session.mkdir("team", "forged/.snapshots")
 
 
 def test_share_without_snapshots_has_no_versions(cluster, connect_smb, path):

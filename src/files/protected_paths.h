@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "files/names.h"
+#include "files/volume_callbacks.h"
+
+namespace godwit::files {
+
+// The directories that clients may not change through any share. Paths are absolute.
+class ProtectedPaths {
+ public:
+  explicit ProtectedPaths(const VolumeCallbacks& volumes) : volumes_(volumes) {}
+
+  // See FileServiceOptions::snapshot_directory.
+  void SetSnapshotDirectory(const std::string& directory) {
+    snapshot_suffix_ = directory.empty() ? "" : "/" + directory;
+  }
+
+  bool IsShareRoot(std::string_view path) const {
+    return volumes_.get_root_paths().shares.contains(path);
+  }
+
+  // Returns true for a share's snapshot directory, and for everything below it.
+  bool IsInSnapshots(std::string_view path) const {
+    if (snapshot_suffix_.empty()) return false;
+    for (std::size_t start = path.find(snapshot_suffix_); start != std::string_view::npos;
+         start = path.find(snapshot_suffix_, start + 1)) {
+      if (IsAtOrBelow(path.substr(start), snapshot_suffix_) && IsShareRoot(path.substr(0, start)))
+        return true;
+    }
+    return false;
+  }
+
+  // Returns true if a directory that is renamed to `path` could bring snapshots with it.
+  bool CanReceiveSnapshots(std::string_view path) const {
+    for (std::string_view suffix = snapshot_suffix_; !suffix.empty();
+         suffix = GetParentPath(suffix)) {
+      if (path.ends_with(suffix) && IsShareRoot(path.substr(0, path.size() - suffix.size())))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  const VolumeCallbacks& volumes_;
+  std::string snapshot_suffix_;
+};
+
+}  // namespace godwit::files

@@ -1,7 +1,12 @@
 // The extended attributes that clients set. As in Samba, "NAME" is stored as "user.NAME".
 
-#include <algorithm>
+#include "files/client_attributes.h"
 
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "files/attribute_jobs.h"
@@ -39,17 +44,59 @@ SystemResult<std::vector<ClientAttribute>> ReadAttributes(const ExtendedAttribut
   return attributes;
 }
 
-SystemResult<> WriteAttribute(const ExtendedAttributes& file, const ClientAttribute& attribute) {
-  if (!file.CanListKeys()) return Fail(std::errc::operation_not_supported);
-  std::string key = std::string(kKeyPrefix) + attribute.name;
+std::string FindKey(const ExtendedAttributes& file, const std::string& name) {
+  const std::string key = std::string(kKeyPrefix) + name;
   const auto stored_key = std::ranges::find_if(
       file.GetKeys(), [&](std::string_view other) { return boost::iequals(key, other); });
-  if (stored_key != file.GetKeys().end() && !file.HasKey(key)) key = *stored_key;
-  return attribute.value.empty() ? file.RemoveValue(key.c_str())
-                                 : file.WriteValue(key.c_str(), attribute.value);
+  return stored_key != file.GetKeys().end() && !file.HasKey(key) ? *stored_key : key;
+}
+
+SystemResult<> StoreValue(const ExtendedAttributes& file, const std::string& key,
+                          const std::string& value) {
+  return value.empty() ? file.RemoveValue(key.c_str()) : file.WriteValue(key.c_str(), value);
 }
 
 }  // namespace
+
+bool CanSetClientAttributes(std::span<const ClientAttribute> attributes) {
+  return std::ranges::all_of(attributes, [](const ClientAttribute& attribute) {
+    return IsClientKey(std::string(kKeyPrefix) + attribute.name);
+  });
+}
+
+SystemResult<> WriteClientAttributes(const ExtendedAttributes& file,
+                                     std::span<const ClientAttribute> attributes) {
+  if (!attributes.empty() && !file.CanListKeys()) return Fail(std::errc::operation_not_supported);
+  // A repeated name has its first spelling and its last value.
+  std::map<std::string, ClientAttribute> by_folded_name;
+  for (const ClientAttribute& attribute : attributes) {
+    by_folded_name.try_emplace(boost::to_upper_copy(attribute.name), attribute)
+        .first->second.value = attribute.value;
+  }
+  std::vector<const ClientAttribute*> changes;
+  changes.reserve(by_folded_name.size());
+  for (const auto& [name, attribute] : by_folded_name) changes.push_back(&attribute);
+  // Removals come first, because the other changes can need their space.
+  std::ranges::partition(changes, [](const auto* change) { return change->value.empty(); });
+
+  std::vector<std::pair<std::string, std::string>> previous_values;  // By key.
+  for (const ClientAttribute* change : changes) {
+    const std::string key = FindKey(file, change->name);
+    const SystemResult<> stored =
+        file.ReadValue(key.c_str()).and_then([&](const std::optional<std::string>& previous) {
+          previous_values.emplace_back(key, previous.value_or(""));
+          return StoreValue(file, key, change->value);
+        });
+    if (stored) continue;
+    if (const auto current = file.ListAgain()) {
+      for (const auto& [changed_key, value] : std::views::reverse(previous_values)) {
+        std::ignore = StoreValue(*current, changed_key, value);
+      }
+    }
+    return stored;
+  }
+  return {};
+}
 
 bool IsValidAttributeName(std::string_view name) {
   const auto is_allowed = [](char character) {
@@ -71,22 +118,15 @@ Task<Status> FileService::SetClientAttributes(Handle& handle,
                                               std::span<const ClientAttribute> attributes,
                                               bool is_part_of_open) {
   if (handle.is_special_file ||
-      (!is_part_of_open && !HasAny(handle.access, AccessMask::kWriteExtendedAttributes))) {
+      (!is_part_of_open && !HasAny(handle.access, AccessMask::kWriteExtendedAttributes)) ||
+      !CanSetClientAttributes(attributes)) {
     co_return Status::kAccessDenied;
-  }
-  for (const ClientAttribute& attribute : attributes) {
-    if (!IsClientKey(std::string(kKeyPrefix) + attribute.name)) co_return Status::kAccessDenied;
   }
   const HandleTable::Call call(context_->handles, handle);
   const records::ScopedLock lock = co_await LockAttributes(*context_, handle);
-  // One job each, so that a long list holds no storage thread, and sees its own earlier names.
-  Result<void> written;
-  for (const ClientAttribute& attribute : attributes) {
-    written = co_await RunAttributeChange(*context_, handle, [&](const ExtendedAttributes& file) {
-      return WriteAttribute(file, attribute);
-    });
-    if (!written) break;
-  }
+  const Result<void> written = co_await RunAttributeChange(
+      *context_, handle,
+      [&](const ExtendedAttributes& file) { return WriteClientAttributes(file, attributes); });
   co_await ReportModification(*context_, handle, notification::Filter::kExtendedAttributes);
   co_return written ? Status::kSuccess : written.error();
 }

@@ -1,6 +1,7 @@
 #include "files/creation_jobs.h"
 
 #include "files/access_rules.h"
+#include "files/client_attributes.h"
 #include "files/entry_jobs.h"
 #include "files/open_jobs.h"
 #include "files/share_roots.h"
@@ -54,23 +55,31 @@ SystemResult<Descriptor> CreateAndOpen(FileSystem& file_system, const Location& 
                 : Fail(std::errc::io_error);  // Any other error denies that the entry exists.
 }
 
-// Stores the permissions of a new directory, or else removes it.
-SystemResult<> StoreDirectoryPermissions(FileSystem& file_system, Location& location) {
-  const Descriptor directory = *location.descriptor;
+// Stores the permissions of a new directory, and `client_attributes`, or else removes the entry.
+SystemResult<> StoreInitialAttributes(FileSystem& file_system,
+                                      std::span<const ClientAttribute> client_attributes,
+                                      Location& location) {
+  const Descriptor entry = *location.descriptor;
   const FileMetadata created = location.metadata.value();
-  const auto metadata = ExtendedAttributes::List(file_system, directory, "", created)
-                            .and_then([&](const ExtendedAttributes& attributes) {
-                              return WritePermissions(attributes, location.permissions.value());
-                            })
-                            .and_then([&] { return file_system.GetMetadata(directory); });
+  const bool stores_permissions = IsDirectory(created) && location.permissions;
+  if (!stores_permissions && client_attributes.empty()) return {};
+  const auto metadata =
+      ExtendedAttributes::List(file_system, entry, "", created)
+          .and_then([&](const ExtendedAttributes& attributes) {
+            SystemResult<> written = WriteClientAttributes(attributes, client_attributes);
+            if (written && stores_permissions)
+              written = WritePermissions(attributes, location.permissions.value());
+            return written;
+          })
+          .and_then([&] { return file_system.GetMetadata(entry); });
   if (metadata) {
     location.metadata = *metadata;
     return {};
   }
   // A job cannot use the DescriptorCloser.
   std::ignore = file_system.CloseFile(location.descriptor.Release());
-  const auto removed = RemoveEntry(file_system, GetEntryName(location), GetIdentity(created),
-                                   /*is_directory=*/true);
+  const auto removed =
+      RemoveEntry(file_system, GetEntryName(location), GetIdentity(created), IsDirectory(created));
   return Fail(removed ? metadata.error() : std::errc::io_error);
 }
 
@@ -125,7 +134,8 @@ SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Loc
 }  // namespace
 
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                           bool is_directory, Location& location) {
+                           bool is_directory, std::span<const ClientAttribute> client_attributes,
+                           Location& location) {
   const FilePermissions& parent = location.parent.permissions.value();
   std::uint32_t mode = GetInheritedMode(parent, is_directory);
   if (location.permissions) {
@@ -155,8 +165,7 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   const auto metadata = file_system.GetMetadata(*opened);
   if (!metadata) return Fail(std::errc::io_error);  // Any other error denies that the entry exists.
   location.metadata = *metadata;
-  if (!is_directory || !location.permissions) return {};
-  return StoreDirectoryPermissions(file_system, location);
+  return StoreInitialAttributes(file_system, client_attributes, location);
 }
 
 Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& closer,

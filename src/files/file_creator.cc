@@ -92,7 +92,8 @@ class FileCreator {
 
     const SystemResult<> created = co_await context_.storage.Run(
         GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
-          return CreateEntry(file_system, context_.closer, tree_, is_directory_, location_);
+          return CreateEntry(file_system, context_.closer, tree_, is_directory_,
+                             options_.client_attributes, location_);
         });
     co_await ReportNameChange(context_, tree_,
                               {.new_path = location_.path, .is_directory = is_directory_},
@@ -124,7 +125,8 @@ class FileCreator {
             return RemoveEntry(file_system, GetEntryName(location_),
                                GetIdentity(*location_.metadata), /*is_directory=*/false)
                 .and_then([&](bool) {
-                  return CreateEntry(file_system, context_.closer, tree_, is_directory_, location_);
+                  return CreateEntry(file_system, context_.closer, tree_, is_directory_,
+                                     options_.client_attributes, location_);
                 });
           });
       if (!created) {

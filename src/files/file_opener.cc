@@ -10,6 +10,8 @@
 #include "files/open_attempt.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
+#include "files/stream_format.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -90,8 +92,13 @@ class FileOpener {
     if (GetAccessClasses(options.access) != request.mode.access)
       co_await context_.locks.ReduceAccess(*grant->claim, GetAccessClasses(options.access));
     if (action != CreateAction::kOpened) {
-      co_await ReportModification(context_, handle,
-                                  kDataFilter | notification::Filter::kAttributes);
+      using enum notification::Filter;
+      const auto filter = kDataFilter | kAttributes;
+      co_await ReportModification(
+          context_, handle,
+          options.client_attributes.empty() ? filter : filter | kExtendedAttributes);
+      for (const std::string& name : stream_names_)
+        co_await ReportStreamChange(context_, handle, name, notification::Action::kStreamRemoved);
     }
     co_return OpenResult{
         &handle, action, grant->version, GetInfo(),
@@ -163,9 +170,10 @@ class FileOpener {
         !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite);
     const bool needs_creation_time =
         can_write && IsCreationTimeDerived(*location_.metadata, location_.attributes.value());
-    if (needs_creation_time || (is_truncating && GetAttributeUpdate(options, GetInfo())))
+    if (needs_creation_time || is_truncating)
       attribute_lock = co_await context_.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
-    const Status status = co_await VerifyFile(handle);
+    Status status = co_await VerifyFile(handle);
+    if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
     const bool needs_tracking =
         can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());
     if (status != Status::kSuccess || (!is_truncating && !needs_tracking && !needs_creation_time))
@@ -182,6 +190,24 @@ class FileOpener {
           return needs_tracking ? StartModificationTracking(file_system, location_)
                                 : Status::kSuccess;
         }));
+  }
+
+  // An overwrite removes the streams. The attribute lock keeps them from being opened meanwhile.
+  Task<Status> CheckStreamsClosed(const Handle& handle) {
+    const auto keys =
+        co_await context_.storage.Run(GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
+          return ExtendedAttributes::List(file_system, *location_.descriptor, "",
+                                          *location_.metadata);
+        });
+    if (!keys) co_return ToStatus(keys);
+    for (const std::string_view name : GetStreamNames(*keys)) {
+      const Status status = co_await context_.locks.ProbeOpen(
+          GetStreamKey(handle, name), {.mode = {Access::kAll, Access::kNone}});
+      if (status == Status::kRetry) co_return attempt_.attempts.HandleRecordStatus(status);
+      if (status != Status::kSuccess) co_return Status::kSharingViolation;
+      stream_names_.emplace_back(name);
+    }
+    co_return Status::kSuccess;
   }
 
   // Brings `location_` up to the time of the grant.
@@ -268,6 +294,7 @@ class FileOpener {
   const OpenOptions requested_options_;
   const AccessMask access_limit_;
   const bool has_abandoned_handle_;  // The file had one before this attempt's record operation.
+  std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 // FileService::Open: finds the entry, and repeats attempts that lose a race.
 
+#include "files/client_attributes.h"
 #include "files/open_attempt.h"
 #include "files/open_rules.h"
 #include "files/streams.h"
@@ -120,6 +121,10 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   if (const Status status = CheckOptions(tree, options); status != Status::kSuccess) {
     co_return Fail(status);
   }
+
+  if (options.disposition != Disposition::kOpen &&
+      !CanSetClientAttributes(options.client_attributes))
+    co_return Fail(Status::kAccessDenied);
 
   Context& context = *context_;
   while (options.disposition != Disposition::kOpen &&

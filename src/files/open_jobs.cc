@@ -1,6 +1,7 @@
 #include "files/open_jobs.h"
 
 #include "files/access_rules.h"
+#include "files/client_attributes.h"
 #include "files/open_rules.h"
 #include "files/share_roots.h"
 #include "files/stream_format.h"
@@ -99,6 +100,25 @@ Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOption
       (DosAttributes::kHidden | DosAttributes::kSystem);
   if ((options.dos_attributes.value_or(required) & required) != required)
     return Status::kAccessDenied;
+  // The storage can refuse the attributes, so they precede the loss of the data.
+  if (!options.client_attributes.empty()) {
+    const SystemResult<> written =
+        ExtendedAttributes::List(file_system, file).and_then([&](const ExtendedAttributes& keys) {
+          return WriteClientAttributes(keys, options.client_attributes);
+        });
+    if (!written) return ToStatus(written);
+  }
+  FileInfo modified = ToFileInfo(*location.metadata, *location.attributes);
+  modified.dos_attributes = modified.dos_attributes | DosAttributes::kArchive;
+  if (const auto update = GetAttributeUpdate(options, modified)) {
+    const auto keys = ExtendedAttributes::List(file_system, file);
+    if (!keys) return ToStatus(keys);
+    const auto value = ApplyAttributes(*keys, *update);
+    if (!value) return value.error();
+    location.metadata = value->metadata;
+    location.attributes = value->attributes;
+  }
+
   if (HasSetIdBit(*location.metadata)) file_system.SetCredentials(tree.options.credentials);
   const SystemResult<> truncated = file_system.TruncateFile(file, 0);
   file_system.SetCredentials(std::nullopt);
@@ -108,18 +128,8 @@ Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOption
               [&] { return ExtendedAttributes::List(file_system, file, "", *location.metadata); })
           .and_then(RemoveAllStreams)
           .and_then([&] { return file_system.GetMetadata(file); });
-  if (!emptied) return ToStatus(emptied);
-  location.metadata = *emptied;
-
-  const auto update = GetAttributeUpdate(options, ToFileInfo(*emptied, *location.attributes));
-  if (!update) return Status::kSuccess;
-  const auto keys = ExtendedAttributes::List(file_system, file, "", *emptied);
-  if (!keys) return ToStatus(keys);
-  const auto value = ApplyAttributes(*keys, *update);
-  if (!value) return value.error();
-  location.metadata = value->metadata;
-  location.attributes = value->attributes;
-  return Status::kSuccess;
+  if (emptied) location.metadata = *emptied;
+  return ToStatus(emptied);
 }
 
 // On full storage these two let the open succeed, so that the user can shorten the file.

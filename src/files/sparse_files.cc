@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "files/durability.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -55,7 +56,7 @@ Task<Status> FileService::ZeroRange(Handle& handle, ByteRange range) {
   if (info->is_directory) co_return Status::kInvalidParameter;
   range = ClipRange(range, info->size);
   if (range.length == 0) co_return Status::kSuccess;
-  if (handle.stream) co_return co_await WriteZeros(*this, handle, range);
+  if (handle.stream) co_return co_await ZeroStreamRange(*context_, handle, range);
 
   const auto is_punched = co_await PunchRange(*context_, handle, range);
   if (!is_punched) co_return is_punched.error();

@@ -15,6 +15,8 @@ std::string MakeKey(std::string_view name) {
   return std::string(kStreamKeyPrefix).append(name).append(kDataType);
 }
 
+}  // namespace
+
 std::vector<std::string_view> GetStreamNames(const ExtendedAttributes& file) {
   std::vector<std::string_view> names;
   for (std::string_view key : file.GetKeys()) {
@@ -25,8 +27,6 @@ std::vector<std::string_view> GetStreamNames(const ExtendedAttributes& file) {
   }
   return names;
 }
-
-}  // namespace
 
 std::optional<StreamPath> ParseStreamPath(std::string_view path) {
   const std::size_t colon = path.find(':');

@@ -30,6 +30,7 @@ std::optional<StreamPath> ParseStreamPath(std::string_view path);
 
 // Returns the stored spelling of the stream whose name equals `name` without case.
 std::optional<std::string> FindStream(const ExtendedAttributes& file, std::string_view name);
+std::vector<std::string_view> GetStreamNames(const ExtendedAttributes& file);
 SystemResult<std::vector<StreamInfo>> ListStreams(const ExtendedAttributes& file);
 
 // An absent stream is empty.

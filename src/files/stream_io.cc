@@ -90,6 +90,17 @@ Task<Status> WriteStreamData(Context& context, Handle& handle, std::uint64_t off
   co_return co_await ChangeStream(context, handle, write);
 }
 
+Task<Status> ZeroStreamRange(Context& context, Handle& handle, locking::ByteRange range) {
+  const auto zero = [&](std::string& content) -> Task<Result<records::ScopedLock>> {
+    if (range.offset >= content.size()) co_return records::ScopedLock();
+    range.length = std::min(range.length, content.size() - range.offset);
+    content.replace(range.offset, range.length, range.length, '\0');
+    co_return co_await context.locks.ReserveRange(*handle.stream->claim,
+                                                  {range, RangeMode::kWrite});
+  };
+  co_return co_await ChangeStream(context, handle, zero);
+}
+
 Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size) {
   if (!HasAny(handle.stream->access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
   if (size > kMaxStreamSize) co_return Status::kDiskFull;

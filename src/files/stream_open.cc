@@ -18,13 +18,6 @@ constexpr AccessMask kStreamRights = AccessMask::kReadData | AccessMask::kWriteD
                                      AccessMask::kAppendData | AccessMask::kExecute |
                                      AccessMask::kDelete;
 
-// A file's own key has no hash, and the hash of a name lock is odd.
-records::RecordKey GetStreamKey(const Handle& handle, std::string_view name) {
-  records::RecordKey key = GetFileKey(handle);
-  key.name_hash = static_cast<std::uint32_t>(HashName(name)) << 2U | 2U;
-  return key;
-}
-
 OpenOptions MakeFileOptions(const OpenOptions& options) {
   OpenOptions file{
       .access = options.access & AccessMask::kFileAll & ~kStreamRights,
@@ -32,6 +25,7 @@ OpenOptions MakeFileOptions(const OpenOptions& options) {
       .is_created_read_only = options.is_created_read_only,
       .dos_attributes = options.dos_attributes,
       .descriptor = options.descriptor,
+      .client_attributes = options.client_attributes,
       .needs_maximal_access = true,
       .session = options.session,
       .break_wait = options.break_wait};
@@ -111,8 +105,10 @@ class StreamOpenAttempt {
     if (!found) co_return found.error();
     stored_ = *std::move(found);
     if (!stored_ && !CanCreate(options_.disposition)) co_return Status::kObjectNameNotFound;
-    const bool collides = stored_ && options_.disposition == Disposition::kCreate;
-    co_return collides ? Status::kObjectNameCollision : Status::kSuccess;
+    if (!stored_ || options_.disposition != Disposition::kCreate) co_return Status::kSuccess;
+    const Status status =
+        co_await context_.locks.ProbeOpen(GetStreamKey(handle_, options_.stream_name), {});
+    co_return status == Status::kSuccess ? Status::kObjectNameCollision : status;
   }
 
   Task<Status> StoreEmptyStream() {
@@ -154,7 +150,13 @@ Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& fi
 
   const HandleTable::Call call(context.handles, handle);
   for (AttemptSequence attempts(context);; co_await attempts.WaitForNextAttempt()) {
-    const auto opened = co_await StreamOpenAttempt(context, file, options, usable).Run();
+    const bool has_abandoned_handle = context.abandoned.HasHandle(GetFileKey(handle));
+    auto opened = co_await StreamOpenAttempt(context, file, options, usable).Run();
+    // The cause can be a handle that no client holds.
+    if (has_abandoned_handle && !opened &&
+        (opened.error() == Status::kSharingViolation || opened.error() == Status::kDeletePending)) {
+      opened = Fail(attempts.RetryAfterPendingCloses(GetFileKey(handle)));
+    }
     if (opened || handle.stream || !attempts.ShouldRepeat(opened.error())) co_return opened;
   }
 }
@@ -178,6 +180,13 @@ Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::st
 }
 
 }  // namespace
+
+// A file's own key has no hash, and the hash of a name lock is odd.
+records::RecordKey GetStreamKey(const Handle& handle, std::string_view name) {
+  records::RecordKey key = GetFileKey(handle);
+  key.name_hash = static_cast<std::uint32_t>(HashName(name)) << 2U | 2U;
+  return key;
+}
 
 Task<Result<OpenResult>> OpenStream(FileService& service, Context& context, const Tree& tree,
                                     std::string_view path, OpenOptions options) {

@@ -15,6 +15,9 @@
 
 namespace godwit::files {
 
+// Returns the key of the record of the stream `name` of the handle's file.
+records::RecordKey GetStreamKey(const Handle& handle, std::string_view name);
+
 // Requires: options.stream_name is not empty.
 Task<Result<OpenResult>> OpenStream(FileService& service, Context& context, const Tree& tree,
                                     std::string_view path, OpenOptions options);
@@ -30,6 +33,8 @@ Task<Result<std::size_t>> ReadStreamData(Context& context, Handle& handle, std::
                                          std::span<char> buffer);
 Task<Status> WriteStreamData(Context& context, Handle& handle, std::uint64_t offset,
                              std::string_view data);
+// Sets the part of `range` that the stream has to zero.
+Task<Status> ZeroStreamRange(Context& context, Handle& handle, locking::ByteRange range);
 Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size);
 Task<Status> SyncStream(Context& context, Handle& handle);
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -97,6 +98,12 @@ struct FileInfo {
 using VersionTime = std::chrono::sys_seconds;
 inline constexpr char kVersionLabelFormat[] = "@GMT-%Y.%m.%d-%H.%M.%S";
 
+// An extended attribute in the sense of Windows. Names are compared without case.
+struct ClientAttribute {
+  std::string name;
+  std::string value;  // Setting an empty one removes the attribute.
+};
+
 struct OpenOptions {
   AccessMask access = AccessMask::kNone;  // Without generic rights.
   locking::Access share = locking::Access::kAll;
@@ -109,6 +116,8 @@ struct OpenOptions {
   std::optional<DosAttributes> dos_attributes;  // If present, likewise.
   // For a file that the open creates. If null, it inherits. The caller keeps it alive.
   const access::DescriptorUpdate* descriptor = nullptr;
+  // For a file that the open creates or truncates. The caller keeps them alive.
+  std::span<const ClientAttribute> client_attributes;
   bool needs_maximal_access = false;
   std::optional<SessionId> session;  // See records::OpenRequest.
   // Both can be null; see records::LeaseOptions. The caller keeps them alive.
@@ -158,12 +167,6 @@ struct StreamInfo {
   std::string name;  // Empty for the file's own data.
   std::uint64_t size = 0;
   std::uint64_t allocated_size = 0;
-};
-
-// An extended attribute in the sense of Windows. Names are compared without case.
-struct ClientAttribute {
-  std::string name;
-  std::string value;  // Setting an empty one removes the attribute.
 };
 
 inline constexpr std::size_t kMaxClientAttributeSize = 0xFFFF;

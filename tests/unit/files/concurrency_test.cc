@@ -98,8 +98,12 @@ class NameRace {
     ExpectAnswer(GetStatus(opened));
     if (!opened) co_return;
     const std::string content = std::to_string(random_.DrawBits());
-    EXPECT_EQ(co_await client.service.Write(*opened->handle, 0, content), kSuccess);
-    for (int index = 0; index < 3; ++index) {
+    const Status status = co_await client.service.Write(*opened->handle, 0, content);
+    // A rename can have replaced the file since the open.
+    const bool is_replaced =
+        status == kDeletePending && client.service.GetHandleInfo(*opened->handle).is_delete_pending;
+    if (!is_replaced) EXPECT_EQ(status, kSuccess);
+    for (int index = 0; index < 3 && !is_replaced; ++index) {
       co_await SleepFor(client.process.GetEventLoop(), random_.DrawDuration(0ms, 8ms));
       std::string buffer(content.size(), '\0');
       EXPECT_EQ(GetStatus(co_await client.service.Read(*opened->handle, 0, buffer)), kSuccess);

@@ -3,7 +3,6 @@
 #include "files/stream_format.h"
 #include "frontend/smb/commands.h"
 #include "frontend/smb/create_contexts.h"
-#include "frontend/smb/extended_attribute_list.h"
 #include "frontend/smb/file_summary.h"
 
 namespace godwit::frontend::smb {
@@ -100,11 +99,7 @@ Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtr
     co_return co_await exchange.GetCoreSession().Open(exchange.chain.tree_id, path, options);
   }
   ClientConnection& connection = exchange.connection;
-  // A break could overtake the response while SetInitialAttributes runs.
-  if (extras.lease && connection.GetServer().options.has_leases &&
-      extras.contexts.attributes.empty()) {
-    options.lease = &*extras.lease;
-  }
+  if (extras.lease && connection.GetServer().options.has_leases) options.lease = &*extras.lease;
   sessions::Session& session = exchange.GetCoreSession();
   records::BreakWait break_wait(session.GetId());
   const ClientConnection::CancelScope cancel_scope(connection, exchange.header.message_id,
@@ -137,6 +132,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   if (status != Status::kSuccess) co_return Fail(status);
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
+  options->client_attributes = contexts.attributes;
   options->version_time = contexts.version_time;
   options->needs_maximal_access = contexts.queries_maximal_access;
   const auto path = DecodeUtf16(*encoded_path);
@@ -184,30 +180,18 @@ void AppendDiskId(const Exchange& exchange, CreateContextWriter& writer) {
                        GetBytes(DiskIdContext{handle->file_id, handle->key.file_system_id}));
 }
 
-// Closes the chain's handle if that fails.
-Task<Status> SetInitialAttributes(Exchange& exchange, const CreateContexts& contexts) {
-  const sessions::HandleId handle_id = *exchange.chain.handle_id;
-  const Status status =
-      co_await SetAttributeList(exchange, contexts.attributes, /*is_part_of_open=*/true);
-  if (status == Status::kSuccess) co_return status;
-  exchange.chain.handle_id = Fail(status);
-  std::ignore = co_await exchange.GetCoreSession().Close(handle_id);
-  co_return status;
-}
-
 }  // namespace
 
 Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   OpenExtras extras;
   auto opened = co_await OpenFile(exchange, request, extras);
   const CreateContexts& contexts = extras.contexts;
+  if (!opened && opened.error() == Status::kNotSupported && !contexts.attributes.empty()) {
+    opened = Fail(kEasNotSupported);
+  }
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();
-  if (!contexts.attributes.empty() && opened->action != files::CreateAction::kOpened) {
-    const Status status = co_await SetInitialAttributes(exchange, contexts);
-    if (status != Status::kSuccess) co_return status;
-  }
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
   exchange.has_granted_caching = opened->lease.has_value();

@@ -100,9 +100,13 @@ class NameRace {
     const std::string content = std::to_string(random_.DrawBits());
     const Status status = co_await client.service.Write(*opened->handle, 0, content);
     // A rename can have replaced the file since the open.
-    const bool is_replaced =
-        status == kDeletePending && client.service.GetHandleInfo(*opened->handle).is_delete_pending;
-    if (!is_replaced) EXPECT_EQ(status, kSuccess);
+    const bool is_replaced = status == kDeletePending;
+    if (is_replaced) {
+      const auto named = co_await client.service.StatPath(*client.tree, path);
+      EXPECT_FALSE(named && named->inode == opened->info.inode);
+    } else {
+      EXPECT_EQ(status, kSuccess);
+    }
     for (int index = 0; index < 3 && !is_replaced; ++index) {
       co_await SleepFor(client.process.GetEventLoop(), random_.DrawDuration(0ms, 8ms));
       std::string buffer(content.size(), '\0');

@@ -25,6 +25,8 @@ constexpr int kExecFailureStatus = 127;
 // command on blocked storage blocks no event loop. It also kills the command's process group at the
 // timeout while this process is stopped, and at once on SIGALRM.
 constexpr char kSupervisorPath[] = "/usr/bin/timeout";
+// A command with this timeout is a direct child instead, so that it can watch its parent.
+constexpr Duration kUnlimitedTimeout = std::chrono::years(100);
 
 // Awaits the exit of one child.
 class ExitWatcher final : private EventLoop::Watcher {
@@ -73,8 +75,10 @@ int ImportDescriptor(int descriptor) {
 Result<pid_t, int> SpawnProcess(const ChildCommand& command, int input, int output) {
   if (input < 0 || output < 0 || access(kSupervisorPath, X_OK) != 0) return Fail(errno);
   const std::chrono::duration<double> timeout = std::max<Duration>(command.timeout, 1ms);
-  std::vector<std::string> arguments = {kSupervisorPath, "--signal=KILL", "--",
-                                        fmt::format("{:f}", timeout.count())};
+  std::vector<std::string> arguments;
+  if (command.timeout < kUnlimitedTimeout) {
+    arguments = {kSupervisorPath, "--signal=KILL", "--", fmt::format("{:f}", timeout.count())};
+  }
   arguments.insert(arguments.end(), command.arguments.begin(), command.arguments.end());
   const int parent_death_signal = command.is_killed_at_exit ? SIGALRM : 0;
   const std::vector<char*> pointers = MakeArgumentVector(arguments);

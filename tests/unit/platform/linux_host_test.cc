@@ -1,6 +1,7 @@
 #include "platform/host/linux_host.h"
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include <gmock/gmock.h>
@@ -72,6 +73,19 @@ TEST(FenceAgentTest, NamesOneMountPerPath) {
   };
   EXPECT_EQ(identify_mounts("sed s,path=/,mount=,"), (membership::MountNames{"a", "b"}));
   EXPECT_THAT(identify_mounts("true").error(), HasSubstr("printed 0 lines"));
+}
+
+TEST(FenceAgentTest, WatchIsAChildOfTheDaemon) {
+  const std::string path = fmt::format("{}/watch-parent-{}", testing::TempDir(), getpid());
+  const std::string script =
+      R"(grep -q action=watch || exec echo mount=a; echo $PPID > "$0.new"; mv "$0.new" "$0")";
+  TestHost test({.fence_agent = {"/bin/sh", "-c", script, path}, .mount_paths = {"/a"}});
+  test.host.IdentifyMounts([](const auto& /*names*/) {});
+  ASSERT_TRUE(RunUntil(test.loop, [&] { return access(path.c_str(), F_OK) == 0; }));
+  pid_t parent_id = 0;
+  std::ifstream(path) >> parent_id;
+  unlink(path.c_str());
+  EXPECT_EQ(parent_id, getpid());
 }
 
 TEST(LinuxHostTest, CleanExitWaitsForAWriteInFlight) {

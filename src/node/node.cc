@@ -170,6 +170,9 @@ membership::Listener Node::CreateMembershipListener(ReliableTransport& transport
       addresses_.HandleLeaseRenewal();
     });
   };
+  listener.handle_postponement = [this](Time deadline) {
+    environment_.scheduler.Post([this, deadline] { addresses_.RetainAddressesUntil(deadline); });
+  };
   listener.handle_suspicion = [this](std::vector<Member> suspects) {
     environment_.scheduler.Post(
         [this, suspects = std::move(suspects)] { HandleSuspicion(suspects); });

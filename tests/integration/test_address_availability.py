@@ -1,11 +1,13 @@
 """Public addresses while a holder's link or the storage fails, and no node is evicted."""
 
+import time
 import tomllib
 
 import pytest
 
 from local_cluster import wait_until
 from namespace_cluster import NamespaceCluster
+from slow_storage import SlowStorage
 from smb.raw_client import RawClient, Status
 
 ADDRESS = "192.0.2.101"  # Node 1's.
@@ -41,3 +43,16 @@ def test_address_leaves_a_dead_link_despite_an_smb_session_and_returns(start_hos
     wait_until(lambda: list_holders(cluster) in ([0], [2]), 15, "the move")
     cluster.set_second_link_state(1, "up")
     wait_until(lambda: list_holders(cluster) == [1], 15, "the failback")
+
+
+@pytest.mark.parametrize("delay", [0.7, 8], ids=["slow", "blocked"])
+def test_suspended_node_keeps_its_address(fuse_support, start_hosts, exit_stack, tmp_path, delay):
+    storage = exit_stack.enter_context(
+        SlowStorage(tmp_path / "backing", tmp_path / "storage", thread_count=64))
+    cluster = start_hosts()
+    storage.set_delay(delay)
+    exit_stack.callback(storage.set_delay, 0)
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline:
+        assert list_holders(cluster) == [1]
+        time.sleep(0.1)

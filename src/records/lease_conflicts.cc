@@ -59,7 +59,6 @@ Status LockService::BreakConflictingLeases(const RecordKey& key, const OpenReque
                                            const wire::OperationResult& refusal) {
   const Status status{refusal.status()};
   BreakWait* const wait = request.lease.wait;
-  if (status == Status::kRetry && wait != nullptr && wait->IsCancelled()) return Status::kCancelled;
   Revocation revocation = MakeRevocation(request);
   if (status != Status::kLeaseConflict) {
     if (wait == nullptr || refusal.caching_nodes().empty() ||

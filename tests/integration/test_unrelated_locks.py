@@ -1,5 +1,7 @@
 """Locks that a silent node, a takeover or a large queue must not affect."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -41,7 +43,10 @@ def silence_node(unfenceable_cluster, executor, exit_stack):
         unfenceable_cluster.pause_node(2)
         exit_stack.callback(unfenceable_cluster.resume_node, 2)
         with unfenceable_cluster.connect(0) as session:
-            wait_until(lambda: session.administer("cluster_status").nodes[2].state == "fencing")
+            try:
+                wait_until(lambda: session.administer("cluster_status").nodes[2].state == "fencing")
+            except AssertionError as error:  # An expected failure must not accept this one.
+                raise RuntimeError("node 2 was not evicted") from error
 
     return silence
 
@@ -130,14 +135,28 @@ def test_refusal_by_a_live_holder_does_not_wait_for_a_silent_node(files, silence
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an open that waits for a silent node keeps its session from moving")
+def test_session_moves_although_its_open_waits_for_a_silent_node(
+        unfenceable_cluster, connect, files, executor, silence_node):
+    open_file(connect(unfenceable_cluster, 2), "held", share_mode="")
+    session = connect(unfenceable_cluster, 1, timeout=5)
+    handle = open_file(session, "file0")
+    handle.lock(0, 1)
+    pid = unfenceable_cluster.get_node_status(1)["pid"]
+    silence_node()
+    if wait([executor.submit(open_file, session, "held")], timeout=1).done:
+        raise RuntimeError("the open did not wait for the silent node")
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
+    handle.unlock(0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a request that waits for a silent node's bound cannot time out")
 def test_request_times_out_while_it_waits_for_a_bound(files, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)
-    try:
-        silence_node()
-    except AssertionError as error:
-        raise RuntimeError("the node was not evicted") from error
+    silence_node()
     waiters = [other.lock_async(0, 1, timeout=0.1) for _, other, _ in files]
     wait_until(lambda: all(waiter.done() for waiter in waiters), 3, "the timeouts")
 

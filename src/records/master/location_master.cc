@@ -4,19 +4,9 @@
 #include <set>
 
 #include "records/master/migration_policy.h"
-#include "records/protocol/entry_origin.h"
 #include "records/protocol/operation_scope.h"
 
 namespace godwit::records {
-namespace {
-
-// Such an open polls instead of waiting for a bound. Its session cannot move while it is suspended.
-bool IsOpenOfLeavingNode(const BucketMap& buckets, const wire::Operation& operation) {
-  return operation.has_open() &&
-         buckets.IsLeaving(GetOrigin(locking::EntryId{operation.open().id()}));
-}
-
-}  // namespace
 
 LocationMaster::LocationMaster(Environment environment, const Options& options,
                                const BucketMap& buckets, const ClusterClock& clock, Outbox& outbox,
@@ -154,7 +144,6 @@ bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origi
       record.table.GetRanges().FindConflictingLock(Decode(operation.acquire()))) {
     return false;
   }
-  if (is_bounded && IsOpenOfLeavingNode(buckets_, operation)) return false;
   const bool has_recall = delegator_.RecallConflicts(key, record, operation);
   // A registration would put the operation into this node's own bound while it only waits.
   if (is_bounded) return true;
@@ -178,11 +167,6 @@ bool LocationMaster::RegisterOperation(const RecordKey& key, const Record& recor
 
 wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Record& record,
                                                        const wire::Operation& operation) {
-  if (IsOpenOfLeavingNode(buckets_, operation) && FindConflictingBound(key, record, operation)) {
-    wire::OperationResult result;
-    result.set_status(ToInteger(Status::kRetry));
-    return result;
-  }
   const auto caching = static_cast<locking::Caching>(operation.acquire_caching().caching());
   if (!HasAny(caching, locking::Caching::kAll) || !HasBound(key)) {
     wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);

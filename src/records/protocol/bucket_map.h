@@ -83,10 +83,6 @@ class BucketMap {
     return IsFromParticipant(node, generation) && (IsPresent(node) || IsMember(node));
   }
   std::span<const Member> GetMembers() const { return view_.members; }
-  // Returns true if the node's mode makes it hand over its sessions.
-  bool IsLeaving(NodeId node) const {
-    return view_.GetMode(node) != cluster_log::NodeMode::kEnabled;
-  }
   bool IsMember(NodeId node) const { return view_.HasNode(node); }
   bool IsPresent(NodeId node) const { return presence_.IsPresent(node); }
   // Returns the present members, in ascending order.

@@ -341,6 +341,12 @@ Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::stri
   co_return *byte_count;
 }
 
+// A handle without write access is refused for that cause.
+Task<Status> CheckWriterHasName(Context& context, Handle& handle) {
+  if (!HasAny(GetAccessClasses(GetDataAccess(handle)), Access::kWrite)) co_return Status::kSuccess;
+  co_return co_await CheckFileIsNamed(context, handle);
+}
+
 }  // namespace
 
 Task<Result<bool>> PunchRange(Context& context, Handle& handle, locking::ByteRange range) {
@@ -368,7 +374,7 @@ Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset
 }
 
 Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
-  if (const Status status = co_await CheckFileIsNamed(*context_, handle);
+  if (const Status status = co_await CheckWriterHasName(*context_, handle);
       status != Status::kSuccess)
     co_return status;
   if (handle.stream) co_return co_await WriteStreamData(*context_, handle, offset, data);
@@ -410,7 +416,7 @@ Task<Status> FileService::Flush(Handle& handle) {
 }
 
 Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
-  if (const Status status = co_await CheckFileIsNamed(*context_, handle);
+  if (const Status status = co_await CheckWriterHasName(*context_, handle);
       status != Status::kSuccess)
     co_return status;
   if (handle.stream) co_return co_await SetStreamSize(*context_, handle, size);

@@ -2,6 +2,7 @@
 
 import pytest
 
+import godwit
 from local_cluster import wait_until
 
 
@@ -18,9 +19,12 @@ def test_moved_handle_keeps_the_old_content(request, connect, cluster_fixture):
     save_document(b"old")
     with session.open("data", "document", access="rw", share_mode="rwd") as file:
         file.lock(0, 3)
+        file.write(0, b"O")
+        file.flush()
         save_document(b"new")
         cluster.run_cli("node", "drain", 1)
-        file.write(0, b"O")
+        with pytest.raises(godwit.DeletePending):  # The last close would discard it.
+            file.write(1, b"L")
         assert file.read(0, 10) == b"Old"
         assert session.node_id != 1
         assert file.stat().is_delete_pending

@@ -28,9 +28,8 @@ Task<Status> CheckStorageWriteAccess(Context& context, const Tree& tree, Directo
   co_return directory.is_write_refused ? Status::kSuccess : status;
 }
 
-Result<std::optional<FilePermissions>> AuthorizeNaming(const Tree& tree, const Location& source,
-                                                       const Location& target, bool is_hard_link,
-                                                       bool is_replacing) {
+Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Location& target,
+                             bool is_hard_link, bool is_replacing) {
   if (tree.root->IsInSnapshots(source.path) || tree.root->IsInSnapshots(target.path) ||
       tree.root->CanReceiveSnapshots(target.path)) {
     return Fail(Status::kAccessDenied);
@@ -43,15 +42,28 @@ Result<std::optional<FilePermissions>> AuthorizeNaming(const Tree& tree, const L
   const FilePermissions& permissions = source.permissions.value();
   if (is_hard_link) {
     // As in Windows. A link would keep a file, and its quota, after its owner has deleted it.
-    if (HasAny(GetOwnAccess(tree, permissions), AccessMask::kWriteAttributes)) return std::nullopt;
+    if (HasAny(GetOwnAccess(tree, permissions), AccessMask::kWriteAttributes)) return {};
     return Fail(Status::kAccessDenied);
   }
-  const bool is_save = is_replacing && source.parent.GetKey() == target.parent.GetKey() &&
-                       metadata.type == FileType::kRegular &&
-                       target.metadata.value().type == FileType::kRegular;
-  return is_save ? PlanReplacement(tree, source, target.permissions.value(),
-                                   target.parent.permissions.value())
-                 : std::nullopt;
+  return {};
+}
+
+Task<std::optional<FilePermissions>> PlanSavePermissions(Context& context, const Tree& tree,
+                                                         const Location& source,
+                                                         const Location& target,
+                                                         const std::string& target_path) {
+  if (source.parent.GetKey() != target.parent.GetKey() ||
+      source.metadata.value().type != FileType::kRegular) {
+    co_return std::nullopt;
+  }
+  Result<Location> link_target = Fail(Status::kObjectNameNotFound);
+  if (target.metadata.value().type == FileType::kSymbolicLink) {
+    link_target = co_await context.resolver.ResolvePath(tree, target_path, {});
+  }
+  const Location& document = link_target ? *link_target : target;
+  if (!document.metadata || document.metadata->type != FileType::kRegular) co_return std::nullopt;
+  co_return PlanReplacement(tree, source, document.permissions.value(),
+                            target.parent.permissions.value());
 }
 
 }  // namespace godwit::files

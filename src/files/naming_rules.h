@@ -15,10 +15,15 @@ struct Context;
 Task<Status> CheckStorageWriteAccess(Context& context, const Tree& tree, Directory& directory);
 
 // Checks that the tree's user may give `source` the name of `target`. A rename's right to remove
-// the old name is its handle's. Returns the permissions that `source` must get first, if any; see
-// PlanReplacement.
-Result<std::optional<FilePermissions>> AuthorizeNaming(const Tree& tree, const Location& source,
-                                                       const Location& target, bool is_hard_link,
-                                                       bool is_replacing);
+// the old name is its handle's.
+Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Location& target,
+                             bool is_hard_link, bool is_replacing);
+
+// Returns the permissions that `source` must get before a rename replaces `target`, if any; see
+// PlanReplacement. `target_path` is relative to the tree.
+Task<std::optional<FilePermissions>> PlanSavePermissions(Context& context, const Tree& tree,
+                                                         const Location& source,
+                                                         const Location& target,
+                                                         const std::string& target_path);
 
 }  // namespace godwit::files

@@ -195,10 +195,14 @@ class NamingAttempt {
     if (get_locked_names() != locked_names) co_return Status::kRetry;
     status = co_await CheckStorageWriteAccess(context_, tree_, target_.parent);
     if (status != Status::kSuccess) co_return status;
-    auto permissions = AuthorizeNaming(tree_, source_, target_, request_.is_hard_link,
-                                       IsReplacing() && request_.can_replace);
-    if (!permissions) co_return permissions.error();
-    source_permissions_ = *std::move(permissions);
+    const bool replaces = IsReplacing() && request_.can_replace;
+    const auto authorized =
+        AuthorizeNaming(tree_, source_, target_, request_.is_hard_link, replaces);
+    if (!authorized) co_return authorized.error();
+    if (replaces && !request_.is_hard_link) {
+      source_permissions_ =
+          co_await PlanSavePermissions(context_, tree_, source_, target_, request_.path);
+    }
     co_return Status::kSuccess;
   }
 

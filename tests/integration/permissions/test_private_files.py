@@ -78,7 +78,6 @@ def test_link_to_another_users_file_cannot_change_its_permissions(root_site):
     assert site.list_readers("team/public") == list(UIDS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="not fixed yet")
 def test_save_over_a_symbolic_link_takes_the_permissions_of_its_target(root_site):
     site = root_site
     (site.directory / "current").symlink_to("team/plan")

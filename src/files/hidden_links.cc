@@ -1,5 +1,7 @@
 #include "files/hidden_links.h"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "files/share_roots.h"
@@ -73,6 +75,28 @@ SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, 
       });
   if (removed) RemoveHiddenDirectory(file_system, **root);
   return !removed && IsRemovalError(removed.error()) ? SystemResult<>() : removed;
+}
+
+SystemResult<bool> HasOnlyHiddenLinks(FileSystem& file_system, std::string_view path,
+                                      FileIdentity file) {
+  const auto root = OpenShareRoot(file_system, path);
+  if (!root) return Fail(root.error());
+  const auto directory = OpenHiddenDirectory(file_system, **root);
+  const auto entries = directory.and_then(
+      [&](const ScopedDescriptor& opened) { return file_system.ListDirectory(*opened); });
+  if (!entries) return Fail(entries.error());
+  const std::string prefix = fmt::format("{:x}-", file.inode);
+  std::uint64_t hidden_count = 0;
+  std::uint64_t link_count = 0;  // The maximum, since links can be removed during the loop.
+  for (const DirectoryEntry& entry : *entries) {
+    if (!entry.name.starts_with(prefix)) continue;
+    const auto metadata = file_system.GetMetadataAt(**directory, entry.name);
+    if (!metadata && !IsRemovalError(metadata.error())) return Fail(metadata.error());
+    if (!metadata || GetIdentity(*metadata) != file) continue;
+    ++hidden_count;
+    link_count = std::max<std::uint64_t>(link_count, metadata->link_count);
+  }
+  return hidden_count >= link_count;
 }
 
 SystemResult<std::vector<Location>> ListHiddenLinks(FileSystem& file_system, const Tree& tree) {

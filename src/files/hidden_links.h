@@ -22,6 +22,10 @@ SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const E
 // Succeeds if the link is absent.
 SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, FileIdentity file);
 
+// Returns true if all links of `file` are in the directory of its hidden link `path`.
+SystemResult<bool> HasOnlyHiddenLinks(FileSystem& file_system, std::string_view path,
+                                      FileIdentity file);
+
 // Returns the links with their paths and metadata, and without descriptors.
 SystemResult<std::vector<Location>> ListHiddenLinks(FileSystem& file_system, const Tree& tree);
 

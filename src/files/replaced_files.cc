@@ -1,6 +1,7 @@
 #include "files/replaced_files.h"
 
 #include "files/context.h"
+#include "files/hidden_links.h"
 
 namespace godwit::files {
 
@@ -11,11 +12,16 @@ Task<Status> CheckFileIsNamed(Context& context, Handle& handle) {
   const HandleTable::Call call(context.handles, handle);
   DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
   co_await permit.Acquire();
-  const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
+  auto location = co_await context.locator.LocateLink(handle, std::nullopt);
   if (!location) co_return location.error();
-  const bool is_hidden = IsInternalName(GetLastName(GetParentPath(location->path)));
-  co_return is_hidden && location->metadata->link_count == 1 ? Status::kDeletePending
-                                                             : Status::kSuccess;
+  if (!IsInternalName(GetLastName(GetParentPath(location->path)))) co_return Status::kSuccess;
+  if (location->metadata->link_count == 1) co_return Status::kDeletePending;
+  location->CloseDescriptors();
+  const SystemResult<bool> is_unnamed = co_await context.storage.Run([&](FileSystem& file_system) {
+    return HasOnlyHiddenLinks(file_system, location->path, handle.identity);
+  });
+  if (!is_unnamed) co_return Status::kUnexpectedIoError;
+  co_return *is_unnamed ? Status::kDeletePending : Status::kSuccess;
 }
 
 }  // namespace godwit::files

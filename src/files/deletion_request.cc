@@ -21,6 +21,7 @@ proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
   return intent;
 }
 
+// Fails with kRetry while NameRecovery can still change the name.
 // Requires: the link is delete-pending, so no further rename starts.
 Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& handle) {
   const locking::LinkState& link = *context.locks.FindLinkState(*handle.claim);
@@ -34,6 +35,8 @@ Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& 
                          .metadata = {.inode = name.parent_inode}};
   std::ignore = co_await context.locks.LockName(parent.GetNameKey(GetLastName(name.path)),
                                                 locking::RangeMode::kShared);
+  // The intent of an interrupted rename blocks its old path.
+  if (context.gate.IsBlocked(name.path)) co_return Fail(Status::kRetry);
   DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
   co_await permit.Acquire();
   const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
@@ -55,8 +58,18 @@ Task<Status> WriteDeletionIntent(Context& context, const proto::Intent& intent) 
   co_return ToStatus(written) == Status::kDiskFull ? Status::kSuccess : Status::kUnexpectedIoError;
 }
 
-Task<Status> StoreDeletion(Context& context, const Handle& handle) {
+// `lock` is that of LockIntents.
+Task<Status> StoreDeletion(Context& context, const Handle& handle, records::ScopedLock lock) {
   auto name = co_await FindDeletedName(context, handle);
+  while (!name && name.error() == Status::kRetry) {
+    lock = records::ScopedLock();  // RestoreDeletion can need it before it unblocks the path.
+    const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
+    co_await context.gate.WaitForPath(GetCandidatePaths(handle, link).front());
+    lock = co_await LockIntents(context, GetFileKey(handle));
+    // Another handle can have cancelled the deletion.
+    if (!context.locks.FindLinkState(*handle.claim)->is_delete_pending) co_return Status::kSuccess;
+    name = co_await FindDeletedName(context, handle);
+  }
   if (!name) co_return Status::kUnexpectedIoError;
   if (name->IsHidden()) co_return Status::kSuccess;
   proto::Intent intent = MakeIntent(GetFileKey(handle), name->hash);
@@ -91,9 +104,10 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
     handle.is_only_deleter = is_only_open && !was_pending;
     if (status != Status::kSuccess || handle.is_only_deleter) co_return status;
   }
-  const records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
+  records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
   const Status status = co_await UpdateDeletion(context, handle, MakeDeletion(handle));
-  co_return status == Status::kSuccess ? co_await StoreDeletion(context, handle) : status;
+  if (status != Status::kSuccess) co_return status;
+  co_return co_await StoreDeletion(context, handle, std::move(lock));
 }
 
 Task<Status> CancelDeletion(Context& context, Handle& handle) {

@@ -16,7 +16,8 @@ def site(start_slow_cluster, connect):
     with ThreadPoolExecutor() as pool:
         cluster, storage = start_slow_cluster()
 
-        def interrupt_rename(rule, path, new_path, replace=False, before_kill=None):
+        def interrupt_rename(rule, path, new_path, replace=False, before_kill=None,
+                             after_kill=None):
             with rule:
                 rename = pool.submit(
                     get_status, connect(cluster, 0).rename, "data", path, new_path, replace)
@@ -24,6 +25,8 @@ def site(start_slow_cluster, connect):
                 request = before_kill and pool.submit(before_kill)
                 time.sleep(0.3 if request else 0)
                 cluster.kill_node(0)
+            if after_kill:
+                after_kill()
             rename.result(30)
             if request:
                 request.result(30)
@@ -142,3 +145,62 @@ def test_replaced_file_accepts_changes_only_if_it_has_a_name(
     assert statuses == ["SUCCESS" if has_other_link else "DELETE_PENDING"] * 4
     if has_other_link:
         assert read_file(saver, link) == b"saved"
+
+
+def test_file_whose_open_links_are_all_replaced_refuses_changes(cluster, connect, test_directory):
+    writer, saver = connect(cluster, 0), connect(cluster, 1)
+    document, temporary, link = (f"{test_directory}/{name}" for name in ("plan", "new", "link"))
+    handle = writer.open("data", document, "rw", "rwd", "create")
+    writer.link("data", document, link)
+    with saver.open("data", link, "r", "rwd"):
+        for path, expected_status in ((document, "SUCCESS"), (link, "DELETE_PENDING")):
+            write_file(saver, temporary, b"other")
+            saver.rename("data", temporary, path, replace=True)
+            statuses = [get_status(handle.write, 0, b"saved"), get_status(handle.flush)]
+            assert statuses == [expected_status] * 2
+
+
+@pytest.mark.parametrize("is_reader_closed", [False, True])
+def test_interrupted_replacement_of_deleted_file_leaves_no_intent(site, is_reader_closed):
+    cluster, storage, session, interrupt_rename = site
+    write_file(session, "plan", b"old")
+    write_file(session, "temporary", b"new")
+    session.link("data", "plan", "archive")
+    reader = session.open("data", "plan", "r", "rwd")
+    session.delete("data", "plan")
+    rule = storage.add_rule("rename", path="*/plan", block=True, after_effect=True)
+    interrupt_rename(rule, "temporary", "plan", replace=True)
+    assert read_file(session, "plan") == b"new"
+    if is_reader_closed:
+        reader.close()
+    session.link("data", "archive", "plan", replace=True)
+    assert not list_intents(cluster)
+    cluster.start_node(0)
+    assert read_file(session, "plan") == b"old"
+
+
+def test_deletion_during_interrupted_rename_has_intent_of_final_name(site):
+    cluster, storage, session, interrupt_rename = site
+    write_file(session, "draft", b"old")
+    session.link("data", "draft", "archive")
+    handle = session.open("data", "draft", "rd", "rwd")
+    storage.add_rule("rename", path="data/*", error=errno.EINVAL, max_count=1)  # As on NFS.
+    # The deletion gets the lock of the old name before the recovery requests it.
+    recovery = storage.add_rule("open", path="cluster/intents/rename-*", block=True)
+
+    def delay_recovery():
+        with recovery:
+            recovery.wait_until_blocked()
+            time.sleep(1)
+
+    rule = storage.add_rule("link", path="data/final", block=True, after_effect=True)
+    interrupt_rename(rule, "draft", "final", after_kill=delay_recovery,
+                     before_kill=lambda: handle.set_info(is_delete_pending=True))
+    wait_until(lambda: handle.stat().path == "final")
+    assert [path.read_bytes().count(b"/data/final") for path in list_intents(cluster)] == [1]
+    handle.close()
+    session.link("data", "archive", "draft")
+    assert not list_intents(cluster)
+    cluster.start_node(0)
+    assert read_file(session, "draft") == b"old"
+    assert session.listdir("data") == ["archive", "draft"]

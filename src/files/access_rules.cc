@@ -138,12 +138,12 @@ AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
 }
 
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
-                               AccessMask desired_access) {
+                               AccessMask desired_access, bool is_reconnection) {
   AccessMask maximal_access = GetMaximalAccess(tree, location);
   const FileMetadata& file = location.metadata.value();
   if (file.type != FileType::kRegular && !IsDirectory(file)) {
     maximal_access &= ~(kReadData | kWriteData | kAppendData | kExecute);
-  } else if (!IsDirectory(file) && location.IsReadOnly()) {
+  } else if (!IsDirectory(file) && location.IsReadOnly() && !is_reconnection) {
     maximal_access &= ~(kWriteData | kAppendData);
     // MS-FSA 2.1.5.1.2.1
     if (!HasAny(desired_access, kDeleteChild)) maximal_access &= ~kDeleteChild;

@@ -22,9 +22,9 @@ AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file);
 AccessMask GetMaximalAccess(const Tree& tree, const Location& location);
 
 // Returns the access of a handle for which the user has requested `desired_access`, or fails with
-// kAccessDenied. Nobody can write a read-only file. Requires: location.permissions.
+// kAccessDenied. Only a reconnection can write a read-only file. Requires: location.permissions.
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
-                               AccessMask desired_access);
+                               AccessMask desired_access, bool is_reconnection = false);
 
 // Returns what a stat shows, or fails with kAccessDenied. Requires: location.permissions.
 Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location);

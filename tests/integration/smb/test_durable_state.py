@@ -104,6 +104,16 @@ def test_last_write_time_stays_fixed(fresh_cluster, connect_leasing, has_crash):
     assert os.stat(fresh_cluster.share_directory / "file").st_mtime == UNIX_TIME
 
 
+def test_handle_that_made_its_file_read_only_can_still_write(cluster, connect_leasing, path):
+    old_client = connect_leasing(cluster, 0)
+    handle = old_client.open_durable(path, access="rwm")
+    assert old_client.set_info(handle.file_id, BASIC_CLASS, struct.pack("<32xI4x", 1)) == 0
+    client = connect_leasing(cluster, 1, previous_session_id=old_client.session_id)
+    restored = client.reconnect_handle(path, handle)
+    assert restored.status == client.write_data(restored.file_id, 0, b"x") == Status.SUCCESS
+    assert client.try_open(path) == Status.ACCESS_DENIED
+
+
 def test_logoff_reports_a_failed_sync(start_slow_cluster, connect_leasing):
     cluster, storage = start_slow_cluster(1)
     client = connect_leasing(cluster)

@@ -147,9 +147,11 @@ def test_descendants_end_with_the_guard(cluster, remote_directory, start_cli):
 def test_command_gets_the_terminal_and_returns_it(cluster, remote_directory, exit_stack):
     terminal, device = (exit_stack.enter_context(open(end, "r+b", 0)) for end in pty.openpty())
     script = '"$@" sh -c "read line; echo got-\\$line; exec sleep 60"; echo code-$?; read line'
+    # A test run in the background of a shell has inherited SIGINT as ignored.
     shell = subprocess.Popen(
-        ["setsid", "--ctty", "sh", "-c", script, "sh", get_program_path("godwit"), "--config",
-         cluster.config_path, "lock", f"{remote_directory}/lock", "--"],
+        ["env", "--default-signal=INT", "setsid", "--ctty", "sh", "-c", script, "sh",
+         get_program_path("godwit"), "--config", cluster.config_path, "lock",
+         f"{remote_directory}/lock", "--"],
         stdin=device, stdout=device, stderr=device)
     exit_stack.callback(shell.kill)
     for keys, expected_output in [(b"first\n", b"got-first"), (b"\x03", b"code-130")]:

@@ -10,6 +10,3 @@ no effect. A deletion, which is recorded before its wait, succeeds; the name dis
 handle.
 
 **Tests.** `test_stop_moves_session_with_waiting_name_change` in `tests/integration/test_waiting_opens.py`.
-
-**Open.** Requests by path do not pass their session to `FileService` yet, so only those with a handle are fixed.
-The test marks the others as expected failures.

@@ -110,22 +110,27 @@ Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view pat
                      {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory}, nullptr);
 }
 
-Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path) {
-  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete}, [this](Handle& handle) {
-    return DeleteLink(*this, *context_, handle, DeletionAcknowledgement::kAfterClose);
-  });
+Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path,
+                                     std::optional<SessionId> session) {
+  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete, .session = session},
+                     [this](Handle& handle) {
+                       return DeleteLink(*this, *context_, handle,
+                                         DeletionAcknowledgement::kAfterClose);
+                     });
 }
 
 Task<Status> FileService::RenamePath(const Tree& tree, std::string_view path,
-                                     std::string_view new_path, bool can_replace) {
+                                     std::string_view new_path, bool can_replace,
+                                     std::optional<SessionId> session) {
   return ApplyToPath(
-      *this, tree, path, {.access = AccessMask::kDelete},
+      *this, tree, path, {.access = AccessMask::kDelete, .session = session},
       [=, this, &tree](Handle& handle) { return Rename(handle, new_path, can_replace, &tree); });
 }
 
 Task<Status> FileService::LinkPath(const Tree& tree, std::string_view path,
-                                   std::string_view new_path, bool can_replace) {
-  return ApplyToPath(*this, tree, path, {}, [=, this, &tree](Handle& handle) {
+                                   std::string_view new_path, bool can_replace,
+                                   std::optional<SessionId> session) {
+  return ApplyToPath(*this, tree, path, {.session = session}, [=, this, &tree](Handle& handle) {
     return CreateHardLink(handle, new_path, can_replace, &tree);
   });
 }

@@ -186,17 +186,20 @@ class FileService {
                                                               std::string_view path);
   Task<Result<SpaceUsage>> GetSpaceUsage(const Tree& tree);
 
-  // Each of these opens `path`, sharing everything, applies one operation and closes it.
+  // Each of these opens `path`, sharing everything, applies one operation and closes it. Its waits
+  // for lease breaks belong to `session`.
   Task<Status> CreateDirectory(const Tree& tree, std::string_view path);
-  Task<Status> DeletePath(const Tree& tree, std::string_view path);
+  Task<Status> DeletePath(const Tree& tree, std::string_view path,
+                          std::optional<SessionId> session = std::nullopt);
   Task<Status> RenamePath(const Tree& tree, std::string_view path, std::string_view new_path,
-                          bool can_replace);
+                          bool can_replace, std::optional<SessionId> session = std::nullopt);
   Task<Status> LinkPath(const Tree& tree, std::string_view path, std::string_view new_path,
-                        bool can_replace);
+                        bool can_replace, std::optional<SessionId> session = std::nullopt);
   // If `inherits`, the DACL's inherited entries are replaced with those that the parent passes on.
   // Fails with kInvalidDeviceRequest for a symbolic link or a special file.
   Task<Status> SetPathDescriptor(const Tree& tree, std::string_view path,
-                                 access::DescriptorUpdate update, bool inherits);
+                                 access::DescriptorUpdate update, bool inherits,
+                                 std::optional<SessionId> session = std::nullopt);
 
   std::size_t GetHandleCount() const;
   ActivityProfiler& GetProfiler();

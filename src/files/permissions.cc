@@ -127,7 +127,8 @@ Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const T
 }
 
 Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view path,
-                                            access::DescriptorUpdate update, bool inherits) {
+                                            access::DescriptorUpdate update, bool inherits,
+                                            std::optional<SessionId> session) {
   const auto location =
       co_await ReadPathPermissions(*context_, tree, path, {.follows_last_link = false});
   if (!location && location.error() == Status::kNotSameDevice) {
@@ -138,7 +139,8 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
           co_await InheritAcrossMount(*context_, tree, path, *nested->tree, update);
       if (status != Status::kSuccess) co_return status;
     }
-    co_return co_await SetPathDescriptor(*nested->tree, nested->path, std::move(update), inherits);
+    co_return co_await SetPathDescriptor(*nested->tree, nested->path, std::move(update), inherits,
+                                         session);
   }
   if (!location) co_return location.error();
   if (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)
@@ -154,7 +156,8 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
                  update);
   }
   while (true) {
-    const auto opened = co_await Open(tree, path, {.access = GetRequiredAccess(update)});
+    const auto opened =
+        co_await Open(tree, path, {.access = GetRequiredAccess(update), .session = session});
     if (!opened) co_return opened.error();
     const Status status = co_await SetDescriptor(*opened->handle, update);
     const Status close_status = co_await Close(*opened->handle);

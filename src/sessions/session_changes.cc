@@ -18,7 +18,7 @@ Task<Status> Session::DeletePath(TreeId tree_id, std::string_view path) {
   co_await WaitForTreeConnect(tree_id);
   audit::Event event = MakeEvent("delete", tree_id, path);
   co_return RecordChange(std::move(event),
-                         co_await CallOnTree(tree_id, &FileService::DeletePath, path));
+                         co_await CallOnTree(tree_id, &FileService::DeletePath, path, id_));
 }
 
 Task<Status> Session::AddName(HandleId handle_id, NewName name) {
@@ -45,8 +45,8 @@ Task<Status> Session::AddName(TreeId tree_id, std::string_view path, NewName nam
   audit::Event event = MakeEvent(name.is_link ? "link" : "rename", tree_id, path);
   event.new_path = name.path;
   const auto method = name.is_link ? &FileService::LinkPath : &FileService::RenamePath;
-  co_return RecordChange(std::move(event),
-                         co_await CallOnTree(tree_id, method, path, name.path, name.can_replace));
+  co_return RecordChange(std::move(event), co_await CallOnTree(tree_id, method, path, name.path,
+                                                               name.can_replace, id_));
 }
 
 Task<Status> Session::SetDescriptor(HandleId handle_id, access::DescriptorUpdate update) {
@@ -64,7 +64,7 @@ Task<Status> Session::SetPathDescriptor(TreeId tree_id, std::string_view path,
   event.detail = audit::DescribeUpdate(update);
   co_return RecordChange(std::move(event),
                          co_await CallOnTree(tree_id, &FileService::SetPathDescriptor, path,
-                                             std::move(update), inherits));
+                                             std::move(update), inherits, id_));
 }
 
 audit::Event Session::MakeEvent(std::string_view type) const {

@@ -98,10 +98,8 @@ def test_blocked_session_stalls_no_other_in_drain(start_slow_cluster, connect, p
     drain.result()
 
 
-@pytest.mark.parametrize("operation", ["handle_rename", *(
-    pytest.param(name, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a move cancels no wait of a request by path"))
-    for name in ("rename", "replace", "link", "delete"))])
+@pytest.mark.parametrize("operation",
+                         ["rename", "replace", "link", "delete", "handle_rename", "set_acl"])
 def test_stop_moves_session_with_waiting_name_change(fresh_cluster, connect, holder, pool,
                                                      operation):
     session = connect(fresh_cluster, 0)
@@ -113,6 +111,7 @@ def test_stop_moves_session_with_waiting_name_change(fresh_cluster, connect, hol
         "link": lambda: session.link("data", "source", "leased", replace=True),
         "delete": lambda: session.delete("data", "leased"),
         "handle_rename": lambda: handle.rename("leased", replace=True),
+        "set_acl": lambda: session.set_acl("data", "leased", [], inherit=True),
     }[operation])
     holder.receive_break()
     fresh_cluster.terminate_node(0)
@@ -120,8 +119,8 @@ def test_stop_moves_session_with_waiting_name_change(fresh_cluster, connect, hol
     holder.close_file(holder.handle.file_id)
     change.result()
     expected_names = {"rename": ["renamed", "source"], "link": ["leased", "source"],
-                      "delete": ["source"]}.get(operation, ["leased"])
-    assert sorted(session.listdir("data")) == expected_names
+                      "delete": ["source"], "set_acl": ["leased", "source"]}
+    assert sorted(session.listdir("data")) == expected_names.get(operation, ["leased"])
 
 
 def test_busy_session_stays_quiesced_while_another_moves(start_slow_cluster, connect, pool):

@@ -348,6 +348,8 @@ void ClientConnection::RecordLossDuringMove(Daemon& reporter) {
 void ClientConnection::RecordAnswer(Acquisition& acquisition, Status status) {
   if (IsLost()) return;
   if (acquisition.queued_time == kNever) {
+    const std::vector<Duration>& return_times = daemon_->GetHistory().return_times;
+    if (!return_times.empty()) acquisition.node_return_time = return_times.back();
     // A thaw sends interim answers before the node reports its new generation.
     simulation_.Schedule({}, [this, &acquisition] {
       acquisition.answer_generation = daemon_->GetNode().GetThawedGeneration();

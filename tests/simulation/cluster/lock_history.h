@@ -55,6 +55,8 @@ struct Acquisition {
   // The generations in which the node had last thawed at the request, and at its first answer.
   Generation request_generation{};
   Generation answer_generation{};
+  // The last time before its first answer at which the node learned that it had been absent.
+  Duration node_return_time = Duration::min();
   Status status = Status::kPending;
   std::optional<Version> fencing_token;  // Of a grant that reached the client.
 };

@@ -101,6 +101,24 @@ TEST_F(LockHistoryTest, DetectsOvertakenWaiter) {
   ExpectViolation("overtook a waiter");
 }
 
+TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent) {
+  Acquisition& waiter = AddRequest(kExclusiveLock, 1s);
+  waiter.answer_time = 10s;
+  Acquisition& request = AddRequest(kExclusiveLock, 3s);
+  request.release_request_time = 5s;
+  waiter.timeout = request.timeout = kNever;
+  waiter.answer_generation = request.answer_generation = Generation{1};
+  waiter.node_return_time = 9s;
+  ExpectValid();
+  for (const Duration return_time : {0s, 2s}) {
+    waiter.node_return_time = return_time;
+    ExpectViolation("overtook a waiter");
+  }
+  waiter.node_return_time = 9s;
+  waiter.queued_time = 2s;
+  ExpectViolation("overtook a waiter");
+}
+
 TEST_F(LockHistoryTest, DetectsWaiterOvertakenThroughALaterLock) {
   Acquisition& first = AddRequest(kSharedLock, 0s);
   Acquisition& waiter = AddRequest(kExclusiveLock, 2s, Status::kPending);

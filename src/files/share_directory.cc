@@ -17,7 +17,7 @@ Task<ShareResult<ShareDirectory>> OpenShareDirectory(Storage& storage, Descripto
   ShareDirectory directory;
   const JobKey key = MakePathJobKey(address.file_system_id, address.path);
   const SystemResult<bool> is_on_volume = co_await storage.Run(key, [&](FileSystem& file_system) {
-    return file_system.OpenRoot(ToSystemPath(address.path))
+    return OpenRootWithoutLinks(file_system, address.path)
         .and_then([&](Descriptor opened) {
           directory.descriptor = OwnedDescriptor(closer, opened);
           return file_system.GetMetadata(opened);
@@ -27,6 +27,8 @@ Task<ShareResult<ShareDirectory>> OpenShareDirectory(Storage& storage, Descripto
           return IsOnVolume(file_system, *directory.descriptor, metadata.device, address.volume);
         });
   });
+  if (is_on_volume == Fail(std::errc::too_many_symbolic_link_levels))
+    co_return Fail(ShareError{"the path has a symbolic link"});
   if (!is_on_volume) co_return Fail(ToShareError(is_on_volume.error()));
   if (*is_on_volume) co_return directory;
   co_return Fail(ShareError{

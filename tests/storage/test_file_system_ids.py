@@ -358,6 +358,20 @@ def test_doctor_answers_for_a_thousand_shares(create_volume, start_cluster, conn
     assert cluster.run_cli("doctor", check=False).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a node cannot tell a copy on network storage from a remount")
+def test_a_copy_on_network_storage_does_not_get_the_id_of_open_files(
+        fuse_support, start_cluster, connect, exit_stack, tmp_path):
+    cluster = start_cluster(2)
+    old = exit_stack.enter_context(SlowStorage(tmp_path / "old", tmp_path / "mount"))
+    (old.mount_point / "file").touch()
+    add_share(cluster, "cad", old.mount_point)
+    with open_exclusively(connect(cluster, 0), "cad"):
+        subprocess.run(["cp", "--archive", tmp_path / "old", tmp_path / "new"], check=True)
+        exit_stack.enter_context(SlowStorage(tmp_path / "new", tmp_path / "mount"))
+        assert get_outcome(connect(cluster, 1).listdir, "cad") == "BAD_NETWORK_NAME"
+
+
 def test_a_node_that_gets_a_peer_adopts_no_mount(
         fuse_support, start_cluster, connect, exit_stack):
     cluster = start_cluster(1)

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from local_cluster import wait_until
-from volume_mounts import bind_directory, get_outcome, mount_tmpfs
+from volume_mounts import bind_directory, get_outcome, get_storage_problems, mount_tmpfs
 
 
 def add_share(cluster, name, path, *arguments):
@@ -47,6 +47,15 @@ def test_a_connected_session_follows_a_replaced_directory(
     wait_until(lambda: session.listdir("cad") == [], timeout=0 if trigger == "refresh" else 20)
     session.mkdir("cad", "new")
     assert connect(cluster, 1).listdir("cad") == ["new"]
+
+
+def test_a_symbolic_link_at_the_path_of_a_share_is_not_followed(start_cluster, connect):
+    cluster = start_cluster(1)
+    path = add_share(cluster, "team", cluster.share_directory / "team")
+    path.rmdir()
+    path.symlink_to(add_share(cluster, "hr", cluster.share_directory.with_name("hr")))
+    assert get_outcome(connect(cluster).listdir, "team") == "BAD_NETWORK_NAME"
+    assert "symbolic link" in get_storage_problems(cluster)[0]["description"]
 
 
 def test_a_removed_share_releases_its_directory(start_cluster, connect):

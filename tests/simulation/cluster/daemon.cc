@@ -73,7 +73,7 @@ void Daemon::DiscardPendingWrites() {
 
 // As ceph-fuse does, the mount still answers lookups in the log from its cache.
 std::optional<FileFault> Daemon::GetFenceFault(const FileCall& call) {
-  if (!is_fenced_) return std::nullopt;
+  if (!is_fenced_ || call.path == "/") return std::nullopt;  // The host's root is not on the mount.
   if (call.path.starts_with(kShareDirectory)) {
     cluster_.GetShareFaults().RecordError("host.fenced_call", GetId());
   }

@@ -218,6 +218,8 @@ SystemResult<> SimulatedFileSystem::SetTimes(Descriptor file, std::optional<File
                                              std::optional<FileTime> modification_time) {
   return RunCall(FileOperation::kSetAttributes, file, "", [&](File& target) -> SystemResult<> {
     if (auto result = CheckOwner(*target.inode); !result) return result;
+    // As the NFS client does, so that no later writeback replaces modification_time.
+    if (auto written = WriteBack(*target.inode); !written) return written;
     FileMetadata& metadata = target.inode->metadata;
     metadata.access_time = access_time.value_or(metadata.access_time);
     metadata.modification_time = modification_time.value_or(metadata.modification_time);

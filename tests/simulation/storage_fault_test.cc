@@ -87,6 +87,16 @@ TEST_F(StorageFaultTest, CloseToOpenStorageIsCoherentOnlyForDirectDescriptors) {
   EXPECT_EQ(volume.ReadFile("/shared/file"), "olX");
 }
 
+TEST_F(StorageFaultTest, EarlierCachedWriteKeepsAnExplicitModificationTime) {
+  volume.EnableCloseToOpen();
+  const Descriptor file = OpenFile(first);
+  const FileTime time = WallTime(1000s);
+  ASSERT_TRUE(first.WriteFile(file, 0, "new", Coherence::kSkipped));
+  ASSERT_TRUE(first.SetTimes(file, std::nullopt, time));
+  ASSERT_TRUE(first.SyncFile(file));
+  EXPECT_EQ(first.GetMetadata(file)->modification_time, time);
+}
+
 TEST_F(StorageFaultTest, DescriptorsFailAfterARemountOrAnotherHostsUnlink) {
   volume.EnableStaleHandles();
   const Descriptor first_file = OpenFile(first);

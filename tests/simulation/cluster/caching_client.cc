@@ -50,6 +50,15 @@ Task<> CachingClient::Run() {
   DiscardCachedWrite();
 }
 
+void CachingClient::HandleDetached() {
+  // A forced drain takes the handles that it retains from their session before it closes that.
+  if (IsConnected() && session_ && session_->FindHandle(handle_id_) == nullptr &&
+      daemon_->GetProcess().GetCounters(Loop::kRecord).GetCounts().contains("durable.retained")) {
+    is_retained_ = true;
+  }
+  LoseConnection();
+}
+
 void CachingClient::LoseConnection() {
   daemon_ = nullptr;
   Daemon* const host = std::exchange(cache_.daemon, nullptr);
@@ -154,8 +163,8 @@ Task<bool> CachingClient::Reconnect() {
     if (!opened) co_return opened.error();
     if (!IsConnected()) co_return Status::kSessionLost;
     // A forced drain keeps a locked handle without its lease, unless that has write caching.
-    if (opened->lease->caching == Caching::kNone && !HasAny(cache_.caching, Caching::kWrite) &&
-        cluster_.SumCounters().contains("durable.retained")) {
+    if (std::exchange(is_retained_, false) && opened->lease->caching == Caching::kNone &&
+        !HasAny(cache_.caching, Caching::kWrite)) {
       StoreCaching(Caching::kNone);
       unanswered_break_.reset();
       cache_.break_time = kNever;

@@ -20,7 +20,7 @@ class CachingClient final : sessions::ClientLink {
   void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
                       const records::LeaseBreak& notification) override;
-  void HandleDetached() override { LoseConnection(); }
+  void HandleDetached() override;
 
   bool IsConnected() const { return daemon_ != nullptr; }
   void LoseConnection();
@@ -52,6 +52,7 @@ class CachingClient final : sessions::ClientLink {
   std::size_t index_;
   records::LeaseRequest request_;
   bool is_durable_ = false;
+  bool is_retained_ = false;  // From a forced drain until the reconnection.
   Daemon* daemon_ = nullptr;
   Duration loss_time_{};  // Of the handle's connection.
   sessions::SessionPointer session_;

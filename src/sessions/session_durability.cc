@@ -337,7 +337,9 @@ Task<Result<Version>> Session::ChangeDurableLocks(DurableHandlePointer handle,
     }
     sequences.erase(latest);
   }
+  ++handle->running_lock_request_count;
   const Result<Version> version = co_await std::move(change);
+  --handle->running_lock_request_count;
   if (has_sequence && version) sequences[sequence.index] = sequence.number;
   // A failed unlock can have released some of its ranges.
   if (version != Fail(Status::kLockNotGranted)) {

@@ -43,6 +43,8 @@ struct DurableHandle {
   bool is_discarded = false;
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
+  // Lock requests whose sequence number is not yet in `state`, although they may have their lock.
+  int running_lock_request_count = 0;
 
   std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
   int withdrawal_count = 0;          // In progress.

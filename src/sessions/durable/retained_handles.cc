@@ -23,7 +23,8 @@ bool CanRetain(const DurableHandle& durable) {
   // The outcome of a lock request in progress would reach no client.
   return (durable.state.timeout() != 0 || durable.state.is_always_reconnected()) &&
          !durable.is_discarded && !durable.handle->stream && !MayHaveCachedWrites(claim) &&
-         claim.ranges && claim.ranges->HasLocks() && claim.pending_request_count == 0;
+         claim.ranges && claim.ranges->HasLocks() && claim.pending_request_count == 0 &&
+         durable.running_lock_request_count == 0;
 }
 
 // Its reconnection tells the client that its caching has ended.
@@ -67,7 +68,6 @@ void RetainedHandles::RetainHandles(Session& session) {
     retention->trees_[tree_id] = session.trees_.at(tree_id);
     retention->AddHandle(id, handle, tree_id, durable->state.path().size());
     retention->AdjustLockCount(id, lock_count);
-    // A lock request that has just ended can still store its sequence number there.
     retention->retained_states_[id] = {durable, &durable->state};
     manager_.context_.environment.counters.Increment("durable.retained");
   }

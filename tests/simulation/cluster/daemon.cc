@@ -74,7 +74,8 @@ void Daemon::DiscardPendingWrites() {
 // As ceph-fuse does, the mount still answers lookups in the log from its cache.
 std::optional<FileFault> Daemon::GetFenceFault(const FileCall& call) {
   if (!is_fenced_ || call.path == "/") return std::nullopt;  // The host's root is not on the mount.
-  if (!call.path.starts_with(kClusterDirectory)) {  // The share, or one of its ancestors.
+  // The examination of a share also reads its ancestors.
+  if (!call.path.starts_with(kClusterDirectory)) {
     cluster_.GetShareFaults().RecordError("host.fenced_call", GetId());
   }
   const bool is_lookup =

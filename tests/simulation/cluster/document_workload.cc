@@ -40,12 +40,20 @@ class DocumentWorkload final : public Workload {
       co_return;
     }
 
-    if (!co_await ReplaceDocument(content, session.RenamePath(temporary_path, kPath, true)) &&
-        co_await session.RemovePath(temporary_path) != Status::kSuccess) {
-      co_return;
-    }
+    const Duration rename_time = simulation_.GetTime();
+    const bool is_renamed =
+        co_await ReplaceDocument(content, session.RenamePath(temporary_path, kPath, true));
+    if (!is_renamed && co_await session.RemovePath(temporary_path) != Status::kSuccess) co_return;
     // A deletion is not confirmed as saved, so a power loss, which ends the session, may undo it.
-    if (!session.IsLost() && simulation_.GetVolume().FindInode(GetStoragePath(temporary_path))) {
+    const auto has_temporary_name = [&] {
+      return !session.IsLost() && simulation_.GetVolume().FindInode(GetStoragePath(temporary_path));
+    };
+    // After a storage error, a node opens a rename's file to determine its name, and the deletion
+    // is pending until that close. A name that remains fails the liveness check.
+    if (!is_renamed && cluster_.GetShareFaults().HasErrorSince(rename_time)) {
+      while (has_temporary_name()) co_await SleepFor(session.GetScheduler(), 100ms);
+    }
+    if (has_temporary_name()) {
       cluster_.ReportViolation("a renamed or deleted name exists: path=" + temporary_path);
     }
   }

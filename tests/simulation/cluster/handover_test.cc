@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "files/handle.h"
+#include "sessions/session_manager.h"
 #include "simulation/cluster/clients.h"
 
 namespace godwit::simulation {
@@ -115,6 +117,76 @@ TEST_F(HandoverTest, StoppingNodeExitsWithoutSessionsOrAddresses) {
   EXPECT_FALSE(source.GetProcess().IsRunning());
   EXPECT_EQ(GetDaemon(kSource).GetNode().GetSessionManager().GetSessionCount(), 2);
   ExpectGrantsInOrder(true);
+}
+
+// A granted lock stores its sequence number only once it has broken the other nodes' read caching.
+// Without that number, the replay after a reconnection would conflict with its own lock.
+TEST_F(HandoverTest, ForcedDrainRetainsNoHandleWhoseLockRequestAwaitsABreak) {
+  struct SilentLink : sessions::ClientLink {
+    void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+    void HandleDetached() override {}
+  } link;
+  struct LeaseHolder {
+    sessions::SessionPointer session;
+    sessions::HandleId handle_id{};
+    bool has_lock = false;
+  };
+  const auto open_file = [](sessions::SessionManager& manager, SilentLink& client_link,
+                            const char* path, LeaseHolder& holder) -> Task<> {
+    const auto user = co_await manager.Authenticate({kUserName}, kPassword);
+    holder.session =
+        manager.CreateSession(user.value(), {.link = &client_link, .is_transferable = false})
+            .value();
+    std::ignore = co_await holder.session->ConnectTree(sessions::TreeId{1}, kShareName);
+    records::LeaseRequest lease;
+    lease.caching = records::Caching::kRead | records::Caching::kHandle;
+    fmt::format_to(lease.key.emplace().key.begin(), "{:x}",
+                   ToInteger(holder.session->GetId()) >> 8);
+    const files::OpenOptions options{.access = files::AccessMask::kReadData,
+                                     .share = locking::Access::kAll,
+                                     .disposition = files::Disposition::kOpen,
+                                     .lease = &lease};
+    const auto opened =
+        co_await holder.session->OpenDurable(sessions::TreeId{1}, path, options, {});
+    holder.handle_id = opened.value().handle_id;
+  };
+  const auto lock_file = [](LeaseHolder& holder) -> Task<> {
+    const files::LockElement element{
+        {0, 1}, files::LockElement::kExclusive | files::LockElement::kFailImmediately};
+    const auto version =
+        co_await holder.session->ChangeLocks(holder.handle_id, {&element, 1}, {}, {1, 1});
+    holder.has_lock = version.has_value();
+  };
+  const auto close_session = [](sessions::SessionManager& manager, LeaseHolder& holder) -> Task<> {
+    std::ignore = co_await manager.CloseSessionForDrain(holder.session);
+  };
+  sessions::SessionManager& source = GetDaemon(kSource).GetNode().GetSessionManager();
+  Daemon& reader_node = GetDaemon(kThirdNode);
+  LeaseHolder reader;
+  LeaseHolder waiting_holder;
+  LeaseHolder idle_holder;
+  simulation_.GetVolume().WriteFile(GetStoragePath("cached"), "");
+  simulation_.GetVolume().WriteFile(GetStoragePath("private"), "");
+  tasks_.Spawn(open_file(reader_node.GetNode().GetSessionManager(), link, "cached", reader));
+  tasks_.Spawn(open_file(source, link, "cached", waiting_holder));
+  tasks_.Spawn(open_file(source, link, "private", idle_holder));
+  simulation_.RunFor(1s);
+  tasks_.Spawn(lock_file(idle_holder));
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(idle_holder.has_lock);
+
+  reader_node.GetProcess().Pause();
+  tasks_.Spawn(lock_file(waiting_holder));
+  const records::HandleClaim& claim =
+      *waiting_holder.session->FindHandle(waiting_holder.handle_id)->claim;
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(claim.ranges && claim.ranges->HasLocks());
+  ASSERT_FALSE(waiting_holder.has_lock);
+  tasks_.Spawn(close_session(source, waiting_holder));
+  EXPECT_EQ(cluster_.SumCounters()["durable.retained"], 0);
+  tasks_.Spawn(close_session(source, idle_holder));
+  EXPECT_EQ(cluster_.SumCounters()["durable.retained"], 1);
+  simulation_.RunFor(30s);
 }
 
 TEST_F(HandoverTest, FailbackIsDelayedByTenTimesTheRejoinsFreeze) {

@@ -9,7 +9,9 @@ over and granted the later request. The earlier one was granted when the partiti
 **Cause.** The checker ordered all requests that had waited for one recovery by their arrival. Order is certain only from
 the interim answer, and the other nodes cannot obtain an unanswered request from a node that is cut off.
 
-**Fix.** In the checker only. A request without an interim answer can be overtaken while its own node is absent. A waiter
+**Fix.** In the checker only. A request without an interim answer can be overtaken if its own node was absent meanwhile. A waiter
 with an interim answer is checked as before.
+
+**Failed attempt.** An exception that ended when the node learned of its absence was too short: its requests wait until it is active.
 
 **Test.** `LockHistoryTest.DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent`.

@@ -86,6 +86,12 @@ std::vector<AmbiguousLink> ListAmbiguousLinks(const Context& context) {
 // of a replacement is granted on a delete-pending link.
 Task<Status> ResolveLinkNames(FileService& service, Context& context, AmbiguousLink& link) {
   std::vector<records::ScopedLock> name_locks = co_await LockNames(context, link);
+  // A rename that held these locks can have failed, and its intent can still change the name.
+  if (std::ranges::any_of(link.names, [&](const locking::LinkName& candidate) {
+        return !candidate.IsHidden() && context.gate.IsBlocked(candidate.path);
+      })) {
+    co_return Status::kRetry;
+  }
   const locking::LinkName name = link.names.front();
   const auto grant = co_await context.locks.Open(
       records::MakeFileKey(link.tree->options.file_system_id, link.identity.inode),

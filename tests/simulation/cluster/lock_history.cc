@@ -105,12 +105,9 @@ bool HasRefusalCause(const Acquisition& request, FileHistory history) {
 
 bool IsEarlierWaiter(const Acquisition& waiter, const Acquisition& request) {
   if (waiter.queued_time < request.request_time) return true;
-  // The other nodes cannot learn of an unanswered request while its node is absent.
-  if (waiter.node_return_time > waiter.request_time &&
-      std::min(request.queued_time, request.answer_time) <
-          waiter.node_return_time + kArrivalOrderTolerance) {
-    return false;
-  }
+  // The other nodes cannot learn of an unanswered request while its node is absent, and after its
+  // return they execute none until that node is active.
+  if (waiter.node_return_time > waiter.request_time) return false;
   // Both were stuck behind the same failure, and a recovery queued them.
   const auto has_awaited_recovery = [](const Acquisition& entry) {
     return entry.timeout != Duration::zero() && entry.status != Status::kRetry &&

@@ -110,10 +110,8 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent) 
   waiter.answer_generation = request.answer_generation = Generation{1};
   waiter.node_return_time = 9s;
   ExpectValid();
-  for (const Duration return_time : {0s, 2s}) {
-    waiter.node_return_time = return_time;
-    ExpectViolation("overtook a waiter");
-  }
+  waiter.node_return_time = 0s;
+  ExpectViolation("overtook a waiter");
   waiter.node_return_time = 9s;
   waiter.queued_time = 2s;
   ExpectViolation("overtook a waiter");

@@ -52,7 +52,7 @@
   late heartbeat left 2 of 240 seeds that evicted a healthy node: the lossy node suspected one peer while the other was
   merely silent, and did not count itself outnumbered. With that corrected, 2,000 seeds pass.
 
-The first of [two runs on separate hosts](../docs/guarantees.md#separate-hosts) had three stale names, with hard links in
+The first of [two runs on separate hosts](fault-runs-0.2.md#separate-hosts) had three stale names, with hard links in
 use, and one stale read, whose cause was then corrected. The second had the reverted times and the late answers.
 
 ## Left as it is

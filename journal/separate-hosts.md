@@ -1,7 +1,7 @@
 # Separate hosts on a network file system
 
 Until this work, every node had run on one kernel. The method and the final results are in
-[docs/guarantees.md](../docs/guarantees.md#separate-hosts). A round trip between two hosts took about
+[fault-runs-0.2.md](fault-runs-0.2.md#separate-hosts). A round trip between two hosts took about
 2 ms, and every MooseFS lookup or `stat` is at least one.
 
 ## Lost updates without any fault

@@ -81,3 +81,26 @@ the lookup and the access check.
 So it saves a tenth of the calls, and no measurable processor time. Version 0.1.0 took 113, 109 and 120 us
 in the same runs. A profile attributes most of that difference to listing extended attributes, to name
 handling and to rescans of directories, and a fifth to sessions, SMB and the network.
+
+## smbtorture 4.25
+
+One run of smbtorture 4.25.4 against three nodes of release 0.2.0 on ext4, with one share per test and signing
+required, passes 431 of 465 tests. These 465 are the tests that Samba 4.25 passes, without those
+that need multichannel, compression, snapshots, special share settings or Samba's test builds.
+`scripts/test` does not run this version. The 34 failures:
+
+| Test in `smb2` | Cause |
+|---|---|
+| `dirlease.*` (18 tests) | Directories get no lease |
+| `lease.request`, `oplock.batch26` | Named streams get no lease or oplock |
+| `lease.lock2`, `lease.lock3` | Any byte-range lock prevents read caching (inferred) |
+| `lease.v2_complex1` | A break goes to the connection of the lease's handle, not to the client's oldest |
+| `lease.v2_rename_target_overwrite`, `notify.mask` | A rename replaces an open target whose handles share delete access |
+| `replay.channel-sequence` | Channel sequence numbers are ignored |
+| `getinfo.getinfo_access`, `name-mangling.mangle` | No generated short names |
+| `streams.rename` | A named stream cannot be renamed |
+| `streams.attributes1` | Basic information is returned without `FILE_READ_ATTRIBUTES` |
+| `rw.append` | A handle with only append access writes at the end, whatever the offset |
+| `session-id` | The test truncates the 64-bit session ID to 32 bits |
+| `timestamps.modern_write_time_update-1` | A handle that set the write time restores it after another handle's write (inferred) |
+| `timestamps.modern_write_time_update-2` | The change time cannot be set or suspended (inferred) |

@@ -115,10 +115,8 @@ Task<Result<std::vector<ClientAttribute>>> FileService::QueryClientAttributes(Ha
 }
 
 Task<Status> FileService::SetClientAttributes(Handle& handle,
-                                              std::span<const ClientAttribute> attributes,
-                                              bool is_part_of_open) {
-  if (handle.is_special_file ||
-      (!is_part_of_open && !HasAny(handle.access, AccessMask::kWriteExtendedAttributes)) ||
+                                              std::span<const ClientAttribute> attributes) {
+  if (handle.is_special_file || !HasAny(handle.access, AccessMask::kWriteExtendedAttributes) ||
       !CanSetClientAttributes(attributes)) {
     co_return Status::kAccessDenied;
   }

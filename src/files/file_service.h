@@ -148,10 +148,8 @@ class FileService {
   Task<Result<std::vector<StreamInfo>>> ListStreams(Handle& handle);
   // Needs kReadExtendedAttributes.
   Task<Result<std::vector<ClientAttribute>>> QueryClientAttributes(Handle& handle);
-  // Stops at the first failure. Needs kWriteExtendedAttributes, unless the attributes are part of
-  // an open that has created or truncated the file.
-  Task<Status> SetClientAttributes(Handle& handle, std::span<const ClientAttribute> attributes,
-                                   bool is_part_of_open);
+  // Sets all or none. Needs kWriteExtendedAttributes.
+  Task<Status> SetClientAttributes(Handle& handle, std::span<const ClientAttribute> attributes);
   // Returns true if the tree's storage can keep streams and client attributes.
   Task<Result<bool>> HasExtendedAttributes(const Tree& tree);
 

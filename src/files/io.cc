@@ -347,6 +347,49 @@ Task<Status> CheckWriterHasName(Context& context, Handle& handle) {
   co_return co_await CheckFileIsNamed(context, handle);
 }
 
+// Without `can_extend`, a file that is not longer than `size` remains as it is.
+Task<Status> ChangeSize(Context& context, Handle& handle, std::uint64_t size, bool can_extend) {
+  if (const Status status = co_await CheckWriterHasName(context, handle);
+      status != Status::kSuccess)
+    co_return status;
+  if (handle.stream) co_return co_await SetStreamSize(context, handle, size, can_extend);
+  if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
+  if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
+  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
+  const HandleTable::Call call(context.handles, handle);
+  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  {
+    // Locks do not restrict the size, but a client that changes it under a lock relies on that
+    // lock.
+    const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
+    const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+    if (!pin) co_return pin.error();
+    const records::ScopedLock change = co_await context.locks.ReserveSizeChange(*handle.claim);
+    records::ScopedLock end_lock;
+    if (HasAny(handle.share, Access::kWrite))
+      end_lock = co_await LockEndOfFile(context.locks, GetFileKey(handle));
+    if (!can_extend) {
+      const auto current_size = co_await ReadSize(context, **pin);
+      if (!current_size) co_return current_size.error();
+      if (*current_size <= size) co_return Status::kSuccess;
+    }
+    // Another client's write can have completed during the waits above.
+    if (records::LockService::HasOutdatedWrites(*handle.claim))
+      co_return Status::kUnexpectedIoError;
+    const SystemResult<> truncated = co_await context.modifications.RunModification(
+        handle, Modification::kData, TruncateData(context, **pin, size));
+    co_await ReportModification(context, handle, kDataFilter);
+    if (!truncated) co_return ToStatus(truncated);
+    // A CephFS client keeps a new size in its cache, even for a direct descriptor.
+    if (!handle.tree->root->mount.info.is_local && HasAny(handle.share, locking::kDataAccess)) {
+      const Status status = co_await context.descriptors.SyncWrites(handle);
+      if (status != Status::kSuccess) co_return status;
+    }
+    if (!handle.is_write_through) co_return Status::kSuccess;
+  }
+  co_return co_await SyncHandle(context, handle);
+}
+
 }  // namespace
 
 Task<Result<bool>> PunchRange(Context& context, Handle& handle, locking::ByteRange range) {
@@ -416,37 +459,7 @@ Task<Status> FileService::Flush(Handle& handle) {
 }
 
 Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
-  if (const Status status = co_await CheckWriterHasName(*context_, handle);
-      status != Status::kSuccess)
-    co_return status;
-  if (handle.stream) co_return co_await SetStreamSize(*context_, handle, size);
-  if (!HasAny(handle.access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
-  if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
-  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
-  const HandleTable::Call call(context_->handles, handle);
-  while (handle.is_unlocking) co_await context_->handles.WaitForProgress();
-  {
-    // Locks do not restrict the size, but a client that changes it under a lock relies on that
-    // lock.
-    const HandleTable::Call io(context_->handles, handle, HandleTable::Call::Kind::kIo);
-    const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
-    if (!pin) co_return pin.error();
-    const records::ScopedLock change = co_await context_->locks.ReserveSizeChange(*handle.claim);
-    records::ScopedLock end_lock;
-    if (HasAny(handle.share, Access::kWrite))
-      end_lock = co_await LockEndOfFile(context_->locks, GetFileKey(handle));
-    const SystemResult<> truncated = co_await context_->modifications.RunModification(
-        handle, Modification::kData, TruncateData(*context_, **pin, size));
-    co_await ReportModification(*context_, handle, kDataFilter);
-    if (!truncated) co_return ToStatus(truncated);
-    // A CephFS client keeps a new size in its cache, even for a direct descriptor.
-    if (!handle.tree->root->mount.info.is_local && HasAny(handle.share, locking::kDataAccess)) {
-      const Status status = co_await context_->descriptors.SyncWrites(handle);
-      if (status != Status::kSuccess) co_return status;
-    }
-    if (!handle.is_write_through) co_return Status::kSuccess;
-  }
-  co_return co_await SyncHandle(*context_, handle);
+  return ChangeSize(*context_, handle, size, /*can_extend=*/true);
 }
 
 Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) {
@@ -456,7 +469,8 @@ Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) 
   const HandleTable::Call call(context_->handles, handle);
   const auto info = co_await QueryInfo(handle);
   if (!info) co_return info.error();
-  if (size < info->size) co_return co_await SetSize(handle, size);
+  if (size < info->size)
+    co_return co_await ChangeSize(*context_, handle, size, /*can_extend=*/false);
   // As in Windows, it ends other clients' caching even so.
   if (!handle.stream) std::ignore = co_await context_->locks.ReserveSizeChange(*handle.claim);
   co_return Status::kSuccess;

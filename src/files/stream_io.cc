@@ -101,11 +101,11 @@ Task<Status> ZeroStreamRange(Context& context, Handle& handle, locking::ByteRang
   co_return co_await ChangeStream(context, handle, zero);
 }
 
-Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size) {
+Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size, bool can_extend) {
   if (!HasAny(handle.stream->access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
   if (size > kMaxStreamSize) co_return Status::kDiskFull;
-  const auto resize = [size](std::string& content) -> Task<Result<records::ScopedLock>> {
-    content.resize(size);
+  const auto resize = [=](std::string& content) -> Task<Result<records::ScopedLock>> {
+    if (can_extend || size < content.size()) content.resize(size);
     co_return records::ScopedLock();
   };
   co_return co_await ChangeStream(context, handle, resize);

@@ -35,7 +35,7 @@ Task<Status> WriteStreamData(Context& context, Handle& handle, std::uint64_t off
                              std::string_view data);
 // Sets the part of `range` that the stream has to zero.
 Task<Status> ZeroStreamRange(Context& context, Handle& handle, locking::ByteRange range);
-Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size);
+Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size, bool can_extend);
 Task<Status> SyncStream(Context& context, Handle& handle);
 
 Task<Result<FileInfo>> QueryStreamInfo(Context& context, Handle& handle);

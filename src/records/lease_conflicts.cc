@@ -146,11 +146,17 @@ Task<Result<Version>> LockService::Lock(HandleClaim& handle,
 
 Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
                                                    locking::RangeLock reservation) {
-  if (handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites())
-    co_return Fail(Status::kUnexpectedIoError);
+  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
   Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
   if (!reserved) co_return reserved;
-  co_return co_await BeginChange(handle, *std::move(reserved));
+  ScopedLock change = co_await BeginChange(handle, *std::move(reserved));
+  // Another client's write can have completed during the breaks.
+  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
+  co_return change;
+}
+
+bool LockService::HasOutdatedWrites(const HandleClaim& handle) {
+  return handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites();
 }
 
 Task<ScopedLock> LockService::BeginChange(HandleClaim& handle, ScopedLock reservation) {

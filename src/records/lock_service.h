@@ -139,11 +139,13 @@ class LockService {
   // Keeps conflicting locks from being granted during one read or write, or fails with
   // kFileLockConflict. Takes no message if the handle's own lock or share mode already does so.
   // A write also breaks other clients' read caching, and keeps new leases from being granted. It
-  // fails with kUnexpectedIoError as FileLease::HasOutdatedWrites describes.
+  // fails with kUnexpectedIoError if HasOutdatedWrites.
   // Requires: a valid range and a reservation mode.
   Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
   // Has a write's effect on leases, for a change that locks do not restrict.
   Task<ScopedLock> ReserveSizeChange(HandleClaim& handle);
+  // See FileLease::HasOutdatedWrites. A client caches changes of the size too.
+  static bool HasOutdatedWrites(const HandleClaim& handle);
 
   // The caller of these two holds no name lock, because a client can take 35 s to answer. Both fail
   // with kCancelled. Requires: `wait` is pending.

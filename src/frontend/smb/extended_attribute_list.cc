@@ -141,10 +141,9 @@ Task<Status> QueryAttributeList(Exchange& exchange, const QueryInfoRequest& requ
   co_return count == 0 ? kBufferTooSmall : kBufferOverflow;
 }
 
-Task<Status> SetAttributeList(Exchange& exchange, std::span<const ClientAttribute> attributes,
-                              bool is_part_of_open) {
-  const Status status = co_await exchange.CallOnHandle(&FileService::SetClientAttributes,
-                                                       attributes, is_part_of_open);
+Task<Status> SetAttributeList(Exchange& exchange, std::span<const ClientAttribute> attributes) {
+  const Status status =
+      co_await exchange.CallOnHandle(&FileService::SetClientAttributes, attributes);
   co_return status == Status::kNotSupported ? kEasNotSupported : status;
 }
 

@@ -21,7 +21,6 @@ Task<Status> QueryAttributeList(Exchange& exchange, const QueryInfoRequest& requ
                                 std::string& output);
 
 Task<Status> SetAttributeList(Exchange& exchange,
-                              std::span<const files::ClientAttribute> attributes,
-                              bool is_part_of_open);
+                              std::span<const files::ClientAttribute> attributes);
 
 }  // namespace godwit::frontend::smb

@@ -60,7 +60,7 @@ Task<Status> SetName(Exchange& exchange, FileClass info_class, std::string_view 
 Task<Status> SetAttributes(Exchange& exchange, std::string_view input) {
   const auto attributes = ParseAttributeList(input);
   if (!attributes) co_return attributes.error();
-  co_return co_await SetAttributeList(exchange, *attributes, /*is_part_of_open=*/false);
+  co_return co_await SetAttributeList(exchange, *attributes);
 }
 
 Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::string_view input) {

@@ -30,7 +30,7 @@ Caching FileLease::GetEnforcedCaching() const {
 }
 
 void FileLease::Upgrade(Caching requested, Caching allowed) {
-  if (expired_ != kNone) return;
+  if (expired_ != kNone || is_superseded_) return;
   // A lease without caching gets as much as a new one.
   if (state_.caching == kNone) requested = requested & allowed;
   requested = ReduceToValidState(requested, IsOplock());
@@ -56,9 +56,24 @@ std::optional<LeaseBreak> FileLease::Revoke(Caching revoked) {
   return StartBreak(required_);
 }
 
+bool FileLease::CanSupersedeBreak() const {
+  return state_.is_breaking && HasAny(notified_, kRead) && !HasAny(state_.caching, kWrite);
+}
+
+// It asks for an acknowledgement, because Linux would otherwise omit that of the first one too.
+LeaseBreak FileLease::SupersedeBreak() {
+  is_superseded_ = true;
+  required_ = kNone;
+  if (state_.epoch) ++*state_.epoch;
+  return StartBreak(kNone);
+}
+
 Result<std::optional<LeaseBreak>> FileLease::Acknowledge(Caching retained) {
-  if (!state_.is_breaking) return Fail(Status::kNoBreakInProgress);
-  if (IsOplock()) retained = retained & notified_;
+  if (!state_.is_breaking) {
+    if (std::exchange(is_superseded_, false)) return std::nullopt;
+    return Fail(Status::kNoBreakInProgress);
+  }
+  if (IsOplock() || is_superseded_) retained = retained & notified_;
   if (!HasAll(notified_, retained)) return Fail(Status::kRequestNotAccepted);
   state_.caching = ReduceToValidState(retained, IsOplock());
   state_.is_breaking = false;

@@ -27,6 +27,12 @@ class FileLease {
   // acknowledgement.
   std::optional<LeaseBreak> Revoke(Caching revoked);
 
+  // Returns true during a break that leaves the client read caching, unless it has write caching.
+  bool CanSupersedeBreak() const;
+  // Returns a second notification, which ends all caching. The client can acknowledge either or
+  // both. Requires: CanSupersedeBreak.
+  LeaseBreak SupersedeBreak();
+
   // Fails with kNoBreakInProgress, or with kRequestNotAccepted if `retained` is more than the
   // notification allowed.
   Result<std::optional<LeaseBreak>> Acknowledge(Caching retained);
@@ -50,6 +56,9 @@ class FileLease {
   // What the client had when its break expired, until it acknowledges that.
   Caching expired_ = Caching::kNone;
   bool is_outdated_ = false;  // Another client has changed or locked the file since.
+  // From SupersedeBreak to the second acknowledgement. The lease gets no caching meanwhile, because
+  // that acknowledgement would end its next break.
+  bool is_superseded_ = false;
 };
 
 }  // namespace godwit::records

@@ -10,6 +10,8 @@ using enum Caching;
 constexpr std::array kCachingKinds = {kRead, kHandle, kWrite};
 constexpr Duration kRefusedRequestInterval = 1s;
 constexpr Duration kReconnectionPollInterval = 10ms;
+// A client can delay its acknowledgement until its own write completes, which may wait in turn.
+constexpr Duration kMaxReadBreakDelay = 1s;
 
 bool IsAffected(const LeaseEntry& entry, const Revocation& revocation) {
   const LeaseState& state = entry.lease.GetState();
@@ -153,6 +155,7 @@ Result<Caching> LeaseTable::AcknowledgeEntry(LeaseEntry& entry, Caching retained
   Result<std::optional<LeaseBreak>> next_break;
   ChangeLease(entry, [&](FileLease& lease) {
     next_break = lease.Acknowledge(retained);
+    if (next_break) entry.timeout.reset();
     if (next_break || !lease.GetState().is_breaking) entry.last_break.reset();
     return next_break ? *next_break : lease.AcknowledgeExpiry();
   });
@@ -237,19 +240,32 @@ bool LeaseTable::HasConflict(const RecordKey& key, const Revocation& revocation)
 
 Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) {
   co_await StartBreaks(key, revocation, is_remote);
-  // A lease has one break at a time (MS-SMB2 3.3.4.7), and its client reads from its cache until
-  // the last one.
-  const auto is_deferred = [&](const LeaseEntry& entry) {
-    return entry.lease.GetState().is_breaking && MustRevoke(entry, revocation);
-  };
+  // A lease normally has one break at a time (MS-SMB2 3.3.4.7), and its client reads from its cache
+  // until the last one.
   while (revocation.cause == kRead && HasConflict(key, revocation)) {
     LeasedFile& file = *FindFile(key);
-    if (std::ranges::any_of(file.leases, is_deferred)) {
+    bool is_deferred = false;
+    for (LeaseEntry& entry : file.leases) {
+      if (!entry.lease.GetState().is_breaking || !MustRevoke(entry, revocation)) continue;
+      is_deferred = true;
+      ScheduleReadBreak(entry);
+    }
+    if (is_deferred) {
       co_await file.change.Wait();
     } else {
       co_await StartBreaks(key, revocation, is_remote);
     }
   }
+}
+
+void LeaseTable::ScheduleReadBreak(LeaseEntry& entry) {
+  if (entry.read_break_timer || !entry.lease.CanSupersedeBreak()) return;
+  entry.read_break_timer = std::make_unique<Timer>(environment_.scheduler);
+  entry.read_break_timer->Start(kMaxReadBreakDelay, [this, &entry] {
+    environment_.counters.Increment("leases.superseded_breaks");
+    ChangeLease(entry, &FileLease::SupersedeBreak);
+    UpdateFile(entry.file);
+  });
 }
 
 Task<> LeaseTable::StartBreaks(RecordKey key, Revocation revocation, bool is_remote) {
@@ -316,9 +332,10 @@ void LeaseTable::ChangeLease(LeaseEntry& entry,
   entry.file.CountLease(entry.lease, -1);
   const std::optional<LeaseBreak> notification = change(entry.lease);
   entry.file.CountLease(entry.lease, 1);
+  if (!entry.lease.CanSupersedeBreak()) entry.read_break_timer.reset();
   if (!entry.lease.GetState().is_breaking) {
     entry.timeout.reset();
-  } else if (notification) {
+  } else if (!entry.timeout) {
     entry.timeout = std::make_unique<Timer>(environment_.scheduler);
     entry.timeout->Start(options_.lease_break_timeout, [this, &entry] { ExpireLease(entry); });
   }

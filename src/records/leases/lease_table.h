@@ -32,7 +32,8 @@ struct LeaseEntry {
   LeasedFile& file;
   FileLease lease;
   boost::container::small_vector<LeaseHandle, 1> handles;
-  std::unique_ptr<Timer> timeout;  // Exists during a break.
+  std::unique_ptr<Timer> timeout;           // Exists during a break.
+  std::unique_ptr<Timer> read_break_timer;  // Exists while a change waits for that break.
   std::list<LeaseEntry>::iterator position;
   std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.
   bool is_provisional = false;             // Its adoption can still fail, so no open may share it.
@@ -165,7 +166,8 @@ class LeaseTable {
   // Returns true if `revocation` concerns a lease.
   bool HasConflict(const RecordKey& key, const Revocation& revocation) const;
   // Completes when the clients are notified. `is_remote` also keeps the claim from covering new
-  // leases. A break of read caching follows the end of a break that is in progress.
+  // leases. A break of read caching follows the end of a break that is in progress, or supersedes
+  // that after kMaxReadBreakDelay.
   Task<> Revoke(RecordKey key, Revocation revocation, bool is_remote);
   // Completes when the leases that Revoke has notified are acknowledged, closed or timed out.
   Task<> WaitForAcknowledgements(RecordKey key, Revocation revocation);
@@ -178,6 +180,7 @@ class LeaseTable {
   // Returns true if the record has granted all of `caching`.
   Task<bool> RequestAdoption(LeasedFile& file, Caching caching, locking::ShareMode mode);
   Task<> StartBreaks(RecordKey key, Revocation revocation, bool is_remote);
+  void ScheduleReadBreak(LeaseEntry& entry);
   // Returns true if a lease that `revocation` concerns has write caching, and awaits its client.
   bool IsReconnectionExpected(const LeasedFile& file, const Revocation& revocation);
   // Returns false if no lease that `revocation` concerns has a backup.

@@ -1,6 +1,8 @@
 """No change is acknowledged while a connected client may still cache the previous state."""
 
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -28,6 +30,58 @@ def test_change_during_a_handle_break_follows_the_read_break(
     holder.acknowledge_break(handle_break)
     assert changer.receive_response().status == Status.SUCCESS
     assert [notification.retained for notification in holder.take_breaks()] == [""]
+
+
+def start_handle_break(cluster, connect_leasing, path, holders):
+    """Gives each holder a lease, and returns its handle and its unacknowledged break."""
+    handles = [holder.open_leased(path, "RH", share="rw") for holder in holders]
+    assert all(handle.caching == "RH" for handle in handles)
+    connect_leasing(cluster, 2).send_open(path, "", access="d")
+    return [(handle, holder.receive_break()) for holder, handle in zip(holders, handles)]
+
+
+@pytest.mark.parametrize("node_id", [0, 1])
+def test_holders_that_write_before_they_acknowledge_do_not_deadlock(
+        cluster, connect_leasing, path, node_id):
+    holders = connect_leasing(cluster, 0), connect_leasing(cluster, node_id)
+    breaks = start_handle_break(cluster, connect_leasing, path, holders)
+    for holder, (handle, _) in zip(holders, breaks):
+        holder.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"new"))
+    for holder in holders:
+        assert holder.receive_final_response().status == Status.SUCCESS
+    for holder, (_, handle_break) in zip(holders, breaks):
+        [read_break] = holder.take_breaks()
+        assert (read_break.retained, read_break.needs_acknowledgement) == ("", True)
+        # After a timeout, these would fail.
+        holder.acknowledge_break(handle_break)
+        holder.acknowledge_break(read_break)
+
+
+def test_closed_session_releases_its_locks_despite_a_write_behind_a_break(
+        cluster, connect_leasing, connect, path):
+    writer = connect_leasing(cluster, 1)
+    file_id = writer.open_file(path)
+    assert writer.lock_range(writer.open_file(f"{path}.lock"), 0, 1) == Status.SUCCESS
+    start_handle_break(cluster, connect_leasing, path, [connect_leasing(cluster, 0)])
+    writer.send_request(Command.WRITE, encode_write(file_id, 0, b"new"))
+    assert writer.receive_response().status == Status.PENDING
+    writer.close()
+    connect(cluster, 2).open("data", f"{path}.lock", "rw", "rwd").lock(0, 1, timeout=20)
+
+
+def test_stop_moves_a_session_whose_write_is_behind_a_break(
+        fresh_cluster, connect_leasing, connect):
+    session = connect(fresh_cluster, 1)
+    handle, locked_handle = (session.open("data", name, "rw", "rwd", "open_if")
+                             for name in ("file", "locked"))
+    locked_handle.lock(0, 1)
+    start_handle_break(fresh_cluster, connect_leasing, "file", [connect_leasing(fresh_cluster, 0)])
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(handle.write, 0, b"new")
+        time.sleep(0.3)
+        fresh_cluster.terminate_node(1)
+        assert write.result() == 3
+    locked_handle.unlock(0, 1)
 
 
 @pytest.mark.parametrize("caching", ["R", "RH"])

@@ -74,7 +74,8 @@ void CachingClient::SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId 
                              ToInteger(notification.retained));
   if (!notification.previous.is_breaking) return StoreCaching(notification.retained);
   unanswered_break_ = notification.retained;
-  cache_.break_time = simulation_.GetTime();
+  // A notification that supersedes another does not extend the timeout.
+  cache_.break_time = std::min(cache_.break_time, simulation_.GetTime());
   change_.NotifyAll();
 }
 
@@ -290,7 +291,7 @@ Task<> CachingClient::AnswerBreak() {
   if (random_.DrawBool(0.003)) co_await SleepFor(scheduler_, 36s);
   co_await Flush();
   std::ignore = co_await CallOnNode([this, retained]() -> Task<Status> {
-    StoreCaching(retained);
+    StoreCaching(retained & unanswered_break_.value_or(Caching::kAll));
     cache_.break_time = kNever;
     const auto caching = request_.key ? session_->AcknowledgeBreak(*request_.key, retained)
                                       : session_->AcknowledgeBreak(handle_id_, retained);

@@ -78,6 +78,23 @@ TEST(FileLeaseTest, LateAcknowledgementEndsTheRetainedCaching) {
   EXPECT_EQ(lease.GetEnforcedCaching(), kNone);
 }
 
+TEST(FileLeaseTest, SupersededBreakAcceptsBothAcknowledgements) {
+  FileLease lease = MakeLease(kRead | kHandle);
+  const LeaseBreak first = lease.Revoke(kHandle).value();
+  ASSERT_TRUE(lease.CanSupersedeBreak());
+  const LeaseBreak second = lease.SupersedeBreak();
+  EXPECT_EQ(second.retained, kNone);
+  EXPECT_TRUE(second.previous.is_breaking);
+  EXPECT_EQ(second.previous.epoch, first.previous.epoch.value() + 1);
+  EXPECT_EQ(lease.GetEnforcedCaching(), kHandle);
+  EXPECT_FALSE(lease.Acknowledge(kRead).value());
+  lease.Upgrade(kAll, kAll);
+  EXPECT_EQ(lease.GetState().caching, kNone);
+  EXPECT_FALSE(lease.Acknowledge(kNone).value());
+  lease.Upgrade(kAll, kAll);
+  EXPECT_EQ(lease.GetState().caching, kAll);
+}
+
 TEST(BreakHistoryTest, SuspendsOnlyAFileWithFrequentBreaks) {
   BreakHistory history;
   const RecordKey rare = MakeFileKey(1, 1);

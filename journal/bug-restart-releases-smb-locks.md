@@ -10,12 +10,15 @@ handover, so no lock is released at any moment, and it moves again to the node a
 after 14 s. That sufficed for SIGTERM, but after a forced drain Linux reconnected before the address had moved, and repeated
 its refused logon on that connection. Such a logon now resets the connection.
 
+A locked handle with write caching keeps its lease instead, because another client must not overtake its cached writes. Breaks of
+that lease wait 14 s for its reconnection, also on a node that restores or adopts it. A handle with a request in progress is
+[retained too](bug-request-in-progress-loses-locks.md).
+
 **Still open.** A handle that is not durable cannot reconnect, so keeping its lock would only delay the loss. That needs
-a migration of SMB connections, which was not attempted. A handle with write caching is still closed by another client's
-open before it reconnects: keeping it without its lease would let that client overtake its cached writes. A handle with
-a lock request in progress is closed too, because the outcome would reach nobody.
+a migration of SMB connections, which was not attempted. A handle whose break of write caching is unacknowledged at the moment of the
+drain is closed too: a backup cannot restore a lease in that state.
 
 **Cost.** If the client does not reconnect, such a handle's locks and share mode last 14 s longer, also against its own
-user's next open.
+user's next open. With write caching, every other open of the file waits that long.
 
-**Tests.** `tests/integration/smb/test_retained_locks.py`, with two expected failures.
+**Tests.** `tests/integration/smb/test_retained_locks.py`, with an expected failure for each open case.

@@ -8,8 +8,6 @@ request, which failed with `LOCK_NOT_GRANTED` although the handle had that lock.
 **Cause.** A granted lock still waits for the break of other nodes' read caching, and stores its sequence number afterwards. The forced
 drain took the request for complete, and moved the handle with the lock and without the number.
 
-**Fix.** The handle counts its lock requests until their numbers are stored, and is retained only if there is none.
+**Fix.** The handle counts its lock requests until their numbers are stored, and [moves only afterwards](bug-request-in-progress-loses-locks.md).
 
-**Cost.** Such a handle is closed with its session, as one with any other lock request in progress is.
-
-**Test.** `HandoverTest.ForcedDrainRetainsNoHandleWhoseLockRequestAwaitsABreak`.
+**Test.** `HandoverTest.RetainedHandleCanRepeatALockRequestThatAwaitedABreak`.

@@ -137,6 +137,11 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
 }
 
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
+  return CheckPathAccess(tree, path, AccessMask::kReadAttributes);
+}
+
+Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::string_view path,
+                                                    AccessMask access) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
@@ -144,11 +149,13 @@ Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view 
   if (!location && location.error() == Status::kNotSameDevice) {
     const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
     if (!nested) co_return Fail(nested.error());
-    co_return co_await StatPath(*nested->tree, nested->path);
+    co_return co_await CheckPathAccess(*nested->tree, nested->path, access);
   }
   if (!location) co_return Fail(location.error());
   if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
-  co_return GetVisibleInfo(tree, *location);
+  co_return GrantAccess(tree, *location, access, /*is_reconnection=*/true).map([&](AccessMask) {
+    return ToFileInfo(*location->metadata, location->attributes.value());
+  });
 }
 
 Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {

@@ -179,6 +179,9 @@ class FileService {
 
   // These use no record: share modes do not apply, and a delete-pending name is still visible.
   Task<Result<FileInfo>> StatPath(const Tree& tree, std::string_view path);
+  // Also fails with kAccessDenied unless a reconnection of a handle with `access` is permitted.
+  Task<Result<FileInfo>> CheckPathAccess(const Tree& tree, std::string_view path,
+                                         AccessMask access);
   Task<Result<ListPage>> ListPath(const Tree& tree, std::string_view path, ListOptions options);
   Task<Result<access::DescriptorPointer>> QueryPathDescriptor(const Tree& tree,
                                                               std::string_view path);

@@ -216,8 +216,8 @@ Task<> HandoverService::RunMoves() {
       force_start_time_.reset();
     } else {
       force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
-      for (const SessionPointer& session : dependencies_.sessions.ListSessions()) {
-        if (!session->GetAttachment().is_transferable) tasks_.Spawn(CloseSession(session));
+      for (const SessionPointer& session : dependencies_.sessions.DisconnectSessionsForDrain()) {
+        tasks_.Spawn(CloseSession(session));
       }
     }
     Moves moves = PlanMoves();
@@ -346,7 +346,8 @@ Task<> HandoverService::CloseSession(SessionPointer session) {
                        session->GetUser().name, session->GetAttachment().client_address);
   context_.counters.Increment("handover.closed_sessions");
   ++close_count_;
-  std::ignore = co_await dependencies_.sessions.CloseSessionForDrain(session);
+  std::ignore = co_await dependencies_.sessions.ForceCloseSession(session->GetId(),
+                                                                  sessions::DurableHandles::kKeep);
   --close_count_;
 }
 

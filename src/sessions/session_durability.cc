@@ -42,18 +42,28 @@ Status CheckReconnection(const DurableHandle& handle, const ReconnectRequest& re
 
 // The handle's path has no symbolic link, but that of its client can have one.
 Task<Status> CheckReconnectionPath(files::FileService& files, const files::Tree& tree,
-                                   const DurableHandle& handle, std::string_view path) {
+                                   std::string handle_path, std::uint64_t inode,
+                                   std::string_view path) {
   const auto parts = files::ParseStreamPath(path);
   if (!parts || !parts->stream.empty()) co_return Status::kInvalidParameter;
   const auto normalized_path = files::NormalizePath(parts->file);
-  const auto current_path = files::NormalizePath(handle.state.path());
+  const auto current_path = files::NormalizePath(handle_path);
   if (normalized_path && current_path &&
       files::FoldName(*normalized_path) == files::FoldName(*current_path)) {
     co_return Status::kSuccess;
   }
   const auto info = co_await files.StatPath(tree, parts->file);
-  co_return info && info->inode == handle.claim->file->key.inode ? Status::kSuccess
-                                                                 : Status::kInvalidParameter;
+  co_return info && info->inode == inode ? Status::kSuccess : Status::kInvalidParameter;
+}
+
+Task<> UndoLocks(files::FileService& files, files::Handle& handle,
+                 std::span<const files::LockElement> locks) {
+  std::vector<files::LockElement> unlocks;
+  for (const files::LockElement& lock : locks) {
+    const bool is_shared = (lock.flags & files::LockElement::kShared) != 0;
+    unlocks.push_back({lock.range, files::LockElement::kUnlock, is_shared});
+  }
+  std::ignore = co_await files.ChangeLocks(handle, unlocks);
 }
 
 }  // namespace
@@ -100,7 +110,7 @@ Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view pat
   query.set_user_sid(user_.sid);
   auto handle = co_await context_.durable_service->AcquireHandle(query);
   while (handle == Fail(kHandleRetained)) {
-    auto file = co_await ConnectRetainedHandle(tree_id, request);
+    auto file = co_await ConnectRetainedHandle(tree_id, path, request);
     if (file != Fail(kHandleRetained)) co_return file;
     handle = co_await context_.durable_service->AcquireHandle(query);
   }
@@ -114,7 +124,10 @@ Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view pat
   // Only a lease makes the name count.
   if (status == Status::kSuccess && request.lease_key) {
     const auto tree = co_await FindTree(tree_id);
-    if (tree) status = co_await CheckReconnectionPath(context_.files, **tree, **handle, path);
+    if (tree) {
+      status = co_await CheckReconnectionPath(context_.files, **tree, (*handle)->state.path(),
+                                              (*handle)->claim->file->key.inode, path);
+    }
   }
   co_return co_await ConnectHandle(tree_id, *handle, status);
 }
@@ -188,6 +201,8 @@ void Session::AddDurableHandle(HandleId handle_id, proto::durable::Handle state)
   HandleEntry& entry = handles_.at(handle_id);
   state.set_id(ToInteger(handle_id));
   state.set_user_sid(user_.sid);
+  state.set_user_name(user_.name);
+  state.set_is_domain_user(user_.domain_groups != nullptr);
   state.set_share(GetShareName(handle_id));
   entry.durable = GetDurableTable().AddHandle(std::move(state), *entry.handle);
 }
@@ -274,33 +289,59 @@ Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePoi
                        .lease = handle->GetLease()};
 }
 
-Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id,
+Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id, std::string_view path,
                                                         const ReconnectRequest& request) {
   const auto tree = co_await FindTree(tree_id);
-  co_await context_.lease.WaitUntilValid();
   if (!tree) co_return Fail(tree.error());
-  if (!trees_.contains(tree_id)) co_return Fail(Status::kNetworkNameDeleted);
+  RetainedHandles& retained_handles = *context_.retained_handles;
   const HandleId handle_id = request.handle_id;
-  const proto::durable::Handle* retained = context_.retained_handles->FindState(handle_id);
-  if (retained == nullptr) co_return Fail(kHandleRetained);
-  const records::LeaseState lease = DecodeLease(retained->ended_lease());
-  if ((retained->has_ended_lease() && lease.key != request.lease_key) ||
-      !HasCreateGuid(*retained, request) ||
-      identity::FoldName(trees_.at(tree_id).share) != identity::FoldName(retained->share())) {
+  const proto::durable::Handle* state = retained_handles.FindState(handle_id);
+  if (state == nullptr) co_return Fail(kHandleRetained);
+  if ((state->has_ended_lease() && DecodeLease(state->ended_lease()).key != request.lease_key) ||
+      !HasCreateGuid(*state, request) ||
+      identity::FoldName(trees_.at(tree_id).share) != identity::FoldName(state->share())) {
     co_return Fail(Status::kObjectNameNotFound);
   }
+
+  // These checks precede the handle's addition, after which a pipelined request could use it.
+  const files::HandleInfo handle = retained_handles.GetHandleInfo(handle_id);
+  Status status = Status::kSuccess;
+  if (request.lease_key) {
+    status =
+        co_await CheckReconnectionPath(context_.files, **tree, handle.path, handle.key.inode, path);
+  }
+  const auto info = co_await context_.files.CheckPathAccess(**tree, handle.path, handle.access);
+  co_await context_.lease.WaitUntilValid();
+  if (!trees_.contains(tree_id)) co_return Fail(Status::kNetworkNameDeleted);
+  if (retained_handles.FindState(handle_id) == nullptr ||
+      retained_handles.GetHandleInfo(handle_id).path != handle.path) {
+    co_return Fail(kHandleRetained);
+  }
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (!info || info->inode != handle.key.inode) {
+    const OperationTracker::Scope close(closes_);
+    std::ignore = co_await context_.files.Close(retained_handles.TakeHandle(handle_id));
+    co_return Fail(Status::kObjectNameNotFound);
+  }
+  co_return co_await AddRetainedHandle(tree_id, handle_id);
+}
+
+Task<Result<OpenedFile>> Session::AddRetainedHandle(TreeId tree_id, HandleId handle_id) {
   if (handles_.size() >= context_.limits.max_handle_count) {
     co_return Fail(Status::kInsufficientResources);
   }
-  proto::durable::Handle state = *retained;
+  proto::durable::Handle state = *context_.retained_handles->FindState(handle_id);
+  const records::LeaseState ended_lease = DecodeLease(state.ended_lease());
   files::Handle& handle = context_.retained_handles->TakeHandle(handle_id);
   handle.claim->session = id_;
   AddHandle(handle_id, handle, tree_id, state.path().size());
-  AdjustLockCount(handle_id, static_cast<std::ptrdiff_t>(handle.claim->ranges->GetSize()));
+  if (handle.claim->ranges)
+    AdjustLockCount(handle_id, static_cast<std::ptrdiff_t>(handle.claim->ranges->GetSize()));
+  // Otherwise it would break the caching that its client gets with the same key.
+  if (ended_lease.key) GetLeases().RejoinLease({handle.claim, ToInteger(handle_id)}, ended_lease);
   AddDurableHandle(handle_id, std::move(state));
-  const files::AccessMask access = handle.access;
   const auto info = co_await CallOnHandle(handle_id, &files::FileService::QueryInfo);
-  if (!info) {
+  if (!info || !handles_.contains(handle_id)) {
     std::ignore = co_await Close(handle_id);
     co_return Fail(Status::kObjectNameNotFound);
   }
@@ -308,8 +349,8 @@ Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id,
   co_return OpenedFile{.handle_id = handle_id,
                        .action = files::CreateAction::kOpened,
                        .info = *info,
-                       .maximal_access = access,
-                       .lease = lease};
+                       .maximal_access = handle.access,
+                       .lease = records::LeaseTable::GetState(*handle.claim).value_or(ended_lease)};
 }
 
 bool Session::SuspendHandle(HandleEntry& entry) {
@@ -325,6 +366,7 @@ bool Session::SuspendHandle(HandleEntry& entry) {
 
 Task<Result<Version>> Session::ChangeDurableLocks(DurableHandlePointer handle,
                                                   Task<Result<Version>> change,
+                                                  std::span<const files::LockElement> elements,
                                                   LockSequence sequence) {
   auto& sequences = *handle->state.mutable_lock_sequences();
   const bool has_sequence = sequence.index != 0 && handle->state.timeout() != 0;
@@ -339,13 +381,19 @@ Task<Result<Version>> Session::ChangeDurableLocks(DurableHandlePointer handle,
   }
   ++handle->running_lock_request_count;
   const Result<Version> version = co_await std::move(change);
-  --handle->running_lock_request_count;
   if (has_sequence && version) sequences[sequence.index] = sequence.number;
   // A failed unlock can have released some of its ranges.
   if (version != Fail(Status::kLockNotGranted)) {
     co_await GetDurableTable().GetBackups().Synchronize(handle);
     co_await context_.lease.WaitUntilValid();
   }
+  // The client cannot receive this grant, and its repeated request would conflict with it.
+  if (version && !has_sequence && attachment_.link == nullptr && handle->claim != nullptr &&
+      elements.front().flags != files::LockElement::kUnlock) {
+    co_await UndoLocks(context_.files, *handle->handle, elements);
+    co_await GetDurableTable().GetBackups().Synchronize(handle);
+  }
+  --handle->running_lock_request_count;
   co_return version;
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "effects/work_quota.h"
+#include "sessions/durable/durable_handle.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -27,7 +28,7 @@ Task<Result<Version>> Session::ChangeLocks(HandleId handle_id,
       is_unlock ? Unlock(handle_id, elements) : Lock(handle_id, elements, std::move(wait_options));
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end() || !entry->second.durable) return change;
-  return ChangeDurableLocks(entry->second.durable, std::move(change), sequence);
+  return ChangeDurableLocks(entry->second.durable, std::move(change), elements, sequence);
 }
 
 Task<Result<Version>> Session::Lock(HandleId handle_id,
@@ -100,11 +101,18 @@ Task<Result<Version>> Session::Unlock(HandleId handle_id,
   if (elements.size() > context_.limits.max_range_count) {
     co_return Fail(Status::kInsufficientResources);
   }
+  const auto entry = handles_.find(handle_id);
+  const DurableHandlePointer durable = entry != handles_.end() ? entry->second.durable : nullptr;
   WorkQuota quota(context_.environment.scheduler, kBatchSize);
   for (const files::LockElement& element : elements) {
     if (element.flags != files::LockElement::kUnlock) co_return Fail(Status::kInvalidParameter);
+    // A handle that outlives this session must not keep only some of the ranges: a repetition of
+    // the request would fail at the first one.
+    const bool is_disconnected = durable && durable->claim != nullptr && has_ended_;
     const auto result =
-        co_await CallOnHandle(handle_id, &files::FileService::ChangeLocks, {&element, 1}, nullptr);
+        co_await (is_disconnected ? context_.files.ChangeLocks(*durable->handle, {&element, 1})
+                                  : CallOnHandle(handle_id, &files::FileService::ChangeLocks,
+                                                 {&element, 1}, nullptr));
     if (!result) co_return result;
     AdjustLockCount(handle_id, -1);
     if (quota.Consume()) co_await quota.Yield();

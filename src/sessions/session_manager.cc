@@ -79,6 +79,21 @@ void SessionManager::HandleIdentityChange() {
   }
   std::ranges::sort(revoked_sessions, {}, &Session::GetId);
   for (const SessionPointer& session : revoked_sessions) tasks_.Spawn(RevokeSession(session));
+  RevokeDurableHandles();
+}
+
+void SessionManager::RevokeDurableHandles() {
+  std::map<std::string, bool> is_active_by_sid;
+  durable_service_->DiscardHandles([&](const proto::durable::Handle& state) {
+    const auto [entry, is_new] = is_active_by_sid.try_emplace(state.user_sid());
+    if (is_new) {
+      User user{state.user_name(), state.user_sid()};
+      if (state.is_domain_user())
+        user.domain_groups = std::make_shared<identity::DomainGroups>(std::vector<access::Sid>());
+      entry->second = context_.policy.IsUserActive(user);
+    }
+    return !entry->second;
+  });
 }
 
 Task<> SessionManager::RevokeSession(SessionPointer session) {
@@ -349,9 +364,20 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
 }
 
-Task<Status> SessionManager::CloseSessionForDrain(SessionPointer session) {
-  retained_handles_->RetainHandles(*session);
-  co_return co_await ForceCloseSession(session->GetId(), DurableHandles::kKeep);
+std::vector<SessionPointer> SessionManager::DisconnectSessionsForDrain() {
+  std::vector<SessionPointer> sessions = ListSessions();
+  std::erase_if(sessions,
+                [](const SessionPointer& session) { return session->attachment_.is_transferable; });
+  retained_handles_->RetainHandles(sessions);
+  // A connection that is closed abandons every session that still refers to it, without a sync.
+  std::vector<ClientLink*> links;
+  std::set<ClientLink*> known_links{nullptr};
+  for (const SessionPointer& session : sessions) {
+    ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
+    if (known_links.insert(link).second) links.push_back(link);
+  }
+  for (ClientLink* const link : links) link->HandleDetached();
+  return sessions;
 }
 
 std::vector<SessionPointer> SessionManager::ListSessions() const {

@@ -50,7 +50,7 @@ class SessionManager {
   // is lost cannot conflict with that session's handles.
   void HandleView(const cluster_log::View& view);
   void HandleMessage(NodeId sender, const SessionMessenger::Message& message);
-  // Ends the sessions of users who were removed or disabled.
+  // Ends the sessions and the durable handles of users who were removed or disabled.
   void HandleIdentityChange();
   void HandleThaw() { thaw_.NotifyAll(); }
 
@@ -108,8 +108,10 @@ class SessionManager {
   Task<Status> ForceCloseSession(SessionId id,
                                  DurableHandles durable_handles = DurableHandles::kClose);
 
-  // For a forced drain: closes the session, and keeps what its client can reconnect.
-  Task<Status> CloseSessionForDrain(SessionPointer session);
+  // For a forced drain: closes the connections of the sessions that cannot move, and keeps the
+  // locks that their clients can reconnect. The caller passes each returned session to
+  // ForceCloseSession before it suspends.
+  std::vector<SessionPointer> DisconnectSessionsForDrain();
 
   // Returns the sessions that have not ended, in ID order.
   std::vector<SessionPointer> ListSessions() const;
@@ -151,6 +153,7 @@ class SessionManager {
   Task<> ProbeClient(SessionMessenger::MovedClient client, std::uint16_t port);
   // Logs an error of closing a handle, because no client receives it.
   Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
+  void RevokeDurableHandles();
   Task<> RevokeSession(SessionPointer session);
   void AdvanceServingClock();
   void SendLeaseBreak(std::span<const records::LeaseHandle> handles,

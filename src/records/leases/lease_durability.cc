@@ -99,6 +99,18 @@ void LeaseTable::RemovePlaceholder(HandleClaim& placeholder) {
   claims_.RemoveHandle(placeholder);
 }
 
+void LeaseTable::RejoinLease(LeaseHandle handle, const LeaseState& state) {
+  const RecordKey key = handle.claim->file->key;
+  const auto known = leases_by_key_.find(*state.key);
+  LeaseEntry& entry = known != leases_by_key_.end()
+                          ? *known->second
+                          : AddLease(FindOrCreateFile(key), FileLease(state));
+  if (entry.file.key != key || entry.is_provisional) return;
+  entry.handles.push_back(handle);
+  entry.file.may_have_locks = true;
+  handle.claim->lease = &entry;
+}
+
 void LeaseTable::SetBackedUp(const HandleClaim& handle, bool is_backed_up) {
   LeaseEntry& entry = *handle.lease;
   bool& flag = std::ranges::find(entry.handles, &handle, &LeaseHandle::claim)->is_backed_up;

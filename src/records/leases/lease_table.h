@@ -140,6 +140,9 @@ class LeaseTable {
   // Requires: `handle` has no lease.
   void ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handle);
   void RemovePlaceholder(HandleClaim& placeholder);
+  // Adds a handle that has no lease to this node's lease with the key of `state`, or to a new one.
+  // Does nothing if Grant would refuse that key. Requires: `state` has a key and no caching.
+  void RejoinLease(LeaseHandle handle, const LeaseState& state);
   static void SetBackedUp(const HandleClaim& handle, bool is_backed_up);
   // Starts to withdraw the backup of `handle`, if it has one.
   void WithdrawBackup(const HandleClaim& handle);

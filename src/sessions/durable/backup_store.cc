@@ -21,6 +21,16 @@ bool BackupStore::HasBackup(const proto::durable::Message::Locate& query) const 
       backups_, [&](const auto& entry) { return entry.second.contains(HandleId{query.id()}); });
 }
 
+void BackupStore::DiscardBackups(HandleFilter filter) {
+  for (auto& [origin, backups] : backups_) {
+    absl::erase_if(backups, [&](const auto& entry) {
+      if (!filter(entry.second.handles(0))) return false;
+      CountCreate(entry.second, -1);
+      return true;
+    });
+  }
+}
+
 void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
   for (const NodeId node : dead_nodes) {
     const auto backups = backups_.extract(node);

@@ -15,6 +15,7 @@ class BackupStore {
 
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
   bool HasBackup(const proto::durable::Message::Locate& query) const;
+  void DiscardBackups(HandleFilter filter);
   // See records::LeaseAdopter::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
 

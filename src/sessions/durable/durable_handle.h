@@ -3,7 +3,10 @@
 #include <memory>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "files/file_service.h"
+#include "files/handle.h"
 #include "godwit/proto/durable.pb.h"
 #include "records/leases/lease_table.h"
 #include "sessions/handle_extension.h"
@@ -29,6 +32,10 @@ struct DurableHandle {
   }
   // Returns true if it would be kept, were its connection lost now.
   bool IsRestorable() const;
+  bool HasRequests() const {
+    return handle != nullptr && (handle->call_count > 0 || claim->pending_request_count > 0 ||
+                                 running_lock_request_count > 0);
+  }
   // Copies what has changed in `handle` to `state`.
   void UpdateState(const files::FileService& files);
   // Returns true if the path or the fixed time has changed since UpdateState.
@@ -43,19 +50,21 @@ struct DurableHandle {
   bool is_discarded = false;
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
-  // Lock requests whose sequence number is not yet in `state`, although they may have their lock.
+  // The handle cannot reconnect until these have stored their sequence numbers, or are undone.
   int running_lock_request_count = 0;
 
   std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
   int withdrawal_count = 0;          // In progress.
 
   // These exist while it has no connection.
+  Time reconnection_deadline;  // See proto::durable::Handle::is_reconnection_awaited.
   std::unique_ptr<Timer> timeout;
   std::unique_ptr<HandleExtension> extension;
   std::unique_ptr<ResourceCharge> charge;
 };
 
 using DurableHandlePointer = std::shared_ptr<DurableHandle>;
+using HandleFilter = absl::FunctionRef<bool(const proto::durable::Handle&)>;
 
 // Sets all but `message.handles`. Requires: the handle has a lease.
 void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message);

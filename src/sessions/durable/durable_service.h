@@ -31,6 +31,12 @@ class DurableService {
   // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
 
+  // Ends the handles and the backups on this node that `filter` selects.
+  void DiscardHandles(HandleFilter filter) {
+    table_.DiscardHandles(filter);
+    store_.DiscardBackups(filter);
+  }
+
   void HandleView(const cluster_log::View& view) { poll_.HandleView(view); }
   void HandleMessage(NodeId sender, const Message& message);
 

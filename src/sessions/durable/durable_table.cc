@@ -6,6 +6,7 @@
 #include "effects/work_quota.h"
 #include "files/handle.h"
 #include "records/codec.h"
+#include "sessions/durable/durable_request.h"
 
 namespace godwit::sessions {
 namespace {
@@ -70,6 +71,12 @@ Task<> DurableTable::UpdateBackups(const records::HandleClaim& claim) {
   for (const DurableHandlePointer& handle : handles) co_await backups_.Synchronize(handle);
 }
 
+void DurableTable::AwaitReconnection(DurableHandle& handle) {
+  handle.state.set_is_reconnection_awaited(true);
+  handle.reconnection_deadline = environment_.scheduler.GetTime() + kRetentionTimeout;
+  backups_.Store(handle);
+}
+
 void DurableTable::Remove(DurableHandle& handle) {
   backups_.Abandon(handle);
   EndReplay(handle);
@@ -80,9 +87,11 @@ void DurableTable::Remove(DurableHandle& handle) {
 
 Task<Status> DurableTable::SyncHandle(DurableHandlePointer handle) {
   files::Handle& open = *handle->handle;
-  if (!open.is_modified || !HasAccess(open, locking::Access::kWrite)) co_return Status::kSuccess;
-  const Status status = co_await files_.Flush(open);
+  Status status = Status::kSuccess;
+  if (open.is_modified && HasAccess(open, locking::Access::kWrite))
+    status = co_await files_.Flush(open);
   handle->is_discarded |= status != Status::kSuccess;
+  handle->has_volatile_writes = false;
   co_return status;
 }
 
@@ -95,6 +104,8 @@ void DurableTable::Connect(DurableHandle& handle, SessionId session) {
   handle.claim->session = session;
   handle.timeout.reset();
   handle.charge.reset();
+  handle.state.clear_is_reconnection_awaited();
+  handle.reconnection_deadline = {};
   handle.state.set_connection_count(handle.state.connection_count() + 1);
   backups_.Store(handle);
 }
@@ -179,6 +190,14 @@ void DurableTable::Discard(HandleId id) {
   environment_.scheduler.Post([this, handle] { Settle(handle); });
 }
 
+void DurableTable::DiscardHandles(HandleFilter filter) {
+  for (const auto& [id, handle] : handles_) {
+    if (!filter(handle->state)) continue;
+    handle->is_discarded = true;
+    Discard(id);
+  }
+}
+
 void DurableTable::ExpectReconnections(const std::string& client) {
   const Time now = environment_.scheduler.GetTime();
   absl::erase_if(reconnection_deadlines_, [now](const auto& entry) { return entry.second <= now; });
@@ -188,6 +207,7 @@ void DurableTable::ExpectReconnections(const std::string& client) {
 bool DurableTable::IsReconnectionExpected(HandleId id) const {
   const DurableHandlePointer handle = Find(id);
   if (!handle || handle->phase == Phase::kConnected || !handle->IsRestorable()) return false;
+  if (handle->reconnection_deadline > environment_.scheduler.GetTime()) return true;
   const std::optional<records::LeaseKey> key = handle->GetLease()->key;
   if (!key) return false;
   const auto deadline =
@@ -216,6 +236,8 @@ DurableHandlePointer DurableTable::Insert(proto::durable::Handle state,
   auto handle = std::make_shared<DurableHandle>();
   handle->state = std::move(state);
   handle->claim = &claim;
+  if (handle->state.is_reconnection_awaited())
+    handle->reconnection_deadline = environment_.scheduler.GetTime() + kRetentionTimeout;
   handles_.emplace(handle->GetId(), handle);
   if (handle->state.has_replay_action()) creates_[handle->state.create_id()] = handle->GetId();
   return handle;
@@ -223,8 +245,7 @@ DurableHandlePointer DurableTable::Insert(proto::durable::Handle state,
 
 // The requests of the lost connection can still take a lock.
 Task<> DurableTable::WaitUntilIdle(const DurableHandle& handle) {
-  while (handle.handle != nullptr && handle.IsRestorable() &&
-         (handle.handle->call_count > 0 || handle.claim->pending_request_count > 0)) {
+  while (handle.IsRestorable() && handle.HasRequests()) {
     co_await SleepFor(environment_.scheduler, kIdlePollInterval);
   }
 }

@@ -32,6 +32,9 @@ class DurableTable {
   Task<> WithdrawBackups(const records::HandleClaim& claim);
   // Completes when the backups of the lease's handles have their paths and fixed times.
   Task<> UpdateBackups(const records::HandleClaim& claim);
+  // Precedes the loss of its connection. Its lease is not broken for kRetentionTimeout, or until it
+  // has reconnected.
+  void AwaitReconnection(DurableHandle& handle);
   // For a close that the client has requested. Any other follows BackupSender::Withdraw.
   void Remove(DurableHandle& handle);
 
@@ -53,6 +56,8 @@ class DurableTable {
 
   // Closes the handle unless it has a connection. Calls no other module before it returns.
   void Discard(HandleId id);
+  // Keeps the handles that `filter` selects from reconnecting.
+  void DiscardHandles(HandleFilter filter);
   // `client` is as in Message::returning_client. Its write caching is not broken for 5 s, or until
   // it has reconnected the handle.
   void ExpectReconnections(const std::string& client);

@@ -9,6 +9,8 @@
 namespace godwit::sessions {
 namespace {
 
+constexpr Duration kRequestPollInterval = 1ms;
+
 // Also after a break's timeout. Other clients must not overtake such writes.
 bool MayHaveCachedWrites(const records::HandleClaim& claim) {
   if (claim.lease == nullptr) return false;
@@ -18,13 +20,19 @@ bool MayHaveCachedWrites(const records::HandleClaim& claim) {
   return HasAny(caching, records::Caching::kWrite) || has_expired || lease.HasOutdatedWrites();
 }
 
-bool CanRetain(const DurableHandle& durable) {
+bool HasLocks(const records::HandleClaim& claim) {
+  return claim.ranges && claim.ranges->HasLocks();
+}
+
+// The handles of one lease are retained together. One that kept its caching could not reconnect
+// beside the others' locks.
+bool ShouldRetain(const DurableHandle& durable) {
   const records::HandleClaim& claim = *durable.claim;
-  // The outcome of a lock request in progress would reach no client.
+  const auto has_locks = [](const records::LeaseHandle& member) { return HasLocks(*member.claim); };
   return (durable.state.timeout() != 0 || durable.state.is_always_reconnected()) &&
          !durable.is_discarded && !durable.handle->stream && !MayHaveCachedWrites(claim) &&
-         claim.ranges && claim.ranges->HasLocks() && claim.pending_request_count == 0 &&
-         durable.running_lock_request_count == 0;
+         (HasLocks(claim) ||
+          std::ranges::any_of(records::LeaseTable::GetHandles(claim), has_locks));
 }
 
 // Its reconnection tells the client that its caching has ended.
@@ -41,14 +49,29 @@ void RecordEndedLease(DurableHandle& durable) {
 
 }  // namespace
 
-void RetainedHandles::RetainHandles(Session& session) {
-  std::vector<HandleId> ids = session.ListHandleIds();
-  std::erase_if(ids, [&](HandleId id) {
-    const Session::HandleEntry& entry = session.handles_.at(id);
-    return !entry.durable || !CanRetain(*entry.durable) || !session.trees_.contains(entry.tree_id);
-  });
-  if (ids.empty()) return;
-  std::ranges::sort(ids);
+void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
+  // A lease can have handles in several sessions, so all are selected before any leaves it.
+  std::vector<std::vector<HandleId>> selections;
+  for (const SessionPointer& session : sessions) {
+    std::vector<HandleId> ids = session->ListHandleIds();
+    std::ranges::sort(ids);
+    std::vector<HandleId>& selection = selections.emplace_back();
+    for (const HandleId id : ids) {
+      const Session::HandleEntry& entry = session->handles_.at(id);
+      if (!entry.durable || !session->trees_.contains(entry.tree_id)) continue;
+      if (ShouldRetain(*entry.durable)) {
+        selection.push_back(id);
+      } else if (HasLocks(*entry.durable->claim) && entry.durable->IsRestorable()) {
+        session->GetDurableTable().AwaitReconnection(*entry.durable);
+      }
+    }
+  }
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    if (!selections[index].empty()) MoveHandles(*sessions[index], selections[index]);
+  }
+}
+
+void RetainedHandles::MoveHandles(Session& session, std::span<const HandleId> ids) {
   const SessionPointer retention = manager_.AddSession(manager_.GenerateSessionId(), session.user_);
   retention->home_node_ = session.home_node_;
   retention->attachment_ = {.client_address = session.attachment_.client_address,
@@ -58,21 +81,41 @@ void RetainedHandles::RetainHandles(Session& session) {
     const DurableHandlePointer durable = entry.durable;
     const TreeId tree_id = entry.tree_id;
     const std::uint32_t lock_count = entry.lock_count;
+    durable->phase = DurableHandle::Phase::kBusy;
     durable->UpdateState(manager_.context_.files);
-    durable->state.clear_locks();
-    RecordEndedLease(*durable);
-    session.GetDurableTable().Remove(*durable);
     files::Handle& handle = session.RemoveHandle(id);
-    session.GetLeases().RemoveHandle(*handle.claim);
     handle.claim->session = retention->id_;
     retention->trees_[tree_id] = session.trees_.at(tree_id);
     retention->AddHandle(id, handle, tree_id, durable->state.path().size());
+    retention->handles_.at(id).durable = durable;
     retention->AdjustLockCount(id, lock_count);
     retention->retained_states_[id] = {durable, &durable->state};
     manager_.context_.environment.counters.Increment("durable.retained");
   }
   AddSession(retention->id_);
   manager_.StartResumeTimeout(*retention, kRetentionTimeout);
+  manager_.tasks_.Spawn(CompleteRetention(retention, {ids.begin(), ids.end()}));
+}
+
+Task<> RetainedHandles::CompleteRetention(SessionPointer retention, std::vector<HandleId> ids) {
+  const Session::RequestScope request(*retention);  // It keeps the session from moving.
+  DurableTable& table = retention->GetDurableTable();
+  for (const HandleId id : ids) {
+    // The session's end closes the remaining handles.
+    if (retention->has_ended_) co_return;
+    const DurableHandlePointer durable = retention->handles_.at(id).durable;
+    while (!retention->has_ended_ && durable->HasRequests())
+      co_await SleepFor(manager_.context_.environment.scheduler, kRequestPollInterval);
+    // A backup would restore the lease, which nothing breaks once it has ended here.
+    co_await table.GetBackups().Withdraw(durable);
+    if (retention->has_ended_) co_return;
+    durable->state.clear_locks();
+    RecordEndedLease(*durable);
+    records::HandleClaim& claim = *durable->claim;
+    table.Remove(*durable);
+    retention->GetLeases().RemoveHandle(claim);
+    retention->handles_.at(id).durable.reset();
+  }
 }
 
 void RetainedHandles::AddSession(SessionId id) {
@@ -85,7 +128,7 @@ Status RetainedHandles::LocateHandle(NodeId requester,
   const SessionPointer session = FindSession(HandleId{query.id()});
   if (!session) return Status::kSuccess;
   if (session->user_.sid != query.user_sid()) return Status::kAccessDenied;
-  if (session->is_quiesced_) return Status::kPending;
+  if (FindState(HandleId{query.id()}) == nullptr) return Status::kPending;
   // A session returns to its home.
   session->home_node_ = requester;
   session->attachment_.server_address.clear();
@@ -94,7 +137,12 @@ Status RetainedHandles::LocateHandle(NodeId requester,
 
 const proto::durable::Handle* RetainedHandles::FindState(HandleId id) const {
   const SessionPointer session = FindSession(id);
-  return session && !session->is_quiesced_ ? session->retained_states_.at(id).get() : nullptr;
+  const bool is_available = session && !session->is_quiesced_ && session->request_count_ == 0;
+  return is_available ? session->retained_states_.at(id).get() : nullptr;
+}
+
+files::HandleInfo RetainedHandles::GetHandleInfo(HandleId id) const {
+  return *FindSession(id)->GetHandleInfo(id);
 }
 
 files::Handle& RetainedHandles::TakeHandle(HandleId id) {

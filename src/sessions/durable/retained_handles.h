@@ -1,6 +1,8 @@
 #pragma once
 
 #include <set>
+#include <span>
+#include <vector>
 
 #include "godwit/proto/durable.pb.h"
 #include "sessions/session.h"
@@ -16,13 +18,11 @@ class SessionManager;
 // reconnected, or after kRetentionTimeout.
 class RetainedHandles {
  public:
-  // A dead node's locks can last as long.
-  static constexpr Duration kRetentionTimeout = 14s;
-
   explicit RetainedHandles(SessionManager& manager) : manager_(manager) {}
 
-  // Requires: `session` is closed next, without a suspension.
-  void RetainHandles(Session& session);
+  // A locked handle with write caching stays with its session, and its lease awaits its client.
+  // Requires: `sessions` are closed next, without a suspension.
+  void RetainHandles(std::span<const SessionPointer> sessions);
   // For a retention session that another node has handed over.
   void AddSession(SessionId id);
 
@@ -31,10 +31,14 @@ class RetainedHandles {
   Status LocateHandle(NodeId requester, const proto::durable::Message::Locate& query);
   // Returns null unless the handle is on this node, and is not moving.
   const proto::durable::Handle* FindState(HandleId id) const;
-  // Requires: FindState returns its state.
+  // Both require that FindState returns its state.
+  files::HandleInfo GetHandleInfo(HandleId id) const;
   files::Handle& TakeHandle(HandleId id);
 
  private:
+  void MoveHandles(Session& session, std::span<const HandleId> ids);
+  // Takes the handles from the DurableTable and from their leases.
+  Task<> CompleteRetention(SessionPointer retention, std::vector<HandleId> ids);
   SessionPointer FindSession(HandleId id) const;
 
   SessionManager& manager_;

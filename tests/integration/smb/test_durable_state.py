@@ -7,7 +7,7 @@ import struct
 import pytest
 
 from local_cluster import wait_until
-from smb.raw_client import EMPTY_BODY, UNLOCK, Command, Status, encode_text
+from smb.raw_client import EMPTY_BODY, UNLOCK, Command, Status, encode_text, encode_write
 
 BASIC_CLASS, RENAME_CLASS = 4, 10
 WINDOWS_TIME, UNIX_TIME = 130000000000000000, 1355526400
@@ -134,3 +134,34 @@ def test_request_of_the_previous_connection_is_refused(cluster, connect_leasing,
     except ConnectionError:
         pass
     assert (cluster.share_directory / path).read_bytes() == b"new"
+
+
+def test_unlock_of_two_ranges_completes_after_its_connection_is_lost(
+        start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(1)
+    old_client = connect_leasing(cluster)
+    handle = old_client.open_durable("file")
+    offsets = 0, 10
+    assert {old_client.lock_range(handle.file_id, offset) for offset in offsets} == {Status.SUCCESS}
+    with storage.add_rule("write", path="data/file", block=True) as rule:
+        old_client.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"new"))
+        rule.wait_until_blocked()
+        # The first range waits for the write.
+        ranges = b"".join(struct.pack("<QQI4x", offset, 10, UNLOCK) for offset in offsets)
+        old_client.send_request(Command.LOCK,
+                                struct.pack("<HH4x16s", 48, 2, handle.file_id) + ranges)
+        assert {old_client.receive_response().status for _ in range(2)} == {Status.PENDING}
+        client = connect_leasing(cluster, previous_session_id=old_client.session_id)
+    file_id = client.reconnect_handle("file", handle).file_id
+    statuses = [client.lock_range(file_id, offset, flags=UNLOCK) for offset in offsets]
+    assert statuses == [Status.RANGE_NOT_LOCKED] * 2
+
+
+def test_changed_handle_that_shares_nothing_survives_a_stop(start_slow_cluster, connect_leasing):
+    cluster, _ = start_slow_cluster(3)
+    old_client = connect_leasing(cluster, 1)
+    handle = old_client.open_durable("file", share="")
+    assert old_client.write_data(handle.file_id, 0, b"new") == Status.SUCCESS
+    cluster.terminate_node(1)
+    reconnected = connect_leasing(cluster, 0).reconnect_handle("file", handle)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")

@@ -1,14 +1,16 @@
 """A forced drain or a stop keeps the locks of the SMB handles that can reconnect."""
 
 import contextlib
+import functools
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import godwit
 from smb.leasing_client import LeasingClient
-from smb.raw_client import HEADER, UNLOCK, Status
+from smb.raw_client import EMPTY_BODY, EXCLUSIVE, HEADER, UNLOCK, Command, Status, encode_lock
 from smb.samba_programs import get_credentials
 
 RANGE = (0, 10)
@@ -21,6 +23,14 @@ class LinuxClient(LeasingClient):
         if HEADER.unpack_from(payload)[4] == 0:
             payload = payload[:32] + struct.pack("<I", 1234) + payload[36:]
         super().send_frame(payload)
+
+
+class MultiSessionClient(LeasingClient):
+    """Each logon adds a session to its connection."""
+
+    @functools.cache
+    def negotiate_dialect(self):
+        return super().negotiate_dialect()
 
 
 def stop_node(cluster):
@@ -73,17 +83,143 @@ def test_lock_stays_until_its_handle_reconnects(
 
 def test_lock_ends_if_only_another_user_reconnects(
         fresh_cluster, connect, connect_leasing, connect_socket):
-    fresh_cluster.run_cli("user", "add", "other", input="other password\n")
-    fresh_cluster.run_cli("share", "access", "data", "other", "write")
+    add_user(fresh_cluster)
     handle, waiter = open_and_lock(connect_leasing(fresh_cluster, 1), connect(fresh_cluster, 0),
                                    DHnQ=bytes(16))
     stop_node(fresh_cluster)
-    client = connect_socket(fresh_cluster, 0, LeasingClient)
-    assert client.log_on("other", "other password") == client.connect_tree() == Status.SUCCESS
+    client = connect_user(fresh_cluster, connect_socket, 0)
     assert client.reconnect_handle("file", handle).status == Status.ACCESS_DENIED
     waiter.result()
     status = connect_leasing(fresh_cluster, 0).reconnect_handle("file", handle).status
     assert status == Status.OBJECT_NAME_NOT_FOUND
+
+
+def connect_user(cluster, connect_socket, node_id):
+    client = connect_socket(cluster, node_id, LeasingClient)
+    assert client.log_on("other", "other password") == client.connect_tree() == Status.SUCCESS
+    return client
+
+
+def add_user(cluster):
+    cluster.run_cli("user", "add", "other", input="other password\n")
+    cluster.run_cli("share", "access", "data", "other", "write")
+
+
+@pytest.mark.parametrize("restriction", ["share", "acl", None])
+def test_reconnection_needs_the_permission(fresh_cluster, connect, connect_socket, restriction):
+    add_user(fresh_cluster)
+    session = connect(fresh_cluster, 0)
+    session.open("data", "file", "w", "rwd", "create").close()
+    owner = godwit.AclEntry(get_credentials(fresh_cluster)[0], godwit.Rights.FULL)
+    session.set_acl("data", "file", [owner, godwit.AclEntry("other", godwit.Rights.MODIFY)])
+    handle, waiter = open_and_lock(connect_user(fresh_cluster, connect_socket, 1), session,
+                                   DHnQ=bytes(16))
+    if restriction == "share":
+        fresh_cluster.run_cli("share", "access", "data", "other", "read")
+    elif restriction == "acl":
+        session.set_acl("data", "file", [owner, godwit.AclEntry("other", godwit.Rights.READ)])
+    drain_node(fresh_cluster)
+    client = connect_user(fresh_cluster, connect_socket, 2)
+    status = client.reconnect_handle("file", handle).status
+    assert status == (Status.OBJECT_NAME_NOT_FOUND if restriction else Status.SUCCESS)
+    assert is_waiting(waiter) == (restriction is None)
+
+
+@pytest.mark.parametrize("node_id", [0, 1])
+def test_disabling_a_user_ends_its_disconnected_handles(fresh_cluster, connect_socket, node_id):
+    add_user(fresh_cluster)
+    fresh_cluster.share_directory.chmod(0o777)
+    old_client = connect_user(fresh_cluster, connect_socket, 1)
+    handle = old_client.open_durable("file")
+    assert old_client.execute_request(Command.LOGOFF, EMPTY_BODY).status == Status.SUCCESS
+    fresh_cluster.run_cli("user", "disable", "other")
+    fresh_cluster.run_cli("user", "enable", "other")
+    client = connect_user(fresh_cluster, connect_socket, node_id)
+    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+
+
+def test_handles_of_one_lease_reconnect_into_one_lease(fresh_cluster, connect_leasing):
+    old_client = connect_leasing(fresh_cluster, 1)
+    locked = old_client.open_durable("file", "RH")
+    sibling = old_client.open_durable("file", "RH", key=locked.key)
+    assert old_client.lock_range(locked.file_id, *RANGE) == Status.SUCCESS
+    drain_node(fresh_cluster)
+
+    client = connect_leasing(fresh_cluster, 0)
+    assert client.reconnect_handle("absent", locked).status == Status.INVALID_PARAMETER
+    locked, sibling = (client.reconnect_handle("file", handle) for handle in (locked, sibling))
+    assert {(handle.status, handle.caching) for handle in (locked, sibling)} == {(0, "")}
+    assert client.lock_range(locked.file_id, *RANGE, flags=UNLOCK) == Status.SUCCESS
+    assert client.open_leased("file", "RH", key=locked.key).caching == "RH"
+    assert client.write_data(locked.file_id, 0, b"new") == Status.SUCCESS
+    assert client.take_breaks() == []
+
+
+def test_each_session_of_a_connection_keeps_its_locks(fresh_cluster, connect_leasing):
+    old_client = connect_leasing(fresh_cluster, 1, client_class=MultiSessionClient)
+    handles = {"first": old_client.open_durable("first", "RH")}
+    assert old_client.lock_range(handles["first"].file_id, *RANGE) == Status.SUCCESS
+    old_client.session_id, old_client.session_key = 0, None
+    assert old_client.log_on(*get_credentials(fresh_cluster)) == Status.SUCCESS
+    assert old_client.connect_tree() == Status.SUCCESS
+    handles["second"] = old_client.open_durable("second", "RH")
+    assert old_client.lock_range(handles["second"].file_id, *RANGE) == Status.SUCCESS
+    drain_node(fresh_cluster)
+    client = connect_leasing(fresh_cluster, 0)
+    assert {client.reconnect_handle(*entry).status for entry in handles.items()} == {Status.SUCCESS}
+
+
+@pytest.mark.parametrize("vacate_node", [stop_node, drain_node])
+def test_waiting_lock_request_costs_no_other_lock(
+        fresh_cluster, connect, connect_leasing, vacate_node):
+    old_client, session = connect_leasing(fresh_cluster, 1), connect(fresh_cluster, 0)
+    handle, waiter = open_and_lock(old_client, session, DHnQ=bytes(16))
+    blocker = session.open("data", "file", "rw", "rwd")
+    blocker.lock(100, 10)
+    old_client.send_request(Command.LOCK, encode_lock(handle.file_id, 100, 10, EXCLUSIVE))
+    assert old_client.receive_response().status == Status.PENDING
+    vacate_node(fresh_cluster)
+    assert is_waiting(waiter)
+
+    blocker.unlock(100, 10)
+    client = connect_leasing(fresh_cluster, 2)
+    reconnected = client.reconnect_handle("file", handle)
+    assert reconnected.status == Status.SUCCESS
+    assert client.lock_range(reconnected.file_id, 100, 10) == Status.SUCCESS
+    assert client.lock_range(reconnected.file_id, *RANGE, flags=UNLOCK) == Status.SUCCESS
+    waiter.result()
+
+
+@pytest.mark.parametrize("next_node_id", [0, 2])
+@pytest.mark.parametrize("vacate_node", [stop_node, drain_node])
+def test_open_waits_for_a_locked_handle_with_write_caching(
+        fresh_cluster, connect, connect_leasing, vacate_node, next_node_id):
+    old_client = connect_leasing(fresh_cluster, 1)
+    handle = old_client.open_durable("file")
+    assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    vacate_node(fresh_cluster)
+    with ThreadPoolExecutor() as executor:
+        opening = executor.submit(connect(fresh_cluster, 0).open, "data", "file", "rw", "rwd")
+        assert is_waiting(opening)
+        client = connect_leasing(fresh_cluster, next_node_id)
+        reconnected = client.reconnect_handle("file", handle)
+        assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")
+        notification = client.receive_break()
+        assert client.write_data(reconnected.file_id, 20, b"cached") == Status.SUCCESS
+        client.acknowledge_break(notification)
+        assert opening.result().read(20, 10) == b"cached"
+    with pytest.raises(godwit.LockNotGranted):
+        opening.result().lock(*RANGE)
+
+
+def test_lock_with_write_caching_ends_without_a_reconnection(
+        fresh_cluster, connect, connect_leasing):
+    client = connect_leasing(fresh_cluster, 1)
+    assert client.lock_range(client.open_durable("file").file_id, *RANGE) == Status.SUCCESS
+    drain_node(fresh_cluster)
+    start_time = time.monotonic()
+    connect(fresh_cluster, 0).open("data", "file", "rw", "rwd").lock(*RANGE)
+    assert time.monotonic() - start_time < 30  # The handle's own timeout is 60 s.
 
 
 def test_logon_at_a_drained_node_ends_its_connection(fresh_cluster, connect_socket):
@@ -113,15 +249,14 @@ def test_stop_keeps_lock_of_handle_that_is_not_durable(fresh_cluster, connect, c
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an open closes a disconnected handle with write caching")
-def test_drain_keeps_lock_of_handle_with_write_caching(fresh_cluster, connect, connect_leasing):
+                   reason="a lease cannot move while its break is unacknowledged")
+def test_drain_keeps_lock_during_a_break_of_write_caching(fresh_cluster, connect_leasing):
     with run_set_up():
-        client = connect_leasing(fresh_cluster, 1)
-        assert client.lock_range(client.open_durable("file").file_id, *RANGE) == Status.SUCCESS
+        old_client = connect_leasing(fresh_cluster, 1)
+        handle = old_client.open_durable("file")
+        assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+        connect_leasing(fresh_cluster, 0).send_open("file")
+        assert old_client.receive_break().retained == "RH"
         drain_node(fresh_cluster)
-    status = "SUCCESS"
-    try:
-        connect(fresh_cluster, 0).open("data", "file", "rw", "rwd").lock(*RANGE)
-    except godwit.LockNotGranted as error:
-        status = error.status.name
-    assert status == "LOCK_NOT_GRANTED"
+    status = connect_leasing(fresh_cluster, 2).reconnect_handle("file", handle).status
+    assert status == Status.SUCCESS

@@ -1,6 +1,6 @@
 #include <absl/strings/ascii.h>
 
-#include "sessions/durable/retained_handles.h"
+#include "sessions/durable/durable_request.h"
 #include "simulation/cluster/caching_client.h"
 #include "simulation/cluster/workload.h"
 
@@ -27,7 +27,7 @@ class CacheWorkload final : public Workload {
   Task<> CheckFinalState(ClientSession& session) override {
     // A retained handle's timeout does not run while its client could not reconnect.
     if (cluster_.SumCounters().contains("durable.retained")) {
-      co_await SleepFor(session.GetScheduler(), sessions::RetainedHandles::kRetentionTimeout);
+      co_await SleepFor(session.GetScheduler(), sessions::kRetentionTimeout);
     }
     std::vector<OpenArguments> files;
     files.reserve(models_.size());

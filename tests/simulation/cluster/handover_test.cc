@@ -119,74 +119,87 @@ TEST_F(HandoverTest, StoppingNodeExitsWithoutSessionsOrAddresses) {
   ExpectGrantsInOrder(true);
 }
 
-// A granted lock stores its sequence number only once it has broken the other nodes' read caching.
-// Without that number, the replay after a reconnection would conflict with its own lock.
-TEST_F(HandoverTest, ForcedDrainRetainsNoHandleWhoseLockRequestAwaitsABreak) {
+// A granted lock is answered only once it has broken the other nodes' read caching. Its repetition
+// after a reconnection would conflict with it, unless it has a sequence number or is undone.
+TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
+  using files::LockElement;
+  constexpr sessions::TreeId kTreeId{1};
   struct SilentLink : sessions::ClientLink {
     void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
     void HandleDetached() override {}
   } link;
   struct LeaseHolder {
+    sessions::LockSequence sequence;
+    records::LeaseRequest lease;
     sessions::SessionPointer session;
     sessions::HandleId handle_id{};
-    bool has_lock = false;
+    std::vector<Status> statuses;
   };
-  const auto open_file = [](sessions::SessionManager& manager, SilentLink& client_link,
-                            const char* path, LeaseHolder& holder) -> Task<> {
+  const auto connect = [&](sessions::SessionManager& manager, LeaseHolder& holder) -> Task<> {
     const auto user = co_await manager.Authenticate({kUserName}, kPassword);
     holder.session =
-        manager.CreateSession(user.value(), {.link = &client_link, .is_transferable = false})
-            .value();
-    std::ignore = co_await holder.session->ConnectTree(sessions::TreeId{1}, kShareName);
-    records::LeaseRequest lease;
-    lease.caching = records::Caching::kRead | records::Caching::kHandle;
-    fmt::format_to(lease.key.emplace().key.begin(), "{:x}",
+        manager.CreateSession(user.value(), {.link = &link, .is_transferable = false}).value();
+    std::ignore = co_await holder.session->ConnectTree(kTreeId, kShareName);
+  };
+  const auto open_file = [&](sessions::SessionManager& manager, LeaseHolder& holder) -> Task<> {
+    co_await connect(manager, holder);
+    holder.lease.caching = records::Caching::kRead | records::Caching::kHandle;
+    fmt::format_to(holder.lease.key.emplace().key.begin(), "{:x}",
                    ToInteger(holder.session->GetId()) >> 8);
     const files::OpenOptions options{.access = files::AccessMask::kReadData,
                                      .share = locking::Access::kAll,
                                      .disposition = files::Disposition::kOpen,
-                                     .lease = &lease};
-    const auto opened =
-        co_await holder.session->OpenDurable(sessions::TreeId{1}, path, options, {});
+                                     .lease = &holder.lease};
+    const auto opened = co_await holder.session->OpenDurable(kTreeId, "cached", options, {});
     holder.handle_id = opened.value().handle_id;
   };
-  const auto lock_file = [](LeaseHolder& holder) -> Task<> {
-    const files::LockElement element{
-        {0, 1}, files::LockElement::kExclusive | files::LockElement::kFailImmediately};
+  const auto change_lock = [](LeaseHolder& holder, bool is_unlock) -> Task<> {
+    const sessions::SessionPointer session = holder.session;
+    const LockElement element{
+        {holder.sequence.index, 1},
+        is_unlock ? LockElement::kUnlock : LockElement::kExclusive | LockElement::kFailImmediately};
     const auto version =
-        co_await holder.session->ChangeLocks(holder.handle_id, {&element, 1}, {}, {1, 1});
-    holder.has_lock = version.has_value();
-  };
-  const auto close_session = [](sessions::SessionManager& manager, LeaseHolder& holder) -> Task<> {
-    std::ignore = co_await manager.CloseSessionForDrain(holder.session);
+        co_await session->ChangeLocks(holder.handle_id, {&element, 1}, {},
+                                      is_unlock ? sessions::LockSequence() : holder.sequence);
+    if (!session->HasEnded())
+      holder.statuses.push_back(version ? Status::kSuccess : version.error());
   };
   sessions::SessionManager& source = GetDaemon(kSource).GetNode().GetSessionManager();
+  const auto close_session = [&](SessionId id) -> Task<> {
+    std::ignore = co_await source.ForceCloseSession(id, sessions::DurableHandles::kKeep);
+  };
+  const auto repeat_request = [&](LeaseHolder& holder) -> Task<> {
+    co_await connect(source, holder);
+    std::ignore = co_await holder.session->Reconnect(
+        kTreeId, "cached", {.handle_id = holder.handle_id, .lease_key = holder.lease.key});
+    for (const bool is_unlock : {false, true, true}) co_await change_lock(holder, is_unlock);
+  };
   Daemon& reader_node = GetDaemon(kThirdNode);
   LeaseHolder reader;
-  LeaseHolder waiting_holder;
-  LeaseHolder idle_holder;
+  std::array<LeaseHolder, 2> holders{{{.sequence = {}}, {.sequence = {1, 1}}}};
   simulation_.GetVolume().WriteFile(GetStoragePath("cached"), "");
-  simulation_.GetVolume().WriteFile(GetStoragePath("private"), "");
-  tasks_.Spawn(open_file(reader_node.GetNode().GetSessionManager(), link, "cached", reader));
-  tasks_.Spawn(open_file(source, link, "cached", waiting_holder));
-  tasks_.Spawn(open_file(source, link, "private", idle_holder));
+  for (LeaseHolder& holder : holders) tasks_.Spawn(open_file(source, holder));
   simulation_.RunFor(1s);
-  tasks_.Spawn(lock_file(idle_holder));
+  tasks_.Spawn(open_file(reader_node.GetNode().GetSessionManager(), reader));
   simulation_.RunFor(1s);
-  ASSERT_TRUE(idle_holder.has_lock);
 
-  reader_node.GetProcess().Pause();
-  tasks_.Spawn(lock_file(waiting_holder));
-  const records::HandleClaim& claim =
-      *waiting_holder.session->FindHandle(waiting_holder.handle_id)->claim;
-  simulation_.RunFor(1s);
-  ASSERT_TRUE(claim.ranges && claim.ranges->HasLocks());
-  ASSERT_FALSE(waiting_holder.has_lock);
-  tasks_.Spawn(close_session(source, waiting_holder));
-  EXPECT_EQ(cluster_.SumCounters()["durable.retained"], 0);
-  tasks_.Spawn(close_session(source, idle_holder));
-  EXPECT_EQ(cluster_.SumCounters()["durable.retained"], 1);
-  simulation_.RunFor(30s);
+  simulation_.GetNetwork().HoldLink(kThirdNode, kSource);
+  for (LeaseHolder& holder : holders) tasks_.Spawn(change_lock(holder, /*is_unlock=*/false));
+  simulation_.RunFor(500ms);
+  for (const LeaseHolder& holder : holders) {
+    const records::HandleClaim& claim = *holder.session->FindHandle(holder.handle_id)->claim;
+    ASSERT_TRUE(claim.ranges && claim.ranges->HasLocks() && holder.statuses.empty());
+  }
+  for (const sessions::SessionPointer& session : source.DisconnectSessionsForDrain())
+    tasks_.Spawn(close_session(session->GetId()));
+  for (LeaseHolder& holder : holders) tasks_.Spawn(repeat_request(holder));
+  simulation_.RunFor(500ms);
+  simulation_.GetNetwork().ReleaseLink(kThirdNode, kSource);
+  simulation_.RunFor(5s);
+  for (const LeaseHolder& holder : holders) {
+    EXPECT_THAT(holder.statuses,
+                testing::ElementsAre(Status::kSuccess, Status::kSuccess, Status::kRangeNotLocked));
+  }
 }
 
 TEST_F(HandoverTest, FailbackIsDelayedByTenTimesTheRejoinsFreeze) {

@@ -1,12 +1,19 @@
-# A stream's deletion is undone if its file is renamed and its node dies (open)
+# A stream's deletion was undone if its file was renamed and its node died
 
 **Found by** an independent tester (a model) of streams.
 
-**Symptom.** A stream is delete-pending, another client renames its file, and the deleter's node dies before the close. The stream remains.
+**Symptom.** A stream was delete-pending, another client renamed its file, and the deleter's node died before the close. The stream remained.
 
 **Cause.** The stream's record has the file's path from the time of the deletion. The file's own record knows the new name only while it has a handle.
 
-**Not fixed.** No fix was built. Letting such a stream deny delete access would also refuse the file's deletion. A rename could instead fail while a
-stream is open, as on Windows, for one more storage call in every rename.
+**Fix.** A rename gives `SHARING_VIOLATION` while a stream of the file is delete-pending, and the deletion reads its path under the name's lock.
+`ACCESS_DENIED` would make the Linux client delete the rename's target.
 
-**Test.** `test_deleted_stream_of_a_renamed_file_disappears_with_its_node` in tests/integration/smb/test_stream_conflicts.py, expected to fail.
+**Cost.** Each rename lists the file's extended attributes, and probes the record of each stream.
+
+**Still open.** The deletion is undone if the file has several hard links, the deleter's link is deleted or replaced, and the node of the stream's
+last handle then dies. No survivor knows another path of the file. A mark in the file itself would need space for an attribute, which a
+file whose stream is deleted can lack.
+
+**Tests.** `test_deleted_stream_of_a_renamed_file_disappears_with_its_node` in `test_stream_conflicts.py`, which expected the rename to succeed, and
+`test_deletion_during_rename_has_the_new_path` in `test_stream_deletions.py`. There `test_deletion_outlasts_its_hard_link_and_its_node` is expected to fail.

@@ -12,8 +12,7 @@ intent for a file that clients go on using. Requests for its name wait until the
 by an overlapping share.
 
 **Cost.** Three more syncs for a deletion that is acknowledged before its last close, which includes each SMB deletion by disposition.
-Requests wait for one listing after each death. On a full cluster volume a deletion has no intent, because refusing it would
-keep the volume full.
+Requests wait for one listing after each death.
 
 **Tests.** `test_deletion_survives_crash_of_all_nodes` and `test_cancelled_or_completed_deletion_is_not_repeated` in `tests/integration/test_durable_deletions.py`,
 and `tests/unit/files/name_recovery_test.cc`. The checkers no longer accept an undone deletion after any fault.

@@ -9,3 +9,5 @@ succeeded, and the close discarded the data.
 rename instead would fail every save while any program has the file open for writing, which 0.2.0 allowed.
 
 **Test.** `test_replaced_file_accepts_changes_only_if_it_has_a_name` in `tests/integration/test_interrupted_renames.py`.
+
+`SET_ZERO_DATA` lacked the check at first; see `test_replaced_file_refuses_zeroing`.

@@ -22,15 +22,17 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
   co_return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
 }
 
-// Returns a barrier, which keeps the directory empty. It waits for the requests that are adding an
+// Returns a lock that keeps the directory empty. It waits for the requests that are adding an
 // entry, and delays later ones until they can see the deletion.
-Task<Result<records::ScopedLock>> LockEmptyDirectory(Context& context, Handle& directory) {
-  Status status = co_await CheckEmptiness(context, directory);
+Task<Result<records::ScopedLock>> LockEmptyDirectory(Context& context, Handle& handle) {
+  Status status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  auto barrier = co_await context.barriers.RaiseBarrier(GetStoredPath(context, directory));
-  status = co_await CheckEmptiness(context, directory);
+  const Directory directory{.file_system_id = handle.tree->options.file_system_id,
+                            .metadata = {.inode = handle.identity.inode}};
+  records::ScopedLock lock = co_await context.locks.LockName(directory.GetAdditionLockKey());
+  status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  co_return barrier;
+  co_return lock;
 }
 
 Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime creation_time) {
@@ -137,9 +139,9 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   const auto info = co_await service.QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_read_only) co_return Status::kCannotDelete;
-  Result<records::ScopedLock> barrier;
-  if (handle.is_directory) barrier = co_await LockEmptyDirectory(context, handle);
-  if (!barrier) co_return barrier.error();
+  Result<records::ScopedLock> addition_lock;
+  if (handle.is_directory) addition_lock = co_await LockEmptyDirectory(context, handle);
+  if (!addition_lock) co_return addition_lock.error();
   co_await RememberCreationTime(context, handle, info->creation_time);
   if (!handle.is_closing) handle.has_set_delete_pending = true;
   const Status status = co_await RequestDeletion(context, handle, acknowledgement);

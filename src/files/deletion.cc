@@ -260,7 +260,9 @@ Task<Status> TryRemoveOrphanedLink(Context& context, records::RecordKey key,
   SetRemovedFile(handle, *tree, key.inode, target);
   if (!target.stream_name().empty()) {
     const Status status = co_await RemoveOrphanedStream(context, handle, target);
-    co_return IsTransientFailure(status) ? Status::kRetry : status;
+    if (IsTransientFailure(status)) co_return Status::kRetry;
+    co_return co_await RemoveStreamIntent(context, key) == Status::kSuccess ? status
+                                                                            : Status::kRetry;
   }
   locking::LinkState named_link = link;
   if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};

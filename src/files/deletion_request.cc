@@ -1,8 +1,11 @@
 #include "files/deletion_request.h"
 
+#include "files/attribute_jobs.h"
 #include "files/context.h"
 #include "files/intents.h"
 #include "files/mount_session.h"
+#include "files/stream_format.h"
+#include "files/streams.h"
 
 namespace godwit::files {
 namespace {
@@ -21,6 +24,16 @@ proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
   return intent;
 }
 
+proto::Intent MakeStreamIntent(records::RecordKey stream_key) {
+  return MakeIntent(stream_key, locking::NameHash{stream_key.name_hash});
+}
+
+records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name) {
+  const Directory parent{.file_system_id = handle.tree->options.file_system_id,
+                         .metadata = {.inode = name.parent_inode}};
+  return parent.GetNameKey(GetLastName(name.path));
+}
+
 // Fails with kRetry while NameRecovery can still change the name.
 // Requires: the link is delete-pending, so no further rename starts.
 Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& handle) {
@@ -31,10 +44,8 @@ Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& 
   if (name_count <= 1) co_return name;
 
   // A rename in progress holds the lock of the old name.
-  const Directory parent{.file_system_id = handle.tree->options.file_system_id,
-                         .metadata = {.inode = name.parent_inode}};
-  std::ignore = co_await context.locks.LockName(parent.GetNameKey(GetLastName(name.path)),
-                                                locking::RangeMode::kShared);
+  std::ignore =
+      co_await context.locks.LockName(GetNameKey(handle, name), locking::RangeMode::kShared);
   // The intent of an interrupted rename blocks its old path.
   if (context.gate.IsBlocked(name.path)) co_return Fail(Status::kRetry);
   DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
@@ -54,8 +65,15 @@ Task<Status> WriteDeletionIntent(Context& context, const proto::Intent& intent) 
   context.environment.logger.warn("cannot store the deletion of path={:?}: {}",
                                   intent.file().opened_path(),
                                   std::make_error_code(written.error()).message());
-  // Only deletions can free a full volume. The backup nodes still have this one.
-  co_return ToStatus(written) == Status::kDiskFull ? Status::kSuccess : Status::kUnexpectedIoError;
+  // The deletion is not acknowledged, but it stays pending, because only it can free a full volume.
+  co_return Status::kUnexpectedIoError;
+}
+
+Task<Status> RemoveDeletionIntent(Context& context, proto::Intent intent) {
+  const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
+    return RemoveIntent(file_system, context.options.cluster_directory, intent);
+  });
+  co_return removed ? Status::kSuccess : Status::kUnexpectedIoError;
 }
 
 // `lock` is that of LockIntents.
@@ -86,6 +104,25 @@ Task<Status> UpdateDeletion(Context& context, Handle& handle, locking::LinkUpdat
   return context.modifications.RunModification(
       handle, Modification::kAttributes,
       context.locks.UpdateLink(*handle.claim, std::move(update)));
+}
+
+proto::RemovalTarget DescribeStream(const Handle& handle, std::string path) {
+  proto::RemovalTarget target = DescribeRemovalTarget(handle);
+  target.set_opened_path(std::move(path));
+  target.set_stream_name(handle.stream->name);
+  return target;
+}
+
+locking::LinkUpdate MakeStreamDeletion(const proto::RemovalTarget& target) {
+  return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
+}
+
+Task<Status> StoreStreamDeletion(Context& context, Handle& handle, std::string path) {
+  proto::Intent intent = MakeStreamIntent(GetStreamKey(handle, handle.stream->name));
+  *intent.mutable_file() = DescribeStream(handle, std::move(path));
+  const Status status =
+      co_await context.locks.UpdateLink(*handle.stream->claim, MakeStreamDeletion(intent.file()));
+  co_return status == Status::kSuccess ? co_await WriteDeletionIntent(context, intent) : status;
 }
 
 }  // namespace
@@ -132,21 +169,92 @@ Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,
     if (!name.IsHidden()) intents.push_back(MakeIntent(key, name.hash));
   }
   for (const proto::Intent& intent : intents) {
-    const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
-      return RemoveIntent(file_system, context.options.cluster_directory, intent);
-    });
-    if (!removed) co_return Status::kUnexpectedIoError;
+    const Status status = co_await RemoveDeletionIntent(context, intent);
+    if (status != Status::kSuccess) co_return status;
+  }
+  co_return Status::kSuccess;
+}
+
+Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
+                                   DeletionAcknowledgement acknowledgement) {
+  const locking::LinkName name =
+      GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim)).front();
+  if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
+    bool is_only_open = false;
+    const Status status = co_await context.locks.UpdateLinkBeforeClose(
+        *handle.stream->claim, MakeStreamDeletion(DescribeStream(handle, name.path)),
+        &is_only_open);
+    if (status != Status::kSuccess || is_only_open) co_return status;
+  }
+  // The name lock excludes a rename, and CheckNoStreamIsDeleted refuses the later ones.
+  for (records::RecordKey key = GetNameKey(handle, name);;) {
+    std::string path;
+    {
+      const records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
+      const records::ScopedLock name_lock =
+          co_await context.locks.LockName(key, locking::RangeMode::kShared);
+      const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/false);
+      if (!location) co_return location.error();
+      path = location->path;
+      if (std::exchange(key, location->GetNameKey()) == location->GetNameKey() &&
+          !context.gate.IsBlocked(path)) {
+        co_return co_await StoreStreamDeletion(context, handle, std::move(path));
+      }
+    }
+    co_await context.gate.WaitForPath(std::move(path));
+  }
+}
+
+Task<Status> CancelStreamDeletion(Context& context, Handle& handle) {
+  records::HandleClaim& claim = *handle.stream->claim;
+  const records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
+  const locking::LinkState* link = context.locks.FindLinkState(claim);
+  if (link != nullptr && link->is_delete_pending) {
+    Status status = co_await RemoveStreamIntent(context, GetStreamKey(handle, handle.stream->name));
+    if (status == Status::kSuccess)  // See CancelDeletion.
+      status = co_await ConfirmMountSession(context.storage, *handle.tree->root);
+    if (status != Status::kSuccess) co_return status;
+  }
+  locking::LinkUpdate update{.is_delete_pending = false};
+  co_return co_await context.locks.UpdateLink(claim, std::move(update));
+}
+
+Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key) {
+  return RemoveDeletionIntent(context, MakeStreamIntent(stream_key));
+}
+
+Task<> WaitForStreamIntent(Context& context, records::RecordKey stream_key) {
+  return context.gate.WaitForPath(GetIntentName(MakeStreamIntent(stream_key)));
+}
+
+Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle) {
+  if (handle.is_special_file) co_return Status::kSuccess;
+  const auto names = co_await RunAttributeJob(context, handle, [](const ExtendedAttributes& file) {
+    const std::vector<std::string_view> keys = GetStreamNames(file);
+    return SystemResult<std::vector<std::string>>(tl::in_place, keys.begin(), keys.end());
+  });
+  if (!names) co_return names.error();
+  for (const std::string& name : *names) {
+    const Status status = co_await context.locks.ProbeOpen(GetStreamKey(handle, name), {});
+    // After kAccessDenied, the Linux client would delete the rename's target.
+    if (status == Status::kDeletePending) co_return Status::kSharingViolation;
+    if (status != Status::kSuccess) co_return status;
   }
   co_return Status::kSuccess;
 }
 
 Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent) {
-  const records::RecordKey key = GetFileKey(intent);
+  records::RecordKey key = GetFileKey(intent);
+  records::OpenRequest request;
+  if (intent.file().stream_name().empty()) {
+    request.name = locking::NameHash{intent.name_hash()};
+  } else {
+    key.name_hash = static_cast<std::uint32_t>(intent.name_hash());
+  }
   const auto check_intent = [&](FileSystem& file_system) {
     return HasIntent(file_system, context.options.cluster_directory, intent);
   };
-  const auto grant =
-      co_await context.locks.Open(key, {.name = locking::NameHash{intent.name_hash()}});
+  const auto grant = co_await context.locks.Open(key, request);
   if (!grant) co_return grant.error() == Status::kDeletePending ? Status::kSuccess : grant.error();
   Status status = Status::kSuccess;
   {

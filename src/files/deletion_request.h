@@ -31,6 +31,18 @@ Task<Status> CancelDeletion(Context& context, Handle& handle);
 Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,
                                    const locking::LinkState& link);
 
+// The same three for the handle's stream. Its intent has the hash of the stream's record key.
+Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
+                                   DeletionAcknowledgement acknowledgement);
+Task<Status> CancelStreamDeletion(Context& context, Handle& handle);
+Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key);
+// Waits while NameRecovery restores the stream's deletion, whichever hard link that names.
+Task<> WaitForStreamIntent(Context& context, records::RecordKey stream_key);
+
+// Refuses a rename with kSharingViolation, since a stream's deletion knows one path of its file.
+// Fails with kRetry as ProbeOpen does. Requires: the caller holds the lock of that name.
+Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle);
+
 // Makes the intent's link delete-pending unless it is, and removes it unless it has a handle.
 Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent);
 

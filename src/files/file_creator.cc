@@ -75,10 +75,16 @@ class FileCreator {
     co_return Status::kSuccess;
   }
 
+  Task<Status> LockParent() {
+    addition_lock_ = co_await context_.locks.LockName(location_.parent.GetAdditionLockKey(),
+                                                      locking::RangeMode::kShared);
+    co_return co_await context_.locks.ProbeOpen(location_.parent.GetKey(),
+                                                {.name = kDirectoryLinkHash});
+  }
+
   Task<Status> AddEntry() {
     std::vector<Task<Status>> requests;
-    requests.push_back(
-        context_.locks.ProbeOpen(location_.parent.GetKey(), {.name = kDirectoryLinkHash}));
+    requests.push_back(LockParent());
     requests.push_back(ClaimEntry());
     requests.push_back(context_.resolver.VerifyDirectory(tree_, location_.parent));
     const std::vector<Status> results =
@@ -102,12 +108,11 @@ class FileCreator {
   }
 
   // A file that was removed directly keeps its handles, whose share modes and locks would bind a
-  // new file with its inode number. That file is then created again, with another number. A new
-  // directory is not, since it has no marker and can already be in use.
+  // new entry with its inode number. That entry is then created again, with another number.
   Task<Result<records::OpenGrant>> OpenUnusedRecord() {
     std::vector<OwnedDescriptor> rejected_files;  // No file gets the number of an open one.
     while (true) {
-      const bool can_reject = !is_directory_ && rejected_files.size() < kMaxRejectedInodeCount;
+      const bool can_reject = rejected_files.size() < kMaxRejectedInodeCount;
       const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject);
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
       if (!can_reject || !is_used) co_return grant;
@@ -116,6 +121,8 @@ class FileCreator {
             co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
         std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
       }
+      if (is_directory_ && !co_await HasHandleOfRemovedFile())
+        co_return co_await OpenRecord(/*repeats_conflicts=*/true);
       context_.environment.counters.Increment("files.rejected_inodes");
       if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
         co_return Fail(status);
@@ -123,19 +130,31 @@ class FileCreator {
       const SystemResult<> created = co_await context_.storage.Run(
           GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
             return RemoveEntry(file_system, GetEntryName(location_),
-                               GetIdentity(*location_.metadata), /*is_directory=*/false)
+                               GetIdentity(*location_.metadata), is_directory_)
                 .and_then([&](bool) {
                   return CreateEntry(file_system, context_.closer, tree_, is_directory_,
                                      options_.client_attributes, location_);
                 });
           });
+      if (created == Fail(std::errc::directory_not_empty))
+        co_return co_await OpenRecord(/*repeats_conflicts=*/true);
       if (!created) {
-        co_await ReportNameChange(context_, tree_, {.old_path = location_.path},
+        co_await ReportNameChange(context_, tree_,
+                                  {.old_path = location_.path, .is_directory = is_directory_},
                                   Status::kUnexpectedIoError);
         co_return Fail(ToStatus(created));
       }
       attempt_.permit.AllowRevocation();
     }
+  }
+
+  // A new directory has no marker, so it can already have handles, but none that can conflict.
+  Task<bool> HasHandleOfRemovedFile() {
+    using locking::Access;
+    const Status status = co_await context_.locks.ProbeOpen(
+        location_.GetFileKey(),
+        {.mode = {Access::kAll, Access::kNone}, .name = kDirectoryLinkHash});
+    co_return status == Status::kSharingViolation || status == Status::kOtherLinkConflict;
   }
 
   // A refusal comes from a removed file with this inode number. If its node has failed during the
@@ -213,6 +232,7 @@ class FileCreator {
   Location& location_;
   const bool is_directory_;
   EntryClaim claim_;
+  records::ScopedLock addition_lock_;
 };
 
 }  // namespace

@@ -48,7 +48,8 @@ class FileOpener {
     const auto access = CheckAccess();
     if (!access) co_return Fail(access.error());
     attempt_.options.access = *access;
-    if (HasAny(*access, kModifyingAccess) || IsTruncating(options.disposition)) {
+    if (HasAny(*access, kModifyingAccess) || IsTruncating(options.disposition) ||
+        options.can_modify_stream) {
       const Status status = co_await context_.resolver.VerifyDirectory(tree_, location_.parent);
       if (status != Status::kSuccess) co_return Fail(status);
     }

@@ -35,6 +35,10 @@ struct Directory {
                                 locking::NameHash{HashName(name, metadata.inode)});
   }
 
+  // An addition of an entry shares this lock, from before it checks that the directory is not
+  // delete-pending. The directory's deletion holds it exclusively. No entry has this name.
+  records::RecordKey GetAdditionLockKey() const { return GetNameKey("/additions"); }
+
   // Returns the parts that say which directory this is.
   Directory CopyAddress() const {
     return {.file_system_id = file_system_id, .metadata = metadata, .path = path};

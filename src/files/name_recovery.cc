@@ -81,6 +81,8 @@ Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
 Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent) {
   std::vector<records::ScopedLock> blocks;
   blocks.push_back(context_.gate.BlockPath(intent.file().opened_path()));
+  if (!intent.file().stream_name().empty())  // See WaitForStreamIntent.
+    blocks.push_back(context_.gate.BlockPath(GetIntentName(intent)));
   if (intent.has_rename()) blocks.push_back(context_.gate.BlockPath(intent.rename().target_path()));
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
     const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent)

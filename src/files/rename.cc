@@ -147,7 +147,12 @@ class NamingAttempt {
                            context_.gate.IsBlocked(target_.path);
     if (is_recovery_awaited_) co_return attempts_.HandleRecordStatus(Status::kRetry);
     status = co_await RefreshLocations();
-    if (status == Status::kSuccess) status = co_await CheckTarget();
+    if (status != Status::kSuccess) co_return status;
+    const records::ScopedLock addition_lock = co_await context_.locks.LockName(
+        target_.parent.GetAdditionLockKey(), locking::RangeMode::kShared);
+    status = co_await CheckTarget();
+    if (status == Status::kSuccess && !request_.is_hard_link)
+      status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));
     if (status == Status::kSuccess) {
       status = co_await SyncNameOfEmptyParent(context_.storage, tree_, target_);
     }

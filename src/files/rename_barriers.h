@@ -14,8 +14,8 @@ namespace godwit::files {
 
 class ShareRoots;
 
-// Keeps every node from using the paths below a directory while it is renamed or deleted. The paths
-// of open files therefore change only through their own link state. All paths here are absolute.
+// Keeps every node from using the paths below a directory while it is renamed. The paths of open
+// files therefore change only through their own link state. All paths here are absolute.
 //
 // An evicted node whose lease has ended is not asked. It answers no client and starts no storage
 // call, and those in progress name their entries relative to a directory's descriptor. The members

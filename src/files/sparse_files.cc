@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "files/durability.h"
+#include "files/replaced_files.h"
 #include "files/streams.h"
 
 namespace godwit::files {
@@ -51,6 +52,9 @@ Task<Status> FileService::ZeroRange(Handle& handle, ByteRange range) {
   if (!HasAny(GetDataAccess(handle), AccessMask::kWriteData)) co_return Status::kAccessDenied;
   if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
   const HandleTable::Call call(context_->handles, handle);
+  if (const Status status = co_await CheckFileIsNamed(*context_, handle);
+      status != Status::kSuccess)
+    co_return status;
   const auto info = co_await QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_directory) co_return Status::kInvalidParameter;

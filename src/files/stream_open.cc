@@ -3,6 +3,8 @@
 #include "files/attempt_sequence.h"
 #include "files/attribute_jobs.h"
 #include "files/deletion.h"
+#include "files/deletion_request.h"
+#include "files/durability.h"
 #include "files/open_rules.h"
 #include "files/stream_format.h"
 #include "files/streams.h"
@@ -18,6 +20,9 @@ constexpr AccessMask kStreamRights = AccessMask::kReadData | AccessMask::kWriteD
                                      AccessMask::kAppendData | AccessMask::kExecute |
                                      AccessMask::kDelete;
 
+constexpr AccessMask kStreamModifyingRights = AccessMask::kWriteData | AccessMask::kAppendData |
+                                              AccessMask::kDelete | AccessMask::kMaximumAllowed;
+
 OpenOptions MakeFileOptions(const OpenOptions& options) {
   OpenOptions file{
       .access = options.access & AccessMask::kFileAll & ~kStreamRights,
@@ -27,6 +32,8 @@ OpenOptions MakeFileOptions(const OpenOptions& options) {
       .descriptor = options.descriptor,
       .client_attributes = options.client_attributes,
       .needs_maximal_access = true,
+      .can_modify_stream = options.disposition != Disposition::kOpen ||
+                           HasAny(options.access, kStreamModifyingRights),
       .session = options.session,
       .break_wait = options.break_wait};
   // MS-FSA 2.1.5.1.2.1
@@ -150,6 +157,7 @@ Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& fi
 
   const HandleTable::Call call(context.handles, handle);
   for (AttemptSequence attempts(context);; co_await attempts.WaitForNextAttempt()) {
+    co_await WaitForStreamIntent(context, GetStreamKey(handle, options.stream_name));
     const bool has_abandoned_handle = context.abandoned.HasHandle(GetFileKey(handle));
     auto opened = co_await StreamOpenAttempt(context, file, options, usable).Run();
     // The cause can be a handle that no client holds.
@@ -161,22 +169,20 @@ Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& fi
   }
 }
 
-locking::LinkUpdate MakeStreamDeletion(const Context& context, const Handle& handle) {
-  proto::RemovalTarget target = DescribeRemovalTarget(handle);
-  target.set_opened_path(GetStoredPath(context, handle));
-  target.set_stream_name(handle.stream->name);
-  return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
-}
-
 Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::string& name) {
   const records::ScopedLock lock = co_await LockAttributes(context, handle);
   const auto removed = co_await RunAttributeChange(
       context, handle, [&](const ExtendedAttributes& file) { return RemoveStream(file, name); });
   // kRetry continues the removal in the background.
-  if (!removed)
-    co_return removed.error() == Status::kUnexpectedIoError ? Status::kRetry : removed.error();
-  co_await ReportStreamChange(context, handle, name, Action::kStreamRemoved);
-  co_return Status::kSuccess;
+  if (removed == Fail(Status::kUnexpectedIoError)) co_return Status::kRetry;
+  if (removed) {
+    co_await ReportStreamChange(context, handle, name, Action::kStreamRemoved);
+    if (co_await SyncThroughNewDescriptor(context, handle) != Status::kSuccess)
+      co_return Status::kRetry;
+  }
+  if (co_await RemoveStreamIntent(context, GetStreamKey(handle, name)) != Status::kSuccess)
+    co_return Status::kRetry;
+  co_return removed ? Status::kSuccess : removed.error();
 }
 
 }  // namespace
@@ -205,8 +211,7 @@ Task<Status> CloseStream(Context& context, Handle& handle) {
   const StreamState& stream = *handle.stream;
   Status status = Status::kSuccess;
   if (stream.is_delete_on_close) {
-    status = co_await context.locks.UpdateLinkBeforeClose(*stream.claim,
-                                                          MakeStreamDeletion(context, handle));
+    status = co_await RequestStreamDeletion(context, handle, DeletionAcknowledgement::kAfterClose);
   } else if (stream.has_unsynced_data && !handle.is_abandoned) {
     status = co_await SyncStream(context, handle);
   }
@@ -222,14 +227,11 @@ Task<Status> CloseStream(Context& context, Handle& handle) {
 Task<Status> SetStreamDeletePending(Context& context, Handle& handle, bool is_delete_pending) {
   if (!HasAny(handle.stream->access, AccessMask::kDelete)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context.handles, handle);
-  locking::LinkUpdate update{.is_delete_pending = false};
-  if (is_delete_pending) {
-    const auto info = co_await RunAttributeJob(context, handle, ReadFileInfo);
-    if (!info) co_return info.error();
-    if (info->is_read_only && !info->is_directory) co_return Status::kCannotDelete;
-    update = MakeStreamDeletion(context, handle);
-  }
-  co_return co_await context.locks.UpdateLink(*handle.stream->claim, std::move(update));
+  if (!is_delete_pending) co_return co_await CancelStreamDeletion(context, handle);
+  const auto info = co_await RunAttributeJob(context, handle, ReadFileInfo);
+  if (!info) co_return info.error();
+  if (info->is_read_only && !info->is_directory) co_return Status::kCannotDelete;
+  co_return co_await RequestStreamDeletion(context, handle, DeletionAcknowledgement::kImmediate);
 }
 
 Task<Status> RemoveOrphanedStream(Context& context, const Handle& file,
@@ -237,17 +239,26 @@ Task<Status> RemoveOrphanedStream(Context& context, const Handle& file,
   const records::ScopedLock lock = co_await LockAttributes(context, file);
   DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
   co_await permit.Acquire();
-  const auto location = co_await context.locator.SearchPaths(
-      file, std::vector(1, target.opened_path()), OpenMode::kPath);
+  auto location = co_await context.locator.SearchPaths(file, std::vector(1, target.opened_path()),
+                                                       OpenMode::kRead);
   if (!location) co_return location.error();
   const EntryClaim claim =
       co_await context.claims.ClaimEntry(location->parent.GetKey(), location->GetName());
-  co_return ToStatus(co_await context.storage.Run(GetJobKey(file), [&](FileSystem& file_system) {
-    return ExtendedAttributes::List(file_system, *location->descriptor)
-        .and_then([&](const ExtendedAttributes& attributes) {
-          return RemoveStream(attributes, target.stream_name());
-        });
-  }));
+  const SystemResult<> removed =
+      co_await context.storage.Run(GetJobKey(file), [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, *location->descriptor)
+            .and_then([&](const ExtendedAttributes& attributes) {
+              return RemoveStream(attributes, target.stream_name());
+            });
+      });
+  if (!removed) co_return ToStatus(removed);
+  const SystemResult<> synced = co_await context.storage.Run(
+      GetJobKey(file),
+      [&](FileSystem& file_system) { return file_system.SyncFile(*location->descriptor); });
+  // The error can concern the unsynced writes of the file's handles.
+  if (!synced) co_await context.lost_writes.ReportLoss(GetFileKey(file), synced.error());
+  context.descriptors.CloseLater(file, std::move(location->descriptor));
+  co_return ToStatus(synced);
 }
 
 }  // namespace godwit::files

@@ -119,6 +119,7 @@ struct OpenOptions {
   // For a file that the open creates or truncates. The caller keeps them alive.
   std::span<const ClientAttribute> client_attributes;
   bool needs_maximal_access = false;
+  bool can_modify_stream = false;    // The handle is going to have a stream that it can change.
   std::optional<SessionId> session;  // See records::OpenRequest.
   // Both can be null; see records::LeaseOptions. The caller keeps them alive.
   const records::LeaseRequest* lease = nullptr;

@@ -51,16 +51,29 @@ def test_deletion_survives_crash_of_all_nodes(fresh_cluster, connect, method):
     wait_until(lambda: not session.listdir("data") and not list_intents(fresh_cluster))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a deletion has no intent while the cluster directory's volume is full")
-def test_deletion_on_full_cluster_volume_survives_crash_of_all_nodes(start_slow_cluster, connect):
+def test_deletion_without_intent_is_not_acknowledged(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster(1)
     session = connect(cluster)
     write_file(session, "plan", b"old")
+    handle = session.open("data", "plan", "d", "rwd")
     with storage.add_rule("write", path="cluster/intents/*", error=errno.ENOSPC):
-        session.open("data", "plan", "d", "rwd").set_info(is_delete_pending=True)
+        assert get_status(handle.set_info, is_delete_pending=True) == "UNEXPECTED_IO_ERROR"
+    handle.set_info(is_delete_pending=True)
     restart_after_crash(cluster)
-    assert get_status(read_file, connect(cluster), "plan") != "SUCCESS"
+    assert get_status(read_file, connect(cluster), "plan") in (
+        "OBJECT_NAME_NOT_FOUND", "DELETE_PENDING")
+
+
+def test_deletions_free_space_on_full_cluster_volume(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    for name in ("first", "second"):
+        write_file(session, name, b"old")
+    with storage.add_rule("write", path="cluster/intents/*", error=errno.ENOSPC):
+        session.delete("data", "first")
+        with session.open("data", "second", "d", "rwd") as handle:
+            assert get_status(handle.set_info, is_delete_pending=True) == "UNEXPECTED_IO_ERROR"
+        assert not session.listdir("data") and not list_intents(cluster)
 
 
 def test_cancelled_or_completed_deletion_is_not_repeated(fresh_cluster, connect):
@@ -248,3 +261,15 @@ def test_session_releases_its_locks_after_its_deletions(
         assert not waiter.done()
     waiter.result(10)
     assert second.listdir("data") == ["database"]
+
+
+def test_handle_of_removed_file_does_not_refuse_deletion_of_directory(fresh_cluster, connect):
+    holder, deleter = connect(fresh_cluster, 0), connect(fresh_cluster, 1)
+    holder.mkdir("data", "project")
+    write_file(holder, "project/plan", b"old")
+    with holder.open("data", "project/plan", "r", "rwd"):
+        assert get_status(deleter.delete, "data", "project") == "DIRECTORY_NOT_EMPTY"
+        (fresh_cluster.share_directory / "project/plan").unlink()
+        fresh_cluster.run_cli("share", "refresh", "data")
+        assert get_status(deleter.delete, "data", "project") == "SUCCESS"
+    assert not (fresh_cluster.share_directory / "project").exists()

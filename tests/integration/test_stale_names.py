@@ -173,8 +173,6 @@ def test_lock_of_removed_file_does_not_bind_new_file(ext4_directory, ext4_cluste
         assert get_status(handle.write, 0, b"saved") == "SUCCESS"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a new directory keeps the inode number of a directly removed open file")
 def test_handle_of_removed_file_does_not_bind_new_directory(ext4_directory, ext4_cluster, connect):
     open_removed_file(ext4_cluster, ext4_directory, connect(ext4_cluster, 0), "")
     session = connect(ext4_cluster, 1)

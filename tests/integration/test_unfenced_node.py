@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from administration.helpers import make_set_arguments
-from local_cluster import wait_until
 from name_helpers import get_status
 
 
@@ -48,7 +47,9 @@ def test_open_file_keeps_its_directory_from_being_renamed(cluster, connect):
             rename = executor.submit(get_status, session.rename, "data", "used", "moved")
             executor.submit(session.rename, "data", "unused", "renamed").result(timeout=20)
             wait([rename], timeout=2)
-            assert session.listdir("data") == ["renamed", "used"]
+            assert not rename.done() and session.listdir("data") == ["renamed", "used"]
         finally:
             cluster.resume_node(2)
-            wait_until(rename.done)
+        # The resumed node learns of its eviction and exits, which releases its handle.
+        assert rename.result(timeout=30) == "SUCCESS"
+        assert session.listdir("data") == ["moved", "renamed"]

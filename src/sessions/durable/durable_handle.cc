@@ -19,7 +19,7 @@ bool DurableHandle::IsRestorable() const {
   const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
   const bool has_locks = claim->ranges && claim->ranges->HasLocks();
   return !handle->is_delete_on_close && handle->sync_status == Status::kSuccess &&
-         (link == nullptr || !link->state.NeedsUnlink()) &&
+         !handle->has_unconfirmed_rename && (link == nullptr || !link->state.NeedsUnlink()) &&
          (!has_locks || HasAny(lease->caching, Caching::kWrite));
 }
 

@@ -35,8 +35,12 @@ def assert_change_is_visible(session):
 
 
 def test_refresh_reaches_every_node(fresh_cluster, sessions):
+    sessions[0].open("data", "kept", "w", disposition="create").close()
+    assert list_names(sessions[1], "") == ["kept", "old"]
     change_directly(fresh_cluster)
-    assert "new" not in list_names(sessions[1], "")
+    (fresh_cluster.share_directory / "kept").unlink()
+    # A listing reads a directory's times from the storage, and so omits `old`.
+    assert list_names(sessions[1], "") == ["kept"]
     fresh_cluster.run_cli("share", "refresh", "data")
     for session in sessions:
         assert_change_is_visible(session)

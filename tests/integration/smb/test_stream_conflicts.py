@@ -129,15 +129,17 @@ def test_open_of_a_stream_waits_for_the_close_of_a_disconnected_handle(
     assert client.receive_open().status == Status.SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the node that completes the deletion knows only the file's old path")
 def test_deleted_stream_of_a_renamed_file_disappears_with_its_node(fresh_cluster, connect_smb):
     deleter, renamer = connect_smb(fresh_cluster, 1), connect_smb(fresh_cluster, 0)
-    name = encode_text("renamed")
-    if (deleter.set_info(deleter.open_file("file:a", "d"), DISPOSITION_CLASS, b"\1")
-            or renamer.set_info(renamer.open_file("file", "d"), RENAME_CLASS,
-                                struct.pack("<16xI", len(name)) + name)):
-        raise RuntimeError("the deletion or the rename has failed")
+    stream_id, file_id = deleter.open_file("file:a", "d"), renamer.open_file("file", "d")
+
+    def rename_file(path):
+        name = encode_text(path)
+        return renamer.set_info(file_id, RENAME_CLASS, struct.pack("<16xI", len(name)) + name)
+
+    assert rename_file("renamed") == Status.SUCCESS
+    assert deleter.set_info(stream_id, DISPOSITION_CLASS, b"\1") == Status.SUCCESS
+    assert rename_file("final") == Status.SHARING_VIOLATION
     fresh_cluster.kill_node(1)
-    wait_until(lambda: renamer.try_open("renamed:a", disposition=OPEN) != Status.DELETE_PENDING)
-    assert renamer.try_open("renamed:a", disposition=OPEN) == Status.OBJECT_NAME_NOT_FOUND
+    wait_until(lambda: rename_file("final") == Status.SUCCESS)
+    assert renamer.try_open("final:a", disposition=OPEN) == Status.OBJECT_NAME_NOT_FOUND

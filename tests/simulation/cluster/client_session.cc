@@ -35,12 +35,8 @@ bool IsPossibleStatus(Request::BodyCase type, Status status) {
       return is_one_of({kRetry, kLockNotGranted, kCancelled, kRangeNotLocked});
     case Request::kRead:
       return is_one_of({kFileLockConflict, kEndOfFile});
-    // Only the file of a handle that a rename has replaced gives kDeletePending.
     case Request::kWrite:
-      return is_one_of({kFileLockConflict, kDeletePending});
-    case Request::kClose:
-    case Request::kLogoff:
-      return status == kDeletePending;
+      return status == kFileLockConflict;
     case Request::kAdmin:
       return is_one_of({kRetry, kCompareFailed});
     case Request::kSessionSetup:
@@ -310,6 +306,18 @@ Task<> ClientSession::InterruptLock(ClientHandle& handle, Acquisition& lock,
   interruption_end_.NotifyAll();
 }
 
+// A file's inode number is not reused while it is open. A replacement needs shared delete access.
+bool ClientSession::CanUseReplacedFile(const Request& request) const {
+  if (!request.has_write() && !request.has_close() && !request.has_logoff()) return false;
+  const std::uint64_t handle_id =
+      request.has_write() ? request.write().handle_id() : request.close().handle_id();
+  return std::ranges::any_of(replaceable_files_, [&](const auto& entry) {
+    const auto& [id, file] = entry;
+    return (request.has_logoff() || id == handle_id) &&
+           cluster_.HasHiddenLinkSince(file.file_id, file.open_time);
+  });
+}
+
 Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisition) {
   const Request::BodyCase type = request.body_case();
   // A file remembers a lost write while it is open, and only these requests report it.
@@ -318,10 +326,18 @@ Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisit
                                request.has_hard_link() || request.has_close() ||
                                request.has_tree_disconnect() || request.has_logoff();
   const Duration error_start_time = can_report_loss ? Duration::zero() : simulation_.GetTime();
-  proto::Response response = co_await connection_.Call(std::move(request), acquisition);
+  const Duration request_time = simulation_.GetTime();
+  proto::Response response = co_await connection_.Call(request, acquisition);
+  if (response.has_open() && (request.open().share_access() & kDeleteAccess) != 0) {
+    replaceable_files_[response.open().handle_id()] = {response.open().info().file_id(),
+                                                       request_time};
+  }
+  const bool is_replaced = GetStatus(response) == kDeletePending && CanUseReplacedFile(request);
+  if (request.has_close()) replaceable_files_.erase(request.close().handle_id());
   const bool has_injected_error = IsStorageError(GetStatus(response)) &&
                                   cluster_.GetShareFaults().HasErrorSince(error_start_time);
-  if (!IsLost() && !has_injected_error && !IsPossibleStatus(type, GetStatus(response))) {
+  if (!IsLost() && !has_injected_error && !is_replaced &&
+      !IsPossibleStatus(type, GetStatus(response))) {
     cluster_.ReportViolation(fmt::format("a request has an impossible status: request={} status={}",
                                          Request::descriptor()->FindFieldByNumber(type)->name(),
                                          GetStatusName(GetStatus(response))));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -82,6 +83,13 @@ class ClientSession {
   Task<proto::Response> Call(proto::Request request, Acquisition* acquisition = nullptr);
 
  private:
+  struct OpenFile {
+    std::uint64_t file_id = 0;
+    Duration open_time{};
+  };
+
+  // Returns true if `request` changes or closes a file that a rename has begun to replace.
+  bool CanUseReplacedFile(const proto::Request& request) const;
   Task<> UseOldHandle();
   Task<Status> CallWithRepetition(proto::Request request);
   Acquisition& AddAcquisition(Acquisition::Type type, const ClientHandle& handle,
@@ -97,6 +105,7 @@ class ClientSession {
   Duration start_time_ = simulation_.GetTime();
   std::uint64_t old_handle_id_ = 0;
   std::uint64_t first_handle_id_ = 0;
+  std::map<std::uint64_t, OpenFile> replaceable_files_;  // By handle ID.
   WaitQueue interruption_end_{scheduler_};
 };
 

@@ -40,6 +40,11 @@ std::vector<Daemon*> Cluster::GetRunningDaemons() {
   return daemons;
 }
 
+bool Cluster::HasHiddenLinkSince(std::uint64_t inode, Duration time) const {
+  const auto entry = hidden_link_times_.find(inode);
+  return entry != hidden_link_times_.end() && entry->second >= time;
+}
+
 bool Cluster::IsHealthy() {
   return std::ranges::all_of(hosts_, [this](const auto& entry) {
     Daemon& daemon = *entry.second.daemon;
@@ -187,6 +192,11 @@ std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
   if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call))
     return record_intent_error(fault);
   if (call.operation == FileOperation::kLink) simulation_.Schedule({}, [this] { ReadViews(); });
+  if (call.operation == FileOperation::kLink &&
+      call.path.find("/.godwit:links/") != std::string::npos) {
+    const std::string name(call.path.substr(call.path.rfind('/') + 1));
+    hidden_link_times_[std::stoull(name, nullptr, 16)] = simulation_.GetTime();
+  }
   if (call.IsModifying() && call.path.starts_with(kShareDirectory)) {
     logger_.trace("storage call: node={} operation={} path={}", call.caller.id,
                   ToInteger(call.operation), call.path);

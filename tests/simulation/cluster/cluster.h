@@ -45,6 +45,9 @@ class Cluster {
   // Returns the incarnations that have imported the session, in order.
   const std::vector<Daemon*>& GetSessionImporters(sessions::SessionId id) { return importers_[id]; }
 
+  // Returns true if a node has tried to give the file a hidden link at or after `time`.
+  bool HasHiddenLinkSince(std::uint64_t inode, Duration time) const;
+
   // Returns true if every node serves in the generation of the log's latest view.
   bool IsHealthy();
 
@@ -105,6 +108,7 @@ class Cluster {
   Duration fence_agent_repair_time_{};
   std::map<NodeId, Host> hosts_;
   std::map<sessions::SessionId, std::vector<Daemon*>> importers_;
+  std::map<std::uint64_t, Duration> hidden_link_times_;  // The latest, by inode number.
   std::deque<Daemon> daemons_;
   std::deque<Clone> clones_;
 };

@@ -210,10 +210,10 @@ TEST_F(DescriptorCacheTest, ReopenFollowsRenamesThatRaceWithIt) {
 }
 
 TEST_F(DescriptorCacheTest, NewDirectoryDoesNotInheritThePathOfItsInodeNumber) {
-  OpenFile removed = first.Open("new", {.access = AccessMask::kDelete,
-                                        .disposition = Disposition::kCreate,
-                                        .kind = FileKind::kDirectory});
-  ASSERT_EQ(removed.Rename("moved"), kSuccess);
+  // With data or delete access, this handle would make the new directory get another number.
+  OpenFile removed =
+      first.Open("new", {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory});
+  ASSERT_EQ(first.Rename("new", "moved"), kSuccess);
   EvictDescriptors();
   FileSystem& file_system = second.process.GetFileSystem();
   ASSERT_TRUE(file_system.RemoveDirectory(*file_system.OpenRoot("/share"), "moved"));

@@ -93,5 +93,44 @@ TEST_P(NameRecoveryTest, FileThatOpensAfterAnInterruptedDeletionIsNotDeletedLate
   });
 }
 
+TEST_F(FileClusterTest, DirectoryDeletionDoesNotAwaitEveryNode) {
+  std::deque<OpenFile> directories;
+  for (int index = 0; index < 32; ++index) {
+    directories.push_back(
+        first.Open(fmt::format("directory/{}", index), {.access = AccessMask::kDelete,
+                                                        .disposition = Disposition::kCreate,
+                                                        .kind = FileKind::kDirectory}));
+  }
+  PublishView(/*evicted_node=*/2);
+  for (OpenFile& directory : directories) {
+    Future deletion(first.service.SetDeletePending(directory.handle, true));
+    RunUntilIdle();
+    ASSERT_TRUE(deletion.IsReady());
+    EXPECT_EQ(deletion.GetResult(), kSuccess);
+  }
+}
+
+TEST_F(FileClusterTest, AdditionOfAnEvictedNodeDelaysOnlyTheDeletionOfItsDirectory) {
+  OpenFile directory = first.Open("directory", "d");
+  const auto stall = StallCalls(1, FileOperation::kCreate);
+  const Future creation(second.StartOpen("directory/late", {.disposition = Disposition::kCreate}));
+  RunUntilIdle();
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  Future other_creation(first.StartOpen("directory/other", {.disposition = Disposition::kCreate}));
+  RunUntilIdle();
+  ASSERT_TRUE(other_creation.IsReady());
+  ASSERT_EQ(simulation.RunTask(first.service.Close(*other_creation.GetResult()->handle)), kSuccess);
+  ASSERT_EQ(first.Delete("directory/other"), kSuccess);
+  Future deletion(first.service.SetDeletePending(directory.handle, true));
+  simulation.RunFor(5s);
+  ASSERT_FALSE(deletion.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  CrashNode(1);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_EQ(deletion.GetResult(), kDirectoryNotEmpty);
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -4,7 +4,8 @@
 
 **Cause.** Events were filtered with the token of the directory handle.
 
-**Fix.** Each check uses the user's present token, and fails if the share no longer admits the user. After a change of the token the watch overflows, since nothing orders the
+**Fix.** Each check uses the user's present token, and fails if the share no longer admits the user, or (which a tester of the fix added) if the new token
+cannot list the watched directory. After a change of the token the watch overflows, since nothing orders the
 pending events with that change.
 
 **Test.** `test_watch_has_the_groups_that_its_user_has_now` in `tests/integration/permissions/test_private_files.py`.

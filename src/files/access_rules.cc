@@ -2,6 +2,7 @@
 
 #include "access/access_check.h"
 #include "access/inheritance.h"
+#include "access/intersection.h"
 #include "access/posix_mapping.h"
 #include "files/share_roots.h"
 
@@ -92,22 +93,37 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
          (default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode));
 }
 
-// Returns true if `file`, which has no stored descriptor, may allow what `other` does not.
-bool MayBeWider(const FilePermissions& file, const FilePermissions& other) {
-  const std::uint32_t mode = file.posix.acl.GetMode() & 066;
-  if (mode == 0) return false;
-  return file.posix.acl.mask || file.posix.gid != other.posix.gid ||
-         (mode & ~other.posix.acl.GetConservativeMode()) != 0;
-}
-
-// Returns false if a user has chosen the permissions of `source`, the new version of `target`. The
-// directory's can have changed since its creation. Without a stored descriptor nothing records
-// that, so only narrower permissions count as chosen.
-bool HasInitialPermissions(const FilePermissions& source, const FilePermissions& target,
-                           const FilePermissions& parent) {
-  if (HasInheritedPermissions(source, parent)) return true;
-  return source.is_stored ? source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted)
-                          : MayBeWider(source, target);
+// Returns permissions for `source` that allow others no more than it does now, and no more than
+// `target` does, or nullopt if it has such permissions.
+std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermissions source,
+                                                    const FilePermissions& target) {
+  if (!source.is_stored && !target.is_stored) {
+    std::uint32_t limit = target.posix.acl.GetConservativeMode();
+    // A member of either group can be in the other file's group, or among its others.
+    if (source.posix.gid != target.posix.gid) limit = (limit & (limit >> 3) & 07) * 011;
+    if ((source.posix.acl.GetMode() & ~limit & 066) == 0 &&
+        (!source.posix.acl.mask || (source.posix.acl.GetMode() & 060) == 0)) {
+      return std::nullopt;
+    }
+    source.posix.acl = PosixAcl::FromMode(source.posix.acl.GetConservativeMode() & (limit | 0711));
+    return source;
+  }
+  const access::Acl own_dacl = access::GetEffectiveDacl(*source.descriptor);
+  const access::Acl target_dacl = access::GetEffectiveDacl(*target.descriptor);
+  const access::IdentityMap* identities = tree.options.identities;
+  if (RestrictDacl(own_dacl, target_dacl, *tree.token, identities) == own_dacl) return std::nullopt;
+  SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, source);
+  descriptor.control |= SecurityDescriptor::kDaclProtected;
+  descriptor.dacl = RestrictDacl(target_dacl, own_dacl, *tree.token, identities);
+  // The user's rights can come from different groups in the two lists.
+  const AccessMask own_access = GetOwnAccess(tree, source) & GetOwnAccess(tree, target);
+  if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
+    descriptor.dacl->push_back({.access = own_access, .sid = GetOwnerSid(tree)});
+  }
+  descriptor.owner = descriptor.owner.value_or(GetOwnerSid(tree));
+  descriptor.group =
+      descriptor.group.value_or(access::MakeUnixSid({UnixIdType::kGroup, source.posix.gid}));
+  return AssignDescriptor(tree, std::move(source), std::move(descriptor));
 }
 
 }  // namespace
@@ -257,18 +273,21 @@ std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location&
   if (!HasAny(GetOwnAccess(tree, source), kReadData) && !IsDescriptorOwner(tree, source)) {
     return std::nullopt;
   }
-  // The file's other names get the same permissions.
-  if (source_location.metadata.value().link_count > 1 &&
-      !HasAny(GetOwnAccess(tree, source), kWritePermissions)) {
+  const bool has_other_names = source_location.metadata.value().link_count > 1;
+  if (has_other_names && !HasAny(GetOwnAccess(tree, source), kWritePermissions))
     return std::nullopt;
-  }
   const bool is_equivalent =
       source.is_stored == permissions.is_stored &&
       (source.is_stored ? source.descriptor->dacl == permissions.descriptor->dacl
                         : source.posix.acl == permissions.posix.acl &&
                               source.posix.gid == permissions.posix.gid);
-  if (is_equivalent || !HasInitialPermissions(source, permissions, parent)) {
-    return std::nullopt;
+  if (is_equivalent) return std::nullopt;
+  if (has_other_names || !HasInheritedPermissions(source, parent)) {
+    // It can be a new version whose directory has changed since, or an older file that was moved
+    // or linked here. Without a stored descriptor, nothing records a user's choice either.
+    const bool is_chosen = source.is_stored && !HasInheritedPermissions(source, parent) &&
+                           !source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted);
+    return is_chosen ? std::nullopt : IntersectPermissions(tree, source, permissions);
   }
   // A user who could not have overwritten the file must not publish content in its owner's name.
   if (!HasAny(GetOwnAccess(tree, permissions), kWriteData)) {

@@ -2,11 +2,22 @@
 
 #include <ranges>
 
+#include "access/access_check.h"
 #include "files/access_rules.h"
 #include "files/change_reports.h"
 #include "files/context.h"
 
 namespace godwit::files {
+namespace {
+
+Task<bool> CanListDirectory(Context& context, Handle& directory, const access::Token& token) {
+  const HandleTable::Call call(context.handles, directory);
+  const auto location = co_await context.locator.ReadLink(directory, /*uses_cache=*/true);
+  co_return location&& HasAny(GetGrantedAccess(token, *location->permissions.value().descriptor),
+                              AccessMask::kReadData);
+}
+
+}  // namespace
 
 Task<Result<std::shared_ptr<DirectoryWatch>>> FileService::WatchDirectory(
     Handle& directory, const WatchOptions& options) {
@@ -53,10 +64,14 @@ Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) 
       auto path = co_await LocateDirectory();
       Result<access::TokenPointer> token = token_;
       if (watch_ && request.get_token_) token = co_await request.get_token_();
+      const bool is_token_new = token && *token != token_ && **token != *token_;
+      if (watch_ && is_token_new && !co_await CanListDirectory(context_, directory_, **token)) {
+        token = Fail(Status::kAccessDenied);
+      }
       if (!watch_ || request.is_cancelled_) break;
       if (!path || !token) co_return Fail(path ? token.error() : path.error());
       // Nothing says which of the pending events preceded the change of the user's groups.
-      if (*token != token_ && **token != *token_) watch_->ForceOverflow();
+      if (is_token_new) watch_->ForceOverflow();
       token_ = *std::move(token);
       watch_->SetPath(*std::move(path));
       notification::Events events = watch_->TakeEvents(request.max_event_count_, can_list);

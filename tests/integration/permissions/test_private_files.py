@@ -277,3 +277,36 @@ def test_demoted_administrator_of_version_1_loses_the_files_of_root(
     cluster.run_cli("user", "demote", "admin")
     with pytest.raises(godwit.AccessDenied):
         session.open("new", "private")
+
+
+@pytest.mark.parametrize("origin", ["moved", "linked", "mode"])
+def test_save_does_not_publish_an_older_private_file(root_site, origin):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    hanna.mkdir(site.share, "home")
+    set_acl(site, "home", "allow:hanna:full")
+    site.create_file("erik", "public")
+    if origin == "mode":
+        site.create_file("hanna", "draft")
+        os.chown(site.directory / "draft", UIDS["hanna"], GID + 1)
+        (site.directory / "draft").chmod(0o640)
+        site.cluster.run_cli("share", "refresh", site.share)
+    else:
+        site.create_file("hanna", "home/draft")
+        (hanna.link if origin == "linked" else hanna.rename)(site.share, "home/draft", "draft")
+    hanna.rename(site.share, "draft", "public", replace=True)
+    assert site.list_readers("public") == ["hanna"]
+
+
+def test_watch_of_a_directory_that_its_user_has_lost_fails(root_site, exit_stack):
+    site, group = root_site, f"staff-{root_site.share[:8]}"
+    site.cluster.run_cli("group", "add", group)
+    site.cluster.run_cli("group", "add-member", group, "hanna", "erik")
+    site.administrator.mkdir(site.share, "hr")
+    set_acl(site, "hr", f"allow:{group}:modify")
+    watcher = connect_smb(site, exit_stack, "erik")
+    file_id = watcher.open_file("hr", "r", disposition=1)
+    watcher.send_request(Command.CHANGE_NOTIFY, struct.pack("<HHI16sI4x", 32, 0, 4096, file_id, 1))
+    assert watcher.receive_response().status == Status.PENDING
+    site.cluster.run_cli("group", "remove-member", group, "erik")
+    site.create_file("hanna", "hr/private")
+    assert watcher.receive_final_response().status == Status.ACCESS_DENIED

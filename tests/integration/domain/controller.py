@@ -26,6 +26,13 @@ def list_descendants(pid):
     return [*children, *(each for child in children for each in list_descendants(child))]
 
 
+def kill_namespace(process):
+    """Kills the first process of its PID namespace, so that `process` exits after all others."""
+    children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(int(children[0]) if children else process.pid, signal.SIGKILL)
+
+
 class DomainController:
     def __init__(self, directory, exit_stack):
         self.directory = directory
@@ -76,7 +83,7 @@ class DomainController:
              "--foreground", "--no-process-group", f"--configfile={config_path}"],
             stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=os.environ | self.environment)
         self._exit_stack.enter_context(process)
-        self._exit_stack.callback(process.kill)
+        self._exit_stack.callback(kill_namespace, process)
         return process
 
     def start_winbind(self, host):

@@ -69,3 +69,33 @@ def test_refused_logon_with_the_right_password_is_recorded(start_cluster):
     client.close()
     [event] = wait_for_events(cluster, 1, "--user", "erik", "--type", "logon")
     assert event["status"] == "ACCESS_DENIED" and "encrypt" in event["detail"]
+
+
+def test_path_matches_changes_through_overlapping_shares(start_cluster, connect):
+    cluster = start_cluster(1)
+    session = connect(cluster)
+    for name in ("hr", "hr/pay", "hr2"):
+        session.mkdir("data", name)
+    for share, path in [("staff", "hr"), ("other", "hr2")]:
+        cluster.run_cli("share", "add", share, cluster.share_directory / path, "--write", "*")
+    for share, path in [("staff", "pay/a"), ("data", "hr/pay/b"), ("other", "c")]:
+        session.open(share, path, "w", disposition="create").close()
+        session.delete(share, path)
+    wait_for_events(cluster, 3, "--type", "delete")
+    for path, expected_names in [("data/HR/pay/a", "a"), ("staff/pay/b", "b"), ("data", "abc"),
+                                 ("data/hr", "ab"), ("staff", "ab"), ("data/hr/other", "")]:
+        events = query_log(cluster, path, "--type", "delete")
+        assert "".join(event["path"][-1] for event in events) == expected_names, path
+
+
+def test_limit_keeps_a_gap_that_overlaps_the_events_shown(start_cluster, connect):
+    cluster = start_cluster(2)
+    wait_for_events(cluster, 2, "--type", "node_start")
+    cluster.kill_node(0)
+    wait_until(lambda: cluster.get_active_node_ids() == {1})
+    session = connect(cluster, 1)
+    for name in "ab":
+        session.open("data", name, "w", disposition="create").close()
+        session.delete("data", name)
+    wait_for_events(cluster, 3, "--type", "delete")
+    assert list_types(cluster, "--type", "delete", "--limit", "1") == {"delete", "gap"}

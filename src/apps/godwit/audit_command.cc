@@ -1,13 +1,19 @@
 #include <map>
+#include <set>
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <fmt/format.h>
 
+#include "apps/godwit/admin_requests.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
+#include "files/names.h"
+#include "identity/names.h"
 
 namespace godwit::cli {
 namespace {
@@ -82,30 +88,92 @@ Result<proto::AuditQueryRequest, Error> BuildQuery(const Arguments& arguments) {
   return query;
 }
 
+std::vector<std::string> SplitPath(const std::string& path) {
+  return absl::StrSplit(path, absl::ByAnyChar("/\\"), absl::SkipEmpty());
+}
+
+// Returns `path`, and each SHARE/PATH by which another share reaches that file or one below it.
+std::vector<std::string> ListPathAliases(const proto::ShareListResponse& listing,
+                                         const std::string& path) {
+  std::vector<std::string> aliases = {path};
+  const std::vector<std::string> names = SplitPath(path);
+  if (names.empty()) return aliases;
+  const auto share = std::ranges::find_if(listing.shares(), [&](const proto::ShareEntry& entry) {
+    return identity::FoldName(entry.name()) == identity::FoldName(names.front());
+  });
+  const auto inner_path = files::NormalizePath(absl::StrJoin(names.begin() + 1, names.end(), "/"));
+  if (share == listing.shares().end() || !inner_path) return aliases;
+  const std::ptrdiff_t root_depth = std::ssize(SplitPath(share->path()));
+  const std::vector<std::string> target = SplitPath(share->path() + *inner_path);
+  for (const proto::ShareEntry& other : listing.shares()) {
+    const std::vector<std::string> root = SplitPath(other.path());
+    auto [target_rest, root_rest] = std::ranges::mismatch(target, root);
+    // Case matters only above the share's directory.
+    if (target_rest - target.begin() >= root_depth) {
+      std::tie(target_rest, root_rest) =
+          std::mismatch(target_rest, target.end(), root_rest, root.end(),
+                        [](const std::string& first, const std::string& second) {
+                          return files::FoldName(first) == files::FoldName(second);
+                        });
+    }
+    if (&other != &*share && (target_rest == target.end() || root_rest == root.end()))
+      aliases.push_back(other.name() + '/' + absl::StrJoin(target_rest, target.end(), "/"));
+  }
+  return aliases;
+}
+
+struct Matches {
+  void AddLine(const std::string& line) {
+    boost::json::object event = boost::json::parse(line).as_object();
+    absl::Time time;
+    absl::ParseTime(absl::RFC3339_full, GetField(event, "time"), &time, nullptr);
+    if (GetField(event, "type") != "gap") {
+      events.emplace(time, std::move(event));
+    } else if (gap_lines.insert(line).second) {
+      gaps.emplace(time, std::move(event));
+    }
+  }
+
+  EventMap events;
+  // No limit applies to these: one that starts before the oldest event shown can extend beyond it.
+  EventMap gaps;
+  std::set<std::string> gap_lines;  // The query for each alias returns them.
+  bool is_truncated = false;
+};
+
+CommandTask ReadMatches(Context& context, proto::AuditQueryRequest query, std::size_t max_count,
+                        Matches& matches) {
+  EventMap& events = matches.events;
+  do {
+    // The node can then skip what is older than all that will be shown.
+    if (matches.is_truncated) query.set_since(absl::ToUnixNanos(events.begin()->first));
+    proto::AdminRequest request;
+    *request.mutable_audit_query() = query;
+    const auto response = co_await context.session.SendAdminRequest(std::move(request));
+    if (!response) co_return Fail(response.error());
+    for (const std::string& line : response->audit_query().lines()) matches.AddLine(line);
+    for (; events.size() > max_count; matches.is_truncated = true) events.erase(events.begin());
+    *query.mutable_position() = response->audit_query().next();
+  } while (!query.position().segment().empty());
+  co_return {};
+}
+
 CommandTask QueryLog(Context& context, const Arguments& arguments) {
   auto query = BuildQuery(arguments);
   if (!query) co_return Fail(query.error());
-  EventMap events;
-  bool is_truncated = false;
-  do {
-    proto::AdminRequest request;
-    *request.mutable_audit_query() = *query;
-    const auto response = co_await context.session.SendAdminRequest(std::move(request));
-    if (!response) co_return Fail(response.error());
-    for (const std::string& line : response->audit_query().lines()) {
-      boost::json::object event = boost::json::parse(line).as_object();
-      absl::Time time;
-      absl::ParseTime(absl::RFC3339_full, GetField(event, "time"), &time, nullptr);
-      events.emplace(time, std::move(event));
-    }
-    for (; events.size() > arguments.max_count; is_truncated = true) events.erase(events.begin());
-    // The node can then skip what is older than all that will be shown.
-    if (is_truncated) query->set_since(absl::ToUnixNanos(events.begin()->first));
-    *query->mutable_position() = response->audit_query().next();
-  } while (!query->position().segment().empty());
-  PrintEvents(events, context.is_json);
-  if (is_truncated) {
-    PrintDiagnostic("These are the newest {} events; see --limit and --until.\n", events.size());
+  const auto listing = co_await FetchShares(context);
+  if (!listing) co_return Fail(listing.error());
+  Matches matches;
+  for (const std::string& path : ListPathAliases(listing->share_list(), arguments.path)) {
+    query->set_path(path);
+    const auto read = co_await ReadMatches(context, *query, arguments.max_count, matches);
+    if (!read) co_return read;
+  }
+  matches.events.merge(matches.gaps);
+  PrintEvents(matches.events, context.is_json);
+  if (matches.is_truncated) {
+    PrintDiagnostic("These are the newest {} events; see --limit and --until.\n",
+                    arguments.max_count);
   }
   co_return {};
 }

@@ -89,7 +89,7 @@ bool FilterSids(const Records& records, DomainLogon& logon) {
   std::ranges::sort(logon.group_sids);
   const auto duplicates = std::ranges::unique(logon.group_sids);
   logon.group_sids.erase(duplicates.begin(), duplicates.end());
-  const auto joined = records.FindRecord(kDomain, "");
+  const auto joined = records.FindDomain();
   const bool has_false_name = joined && GetDomainQuery(*joined, logon.user.name) &&
                               FormatSid(logon.user.sid.GetDomain()) != joined->sid();
   return !is_invalid(logon.user.sid) && !has_false_name;

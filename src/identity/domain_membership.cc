@@ -75,12 +75,12 @@ proto::Keytab SelectPreviousKeys(const DomainCredentials& current, const proto::
 
 Result<DomainCredentialsPointer, std::string> DomainMembership::GetCredentials(
     const Records& records) {
-  const std::string* encoded_record = records.FindEncodedRecord(kDomain, "");
+  const std::string* encoded_record = records.FindEncodedDomain();
   if (encoded_record == nullptr || backend_ == nullptr) {
     return Fail(std::string("the cluster has not joined a domain"));
   }
   if (*encoded_record == encoded_record_) return credentials_;
-  proto::DomainRecord domain = records.FindRecord(kDomain, "").value();
+  proto::DomainRecord domain = records.FindDomain().value();
   auto keytab = UnsealKeytab(registry_.GetCryptography(), domain.sealed_keytab());
   auto previous_keytab = UnsealKeytab(registry_.GetCryptography(), domain.sealed_previous_keytab());
   if (!keytab || !previous_keytab) {
@@ -125,7 +125,7 @@ Task<AdminResult> DomainMembership::JoinDomain(const proto::DomainJoinRequest& r
   if (!verified) co_return Fail(verified.error());
   const auto committed = co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
     proto::DomainRecord domain = verified->domain;
-    if (const auto joined = records.FindRecord(kDomain, "")) {
+    if (const auto joined = records.FindDomain()) {
       if (joined->sid() != domain.sid()) {
         return FailRequest(Status::kObjectNameCollision,
                            "the cluster is in realm={} with sid={}; leave that domain first",
@@ -146,10 +146,10 @@ Task<AdminResult> DomainMembership::JoinDomain(const proto::DomainJoinRequest& r
 
 Task<AdminResult> DomainMembership::LeaveDomain() {
   const auto committed = co_await registry_.CommitChange([](Records& records) -> RequestResult<> {
-    if (records.FindEncodedRecord(kDomain, "") == nullptr) {
+    if (records.FindEncodedDomain() == nullptr) {
       return FailRequest(Status::kObjectNameNotFound, "the cluster has not joined a domain");
     }
-    records.DeleteRecord(kDomain, "");
+    records.PutRecord(kDomain, "", proto::DomainRecord());
     records.InvalidateTokens();
     return {};
   });
@@ -160,7 +160,7 @@ Task<AdminResult> DomainMembership::GetStatus() {
   proto::AdminResponse response;
   proto::DomainStatusResponse& status = *response.mutable_domain_status();
   const Records records = co_await registry_.ReadRecords();
-  const auto domain = records.FindRecord(kDomain, "");
+  const auto domain = records.FindDomain();
   if (!domain) co_return response;
   status.set_realm(domain->realm());
   status.set_name(domain->name());
@@ -181,7 +181,7 @@ Task<AdminResult> DomainMembership::GetStatus() {
 }
 
 bool ResealDomainKeys(Records& records, Cryptography& cryptography) {
-  auto domain = records.FindRecord(kDomain, "");
+  auto domain = records.FindDomain();
   if (!domain) return true;
   for (std::string* sealed :
        {domain->mutable_sealed_keytab(), domain->mutable_sealed_previous_keytab()}) {

@@ -47,16 +47,34 @@ RequestResult<std::uint32_t> AllocateId(Records& records, UnixIdType type) {
   return id;
 }
 
+// Files can have the IDs that a backup's block gave to SIDs after that backup was taken.
+void AdoptRestoredBlock(Records& records, const std::string& first_sid) {
+  std::optional<proto::IdBlock> restored;
+  records.ScanRecords(kRestoredAllocators, "", [&](const proto::IdAllocator& allocator) {
+    const auto block = std::ranges::find(allocator.blocks(), first_sid, &proto::IdBlock::first_sid);
+    if (block != allocator.blocks().end()) restored = *block;
+    return !restored;
+  });
+  if (!restored) return;
+  proto::IdAllocator allocator = ReadAllocator(records);
+  auto& blocks = *allocator.mutable_blocks();
+  const auto own = std::ranges::find(blocks, first_sid, &proto::IdBlock::first_sid);
+  if (own != blocks.end() && own->first_id() == restored->first_id()) return;
+  (own == blocks.end() ? *blocks.Add() : *own) = *restored;
+  records.PutRecord(kAllocator, "", allocator);
+}
+
 // Returns nullopt if the ID is taken, or no block is left.
 std::optional<std::uint32_t> AllocateIdInBlock(Records& records, const access::Sid& sid,
                                                UnixIdType type) {
   const std::uint32_t offset = sid.GetSubauthorities().back() % kBlockSize;
   const std::string first_sid =
       FormatSid(sid.GetDomain().GetMember(sid.GetSubauthorities().back() - offset));
+  AdoptRestoredBlock(records, first_sid);
   proto::IdAllocator allocator = ReadAllocator(records);
   auto block = std::ranges::find(allocator.blocks(), first_sid, &proto::IdBlock::first_sid);
   if (block == allocator.blocks().end()) {
-    if (allocator.blocks_size() == kMaxBlockCount ||
+    if (allocator.blocks_size() >= kMaxBlockCount ||
         allocator.next_unix_id() + kBlockSize > kLastAllocatedId) {
       return std::nullopt;
     }

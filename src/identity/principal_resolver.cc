@@ -45,6 +45,19 @@ std::vector<std::string*> ListAccountNames(proto::AdminRequest& request) {
   return names;
 }
 
+// Returns the name of the record that `name` refers to by a SID or with another form of its domain.
+std::optional<std::string> FindStoredName(const Records& records, const std::string& name) {
+  std::string stored_name = name;
+  const auto domain = records.FindDomain();
+  if (const auto query = domain ? GetDomainQuery(*domain, name) : std::nullopt) {
+    const auto entry = records.FindRecord(kNamesBySid, *query);
+    stored_name = entry ? entry->name() : domain->name() + '\\' + *query;
+  }
+  if (!records.FindRecord(kUsers, stored_name) && !records.FindRecord(kGroups, stored_name))
+    return std::nullopt;
+  return stored_name;
+}
+
 }  // namespace
 
 // A name's record can be outdated, so a controller's answer comes first. That of a SID is not
@@ -88,7 +101,7 @@ access::Sid PrincipalResolver::GetLocalDomainSid() const {
 }
 
 std::optional<JoinedDomain> PrincipalResolver::FindJoinedDomain() const {
-  const auto domain = Records(dependencies_.databases.GetStore()).FindRecord(kDomain, "");
+  const auto domain = Records(dependencies_.databases.GetStore()).FindDomain();
   if (!domain) return std::nullopt;
   return JoinedDomain{access::ParseSid(domain->sid()).value(), domain->name(),
                       FoldName(domain->realm()), domain->forest_name()};
@@ -96,8 +109,12 @@ std::optional<JoinedDomain> PrincipalResolver::FindJoinedDomain() const {
 
 Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& request) {
   const std::vector<std::string*> names = ListAccountNames(request);
-  if (names.empty()) co_return {};
+  if (names.empty() && !request.has_user_remove()) co_return {};
   const Records records = co_await registry_.ReadRecords();
+  if (request.has_user_remove()) {
+    std::string& name = *request.mutable_user_remove()->mutable_name();
+    name = FindStoredName(records, name).value_or(name);
+  }
   const auto credentials = membership_.GetCredentials(records);
   QueryList list;
   for (std::size_t index = 0; credentials && index < names.size(); ++index) {
@@ -121,8 +138,9 @@ Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& req
         auto stored_name = RegisterDomainAccount(current, *(*accounts)[index]);
         if (!stored_name) return Fail(stored_name.error());
         name = *std::move(stored_name);
-      } else if (!accounts && !current.FindRecord(kUsers, name) &&
-                 !current.FindRecord(kGroups, name)) {
+      } else if (auto known_name = FindStoredName(current, name)) {
+        name = *std::move(known_name);
+      } else if (!accounts) {
         return FailRequest(Status::kUnexpectedIoError, "cannot look up name={:?}: {}", name,
                            accounts.error());
       }

@@ -28,6 +28,8 @@ inline constexpr Table<proto::IdAllocator> kAllocator{persistent::kRetainedKey};
 inline constexpr Table<proto::DomainRecord> kDomain{"domain"};                        // Likewise.
 // Likewise. Only `revision` is set, to that of the last additive change.
 inline constexpr Table<proto::IdentitySettings> kAdditions{"additions"};
+// Those of the backups that have been restored.
+inline constexpr Table<proto::IdAllocator> kRestoredAllocators{persistent::kRestoredPrefix};
 inline constexpr Table<proto::UserRecord> kUsers{"user/"};
 inline constexpr Table<proto::GroupRecord> kGroups{"group/"};
 inline constexpr Table<proto::GroupRecord> kGroupsById{"group-id/"};
@@ -59,6 +61,16 @@ class Records {
   template <typename Record>
   const std::string* FindEncodedRecord(Table<Record> table, std::string_view name) const {
     return FindValue(table.BuildKey(name));
+  }
+
+  // Leaving the domain stores an empty record, because a restore would supply an absent one.
+  const std::string* FindEncodedDomain() const {
+    const std::string* value = FindEncodedRecord(kDomain, "");
+    return value == nullptr || value->empty() ? nullptr : value;
+  }
+
+  std::optional<proto::DomainRecord> FindDomain() const {
+    return FindEncodedDomain() == nullptr ? std::nullopt : FindRecord(kDomain, "");
   }
 
   // Visits the stored records after the name `start_after`, while `visitor` returns true.

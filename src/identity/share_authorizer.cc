@@ -18,7 +18,7 @@ constexpr access::Sid kAnonymousSid{5, {7}};
 // A domain can rename a user during its session. Returns "" if the user has no record.
 std::string GetRecordName(const Records& records, const User& user) {
   if (!user.domain_groups) return user.name;
-  if (records.FindEncodedRecord(kDomain, "") == nullptr) return "";
+  if (records.FindEncodedDomain() == nullptr) return "";
   return records.FindRecord(kNamesBySid, user.sid).value_or(proto::UserRecord()).name();
 }
 

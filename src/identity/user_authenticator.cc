@@ -59,11 +59,11 @@ Task<> UserAuthenticator::AwaitFirstRead() {
 }
 
 bool UserAuthenticator::MayAcceptTickets() const {
-  return !has_read_records_ || GetAppliedRecords().FindEncodedRecord(kDomain, "") != nullptr;
+  return !has_read_records_ || GetAppliedRecords().FindEncodedDomain() != nullptr;
 }
 
 std::optional<ComputerAccount> UserAuthenticator::FindComputerAccount() const {
-  const auto domain = GetAppliedRecords().FindRecord(kDomain, "");
+  const auto domain = GetAppliedRecords().FindDomain();
   if (!domain) return std::nullopt;
   const std::string& principal = domain->principal();
   return ComputerAccount{principal.substr(0, principal.find_first_of("$@")), domain->name()};

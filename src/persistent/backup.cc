@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+#include <xxhash.h>
+
 #include "cluster_log/encoding.h"
 
 namespace godwit::persistent {
@@ -24,7 +27,16 @@ RequestResult<std::string> ExtractMutations(const std::string& backup, std::stri
   }
   Batch batch;
   for (Batch::Mutation& mutation : *contents->mutable_mutations()) {
-    if (mutation.key() >= first_key) *batch.add_mutations() = std::move(mutation);
+    if (mutation.key() < first_key) continue;
+    if (mutation.key() == BuildStoredKey(kReservedDatabase, kRetainedKey)) {
+      const std::string& value = mutation.value();
+      Batch::Mutation& copy = *batch.add_mutations();
+      copy.set_key(BuildStoredKey(
+          kReservedDatabase,
+          fmt::format("{}{:x}", kRestoredPrefix, XXH3_64bits(value.data(), value.size()))));
+      copy.set_value(value);
+    }
+    *batch.add_mutations() = std::move(mutation);
   }
   return batch.SerializeAsString();
 }

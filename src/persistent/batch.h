@@ -30,6 +30,8 @@ inline constexpr std::string_view kReservedDatabase;
 inline constexpr std::string_view kFirstOrdinaryKey = "\x01";
 
 inline constexpr std::string_view kRetainedKey = "retained";
+// Followed by a checksum. A restore stores the backup's value of kRetainedKey under such a key.
+inline constexpr std::string_view kRestoredPrefix = "restored/";
 inline constexpr std::string_view kSettingPrefix = "config/";
 inline constexpr std::string_view kFenceTestPrefix = "fence-test/";  // Followed by the node's ID.
 inline constexpr std::string_view kHelpDeskPrefix = "help-desk/";  // Followed by the group's name.

@@ -183,9 +183,9 @@ std::string DescribeRetainedModes(const cluster_log::NodeModes& modes) {
                      fmt::join(ids, ","));
 }
 
-Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
-                                                     const std::string& cluster_directory,
-                                                     Replica& replica, NodeId self) {
+Result<std::string, std::string> RecoverFromRollback(
+    FileSystem& file_system, const std::string& cluster_directory, Replica& replica, NodeId self,
+    Function<Result<void, std::string>()> prepare_recovery) {
   const auto loaded = LoadVerifiedReplica(replica);
   if (!loaded) {
     return Fail("cannot load the replica, which needs this node to be stopped: " + loaded.error());
@@ -221,6 +221,7 @@ Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
     remark = Fail(log_store.error());
   }
   if (!remark) return Fail(remark.error().message);
+  if (const auto prepared = prepare_recovery(); !prepared) return Fail(prepared.error());
 
   // Either history can have a restriction that the other lacks. This node was a member in the
   // replica's, and some node must be able to start.

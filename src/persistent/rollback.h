@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/function.h"
 #include "cluster_log/entry.h"
 #include "cluster_log/log_error.h"
 #include "effects/file_system.h"
@@ -65,9 +66,9 @@ std::string DescribeRetainedModes(const cluster_log::NodeModes& modes);
 // Continues the log far beyond every index that the replica has seen, so that no generation and no
 // fencing token repeats. The data is the replica's if the log has lost any of it, and otherwise the
 // log's. Returns a report for the administrator. Fails unless the replica proves a rollback, and no
-// node has reported a later replica.
-Result<std::string, std::string> RecoverFromRollback(FileSystem& file_system,
-                                                     const std::string& cluster_directory,
-                                                     Replica& replica, NodeId self);
+// node has reported a later replica. `prepare_recovery` runs before any node can start again.
+Result<std::string, std::string> RecoverFromRollback(
+    FileSystem& file_system, const std::string& cluster_directory, Replica& replica, NodeId self,
+    Function<Result<void, std::string>()> prepare_recovery);
 
 }  // namespace godwit::persistent

@@ -25,7 +25,7 @@ def get_cluster_directory(cluster):
 
 
 def take_snapshot(cluster):
-    """Returns a function that reverts the cluster directory. The cluster must be stopped."""
+    """Returns a function that reverts the cluster directory of the stopped cluster."""
     directory, snapshot = get_cluster_directory(cluster), cluster.directory / "snapshot"
     shutil.copytree(directory, snapshot)
 
@@ -272,3 +272,18 @@ def test_compaction_does_not_hide_a_lost_removal(start_cluster):
             session.commit("diverged", put={b"key": b"%d" % index})
     wait_until(lambda: list(get_cluster_directory(cluster).glob("snapshots/*")))
     assert "was rolled back" in run_daemon(cluster, 0, check=False).stderr
+
+
+def test_recovery_does_not_repeat_a_cancelled_deletion(start_cluster):
+    cluster = start_cluster(1)
+    with cluster.connect(0) as session, session.open("data", "plan", "rwd", "", "create") as file:
+        file.set_info(is_delete_pending=True)
+        revert = take_snapshot(cluster)
+        file.set_info(is_delete_pending=False)
+        file.write(0, b"saved")
+    commit_to_replica(cluster, 0, b"later value")
+    cluster.stop()
+    revert()
+    run_daemon(cluster, 0, "--recover-from-rollback")
+    cluster.start()
+    assert cluster.run_cli("get", "data/plan", "-", check=False).stdout == "saved"

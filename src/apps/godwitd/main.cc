@@ -7,6 +7,7 @@
 #include "apps/godwitd/daemon.h"
 #include "audit/segment_writer.h"
 #include "cluster_log/cluster_log.h"
+#include "files/intents.h"
 #include "persistent/rollback.h"
 #include "platform/storage/linux_file_system.h"
 #include "platform/storage/space_usage.h"
@@ -70,12 +71,27 @@ int CreateCluster(const Configuration& configuration) {
   return RecordAuditGap(*file_system, configuration, "the cluster directory was created anew");
 }
 
+// A client may have cancelled such a deletion since. The intent of a rename removes no content.
+Result<void, std::string> RemoveDeletionIntents(FileSystem& file_system,
+                                                const std::string& cluster_directory) {
+  auto [intents, result] = files::ListIntents(file_system, cluster_directory);
+  for (const proto::Intent& intent : intents) {
+    if (result && !intent.has_rename())
+      result = files::RemoveIntent(file_system, cluster_directory, intent);
+  }
+  return result.map_error([](std::errc error) {
+    return "cannot remove the reverted intents of deletions: " +
+           std::make_error_code(error).message();
+  });
+}
+
 int RecoverFromRollback(const Configuration& configuration) {
   const auto file_system = platform::CreateLinuxFileSystem(nullptr);
+  const std::string& directory = configuration.node.membership.cluster_directory;
   platform::SqliteReplica replica(configuration.state_directory);
-  const auto report =
-      persistent::RecoverFromRollback(*file_system, configuration.node.membership.cluster_directory,
-                                      replica, configuration.node_id);
+  const auto report = persistent::RecoverFromRollback(
+      *file_system, directory, replica, configuration.node_id,
+      [&] { return RemoveDeletionIntents(*file_system, directory); });
   if (!report) return ReportError(report.error(), EXIT_FAILURE);
   fmt::print("{}\n", *report);
   return RecordAuditGap(*file_system, configuration, "the cluster directory was rolled back");

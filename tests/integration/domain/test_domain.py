@@ -10,9 +10,11 @@ import pytest
 import godwit
 from domain.controller import ACCOUNT, CLOCK_SKEW, DOMAIN_SID, PASSWORD, REALM, SERVER
 from godwit import AclEntry, Rights
+from domain.member_cluster import MemberCluster
 from local_cluster import get_program_path, wait_until
 from smb.raw_client import Command, RawClient, Status, encode_close, encode_create
 from smb.samba_programs import get_smb_address
+from test_lost_log import recreate_cluster_directory
 
 SPNEGO = gssapi.OID.from_int_seq("1.3.6.1.5.5.2")
 SESSION_KEY = gssapi.OID.from_int_seq("1.2.840.113554.1.2.2.5.5")
@@ -254,6 +256,21 @@ def test_disabling_a_domain_user_ends_its_sessions(member, controller, make_name
     assert "NT_STATUS_LOGON_FAILURE" in member.run_smbclient(cache, share, "ls")
 
 
+def test_user_that_the_domain_has_deleted_is_found_by_sid(member, controller, make_name):
+    user = make_name("alice")
+    sid = controller.add_user(user)
+    share, _ = member.add_share("--write", "*")
+    cache = controller.log_on(user)
+    member.run_cli_with_ticket(cache, "ls", share)
+    controller.database.deleteuser(user)
+    for name in (sid, f"corp.test\\{user}"):
+        member.run_cli("user", "disable", name)
+        assert "NT_STATUS_LOGON_FAILURE" in member.run_smbclient(cache, share, "ls")
+        member.run_cli("user", "enable", name)
+    member.run_cli("user", "remove", sid)
+    assert user not in member.run_cli("user", "list").stdout
+
+
 def test_silent_controller_delays_no_first_logon(member, controller, make_name):
     user, team = map(make_name, ["alice", "team"])
     controller.add_user(user, [team])
@@ -290,6 +307,44 @@ def test_new_keys_keep_tickets_for_the_previous_ones(member, controller, make_na
     assert list(map(can_log_on, caches)) == [False, True, True]
     member.join_domain("--discard-old-keys")
     assert list(map(can_log_on, caches)) == [False, False, True]
+
+
+def test_restore_does_not_rejoin_a_domain_that_was_left(member, controller, make_name, tmp_path):
+    user = make_name("alice")
+    controller.add_user(user)
+    share, _ = member.add_share("--write", "*")
+    cache = controller.log_on(user)
+    member.run_cli("db", "backup", tmp_path / "backup")
+    member.run_cli("domain", "leave")
+    try:
+        member.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
+        assert "blocks available" not in member.run_smbclient(cache, share, "ls")
+    finally:
+        member.join_domain()
+    assert "blocks available" in member.run_smbclient(cache, share, "ls")
+
+
+def test_user_keeps_its_uid_in_a_new_cluster_directory(controller, make_name, tmp_path, exit_stack):
+    cluster = MemberCluster(tmp_path / "cluster", controller)
+    exit_stack.callback(cluster.stop)
+    cluster.start()
+    cluster.join_domain()
+
+    def get_uid(user):
+        cluster.run_cli("user", "promote", f"CORP\\{user}")
+        return get_user(cluster, f"CORP\\{user}")["uid"]
+
+    earlier_user, later_user = map(make_name, ["alice", "bob"])
+    for user in (earlier_user, later_user):
+        controller.add_user(user)
+    get_uid(earlier_user)
+    cluster.run_cli("db", "backup", tmp_path / "backup")
+    expected_uid = get_uid(later_user)
+    cluster.stop()
+    recreate_cluster_directory(cluster, 0)
+    cluster.start()
+    cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
+    assert get_uid(later_user) == expected_uid
 
 
 def test_ntlm_goes_through_winbind(member, controller, make_name):

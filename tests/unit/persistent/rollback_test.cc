@@ -37,7 +37,7 @@ class RollbackTest : public DatabaseCluster {
 
   Result<std::string, std::string> RecoverOn(int id) {
     return RecoverFromRollback(administrator.GetFileSystem(), kClusterDirectory, replicas[id],
-                               static_cast<NodeId>(id));
+                               static_cast<NodeId>(id), [] { return Result<void, std::string>(); });
   }
 
   simulation::Process administrator{simulation, NodeId{100}};

@@ -1,0 +1,10 @@
+# A restore beside an unfenced node stopped all shares
+
+**Found by** an independent tester (a model) of upgrades, backups and permissions.
+
+**Cause.** A restore that undoes a registration voids those of all volumes, and a new one needs an answer from every node that can still write.
+
+**Fix.** `--with-identities` is refused while a node is evicted and not dead. Keeping the unchanged registrations is unsafe, because each was
+verified against records that the restore replaces. A node that fails during the restore still delays the shares until its fence.
+
+**Test.** `test_restore_beside_an_unfenced_node_keeps_the_shares`.

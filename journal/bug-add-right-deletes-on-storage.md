@@ -8,5 +8,6 @@
 lacks `delete-child`.
 
 **Cost.** A program on the storage can no longer remove other users' files there without `delete-child`, even if each file would allow it.
+That also [broke renames in Samba](bug-sticky-bit-blocks-samba.md).
 
 **Test.** `test_right_to_add_a_file_deletes_none_on_the_storage` in `tests/integration/permissions/test_private_files.py`.

@@ -92,9 +92,11 @@ std::optional<NtaclHeader> DecodeNtaclHeader(std::string_view bytes) {
     case 1:
       return NtaclHeader{sizeof(CommonPrefix)};
     case 2:
-      return NtaclHeader{sizeof(CommonPrefix) + kVersion2FieldsSize};
+      return NtaclHeader{.descriptor_offset = sizeof(CommonPrefix) + kVersion2FieldsSize,
+                         .has_unverifiable_digest = true};
     case 3:
-      return NtaclHeader{AlignTo4(kVersion3Size)};
+      return NtaclHeader{.descriptor_offset = AlignTo4(kVersion3Size),
+                         .has_unverifiable_digest = true};
     case 4:
       break;
     default:

@@ -22,6 +22,8 @@ PosixDigest ComputePosixDigest(const PosixPermissions& permissions);
 struct NtaclHeader {
   std::size_t descriptor_offset = 0;  // For DecodeDescriptor.
   std::optional<PosixDigest> digest;  // Only version 4 has it.
+  // Versions 2 and 3 have only a digest that depends on Samba's settings.
+  bool has_unverifiable_digest = false;
 };
 
 std::optional<NtaclHeader> DecodeNtaclHeader(std::string_view bytes);

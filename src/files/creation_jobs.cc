@@ -67,9 +67,11 @@ SystemResult<> StoreInitialAttributes(FileSystem& file_system,
       ExtendedAttributes::List(file_system, entry, "", created)
           .and_then([&](const ExtendedAttributes& attributes) {
             SystemResult<> written = WriteClientAttributes(attributes, client_attributes);
-            if (written && stores_permissions)
-              written = WritePermissions(attributes, location.permissions.value());
-            return written;
+            if (!written || !stores_permissions) return written;
+            // A sync of its parent does not cover the mode that a CephFS client has cached.
+            return WritePermissions(attributes, location.permissions.value()).and_then([&] {
+              return file_system.SyncFile(entry);
+            });
           })
           .and_then([&] { return file_system.GetMetadata(entry); });
   if (metadata) {

@@ -80,12 +80,17 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   // A call that fails may have changed the name, which is then not synced.
   const bool was_name_durable = std::exchange(handle.is_name_durable, false);
   std::optional<EntryValue> value = GetMovedValue(claims[0], job);
+  records::ScopedLock tracked_call;
+  if (job.source_permissions) tracked_call = context.lost_writes.TrackCall(GetFileKey(handle));
   const SystemResult<> changed = co_await context.storage.Run(
       GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
         return job.Run(file_system).map([&] {
           value = job.CompleteEntry(file_system, std::move(value));
         });
       });
+  if (!job.sync_result)
+    co_await context.lost_writes.ReportLoss(GetFileKey(handle), job.sync_result.error());
+  tracked_call = {};
   if (job.has_intent) co_await context.name_recovery.RequestPass();
   if (changed) {
     handle.is_name_durable = was_name_durable;

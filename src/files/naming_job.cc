@@ -40,7 +40,7 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
   return renamed;
 }
 
-SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
+SystemResult<> ReplaceTarget(FileSystem& file_system, NamingJob& job) {
   if (job.is_hard_link) return ReplaceWithLink(file_system, job);
   const auto rename_source = [&] {
     return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
@@ -48,20 +48,24 @@ SystemResult<> ReplaceTarget(FileSystem& file_system, const NamingJob& job) {
   };
   if (!job.source_permissions) return rename_source();
 
-  const auto write_permissions = [&](const FilePermissions& permissions) {
-    return AccessSource(file_system, job, [&](const ExtendedAttributes& file) {
-      return WritePermissions(file, permissions);
-    });
-  };
   const auto previous = AccessSource(file_system, job, ReadPermissions);
   if (!previous) return Fail(previous.error());
-  const SystemResult<> result = write_permissions(*job.source_permissions).and_then(rename_source);
+  // A host's failure must not keep the new name, and lose the permissions that protect it.
+  const auto apply_permissions = [&](const ExtendedAttributes& file) {
+    return WriteDurablePermissions(file, *job.source_permissions, job.sync_result);
+  };
+  const auto restore_permissions = [&](const ExtendedAttributes& file) {
+    return WritePermissions(file, *previous);
+  };
+  const SystemResult<> result =
+      AccessSource(file_system, job, apply_permissions).and_then(rename_source);
   // Any error but io_error tells the client that nothing has changed.
-  return result || write_permissions(*previous) ? result : Fail(errc::io_error);
+  return result || AccessSource(file_system, job, restore_permissions) ? result
+                                                                       : Fail(errc::io_error);
 }
 
 // A hidden link lets a failed replacement restore the target.
-SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, const NamingJob& job) {
+SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
   const EntryName target = GetEntryName(job.target);
   const FileIdentity file = GetIdentity(*job.target.metadata);
   const std::string path = job.GetUnlinkedTargetPath();

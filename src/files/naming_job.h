@@ -44,6 +44,8 @@ struct NamingJob {
   bool is_hidden_link_refused = false;
   // Set by Run if it has left an intent, which NameRecovery must complete.
   bool has_intent = false;
+  // Set by Run; see WriteDurablePermissions.
+  SystemResult<> sync_result;
 };
 
 }  // namespace godwit::files

@@ -202,15 +202,20 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
 
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
+  SystemResult<> sync_result;
+  records::ScopedLock tracked_call = context_->lost_writes.TrackCall(GetFileKey(handle));
   const SystemResult<> written = co_await context_->modifications.RunModification(
       handle, Modification::kPermissions,
       context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
         return ExtendedAttributes::List(file_system, *(*pin)->descriptor)
             .and_then([&](const ExtendedAttributes& file) {
               return PreserveReadOnlyAttribute(file).and_then(
-                  [&] { return WritePermissions(file, *permissions); });
+                  [&] { return WriteDurablePermissions(file, *permissions, sync_result); });
             });
       }));
+  if (!sync_result && !handle.is_directory)
+    co_await context_->lost_writes.ReportLoss(GetFileKey(handle), sync_result.error());
+  tracked_call = {};
   co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
   co_return ToStatus(written);
 }

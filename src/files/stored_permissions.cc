@@ -48,9 +48,25 @@ SystemResult<std::optional<std::string>> ReadNtacl(const ExtendedAttributes& fil
   return file.ReadValue(file.HasKey(kNtaclKey) ? kNtaclKey : kUnprivilegedNtaclKey);
 }
 
+// Samba gives each user or group whom a descriptor lets read or write at least that in POSIX.
+bool ContradictsPrivateMode(const SecurityDescriptor& descriptor, const PosixPermissions& posix) {
+  using access::Ace;
+  if ((posix.acl.GetMode() & 0066) != 0) return false;
+  const std::array own_sids = {descriptor.owner.value_or(access::kSystemSid), access::kSystemSid,
+                               access::kAdministratorsSid, access::kCreatorOwnerSid,
+                               access::kOwnerRightsSid};
+  return std::ranges::any_of(access::GetEffectiveDacl(descriptor), [&](const Ace& entry) {
+    return entry.type == access::AceType::kAllow && !entry.HasAnyFlag(Ace::kInheritOnly) &&
+           HasAny(entry.access, AccessMask::kReadData | AccessMask::kWriteData) &&
+           std::ranges::count(own_sids, entry.sid) == 0;
+  });
+}
+
 // After a chmod, chown or setfacl on the storage, Samba uses the POSIX permissions, unless it is
 // configured to ignore them. Such a tree gives everybody access in its modes, which must not count.
-bool IsSuperseded(const access::NtaclHeader& header, const PosixPermissions& posix) {
+bool IsSuperseded(const access::NtaclHeader& header, const SecurityDescriptor& descriptor,
+                  const PosixPermissions& posix) {
+  if (header.has_unverifiable_digest) return ContradictsPrivateMode(descriptor, posix);
   const bool is_unrestricted = (posix.acl.GetMode() & 0666) == 0666 && !posix.acl.mask;
   if (!header.digest || is_unrestricted || *header.digest == access::ComputePosixDigest(posix)) {
     return false;
@@ -94,7 +110,7 @@ access::DescriptorPointer DecodeNtacl(const ExtendedAttributes& file, std::strin
   if (!descriptor)
     return std::make_shared<SecurityDescriptor>(SecurityDescriptor{.dacl = access::Acl()});
   if (!permissions.enforces_posix) return descriptor;
-  if (IsSuperseded(*header, permissions.posix)) return nullptr;
+  if (IsSuperseded(*header, *descriptor, permissions.posix)) return nullptr;
   return IsTrusted(file, *header) ? descriptor : DeriveOwnerOnlyDescriptor(permissions.posix);
 }
 
@@ -132,6 +148,8 @@ SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& f
       return Fail(changed.error());
     }
   }
+  const bool clears_sticky_bit = permissions.enforces_posix && posix.is_directory &&
+                                 !posix.IsStickyDirectory() && (metadata->mode & kStickyBit) != 0;
   posix.special_bits = GetSpecialBits(*metadata);
 
   SystemResult<> result;
@@ -140,6 +158,10 @@ SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& f
     // Without its ACL, the owning group would get the rights of the mask. So the mode comes first.
     result = file_system.SetMode(file.GetFile(), (metadata->mode & ~0777U) | posix.acl.GetMode())
                  .and_then([&] { return file.RemoveValue(kAccessAclKey); });
+  }
+  if (result && clears_sticky_bit) {
+    posix.special_bits &= ~kStickyBit;
+    result = file_system.SetMode(file.GetFile(), posix.special_bits | posix.acl.GetMode());
   }
   if (result && (!posix.default_acl ||
                  !file.WriteValue(kDefaultAclKey, access::EncodePosixAcl(*posix.default_acl)))) {
@@ -223,6 +245,18 @@ SystemResult<> WritePermissions(const ExtendedAttributes& file,
   return WriteUnprivilegedNtacl(file, permissions);
 }
 
+SystemResult<> WriteDurablePermissions(const ExtendedAttributes& file,
+                                       const FilePermissions& permissions,
+                                       SystemResult<>& sync_result) {
+  if (const auto written = WritePermissions(file, permissions); !written) return written;
+  FileSystem& file_system = file.GetFileSystem();
+  const auto opened = file_system.OpenFile(file.GetFile(), "", OpenMode::kRead);
+  if (!opened) return Fail(errc::io_error);
+  ScopedDescriptor descriptor(file_system, *opened);
+  sync_result = file_system.SyncFile(*descriptor).and_then([&] { return descriptor.Close(); });
+  return sync_result.map_error([](errc) { return errc::io_error; });
+}
+
 // The descriptor has its final digest at once. Until the last call, the file's mode differs from
 // that digest, so the descriptor is superseded and only the owner has access.
 bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,
@@ -264,9 +298,9 @@ SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file) {
   const auto value = ReadNtacl(file);
   if (!posix || !value) return Fail(posix ? value.error() : posix.error());
   const auto header = *value ? access::DecodeNtaclHeader(**value) : std::nullopt;
-  if (!header || IsSuperseded(*header, *posix)) return false;
+  if (!header) return false;
   auto decoded = access::DecodeDescriptor(**value, header->descriptor_offset);
-  if (!decoded) return false;
+  if (!decoded || IsSuperseded(*header, decoded->values, *posix)) return false;
   const SystemResult<> written = WritePermissions(
       file, {.posix = *std::move(posix),
              .descriptor = std::make_shared<SecurityDescriptor>(std::move(decoded->values)),

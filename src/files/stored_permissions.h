@@ -26,6 +26,12 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file);
 // Requires: the file's attribute lock, or that no other client can reach the file.
 SystemResult<> WritePermissions(const ExtendedAttributes& file, const FilePermissions& permissions);
 
+// Also syncs the file. An error in `sync_result` can be the storage's only report that writes to
+// the file are lost, so the caller passes it to LostWrites.
+SystemResult<> WriteDurablePermissions(const ExtendedAttributes& file,
+                                       const FilePermissions& permissions,
+                                       SystemResult<>& sync_result);
+
 // Gives a new regular file `permissions` and clears its creation marker, with the fewest calls.
 // Returns false if that needs WritePermissions, which may follow whatever this has written.
 bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,

@@ -126,6 +126,33 @@ def test_root_daemon_without_the_security_namespace_keeps_other_writers_out(
     assert site.list_readers("other") == ["hanna"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a direct writer can compute the digest of a future mode")
+def test_chmod_does_not_activate_a_user_attribute_of_a_former_writer(restricted_root_cluster,
+                                                                     exit_stack):
+    site = Site(restricted_root_cluster, exit_stack, 0, GID)
+    for name in ("model", "file"):
+        site.create_file("hanna", name)
+    site.sessions["hanna"].set_acl(site.share, "model", [
+        AclEntry("hanna", Rights.FULL), AclEntry("Authenticated Users", Rights.FULL)])
+    model, path = site.directory / "model", site.directory / "file"
+    os.setxattr(path, "user.NTACL", os.getxattr(model, "user.NTACL"))
+    path.chmod(model.stat().st_mode)
+    assert "NT_STATUS" in site.run_smbclient("erik", f"put {SOURCE} file")
+
+
+def test_direct_chmod_applies_to_stats_and_listings_after_a_refresh(root_site):
+    site, erik = root_site, root_site.sessions["erik"]
+    site.sessions["hanna"].mkdir(site.share, "hr")
+    site.create_file("hanna", "hr/plan")
+    assert erik.listdir(site.share, "hr") == ["plan"] and erik.stat(site.share, "hr/plan").size
+    (site.directory / "hr").chmod(0o700)
+    site.cluster.run_cli("share", "refresh", site.share)
+    for request, path in [(erik.listdir, "hr"), (erik.stat, "hr/plan"), (erik.open, "hr/plan")]:
+        with pytest.raises(godwit.AccessDenied):
+            request(site.share, path)
+
+
 def test_only_an_administrator_gives_a_file_away(root_site):
     root_site.create_file("hanna", "file")
     with pytest.raises(godwit.AccessDenied) as failure:

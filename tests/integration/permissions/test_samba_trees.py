@@ -89,13 +89,39 @@ def test_both_servers_give_the_same_answers(root_site, monkeypatch, writer, igno
     assert root_site.sessions["erik"].stat(root_site.share, "eng/read_only").is_read_only
 
 
-def test_chmod_supersedes_sambas_descriptor(root_site):
-    state_directory = root_site.cluster.directory.parent / f"samba-{root_site.share}"
-    with run_samba(state_directory, root_site.directory, ignores_system_acls=False) as address:
-        Server(root_site, address).write_tree()
+def test_samba_renames_a_colleagues_file_with_the_right_to_modify(root_site):
+    site = root_site
+    site.administrator.mkdir(site.share, "team")
+    for rights in ("read,write", "modify"):
+        site.cluster.run_cli("acl", "set", f"{site.share}/team", "allow:admin:full",
+                             f"allow:{get_sid('hanna')}:modify",
+                             f"allow:{get_sid('erik')}:{rights}")
+    site.create_file("hanna", "team/plan")
+    state_directory = site.cluster.directory.parent / f"samba-{site.share}"
+    with run_samba(state_directory, site.directory, ignores_system_acls=False) as address:
+        Server(site, address).check_program("smbclient", "erik", "-c", "rename team/plan team/old")
+
+
+def write_samba_tree(site, ignores_system_acls):
+    state_directory = site.cluster.directory.parent / f"samba-{site.share}"
+    with run_samba(state_directory, site.directory, ignores_system_acls) as address:
+        Server(site, address).write_tree()
+
+
+@pytest.mark.parametrize("ignores_system_acls", [False, True])
+def test_chmod_supersedes_sambas_descriptor(root_site, ignores_system_acls):
+    write_samba_tree(root_site, ignores_system_acls)
     assert root_site.list_readers("eng/document") == ["erik", "lena"]
     (root_site.directory / "eng/document").chmod(0o600)
     assert root_site.list_readers("eng/document") == ["lena"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="this descriptor has no digest from which a node could detect a chmod")
+def test_chmod_takes_write_access_from_a_descriptor_without_digest(root_site):
+    write_samba_tree(root_site, ignores_system_acls=True)
+    (root_site.directory / "eng/document").chmod(0o444)
+    assert "NT_STATUS" in root_site.run_smbclient("lena", f"put {SOURCE} eng/document")
 
 
 def test_write_sets_the_archive_attribute_that_samba_cleared(root_site):

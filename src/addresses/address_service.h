@@ -30,6 +30,9 @@ class AddressService {
   std::vector<std::string> ListAddresses(NodeId node) const;
   const std::map<std::string, NodeId>& GetHomeNodes() const { return options_.home_nodes; }
 
+  bool HasLink() const { return holder_.HasLink(); }
+  bool IsElsewhere(const std::string& address) const { return holder_.IsElsewhere(address); }
+
   // Returns where the master will put the addresses unless some are pinned.
   Placements PredictPlacements(const std::set<NodeId>& serving_nodes) const;
 

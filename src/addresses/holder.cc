@@ -65,6 +65,8 @@ bool Holder::IsIdle() const {
          });
 }
 
+bool Holder::HasLink() const { return !HasLinkBeenDownFor(kLinkIneligibilityDelay); }
+
 // The only caller of the backend's tasks and the only sender of reports, so a report never
 // describes a release that is still in progress.
 Task<> Holder::MaintainAddresses() {
@@ -159,8 +161,7 @@ void Holder::SendReportIfChanged() {
   proto::AddressesMessage message;
   proto::AddressReport& report = *message.mutable_report();
   report.set_state_index(state_index_);
-  report.set_is_eligible(environment_.scheduler.GetTime() >= eligibility_time_ &&
-                         !HasLinkBeenDownFor(kLinkIneligibilityDelay));
+  report.set_is_eligible(environment_.scheduler.GetTime() >= eligibility_time_ && HasLink());
   report.set_has_handled_release_request(has_release_request_ && requested_addresses_.empty());
   for (const std::string& address : released_addresses_) report.add_released_addresses(address);
   for (const auto& [address, held] : held_addresses_) {

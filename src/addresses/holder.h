@@ -37,6 +37,12 @@ class Holder {
   const cluster_log::AddressAssignment& GetAssignment() const { return assignment_; }
   // Returns true once this node holds what an assignment of the current view gives it.
   bool IsIdle() const;
+  // Returns false once `public_interface` has had no carrier for 2 s.
+  bool HasLink() const;
+  // Returns true if this node has released `address`, or another node holds it.
+  bool IsElsewhere(const std::string& address) const {
+    return assignment_.contains(address) && !ShouldHold(address);
+  }
 
  private:
   struct HeldAddress {

@@ -24,6 +24,8 @@ constexpr Duration kMaxFailbackDelay = 500ms;
 // so many nodes, or all, have refused their session. It is half of a stop's timeout.
 constexpr Duration kForcedCloseDelay = 15s;
 constexpr std::size_t kMinRefusalCount = 3;
+// After so many failures, a refused session of a serving node no longer counts as a pending move.
+constexpr int kMaxPendingFailureCount = 3;
 
 // Returns the ID of the transfer in which the latest of `refusals` occurred, or zero.
 std::uint64_t GetLatestTransferId(const Refusals* refusals) {
@@ -31,6 +33,14 @@ std::uint64_t GetLatestTransferId(const Refusals* refusals) {
   if (refusals == nullptr) return id;
   for (const auto& [node, refusal] : *refusals) id = std::max(id, refusal.transfer_id);
   return id;
+}
+
+std::optional<NodeId> FindDestination(const Placement& placement, const Session& session) {
+  const sessions::Attachment& attachment = session.GetAttachment();
+  // A quiesced session is on its way here.
+  if (!attachment.is_transferable || session.IsQuiesced()) return std::nullopt;
+  return placement.FindDestination(session.GetHomeNode(), attachment.server_address,
+                                   ToInteger(session.GetId()));
 }
 
 }  // namespace
@@ -157,7 +167,7 @@ void HandoverService::PrepareToStop(Callback completion) {
 
 bool HandoverService::IsPinned(const std::string& address) const {
   const bool is_leaving = placement_.IsLeaving(address);
-  bool is_pinned = false;
+  bool is_pinned = !IsForced() && dependencies_.sessions.HasPendingLogoff(address);
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
     is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
@@ -180,8 +190,12 @@ NodeId HandoverService::GetHomeNode(std::string_view server_address) const {
 }
 
 std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view server_address) const {
-  return placement_.FindDestination(GetHomeNode(server_address), server_address,
-                                    context_.scheduler.GetTime().time_since_epoch() / 1us);
+  const std::uint64_t hash = context_.scheduler.GetTime().time_since_epoch() / 1us;
+  const auto target = placement_.FindDestination(GetHomeNode(server_address), server_address, hash);
+  // A connection without a session has not kept its address from being released.
+  if (target || !dependencies_.addresses.IsElsewhere(sessions::GetHost(server_address)))
+    return target;
+  return placement_.SelectServingPeer(hash);
 }
 
 void HandoverService::EraseMovedSessions(NodeId host) {
@@ -207,11 +221,15 @@ std::string HandoverService::GetClientAddress(NodeId node) const {
 
 Task<> HandoverService::RunMoves() {
   bool is_idle = false;
+  bool was_serving = false;
   while (true) {
     co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
     is_idle = false;
     if (!context_.buckets.IsActivated()) continue;  // An adoption could wait for a takeover.
     RequestOwnMode();
+    // The failures of a refused failback would put its session behind every busy one.
+    if (std::exchange(was_serving, placement_.IsServing()) != placement_.IsServing())
+      source_.ClearFailures();
     if (!IsForced()) {
       force_start_time_.reset();
     } else {
@@ -238,11 +256,7 @@ Task<> HandoverService::RunMoves() {
 Moves HandoverService::PlanMoves() {
   std::map<int, std::vector<std::pair<Session*, NodeId>>> candidates;  // By failure count.
   dependencies_.sessions.VisitSessions([&](Session& session) {
-    const sessions::Attachment& attachment = session.GetAttachment();
-    // A quiesced session is on its way here.
-    if (!attachment.is_transferable || session.IsQuiesced()) return;
-    if (const auto destination = placement_.FindDestination(
-            session.GetHomeNode(), attachment.server_address, ToInteger(session.GetId()))) {
+    if (const auto destination = FindDestination(placement_, session)) {
       candidates[source_.GetFailureCount(session)].emplace_back(&session, *destination);
     }
   });
@@ -355,15 +369,31 @@ Task<> HandoverService::CloseSession(SessionPointer session) {
 void HandoverService::RequestOwnMode() {
   const NodeMode mode = context_.view.GetMode(context_.self.id);
   if (mode != NodeMode::kEnabled && mode != NodeMode::kUnhealthy) return;
-  NodeMode own_mode = is_healthy_ ? NodeMode::kEnabled : NodeMode::kUnhealthy;
+  // Clients cannot reach a node without a link, so no member may hand sessions over to it.
+  const bool is_healthy = is_healthy_ && dependencies_.addresses.HasLink();
+  NodeMode own_mode = is_healthy ? NodeMode::kEnabled : NodeMode::kUnhealthy;
   if (is_stopping_) own_mode = NodeMode::kStopping;
   if (own_mode == mode) return;
   dependencies_.request_new_view(context_.view.generation, {{context_.self.id, own_mode}});
 }
 
 bool HandoverService::ReportProgress(bool has_sessions_to_move) {
-  const bool is_idle =
-      !has_sessions_to_move && !placement_.HasLeavingAddress() && dependencies_.addresses.IsIdle();
+  // A session that its destination keeps refusing is safe on a serving node, as is its address.
+  std::set<std::string> refused_addresses;
+  if (has_sessions_to_move && placement_.IsServing()) {
+    has_sessions_to_move = false;
+    dependencies_.sessions.VisitSessions([&](const Session& session) {
+      if (!FindDestination(placement_, session)) return;
+      if (source_.FindRefusals(session) != nullptr &&
+          source_.GetFailureCount(session) > kMaxPendingFailureCount) {
+        refused_addresses.insert(sessions::GetHost(session.GetAttachment().server_address));
+      } else {
+        has_sessions_to_move = true;
+      }
+    });
+  }
+  const bool is_idle = !has_sessions_to_move && !placement_.HasLeavingAddress(refused_addresses) &&
+                       dependencies_.addresses.IsIdle();
   const bool is_vacant = dependencies_.sessions.GetSessionCount() + close_count_ == 0 &&
                          dependencies_.addresses.ListAddresses(context_.self.id).empty();
   dependencies_.set_move_progress({is_idle ? context_.view.generation : Generation{}, is_vacant});

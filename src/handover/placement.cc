@@ -27,9 +27,10 @@ bool Placement::IsLeaving(const std::string& address) const {
   return entry != leaving_deadlines_.end() && context_.scheduler.GetTime() < entry->second;
 }
 
-bool Placement::HasLeavingAddress() const {
-  return std::ranges::any_of(leaving_deadlines_,
-                             [this](const auto& entry) { return IsLeaving(entry.first); });
+bool Placement::HasLeavingAddress(const std::set<std::string>& ignored_addresses) const {
+  return std::ranges::any_of(leaving_deadlines_, [&](const auto& entry) {
+    return IsLeaving(entry.first) && !ignored_addresses.contains(entry.first);
+  });
 }
 
 NodeId Placement::GetHomeNode(std::string_view server_address) const {

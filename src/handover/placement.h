@@ -29,7 +29,7 @@ class Placement {
   void MarkLeaving(const std::string& address);
   void ClearLeaving(const std::string& address) { leaving_deadlines_.erase(address); }
   bool IsLeaving(const std::string& address) const;
-  bool HasLeavingAddress() const;
+  bool HasLeavingAddress(const std::set<std::string>& ignored_addresses) const;
 
   NodeId GetHomeNode(std::string_view server_address) const;
 

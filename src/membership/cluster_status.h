@@ -19,7 +19,7 @@ enum class NodeState : std::uint8_t {
   kDown,
   kDraining,  // A member that is handing its sessions and addresses over.
   kDrained,
-  kUnhealthy,  // A member that drains itself because its health check fails.
+  kUnhealthy,  // A member that drains itself because its health check or its link fails.
   kBanned,
 };
 

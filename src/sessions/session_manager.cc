@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kServingClockInterval = 100ms;
 constexpr Duration kAnswerDeliveryTime = 1s;
+// Short, because clients that log off in turn would otherwise keep an address from moving.
+constexpr Duration kLogoffDeliveryTime = 100ms;
 constexpr std::size_t kSecretSize = 16;
 
 Task<> CloseRevokedHandle(SessionPointer session, HandleId id) {
@@ -349,7 +351,16 @@ Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
   if (session->has_ended_) co_return Status::kSessionLost;
   sessions_.erase(session->GetId());
   context_.environment.counters.Increment("sessions.ended");
+  const Attachment& attachment = session->attachment_;
+  Logoffs* const logoffs = attachment.link != nullptr && !attachment.is_transferable
+                               ? &logoffs_[GetHost(attachment.server_address)]
+                               : nullptr;
+  if (logoffs != nullptr) ++logoffs->running_count;
   const Status status = co_await session->ReleaseAll(mode, durable_handles);
+  if (logoffs != nullptr) {
+    --logoffs->running_count;
+    logoffs->delivery_deadline = context_.environment.scheduler.GetTime() + kLogoffDeliveryTime;
+  }
   if (ClientLink* const link = std::exchange(session->attachment_.link, nullptr))
     link->HandleEnded();
   co_return status;
@@ -386,6 +397,13 @@ std::vector<SessionPointer> SessionManager::ListSessions() const {
   for (const auto& [id, session] : sessions_) sessions.push_back(session);
   std::ranges::sort(sessions, {}, &Session::GetId);
   return sessions;
+}
+
+bool SessionManager::HasPendingLogoff(const std::string& address) const {
+  const auto entry = logoffs_.find(address);
+  return entry != logoffs_.end() &&
+         (entry->second.running_count > 0 ||
+          context_.environment.scheduler.GetTime() < entry->second.delivery_deadline);
 }
 
 SessionPointer SessionManager::FindSession(SessionId id) const {

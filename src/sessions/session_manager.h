@@ -116,6 +116,9 @@ class SessionManager {
   // Returns the sessions that have not ended, in ID order.
   std::vector<SessionPointer> ListSessions() const;
   SessionPointer FindSession(SessionId id) const;
+  // Returns true until the answer to a logoff at the host `address` has had time to reach a client
+  // that cannot resume. Its session has already ended.
+  bool HasPendingLogoff(const std::string& address) const;
   std::size_t GetSessionCount() const { return sessions_.size(); }
   const ShareStatisticsMap& GetShareStatistics() const { return *context_.share_statistics; }
 
@@ -135,6 +138,11 @@ class SessionManager {
   friend class RetainedHandles;
   friend class SessionMessenger;
   friend class SessionTransfer;
+
+  struct Logoffs {
+    int running_count = 0;
+    Time delivery_deadline;  // Of the latest answer.
+  };
 
   bool IsServing() const;
   // Returns false if `host`, a member in `generation`, is known to have been declared dead.
@@ -164,6 +172,7 @@ class SessionManager {
   cluster_log::View view_;
   Time departed_lease_end_time_ = Time::min();
   boost::unordered_flat_map<SessionId, SessionPointer> sessions_;
+  std::map<std::string, Logoffs> logoffs_;  // By this node's address.
   std::set<SessionId> revoked_ids_;
   std::deque<SessionId> revocation_order_;  // Of `revoked_ids_`.
   // Advances only while a client could resume, and a session awaits that.

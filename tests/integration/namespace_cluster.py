@@ -90,6 +90,9 @@ class NamespaceCluster(LocalCluster):
             )
             self._configure_host(namespace, host_number=10 + node_id)
             if self._public_interface == "eth1":
+                # Otherwise eth1 also answers for the peer address, which its failure would cut off.
+                subprocess.run(["ip", "netns", "exec", namespace, "sh", "-c",
+                                "echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore"], check=True)
                 run_ip(f"-n {self._namespace} link add second{node_id} master eth0 up "
                        f"type veth peer eth1 netns {namespace}")
                 run_ip(f"-n {namespace} link set eth1 up")

@@ -8,7 +8,7 @@ import pytest
 from local_cluster import wait_until
 from namespace_cluster import NamespaceCluster
 from slow_storage import SlowStorage
-from smb.raw_client import RawClient, Status
+from smb.raw_client import EMPTY_BODY, Command, RawClient, Status
 
 ADDRESS = "192.0.2.101"  # Node 1's.
 
@@ -33,12 +33,70 @@ def list_holders(cluster):
     return [node_id for node_id in range(3) if ADDRESS in cluster.list_interface_addresses(node_id)]
 
 
-def test_address_leaves_a_dead_link_despite_an_smb_session_and_returns(start_hosts, exit_stack):
-    cluster = start_hosts(public_interface="eth1")
+def start_smb_session(cluster, exit_stack):
     credentials = tomllib.loads(cluster.config_path.read_text())
     client = RawClient(f"{ADDRESS}:445")
     exit_stack.callback(client.close)
     assert client.log_on(credentials["user"], credentials["password"]) == Status.SUCCESS
+    return client
+
+
+def list_node_ids(sessions):
+    for session in sessions:
+        session.echo()
+    return {session.node_id for session in sessions}
+
+
+@pytest.mark.parametrize("has_smb_session", [False, True])
+def test_sessions_stay_off_a_dead_link_until_it_returns(
+        start_hosts, exit_stack, connect, has_smb_session):
+    cluster = start_hosts(public_interface="eth1")
+    sessions = []
+    while len(sessions) < 4:
+        if (session := connect(cluster)).node_id == 1:
+            sessions.append(session)
+    if has_smb_session:
+        start_smb_session(cluster, exit_stack)
+    cluster.set_second_link_state(1, "down")
+    wait_until(lambda: list_holders(cluster) in ([0], [2]), 15, "the move")
+    assert 1 not in list_node_ids(sessions)
+    time.sleep(2)  # A session would return to its home within 1 s.
+    assert 1 not in list_node_ids(sessions)
+    cluster.set_second_link_state(1, "up")
+    wait_until(lambda: list_node_ids(sessions) == {1}, 15, "the failback")
+
+
+def test_drain_hands_no_session_over_to_a_dead_link(start_hosts, connect):
+    cluster = start_hosts(public_interface="eth1")
+    cluster.set_second_link_state(1, "down")
+    wait_until(lambda: list_holders(cluster) in ([0], [2]), 15, "the move")
+    sessions = [connect(cluster, 0) for _ in range(8)]
+    cluster.run_cli("--node", 2, "node", "drain", 0)
+    assert list_node_ids(sessions) == {2}
+
+
+def test_failback_waits_for_the_answer_to_an_smb_logoff(
+        fuse_support, start_hosts, exit_stack, tmp_path):
+    storage = exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / "storage"))
+    cluster = start_hosts()
+    cluster.run_cli("--node", 0, "node", "drain", 1)
+    wait_until(lambda: list_holders(cluster) in ([0], [2]))
+    client = start_smb_session(cluster, exit_stack)
+    assert client.connect_tree() == Status.SUCCESS
+    assert client.write_data(client.open_file("file"), 0, b"new") == Status.SUCCESS
+    cluster.run_cli("--node", 0, "node", "enable", 1)
+    with storage.add_rule("fsync", path="data/file", block=True) as rule:
+        client.send_request(Command.LOGOFF, EMPTY_BODY)
+        rule.wait_until_blocked()
+        assert client.receive_response().status == Status.PENDING
+        time.sleep(2)  # The holder reports its used addresses each second.
+    assert client.receive_response().status == Status.SUCCESS
+    wait_until(lambda: list_holders(cluster) == [1], 15, "the failback")
+
+
+def test_address_leaves_a_dead_link_despite_an_smb_session_and_returns(start_hosts, exit_stack):
+    cluster = start_hosts(public_interface="eth1")
+    start_smb_session(cluster, exit_stack)
     cluster.set_second_link_state(1, "down")
     wait_until(lambda: list_holders(cluster) in ([0], [2]), 15, "the move")
     cluster.set_second_link_state(1, "up")

@@ -4,6 +4,8 @@ import errno
 import os
 import shutil
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -46,15 +48,55 @@ def test_blocked_share_keeps_only_its_own_handles_from_moving(start_slow_cluster
     archive_handle.close()
 
 
-@pytest.mark.parametrize("fault", [{"error": errno.ENOENT}, {"block": True}], ids=str)
-def test_session_moves_to_the_node_that_has_its_volume(
-    mount_slow_storage, start_mounted_cluster, connect, fault
-):
+@pytest.fixture
+def archive_cluster(mount_slow_storage, start_mounted_cluster):
+    """A cluster with the share `archive`, and each node's SlowStorage."""
     storages = [mount_slow_storage() for _ in range(3)]
     (storages[0].mount_point / "archive").mkdir()
     settings = ["cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]']
     cluster = start_mounted_cluster([storage.mount_point for storage in storages], settings)
     cluster.run_cli("share", "add", "archive", cluster.directory / "storage/archive", "--write=*")
+    return cluster, storages
+
+
+@pytest.fixture
+def refused_session(archive_cluster, connect):
+    """A session whose home, node 0, has lost its volume during a drain."""
+    cluster, storages = archive_cluster
+    session = connect(cluster, 0)
+    with open_exclusively(session, "archive"):
+        assert drain_node(cluster, 0) == 0
+        assert get_node_id(session) != 0
+        with storages[0].add_rule(path="archive*", error=errno.ENOENT):
+            yield session
+
+
+def test_refused_failback_blocks_no_command(archive_cluster, refused_session):
+    cluster, _ = archive_cluster
+    cluster.run_cli("--timeout", 1, "node", "enable", 0, check=False)
+    assert drain_node(cluster, 3 - refused_session.node_id) == 0
+
+
+def test_refused_failback_does_not_put_a_session_behind_a_busy_one(
+    archive_cluster, refused_session, connect
+):
+    cluster, storages = archive_cluster
+    host_id = refused_session.node_id
+    cluster.run_cli("--timeout", 1, "node", "enable", 0, check=False)
+    time.sleep(4)  # The failback is refused about 8 times.
+    busy_handle = open_exclusively(connect(cluster, host_id), "data")
+    with ThreadPoolExecutor() as executor:
+        with storages[host_id].add_rule("write", path="data/model", block=True) as rule:
+            write = executor.submit(busy_handle.write, 0, b"new")
+            rule.wait_until_blocked()
+            assert drain_node(cluster, host_id, timeout=1) != 0
+            wait_until(lambda: get_node_id(refused_session) == 3 - host_id, 20)
+        write.result()
+
+
+@pytest.mark.parametrize("fault", [{"error": errno.ENOENT}, {"block": True}], ids=str)
+def test_session_moves_to_the_node_that_has_its_volume(archive_cluster, connect, fault):
+    cluster, storages = archive_cluster
     session = connect(cluster, 2)
     handle = open_exclusively(session, "archive")
     for faulty_id in (0, 1):

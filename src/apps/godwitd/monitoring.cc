@@ -180,12 +180,15 @@ void Monitoring::AddGauges(MetricSet& metrics) const {
 Task<std::string_view> Monitoring::GetHealthState() {
   if (hooks_.GetMonitorError()) co_return "unhealthy";
   if (!sources_.node.IsServing()) co_return "not serving";
-  if (!sources_.node.GetView().GetServingNodes().contains(sources_.record.self.id))
+  const NodeId self = sources_.record.self.id;
+  const bool is_drained = !sources_.node.GetView().GetServingNodes().contains(self);
+  // A node without a link is unhealthy, and a finding names that cause.
+  if (is_drained && sources_.node.GetView().GetMode(self) != cluster_log::NodeMode::kUnhealthy)
     co_return "drained";
   for (const Finding& finding : co_await FindConditions()) {
     if (!finding.health_state.empty()) co_return finding.health_state;
   }
-  co_return kHealthyState;
+  co_return is_drained ? "drained" : kHealthyState;
 }
 
 }  // namespace godwit::daemon

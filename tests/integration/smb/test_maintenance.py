@@ -56,3 +56,15 @@ def test_failback_waits_for_smb_session(fresh_cluster, exit_stack):
     assert client.connect_tree() == Status.SUCCESS
     client.close()
     wait_until(get_home_addresses)
+
+
+def test_no_session_starts_at_a_released_address(fresh_cluster, exit_stack):
+    wait_until(lambda: fresh_cluster.get_node_status(1)["public_addresses"])
+    address = get_smb_address(fresh_cluster, 1)
+    fresh_cluster.run_cli("node", "drain", 1)
+    client = RawClient(address)
+    exit_stack.callback(client.close)
+    fresh_cluster.run_cli("node", "enable", 1)
+    wait_until(lambda: fresh_cluster.get_node_status(1)["public_addresses"])
+    with pytest.raises(ConnectionError):
+        client.log_on(*get_credentials(fresh_cluster))

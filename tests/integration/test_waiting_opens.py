@@ -123,6 +123,19 @@ def test_stop_moves_session_with_waiting_name_change(fresh_cluster, connect, hol
     assert sorted(session.listdir("data")) == expected_names.get(operation, ["leased"])
 
 
+@pytest.mark.parametrize("operation", ["open", "delete"])
+def test_drain_repeats_a_request_that_a_cached_handle_would_refuse(
+        fresh_cluster, connect, holder, pool, operation):
+    session = connect(fresh_cluster, 0)
+    handle = holder.open_leased("cached", "RH", share="r")
+    request = pool.submit({"open": lambda: session.open("data", "cached", "rw", "rwd"),
+                           "delete": lambda: session.delete("data", "cached")}[operation])
+    holder.receive_break()
+    fresh_cluster.run_cli("--node", 2, "node", "drain", 0)
+    holder.close_file(handle.file_id)
+    request.result()
+
+
 def test_busy_session_stays_quiesced_while_another_moves(start_slow_cluster, connect, pool):
     """Otherwise it could start one slow request after another, until a stop's timeout."""
     cluster, storage = start_slow_cluster()

@@ -36,6 +36,8 @@ Task<Status> LeaseBreaker::WaitForBreak(BreakWait& wait) {
     co_await wait.round_->completion.Wait();
     waits_.erase(registration);
   }
+  // After an interrupted break, another refusal by the same open is not final.
+  if (wait.is_cancelled_) wait.blocker_.reset();
   wait.round_ = nullptr;
   co_return wait.is_cancelled_ ? Status::kCancelled : Status::kSuccess;
 }

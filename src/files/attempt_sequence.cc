@@ -26,6 +26,8 @@ Task<> AttemptSequence::WaitForNextAttempt() {
     co_await context_.barriers.DrainOperations();
   } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
     while (context_.abandoned.HasHandle(*key)) co_await context_.abandoned.WaitForClose();
+  } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {
+    co_await context_.gate.WaitForFile(*file);
   } else {
     co_await SleepFor(context_.environment.scheduler,
                       50us * ((1 << std::min(attempt_count_ - 1, 10)) - 1));
@@ -55,6 +57,15 @@ Status AttemptSequence::HandleClaimedName() {
 Status AttemptSequence::RetryAfterPendingCloses(records::RecordKey key) {
   abandoned_file_ = key;
   return Status::kRetry;
+}
+
+Status AttemptSequence::CheckRecovery(std::initializer_list<records::RecordKey> files) {
+  for (const records::RecordKey file : files) {
+    if (!context_.gate.IsFileBlocked(file)) continue;
+    recovered_file_ = file;
+    return HandleRecordStatus(Status::kRetry);
+  }
+  return Status::kSuccess;
 }
 
 Status AttemptSequence::HandleRecordStatus(Status status) {

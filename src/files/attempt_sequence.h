@@ -39,6 +39,10 @@ class AttemptSequence {
   // Returns kRetry. The next attempt follows the close of the file's abandoned handles.
   Status RetryAfterPendingCloses(records::RecordKey key);
 
+  // Returns kRetry if NameRecovery may still restore a deletion of one of `files`. The next attempt
+  // follows that.
+  Status CheckRecovery(std::initializer_list<records::RecordKey> files);
+
   // Returns the `status` of a record operation. Its kRetry means that another request is replacing
   // or unlinking the file. That request ends however slow the storage is, so no race was lost.
   Status HandleRecordStatus(Status status);
@@ -57,6 +61,7 @@ class AttemptSequence {
   bool needs_drain_ = false;
   std::vector<locking::EntryId> earlier_blockers_;
   std::optional<records::RecordKey> abandoned_file_;
+  std::optional<records::RecordKey> recovered_file_;
 };
 
 }  // namespace godwit::files

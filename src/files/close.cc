@@ -119,7 +119,7 @@ Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
     tasks.push_back(CompleteEntryValue(context, handle));
   const Status status =
       (co_await RunConcurrently(context.environment.scheduler, std::move(tasks))).front();
-  if (status != Status::kSuccess || !is_dirty) co_return status;
+  if (status != Status::kSuccess || !(is_dirty || handle.has_unflushed_changes)) co_return status;
   co_return co_await CheckFileIsNamed(context, handle);
 }
 
@@ -145,6 +145,7 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   co_await RememberCreationTime(context, handle, info->creation_time);
   if (!handle.is_closing) handle.has_set_delete_pending = true;
   const Status status = co_await RequestDeletion(context, handle, acknowledgement);
+  if (status == Status::kObjectNameNotFound) co_return status;
   ReportDeletePending(context, handle);
   // A handle that another client only caches would keep the name after this one's close.
   if (!handle.is_directory) std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim);

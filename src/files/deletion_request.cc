@@ -25,13 +25,9 @@ proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
 }
 
 proto::Intent MakeStreamIntent(records::RecordKey stream_key) {
-  return MakeIntent(stream_key, locking::NameHash{stream_key.name_hash});
-}
-
-records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name) {
-  const Directory parent{.file_system_id = handle.tree->options.file_system_id,
-                         .metadata = {.inode = name.parent_inode}};
-  return parent.GetNameKey(GetLastName(name.path));
+  proto::Intent intent = MakeIntent(stream_key, locking::NameHash{stream_key.name_hash});
+  intent.set_is_stream(true);
+  return intent;
 }
 
 // Fails with kRetry while NameRecovery can still change the name.
@@ -80,7 +76,7 @@ Task<Status> RemoveDeletionIntent(Context& context, proto::Intent intent) {
 Task<Status> StoreDeletion(Context& context, const Handle& handle, records::ScopedLock lock) {
   auto name = co_await FindDeletedName(context, handle);
   while (!name && name.error() == Status::kRetry) {
-    lock = records::ScopedLock();  // RestoreDeletion can need it before it unblocks the path.
+    lock = records::ScopedLock();  // Other requests must not wait for the path too.
     const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
     co_await context.gate.WaitForPath(GetCandidatePaths(handle, link).front());
     lock = co_await LockIntents(context, GetFileKey(handle));
@@ -106,6 +102,29 @@ Task<Status> UpdateDeletion(Context& context, Handle& handle, locking::LinkUpdat
       context.locks.UpdateLink(*handle.claim, std::move(update)));
 }
 
+// Returns the lock of the name under which the handle was opened, or kObjectNameNotFound if a
+// rename has given its link another one.
+Task<Result<records::ScopedLock>> LockOpenedName(Context& context, const Handle& handle) {
+  const locking::LinkName opened_name = GetCandidateNames(handle, nullptr).front();
+  const records::RecordKey key = GetNameKey(handle, opened_name);
+  records::ScopedLock lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
+  while (context.gate.IsBlocked(opened_name.path)) {
+    lock = records::ScopedLock();
+    co_await context.gate.WaitForPath(opened_name.path);
+    lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
+  }
+  const auto names = GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim));
+  if (std::ranges::all_of(names, [&](const locking::LinkName& name) {
+        return name.IsHidden() || GetNameKey(handle, name) == key;
+      })) {
+    co_return lock;
+  }
+  const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/false);
+  if (!location) co_return Fail(location.error());
+  if (location->GetNameKey() != key) co_return Fail(Status::kObjectNameNotFound);
+  co_return lock;
+}
+
 proto::RemovalTarget DescribeStream(const Handle& handle, std::string path) {
   proto::RemovalTarget target = DescribeRemovalTarget(handle);
   target.set_opened_path(std::move(path));
@@ -127,11 +146,20 @@ Task<Status> StoreStreamDeletion(Context& context, Handle& handle, std::string p
 
 }  // namespace
 
+records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name) {
+  const Directory parent{.file_system_id = handle.tree->options.file_system_id,
+                         .metadata = {.inode = name.parent_inode}};
+  return parent.GetNameKey(GetLastName(name.path));
+}
+
 Task<Status> RequestDeletion(Context& context, Handle& handle,
                              DeletionAcknowledgement acknowledgement) {
   // The client takes the file for its temporary one, but it may have replaced a document.
   if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
+    Result<records::ScopedLock> name_lock;
+    if (handle.is_bound_to_name) name_lock = co_await LockOpenedName(context, handle);
+    if (!name_lock) co_return name_lock.error();
     const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
     const bool was_pending = link != nullptr && link->is_delete_pending;
     bool is_only_open = false;
@@ -223,10 +251,6 @@ Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key)
   return RemoveDeletionIntent(context, MakeStreamIntent(stream_key));
 }
 
-Task<> WaitForStreamIntent(Context& context, records::RecordKey stream_key) {
-  return context.gate.WaitForPath(GetIntentName(MakeStreamIntent(stream_key)));
-}
-
 Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle) {
   if (handle.is_special_file) co_return Status::kSuccess;
   const auto names = co_await RunAttributeJob(context, handle, [](const ExtendedAttributes& file) {
@@ -246,25 +270,24 @@ Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle) {
 Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent) {
   records::RecordKey key = GetFileKey(intent);
   records::OpenRequest request;
-  if (intent.file().stream_name().empty()) {
-    request.name = locking::NameHash{intent.name_hash()};
-  } else {
+  if (intent.is_stream()) {
     key.name_hash = static_cast<std::uint32_t>(intent.name_hash());
+  } else {
+    request.name = locking::NameHash{intent.name_hash()};
   }
-  const auto check_intent = [&](FileSystem& file_system) {
-    return HasIntent(file_system, context.options.cluster_directory, intent);
-  };
   const auto grant = co_await context.locks.Open(key, request);
   if (!grant) co_return grant.error() == Status::kDeletePending ? Status::kSuccess : grant.error();
   Status status = Status::kSuccess;
   {
     const records::ScopedLock lock = co_await LockIntents(context, key);
-    const SystemResult<bool> is_lost = co_await context.storage.Run(check_intent);
-    status = ToStatus(is_lost);
-    if (is_lost == true) {
+    const auto stored = co_await context.storage.Run([&](FileSystem& file_system) {
+      return ReadIntent(file_system, context.options.cluster_directory, intent);
+    });
+    status = ToStatus(stored);
+    if (stored && *stored) {
       context.environment.counters.Increment("files.restored_deletions");
       locking::LinkUpdate update{.is_delete_pending = true,
-                                 .removal_target = intent.file().SerializeAsString()};
+                                 .removal_target = (*stored)->file().SerializeAsString()};
       status = co_await context.locks.UpdateLink(*grant->claim, std::move(update));
     }
   }

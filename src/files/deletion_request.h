@@ -12,6 +12,9 @@ namespace godwit::files {
 struct Context;
 class FileService;
 
+// Returns the key of the lock of one of the handle's GetCandidateNames.
+records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name);
+
 enum class DeletionAcknowledgement : std::uint8_t {
   kImmediate,
   kAfterClose,  // The link's only handle then needs no intent.
@@ -36,14 +39,13 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
                                    DeletionAcknowledgement acknowledgement);
 Task<Status> CancelStreamDeletion(Context& context, Handle& handle);
 Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key);
-// Waits while NameRecovery restores the stream's deletion, whichever hard link that names.
-Task<> WaitForStreamIntent(Context& context, records::RecordKey stream_key);
 
 // Refuses a rename with kSharingViolation, since a stream's deletion knows one path of its file.
 // Fails with kRetry as ProbeOpen does. Requires: the caller holds the lock of that name.
 Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle);
 
 // Makes the intent's link delete-pending unless it is, and removes it unless it has a handle.
+// It uses only the fields of the intent's name.
 Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent);
 
 }  // namespace godwit::files

@@ -135,12 +135,26 @@ void DescriptorCache::MarkWritten(CachedDescriptor& entry) {
   ++entry.write_count;
   if (!entry.index_hook.is_linked()) entries_by_file_.insert(entry);
   entry.handle.is_modified = true;
+  if (!entry.handle.is_write_through) entry.handle.has_unflushed_changes = true;
 }
 
 void DescriptorCache::FailWriters(records::RecordKey file, Status status) {
   for (auto [entry, end] = entries_by_file_.equal_range(file); entry != end; ++entry) {
     if (entry->IsDirty()) lost_writes_.AddHandle(entry->handle, status);
   }
+  for (auto [entry, end] = streams_.equal_range(file); entry != end; ++entry) {
+    if (entry->second->stream->IsDirty()) lost_writes_.AddHandle(*entry->second, status);
+  }
+}
+
+void DescriptorCache::MarkStreamWritten(Handle& handle) {
+  if (handle.stream->change_count++ == 0) streams_.emplace(GetFileKey(handle), &handle);
+}
+
+void DescriptorCache::RemoveStream(const Handle& handle) {
+  const auto [begin, end] = streams_.equal_range(GetFileKey(handle));
+  const auto entry = std::find_if(begin, end, [&](const auto& each) { return each.second == &handle; });
+  if (entry != end) streams_.erase(entry);
 }
 
 Task<Status> DescriptorCache::SyncWrites(Handle& handle, bool is_forced) {

@@ -87,6 +87,9 @@ class DescriptorCache {
 
   // Records a modification of the file's data that its client is told has succeeded.
   void MarkWritten(CachedDescriptor& entry);
+  // The same for the handle's stream. RemoveStream precedes the destruction of its StreamState.
+  void MarkStreamWritten(Handle& handle);
+  void RemoveStream(const Handle& handle);
   // Fails every handle of `file` that has unsynced writes.
   void FailWriters(records::RecordKey file, Status status);
 
@@ -133,6 +136,7 @@ class DescriptorCache {
   // The number of running EvictDirtyDescriptor calls, by file system ID and inode.
   std::map<std::uint32_t, std::map<std::uint64_t, std::size_t>> evictions_by_volume_;
   WaitQueue sync_completion_;
+  std::multimap<records::RecordKey, Handle*> streams_;  // Those that have been written.
   std::multiset<records::RecordKey> suspended_files_;
   WaitQueue resumption_;
   Timer eviction_timer_;

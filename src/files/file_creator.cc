@@ -78,8 +78,9 @@ class FileCreator {
   Task<Status> LockParent() {
     addition_lock_ = co_await context_.locks.LockName(location_.parent.GetAdditionLockKey(),
                                                       locking::RangeMode::kShared);
-    co_return co_await context_.locks.ProbeOpen(location_.parent.GetKey(),
-                                                {.name = kDirectoryLinkHash});
+    const records::RecordKey key = location_.parent.GetKey();
+    const Status status = co_await context_.locks.ProbeOpen(key, {.name = kDirectoryLinkHash});
+    co_return status == Status::kSuccess ? attempt_.attempts.CheckRecovery({key}) : status;
   }
 
   Task<Status> AddEntry() {

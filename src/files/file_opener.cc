@@ -152,14 +152,14 @@ class FileOpener {
   // may already have caused a refusal.
   Task<bool> IsDeletionRestored(const Handle& handle) {
     co_await context_.gate.WaitForGlobalBlocks();
-    if (!context_.gate.IsBlocked(location_.path)) co_return false;
-    co_await context_.gate.WaitForPath(location_.path);
+    if (!context_.gate.IsFileBlocked(GetFileKey(handle))) co_return false;
+    co_await context_.gate.WaitForFile(GetFileKey(handle));
     const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
     co_return link != nullptr && link->is_delete_pending;
   }
 
   Task<Status> PrepareFile(Handle& handle) {
-    if (context_.gate.IsBlocked(location_.path) && co_await IsDeletionRestored(handle))
+    if (context_.gate.IsFileBlocked(GetFileKey(handle)) && co_await IsDeletionRestored(handle))
       co_return Status::kDeletePending;
     const OpenOptions& options = attempt_.options;
     const bool is_truncating = IsTruncating(options.disposition);

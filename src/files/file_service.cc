@@ -31,6 +31,7 @@ Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_vie
                          OpenOptions options, Function<Task<Status>(Handle&)> apply) {
   const auto opened = co_await service.Open(tree, path, options);
   if (!opened) co_return opened.error();
+  opened->handle->is_bound_to_name = true;
   Status status = Status::kSuccess;
   if (apply) status = co_await apply(*opened->handle);
   const Status close_status = co_await service.Close(*opened->handle);

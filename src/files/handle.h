@@ -23,7 +23,10 @@ struct StreamState {
   AccessMask access = AccessMask::kNone;  // The rights to the stream's data, and kDelete.
   locking::Access share = locking::Access::kAll;
   bool is_delete_on_close = false;
-  bool has_unsynced_data = false;
+  std::uint64_t change_count = 0;
+  std::uint64_t synced_change_count = 0;
+
+  bool IsDirty() const { return synced_change_count < change_count; }
 };
 
 // A node can have millions, so size matters. Once a handle is flushed and idle, it depends on this
@@ -47,10 +50,10 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_directory = false;
   bool is_delete_on_close = false;
   bool is_write_through = false;
-  bool has_set_delete_pending = false;
   bool is_modified = false;  // It created or wrote the file.
   bool is_name_durable = false;
   bool is_special_file : 1 = false;  // Neither a regular file nor a directory; it has no data.
+  bool has_set_delete_pending : 1 = false;
   bool is_opening : 1 = false;
   bool is_unlocking : 1 = false;
   bool is_abandoned : 1 = false;
@@ -59,6 +62,10 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_only_deleter : 1 = false;
   // Its latest rename has failed, but may have taken effect.
   bool has_unconfirmed_rename : 1 = false;
+  // It serves one request by path, which must not follow another request's rename.
+  bool is_bound_to_name : 1 = false;
+  // Its client has changed data since its last flush or rename. The daemon may have synced that.
+  bool has_unflushed_changes : 1 = false;
 };
 
 static_assert(sizeof(Handle) <= 112);

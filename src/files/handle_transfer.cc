@@ -46,6 +46,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) con
   state.set_has_set_delete_pending(handle.has_set_delete_pending);
   state.set_is_modified(handle.is_modified);
   state.set_has_unconfirmed_rename(handle.has_unconfirmed_rename);
+  state.set_has_unflushed_changes(handle.has_unflushed_changes);
   state.set_is_name_durable(handle.is_name_durable);
   if (handle.fixed_modification_time) {
     const SplitTime time = SplitFileTime(*handle.fixed_modification_time);
@@ -89,6 +90,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state
   handle.has_set_delete_pending = state.has_set_delete_pending();
   handle.is_modified = state.is_modified();
   handle.has_unconfirmed_rename = state.has_unconfirmed_rename();
+  handle.has_unflushed_changes = state.has_unflushed_changes();
   handle.is_name_durable = state.is_name_durable();
   if (state.has_fixed_modification_time()) {
     handle.fixed_modification_time = std::make_unique<FileTime>(JoinFileTime(

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include <boost/algorithm/string/split.hpp>
 #include <fmt/format.h>
 
+#include "base/parse_integer.h"
 #include "files/location.h"
 
 namespace godwit::files {
@@ -54,6 +56,19 @@ std::string EncodeIntent(proto::Intent intent) {
   return intent.SerializeAsString();
 }
 
+std::optional<proto::Intent> ParseIntentName(const std::string& name) {
+  std::vector<std::string> parts;
+  boost::split(parts, name, [](char character) { return character == '-'; });
+  if (parts.size() != 4) return std::nullopt;
+  proto::Intent intent;
+  if (parts[0] == "rename") intent.mutable_rename();
+  intent.set_is_stream(parts[0] == "stream");
+  intent.set_file_system_id(ParseInteger<std::uint32_t>(parts[1], 16).value_or(0));
+  intent.set_inode(ParseInteger<std::uint64_t>(parts[2], 16).value_or(0));
+  intent.set_name_hash(ParseInteger<std::uint64_t>(parts[3], 16).value_or(0));
+  return GetIntentName(intent) == name ? std::optional(intent) : std::nullopt;
+}
+
 }  // namespace
 
 records::RecordKey GetFileKey(const proto::Intent& intent) {
@@ -61,7 +76,8 @@ records::RecordKey GetFileKey(const proto::Intent& intent) {
 }
 
 std::string GetIntentName(const proto::Intent& intent) {
-  return fmt::format("{}-{:x}-{:x}-{:x}", intent.has_rename() ? "rename" : "deletion",
+  const char* deletion_kind = intent.is_stream() ? "stream" : "deletion";
+  return fmt::format("{}-{:x}-{:x}-{:x}", intent.has_rename() ? "rename" : deletion_kind,
                      intent.file_system_id(), intent.inode(), intent.name_hash());
 }
 
@@ -102,11 +118,25 @@ SystemResult<> RemoveIntent(FileSystem& file_system, const std::string& cluster_
 
 SystemResult<bool> HasIntent(FileSystem& file_system, const std::string& cluster_directory,
                              const proto::Intent& intent) {
+  return ReadIntent(file_system, cluster_directory, intent).map([&](const auto& stored) {
+    return stored && EncodeIntent(*stored) == EncodeIntent(intent);
+  });
+}
+
+SystemResult<std::optional<proto::Intent>> ReadIntent(FileSystem& file_system,
+                                                      const std::string& cluster_directory,
+                                                      const proto::Intent& intent) {
+  const std::string name = GetIntentName(intent);
   return OpenIntentDirectory(file_system, cluster_directory)
       .and_then([&](const ScopedDescriptor& directory) {
-        return ReadContent(file_system, *directory, GetIntentName(intent));
+        return ReadContent(file_system, *directory, name);
       })
-      .map([&](const std::string& content) { return content == EncodeIntent(intent); });
+      .map([&](const std::string& content) {
+        proto::Intent stored;
+        const bool is_valid = stored.ParseFromString(content) && stored.is_complete() &&
+                              GetIntentName(stored) == name;
+        return is_valid ? std::optional(stored) : std::nullopt;
+      });
 }
 
 IntentList ListIntents(FileSystem& file_system, const std::string& cluster_directory) {
@@ -120,13 +150,13 @@ IntentList ListIntents(FileSystem& file_system, const std::string& cluster_direc
   }
   std::ranges::sort(*entries, {}, &DirectoryEntry::name);
   for (const DirectoryEntry& entry : *entries) {
-    const auto content = ReadContent(file_system, **directory, entry.name);
-    proto::Intent intent;
-    if (!content) {
-      list.result = Fail(content.error());
-    } else if (intent.ParseFromString(*content) && intent.is_complete() &&
-               GetIntentName(intent) == entry.name) {
-      list.intents.push_back(std::move(intent));
+    SystemResult<std::optional<proto::Intent>> intent = ParseIntentName(entry.name);
+    if (*intent && (*intent)->has_rename())
+      intent = ReadIntent(file_system, cluster_directory, **intent);
+    if (!intent) {
+      list.result = Fail(intent.error());
+    } else if (*intent) {
+      list.intents.push_back(**std::move(intent));
     }
   }
   return list;

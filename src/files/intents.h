@@ -4,6 +4,7 @@
 // rename that takes several storage calls. It lets any node complete that change after any number
 // of failures; see NameRecovery. The functions with a FileSystem run inside a Storage job.
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,7 +17,7 @@ namespace godwit::files {
 
 records::RecordKey GetFileKey(const proto::Intent& intent);
 
-// Depends on the file, the `name_hash`, and whether the intent is that of a rename.
+// Depends on the file, the `name_hash`, and whether it is that of a rename or of a stream.
 std::string GetIntentName(const proto::Intent& intent);
 
 // These two are durable when they succeed. RemoveIntent also succeeds if the intent is absent.
@@ -29,12 +30,18 @@ SystemResult<> RemoveIntent(FileSystem& file_system, const std::string& cluster_
 SystemResult<bool> HasIntent(FileSystem& file_system, const std::string& cluster_directory,
                              const proto::Intent& intent);
 
+// Returns the stored intent that has the name of `intent`, unless its write has not completed.
+// Nothing has relied on that one.
+SystemResult<std::optional<proto::Intent>> ReadIntent(FileSystem& file_system,
+                                                      const std::string& cluster_directory,
+                                                      const proto::Intent& intent);
+
 struct IntentList {
   std::vector<proto::Intent> intents;
   SystemResult<> result;  // After an error, `intents` has those that could be read.
 };
 
-// Skips a file whose write has not completed. Nothing has relied on that one.
+// A deletion has only the fields of its name, because there can be too many to read them all.
 IntentList ListIntents(FileSystem& file_system, const std::string& cluster_directory);
 
 }  // namespace godwit::files

@@ -448,14 +448,17 @@ Task<Status> FileService::Flush(Handle& handle) {
   if (handle.stream) co_return co_await SyncStream(*context_, handle);
   const HandleTable::Call call(context_->handles, handle);
   // A flush also covers what other handles wrote, and the names in a directory.
+  const bool had_changes = handle.has_unflushed_changes;
+  handle.has_unflushed_changes = false;
   Status status = Status::kSuccess;
   if (handle.is_directory) status = co_await SyncThroughNewDescriptor(*context_, handle);
   if (status == Status::kSuccess)
     status = co_await SyncHandle(*context_, handle, /*is_forced=*/!handle.is_directory);
   // A replacement can have completed during the sync.
   if (status == Status::kSuccess) status = co_await CheckFileIsNamed(*context_, handle);
-  if (status != Status::kSuccess) co_return status;
-  co_return context_->lost_writes.GetStatus(GetFileKey(handle));
+  if (status == Status::kSuccess) status = context_->lost_writes.GetStatus(GetFileKey(handle));
+  if (status != Status::kSuccess && had_changes) handle.has_unflushed_changes = true;
+  co_return status;
 }
 
 Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {

@@ -12,6 +12,8 @@ namespace {
 
 // A step that keeps failing stops delaying requests after this time, and is still repeated.
 constexpr Duration kMaxBlockingTime = 5s;
+// Most deletions turn out to be still pending within this time, and then their path is not read.
+constexpr Duration kPathReadDelay = 100ms;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -78,21 +80,39 @@ Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
   }
 }
 
+// A deletion with an unknown path delays the rename of every directory. This reads that path, and
+// replaces the last of `blocks`.
+Task<> NameRecovery::NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks) {
+  co_await SleepFor(context_.environment.scheduler, kPathReadDelay);
+  if (blocks.expired()) co_return;
+  const auto stored = co_await context_.storage.Run([&](FileSystem& file_system) {
+    return ReadIntent(file_system, context_.options.cluster_directory, intent);
+  });
+  const std::shared_ptr<Blocks> held_blocks = blocks.lock();
+  if (!stored || !held_blocks) co_return;
+  held_blocks->back() = *stored ? context_.gate.BlockAncestors((*stored)->file().opened_path())
+                                : records::ScopedLock();
+}
+
 Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent) {
-  std::vector<records::ScopedLock> blocks;
-  blocks.push_back(context_.gate.BlockPath(intent.file().opened_path()));
-  if (!intent.file().stream_name().empty())  // See WaitForStreamIntent.
-    blocks.push_back(context_.gate.BlockPath(GetIntentName(intent)));
-  if (intent.has_rename()) blocks.push_back(context_.gate.BlockPath(intent.rename().target_path()));
+  auto blocks = std::make_shared<Blocks>();
+  if (intent.has_rename()) {
+    blocks->push_back(context_.gate.BlockPath(intent.file().opened_path()));
+    blocks->push_back(context_.gate.BlockPath(intent.rename().target_path()));
+  } else {
+    blocks->push_back(context_.gate.BlockFile(GetFileKey(intent)));
+    blocks->push_back(context_.gate.BlockAncestors(""));
+    tasks_.Spawn(NarrowBlock(intent, blocks));
+  }
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
     const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent)
                                                         : RestoreDeletion(context_, intent));
     if (status == Status::kSuccess) break;
-    if (!blocks.empty() && !backoff.ShouldBlockRequests()) {
-      context_.environment.logger.error("cannot complete intent={} of path={:?} yet: {}",
-                                        GetIntentName(intent), intent.file().opened_path(),
+    if (blocks && !backoff.ShouldBlockRequests()) {
+      context_.environment.logger.error("cannot complete intent={} yet: {}",
+                                        GetIntentName(intent),
                                         GetStatusName(status));
-      blocks.clear();
+      blocks.reset();
     }
     co_await backoff.WaitForNextAttempt();
   }

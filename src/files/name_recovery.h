@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "base/task.h"
@@ -27,6 +28,9 @@ class NameRecovery {
   void StartPass(FileService& service);
 
  private:
+  using Blocks = std::vector<records::ScopedLock>;
+
+  Task<> NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks);
   Task<> CompleteIntents(std::uint64_t pass_id);
   Task<> CompleteIntent(std::uint64_t pass_id, proto::Intent intent);
   Task<> ResolveLink(FileService& service, AmbiguousLink link);

@@ -20,8 +20,10 @@ bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
 // name is verified afterwards.
 Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, bool is_cached) {
   const records::OpenRequest request{.name = location.GetLinkHash(*location.metadata)};
-  if (co_await context.locks.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess)
+  if (co_await context.locks.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess ||
+      context.gate.IsFileBlocked(location.GetFileKey())) {
     co_return false;
+  }
   if (co_await context.resolver.IsUnchanged(location)) {
     if (!is_cached) co_return true;  // The name can have further spellings.
     const StoredEntry entry{

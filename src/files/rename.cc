@@ -50,10 +50,14 @@ class NamingAttempt {
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
     if (status == Status::kSuccess) status = co_await SyncNames();
     if (target_handle_ != nullptr) co_await CloseTarget();
+    if (status == Status::kSuccess && handle_.call_count == 1 &&
+        !(handle_.cached_descriptor && handle_.cached_descriptor->IsDirty())) {
+      handle_.has_unflushed_changes = false;
+    }
     if (may_have_moved_) handle_.has_unconfirmed_rename = status != Status::kSuccess;
     if (status == Status::kSuccess) co_await MarkForArchiving();
     if (is_recovery_awaited_) {
-      co_await context_.gate.WaitForPath(source_.path, RecoveryGate::Scope::kSubtree);
+      co_await context_.gate.WaitForPath(source_.path, GetSourceScope());
       co_await context_.gate.WaitForPath(target_.path);
     }
     co_return status;
@@ -143,16 +147,24 @@ class NamingAttempt {
     for (const records::RecordKey key : name_keys) {
       name_locks.push_back(co_await context_.locks.LockName(key));
     }
-    is_recovery_awaited_ = context_.gate.IsBlocked(source_.path, RecoveryGate::Scope::kSubtree) ||
+    is_recovery_awaited_ = context_.gate.IsBlocked(source_.path, GetSourceScope()) ||
                            context_.gate.IsBlocked(target_.path);
     if (is_recovery_awaited_) co_return attempts_.HandleRecordStatus(Status::kRetry);
     status = co_await RefreshLocations();
     if (status != Status::kSuccess) co_return status;
+    if (handle_.is_bound_to_name && !request_.is_hard_link &&
+        source_.GetNameKey() != GetNameKey(handle_, GetCandidateNames(handle_, nullptr).front())) {
+      co_return Status::kObjectNameNotFound;
+    }
     const records::ScopedLock addition_lock = co_await context_.locks.LockName(
         target_.parent.GetAdditionLockKey(), locking::RangeMode::kShared);
     status = co_await CheckTarget();
     if (status == Status::kSuccess && !request_.is_hard_link)
       status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));
+    if (status == Status::kSuccess) {
+      status = attempts_.CheckRecovery({GetFileKey(handle_), target_.parent.GetKey(),
+                                        (target_.metadata ? target_ : source_).GetFileKey()});
+    }
     if (status == Status::kSuccess) {
       status = co_await SyncNameOfEmptyParent(context_.storage, tree_, target_);
     }
@@ -361,6 +373,10 @@ class NamingAttempt {
 
   // A target is replaced under its stored name, so that the directory never has both spellings.
   std::string GetInitialPath() const { return IsReplacing() ? target_.path : GetNewPath(); }
+
+  RecoveryGate::Scope GetSourceScope() const {
+    return handle_.is_directory ? RecoveryGate::Scope::kSubtree : RecoveryGate::Scope::kEntry;
+  }
 
   bool HasOneParent() const { return source_.parent.GetKey() == target_.parent.GetKey(); }
   bool IsOwnName() const { return !request_.is_hard_link && target_.path == source_.path; }

@@ -5,6 +5,7 @@
 
 #include "files/attribute_jobs.h"
 #include "files/durability.h"
+#include "files/replaced_files.h"
 #include "files/stream_format.h"
 #include "files/streams.h"
 
@@ -39,6 +40,7 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
     const Result<records::ScopedLock> reservation = co_await change(*data);
     if (!reservation) co_return reservation.error();
     bool has_set_archive = false;
+    context.descriptors.MarkStreamWritten(handle);  // A loss can be reported before the job has ended.
     const auto written = co_await RunAttributeChange(context, handle, [&](const auto& file) {
       return WriteStream(file, handle.stream->name, *std::move(data)).map([&] {
         // Any error would deny that the stream has changed.
@@ -47,7 +49,7 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
     });
     if (has_set_archive) context.modifications.RecordAttributeChange(handle);
     if (!written) co_return written.error();
-    handle.stream->has_unsynced_data = true;
+    context.descriptors.MarkStreamWritten(handle);
   }
   co_await ReportStreamChange(context, handle, handle.stream->name,
                               notification::Action::kStreamModified);
@@ -115,11 +117,14 @@ Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size,
 Task<Status> SyncStream(Context& context, Handle& handle) {
   const HandleTable::Call call(context.handles, handle);
   if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
-  const bool has_own_writes = std::exchange(handle.stream->has_unsynced_data, false);
-  const Status status = co_await SyncThroughNewDescriptor(context, handle);
+  const bool has_own_writes = handle.stream->IsDirty();
+  const std::uint64_t change_count = handle.stream->change_count;
+  Status status = co_await SyncThroughNewDescriptor(context, handle);
+  handle.stream->synced_change_count = std::max(handle.stream->synced_change_count, change_count);
   if (has_own_writes && handle.sync_status == Status::kSuccess) handle.sync_status = status;
-  if (status != Status::kSuccess) co_return status;
-  co_return co_await SyncHandle(context, handle);
+  if (status == Status::kSuccess) status = co_await SyncHandle(context, handle);
+  // A replacement can have completed since the changes.
+  co_return status == Status::kSuccess ? co_await CheckFileIsNamed(context, handle) : status;
 }
 
 Task<Result<FileInfo>> QueryStreamInfo(Context& context, Handle& handle) {

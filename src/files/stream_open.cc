@@ -124,7 +124,7 @@ class StreamOpenAttempt {
         context_, handle_,
         [&](const ExtendedAttributes& file) { return WriteStream(file, stream.name, ""); });
     if (!written) co_return written.error();
-    stream.has_unsynced_data = true;
+    context_.descriptors.MarkStreamWritten(handle_);
     co_await ReportStreamChange(context_, handle_, stream.name,
                                 stored_ ? Action::kStreamModified : Action::kStreamAdded);
     co_return Status::kSuccess;
@@ -157,7 +157,6 @@ Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& fi
 
   const HandleTable::Call call(context.handles, handle);
   for (AttemptSequence attempts(context);; co_await attempts.WaitForNextAttempt()) {
-    co_await WaitForStreamIntent(context, GetStreamKey(handle, options.stream_name));
     const bool has_abandoned_handle = context.abandoned.HasHandle(GetFileKey(handle));
     auto opened = co_await StreamOpenAttempt(context, file, options, usable).Run();
     // The cause can be a handle that no client holds.
@@ -212,10 +211,11 @@ Task<Status> CloseStream(Context& context, Handle& handle) {
   Status status = Status::kSuccess;
   if (stream.is_delete_on_close) {
     status = co_await RequestStreamDeletion(context, handle, DeletionAcknowledgement::kAfterClose);
-  } else if (stream.has_unsynced_data && !handle.is_abandoned) {
+  } else if (stream.IsDirty() && !handle.is_abandoned) {
     status = co_await SyncStream(context, handle);
   }
   if (status == Status::kSuccess) status = handle.sync_status;
+  context.descriptors.RemoveStream(handle);
   const std::unique_ptr<StreamState> closing = std::move(handle.stream);
   const Status removal_status =
       co_await context.locks.Close(*closing->claim, [&](const locking::LinkState&) {
@@ -227,7 +227,11 @@ Task<Status> CloseStream(Context& context, Handle& handle) {
 Task<Status> SetStreamDeletePending(Context& context, Handle& handle, bool is_delete_pending) {
   if (!HasAny(handle.stream->access, AccessMask::kDelete)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context.handles, handle);
-  if (!is_delete_pending) co_return co_await CancelStreamDeletion(context, handle);
+  if (!is_delete_pending) {
+    // A handle that deletes on close has not synced its changes.
+    const Status status = co_await CancelStreamDeletion(context, handle);
+    co_return status == Status::kSuccess ? co_await SyncStream(context, handle) : status;
+  }
   const auto info = co_await RunAttributeJob(context, handle, ReadFileInfo);
   if (!info) co_return info.error();
   if (info->is_read_only && !info->is_directory) co_return Status::kCannotDelete;

@@ -6,7 +6,7 @@ import os
 import struct
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -273,3 +273,39 @@ def test_handle_of_removed_file_does_not_refuse_deletion_of_directory(fresh_clus
         fresh_cluster.run_cli("share", "refresh", "data")
         assert get_status(deleter.delete, "data", "project") == "SUCCESS"
     assert not (fresh_cluster.share_directory / "project").exists()
+
+
+@pytest.mark.parametrize("change", ["create", "mkdir", "rename", "rename_parent"])
+def test_change_follows_restoration_of_directory_deletion(
+        pool, start_slow_cluster, connect, change):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    write_file(session, "source", b"")
+    for path in ("parent", "parent/project"):
+        session.mkdir("data", path)
+    session.open("data", "parent/project", "d", "rwd").set_info(is_delete_pending=True)
+    cluster.kill_node(0)
+    with storage.add_rule("open", path="cluster/intents/*", error=errno.EIO):
+        cluster.start_node(0)
+        session = connect(cluster)
+        request = pool.submit(get_status, *{
+            "create": (write_file, session, "parent/project/plan", b""),
+            "mkdir": (session.mkdir, "data", "parent/project/plans"),
+            "rename": (session.rename, "data", "source", "parent/project/plan"),
+            "rename_parent": (session.rename, "data", "parent", "moved")}[change])
+        wait([request], timeout=1)
+    assert (request.result(10) == "SUCCESS") == (change == "rename_parent")
+    wait_until(lambda: not list_intents(cluster))
+    assert not list((storage.backing_directory / "data").glob("*/project"))
+
+
+def test_death_of_node_reads_no_intent_of_pending_deletion(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster()
+    session = connect(cluster, 0)
+    session.open("data", "scratch", "d", "rwd", "create").set_info(is_delete_pending=True)
+    connect(cluster, 2).open("data", "document", "rw", "", "create").flush()
+    with storage.add_rule("open", path="cluster/intents/*", block=True):
+        cluster.kill_node(2)
+        survivor = connect(cluster, 1, timeout=10)
+        wait_until(lambda: get_status(read_file, survivor, "document") == "SUCCESS", 20)
+        assert survivor.listdir("data") == ["document", "scratch"]

@@ -3,11 +3,13 @@
 import errno
 import struct
 
+import pytest
+
 from local_cluster import wait_until
 from name_helpers import get_status, read_file, write_file
 from smb.raw_client import Control, Status, encode_text
 
-RENAME_CLASS = 10
+RENAME_CLASS, DISPOSITION_CLASS = 10, 13
 
 
 def test_moved_handle_does_not_delete_document_after_failed_save(start_slow_cluster, connect):
@@ -52,3 +54,55 @@ def test_replaced_file_refuses_zeroing(cluster, connect, connect_smb, path):
     saver.rename("data", f"{path}.new", path, replace=True)
     status, _ = client.control_file(file_id, Control.SET_ZERO_DATA, struct.pack("<QQ", 0, 5))
     assert status == Status.DELETE_PENDING
+
+
+def test_close_of_moved_handle_reports_replacement(fresh_cluster, connect):
+    writer, saver = connect(fresh_cluster, 0), connect(fresh_cluster, 1)
+    handles = {path: writer.open("data", path, "w", "rwd", "create")
+               for path in ("unflushed", "flushed")}
+    for path, handle in handles.items():
+        handle.write(0, b"first")
+        if path == "flushed":
+            handle.flush()
+        write_file(saver, "temporary", b"other")
+        saver.rename("data", "temporary", path, replace=True)
+    fresh_cluster.run_cli("node", "drain", 0)
+    wait_until(lambda: writer.echo() or writer.node_id != 0)
+    assert [get_status(handle.close) for handle in handles.values()] == [
+        "DELETE_PENDING", "SUCCESS"]
+
+
+@pytest.mark.usefixtures("extended_attributes")
+def test_close_of_stream_reports_replacement(cluster, connect, connect_smb, path):
+    client, saver = connect_smb(cluster), connect(cluster, 1)
+    write_file(saver, path, b"old")
+    file_id = client.open_file(f"{path}:notes")
+    assert client.write_data(file_id, 0, b"first") == Status.SUCCESS
+    write_file(saver, f"{path}.new", b"other")
+    saver.rename("data", f"{path}.new", path, replace=True)
+    assert client.close_file(file_id) == Status.DELETE_PENDING
+
+
+@pytest.mark.usefixtures("extended_attributes")
+def test_stream_learns_of_loss_that_another_handle_received(
+        start_slow_cluster, connect, connect_smb):
+    cluster, storage = start_slow_cluster(2)
+    client, session = connect_smb(cluster, 0), connect(cluster, 1)
+    write_file(session, "document", b"old")
+    file_id = client.open_file("document:notes")
+    assert client.write_data(file_id, 0, b"unsynced") == Status.SUCCESS
+    other = session.open("data", "document", "rw", "rwd")
+    with storage.add_rule("fsync", path="data/document", error=errno.EIO, max_count=1):
+        assert get_status(other.flush) == "UNEXPECTED_IO_ERROR"
+    get_status(other.close)
+    assert client.flush_file(file_id) == client.close_file(file_id) == Status.UNEXPECTED_IO_ERROR
+
+
+@pytest.mark.usefixtures("extended_attributes")
+def test_cancelled_deletion_of_stream_syncs_it(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_smb(cluster)
+    file_id = client.open_file("document:notes", "rwd")
+    assert client.set_info(file_id, DISPOSITION_CLASS, b"\1") == Status.SUCCESS
+    with storage.add_rule("fsync", path="data/document", error=errno.EIO):
+        assert client.set_info(file_id, DISPOSITION_CLASS, b"\0") == Status.UNEXPECTED_IO_ERROR

@@ -120,8 +120,7 @@ def test_restored_deletion_precedes_open_through_other_link(start_slow_cluster, 
     connect(cluster).link("data", "plan", "link")
     set_delete_pending(client, client.open_file("plan:notes", "d"))
     cluster.kill_node(0)
-    # The listing opens the intent first, and the restoration second.
-    with storage.add_rule("open", path="cluster/intents/*", error=errno.EIO, skip_count=1):
+    with storage.add_rule("open", path="cluster/intents/*", error=errno.EIO):
         cluster.start_node(0)
         client = connect_smb(cluster)
         opening = ThreadPoolExecutor(1).submit(client.try_open, "link:notes", "w", disposition=OPEN)

@@ -100,20 +100,21 @@ class NameRace {
     const std::string content = std::to_string(random_.DrawBits());
     const Status status = co_await client.service.Write(*opened->handle, 0, content);
     // A rename can have replaced the file since the open.
-    const bool is_replaced = status == kDeletePending;
-    if (is_replaced) {
+    const auto check_status = [&](Status actual) -> Task<> {
+      if (actual == kSuccess) co_return;
+      EXPECT_EQ(actual, kDeletePending);
       const auto named = co_await client.service.StatPath(*client.tree, path);
       EXPECT_FALSE(named && named->inode == opened->info.inode);
-    } else {
-      EXPECT_EQ(status, kSuccess);
-    }
+    };
+    co_await check_status(status);
+    const bool is_replaced = status == kDeletePending;
     for (int index = 0; index < 3 && !is_replaced; ++index) {
       co_await SleepFor(client.process.GetEventLoop(), random_.DrawDuration(0ms, 8ms));
       std::string buffer(content.size(), '\0');
       EXPECT_EQ(GetStatus(co_await client.service.Read(*opened->handle, 0, buffer)), kSuccess);
       EXPECT_EQ(buffer, content);
     }
-    EXPECT_EQ(co_await client.service.Close(*opened->handle), kSuccess);
+    co_await check_status(co_await client.service.Close(*opened->handle));
   }
 
   FileCluster cluster_;

@@ -132,5 +132,45 @@ TEST_F(FileClusterTest, AdditionOfAnEvictedNodeDelaysOnlyTheDeletionOfItsDirecto
   EXPECT_EQ(deletion.GetResult(), kDirectoryNotEmpty);
 }
 
+// The request's storage calls stall after each of its events, while another node saves the document.
+TEST(RequestByPathTest, DoesNotFollowASave) {
+  for (const bool is_deletion : {true, false}) {
+    SCOPED_TRACE(fmt::format("is_deletion={}", is_deletion));
+    InterruptAfterEachEvent([&](int event_count) {
+      FileCluster cluster;
+      Client saver = cluster.Connect(0);
+      Client cleaner = cluster.Connect(1);
+      EXPECT_EQ(saver.Create("draft"), kSuccess);
+      Future request(is_deletion ? cleaner.service.DeletePath(*cleaner.tree, "draft")
+                                 : cleaner.StartRename("draft", "discarded"));
+      EXPECT_TRUE(
+          cluster.simulation.RunUntil([&] { return request.IsReady() || event_count-- == 0; }));
+      const bool is_complete = request.IsReady();
+      const auto stall = cluster.simulation.StallStorage(
+          [](const FileCall& call) { return ToInteger(call.caller.id) == 1; });
+      Future save(saver.StartRename("draft", "file", /*can_replace=*/true));
+      cluster.RunUntilIdle();
+      cluster.simulation.EndStall(stall);
+      cluster.simulation.RunFor(1s);
+      EXPECT_NE(request.GetResult() == kSuccess, save.GetResult() == kSuccess);
+      EXPECT_EQ(saver.Stat("file"), kSuccess);
+      return is_complete;
+    });
+  }
+}
+
+TEST_F(FileClusterTest, ListingDoesNotAwaitTheDeletionOfAnEvictedNode) {
+  OpenFile file = second.Open("directory/file", MakeOptions("d", "", Disposition::kCreate));
+  ASSERT_EQ(file.SetDeletePending(), kSuccess);
+  ASSERT_EQ(simulation.RunTask(first.service.CreateDirectory(*first.tree, "other")), kSuccess);
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  RunUntilIdle();
+  CrashNode(2);
+  PublishView(/*evicted_node=*/1, /*has_lease_ended=*/true);
+  RunUntilIdle();
+  EXPECT_THAT(first.ListNames("directory"), ElementsAre("file"));
+  EXPECT_EQ(first.Rename("other", "moved"), kSuccess);
+}
+
 }  // namespace
 }  // namespace godwit::files

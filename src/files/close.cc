@@ -27,9 +27,8 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
 Task<Result<records::ScopedLock>> LockEmptyDirectory(Context& context, Handle& handle) {
   Status status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  const Directory directory{.file_system_id = handle.tree->options.file_system_id,
-                            .metadata = {.inode = handle.identity.inode}};
-  records::ScopedLock lock = co_await context.locks.LockName(directory.GetAdditionLockKey());
+  records::ScopedLock lock =
+      co_await context.locks.LockName(GetAdditionLockKey(GetFileKey(handle)));
   status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
   co_return lock;

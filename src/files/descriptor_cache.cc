@@ -153,7 +153,8 @@ void DescriptorCache::MarkStreamWritten(Handle& handle) {
 
 void DescriptorCache::RemoveStream(const Handle& handle) {
   const auto [begin, end] = streams_.equal_range(GetFileKey(handle));
-  const auto entry = std::find_if(begin, end, [&](const auto& each) { return each.second == &handle; });
+  const auto entry =
+      std::find_if(begin, end, [&](const auto& each) { return each.second == &handle; });
   if (entry != end) streams_.erase(entry);
 }
 

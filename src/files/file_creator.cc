@@ -76,11 +76,23 @@ class FileCreator {
   }
 
   Task<Status> LockParent() {
-    addition_lock_ = co_await context_.locks.LockName(location_.parent.GetAdditionLockKey(),
+    addition_lock_ = co_await context_.locks.LockName(GetAdditionLockKey(location_.parent.GetKey()),
                                                       locking::RangeMode::kShared);
     const records::RecordKey key = location_.parent.GetKey();
     const Status status = co_await context_.locks.ProbeOpen(key, {.name = kDirectoryLinkHash});
     co_return status == Status::kSuccess ? attempt_.attempts.CheckRecovery({key}) : status;
+  }
+
+  // Requires: the addition lock, for which a later change of those permissions waits.
+  Task<Status> VerifyInheritedPermissions() {
+    const auto parent = co_await context_.resolver.FindDirectory(tree_, location_.parent.path);
+    if (!parent)
+      co_return parent.error() == Status::kObjectPathNotFound ? Status::kRetry : parent.error();
+    const FilePermissions& planned = location_.parent.permissions.value();
+    const FilePermissions& current = parent->permissions.value();
+    const bool is_unchanged =
+        current.posix == planned.posix && *current.descriptor == *planned.descriptor;
+    co_return is_unchanged ? Status::kSuccess : Status::kRetry;
   }
 
   Task<Status> AddEntry() {
@@ -93,7 +105,9 @@ class FileCreator {
     if (results.front() != Status::kSuccess)
       co_return attempt_.attempts.HandleRecordStatus(results.front());
     if (results.back() != Status::kSuccess) co_return results.back();
-    Status status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
+    Status status = co_await VerifyInheritedPermissions();
+    if (status == Status::kSuccess)
+      status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
     if (status == Status::kSuccess) status = co_await attempt_.OpenParent();
     if (status != Status::kSuccess) co_return status;
 

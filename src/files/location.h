@@ -35,10 +35,6 @@ struct Directory {
                                 locking::NameHash{HashName(name, metadata.inode)});
   }
 
-  // An addition of an entry shares this lock, from before it checks that the directory is not
-  // delete-pending. The directory's deletion holds it exclusively. No entry has this name.
-  records::RecordKey GetAdditionLockKey() const { return GetNameKey("/additions"); }
-
   // Returns the parts that say which directory this is.
   Directory CopyAddress() const {
     return {.file_system_id = file_system_id, .metadata = metadata, .path = path};
@@ -52,6 +48,13 @@ struct Directory {
   bool is_write_refused = false;
   std::string path;  // Absolute and as stored.
 };
+
+// An addition of an entry shares this lock, from before it checks the state and the permissions of
+// `directory`. A change of either takes it exclusively.
+inline records::RecordKey GetAdditionLockKey(records::RecordKey directory) {
+  const locking::NameHash hash{HashName("/additions")};  // No entry has this name.
+  return records::MakeNameKey(directory.file_system_id, directory.inode, hash);
+}
 
 // A directory has one link. A constant hash lets a node address it without knowing its parent.
 inline constexpr locking::NameHash kDirectoryLinkHash{};

@@ -109,8 +109,7 @@ Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent)
                                                         : RestoreDeletion(context_, intent));
     if (status == Status::kSuccess) break;
     if (blocks && !backoff.ShouldBlockRequests()) {
-      context_.environment.logger.error("cannot complete intent={} yet: {}",
-                                        GetIntentName(intent),
+      context_.environment.logger.error("cannot complete intent={} yet: {}", GetIntentName(intent),
                                         GetStatusName(status));
       blocks.reset();
     }

@@ -216,6 +216,9 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
   if (!sync_result && !handle.is_directory)
     co_await context_->lost_writes.ReportLoss(GetFileKey(handle), sync_result.error());
   tracked_call = {};
+  // The entries that inherit the previous permissions must exist when the caller lists them.
+  if (handle.is_directory)
+    std::ignore = co_await context_->locks.LockName(GetAdditionLockKey(GetFileKey(handle)));
   co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
   co_return ToStatus(written);
 }

@@ -10,8 +10,8 @@
 
 namespace godwit::files {
 
-// Delays this node's requests for the paths and files whose interrupted changes NameRecovery has not
-// yet completed. All paths are absolute, and compared without case.
+// Delays this node's requests for the paths and files whose interrupted changes NameRecovery has
+// not yet completed. All paths are absolute, and compared without case.
 class RecoveryGate {
  public:
   // The blocked paths that concern a request for a path.

@@ -157,7 +157,7 @@ class NamingAttempt {
       co_return Status::kObjectNameNotFound;
     }
     const records::ScopedLock addition_lock = co_await context_.locks.LockName(
-        target_.parent.GetAdditionLockKey(), locking::RangeMode::kShared);
+        GetAdditionLockKey(target_.parent.GetKey()), locking::RangeMode::kShared);
     status = co_await CheckTarget();
     if (status == Status::kSuccess && !request_.is_hard_link)
       status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));

@@ -40,7 +40,8 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
     const Result<records::ScopedLock> reservation = co_await change(*data);
     if (!reservation) co_return reservation.error();
     bool has_set_archive = false;
-    context.descriptors.MarkStreamWritten(handle);  // A loss can be reported before the job has ended.
+    context.descriptors.MarkStreamWritten(
+        handle);  // A loss can be reported before the job has ended.
     const auto written = co_await RunAttributeChange(context, handle, [&](const auto& file) {
       return WriteStream(file, handle.stream->name, *std::move(data)).map([&] {
         // Any error would deny that the stream has changed.

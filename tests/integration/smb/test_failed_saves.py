@@ -6,8 +6,8 @@ import struct
 import pytest
 
 from local_cluster import wait_until
-from name_helpers import get_status, read_file, write_file
-from smb.raw_client import Control, Status, encode_text
+from name_helpers import get_status, list_intents, read_file, write_file
+from smb.raw_client import Command, Control, Status, encode_close, encode_text
 
 RENAME_CLASS, DISPOSITION_CLASS = 10, 13
 
@@ -39,6 +39,9 @@ def test_durable_handle_is_not_restored_after_failed_save(
     with storage.add_rule("rename", path="data/PLAN", error=errno.EIO, max_count=1):
         assert client.set_info(handles["temporary"].file_id, RENAME_CLASS,
                                struct.pack("<B15xI", 1, len(name)) + name) != Status.SUCCESS
+    # A write stores the handle's backup again, with the path that the recovery has left.
+    wait_until(lambda: "PLAN" in connect(cluster, 1).listdir("data") and not list_intents(cluster))
+    assert client.write_data(handles["temporary"].file_id, 0, b"new") == Status.SUCCESS
     cluster.kill_node(0)
     client = connect_leasing(cluster, 1)
     assert client.reconnect_handle("intact", handles["intact"]).status == Status.SUCCESS
@@ -95,7 +98,8 @@ def test_stream_learns_of_loss_that_another_handle_received(
     with storage.add_rule("fsync", path="data/document", error=errno.EIO, max_count=1):
         assert get_status(other.flush) == "UNEXPECTED_IO_ERROR"
     get_status(other.close)
-    assert client.flush_file(file_id) == client.close_file(file_id) == Status.UNEXPECTED_IO_ERROR
+    flush = client.execute_request(Command.FLUSH, encode_close(file_id))  # The layouts are equal.
+    assert flush.status == client.close_file(file_id) == Status.UNEXPECTED_IO_ERROR
 
 
 @pytest.mark.usefixtures("extended_attributes")

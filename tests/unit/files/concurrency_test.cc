@@ -58,6 +58,17 @@ class NameRace {
     }
   }
 
+  // Returns the file if it has a name that is not hidden.
+  static std::shared_ptr<simulation::Inode> FindNamedFile(const simulation::Inode& directory,
+                                                          std::uint64_t inode_number) {
+    for (const auto& [name, inode] : directory.entries) {
+      if (IsInternalName(name)) continue;
+      if (inode->metadata.inode == inode_number) return inode;
+      if (auto found = FindNamedFile(*inode, inode_number)) return found;
+    }
+    return nullptr;
+  }
+
   static void ExpectAnswer(Status status) {
     EXPECT_THAT(status,
                 AnyOf(kSuccess, kObjectNameNotFound, kObjectPathNotFound, kObjectNameCollision,
@@ -97,16 +108,19 @@ class NameRace {
         co_await client.StartOpen(path, MakeOptions("rw", "rd", Disposition::kOverwriteIf));
     ExpectAnswer(GetStatus(opened));
     if (!opened) co_return;
+    // A rename can have replaced the file since the open.
+    const auto find_file = [&] {
+      return FindNamedFile(*cluster_.volume.FindInode("/share"), opened->info.inode);
+    };
+    const std::weak_ptr file = find_file();  // A new file can get its number after the close.
+    const auto check_status = [&](Status actual) {
+      if (actual == kSuccess) return;
+      EXPECT_EQ(actual, kDeletePending);
+      EXPECT_TRUE(!find_file() || find_file() != file.lock());
+    };
     const std::string content = std::to_string(random_.DrawBits());
     const Status status = co_await client.service.Write(*opened->handle, 0, content);
-    // A rename can have replaced the file since the open.
-    const auto check_status = [&](Status actual) -> Task<> {
-      if (actual == kSuccess) co_return;
-      EXPECT_EQ(actual, kDeletePending);
-      const auto named = co_await client.service.StatPath(*client.tree, path);
-      EXPECT_FALSE(named && named->inode == opened->info.inode);
-    };
-    co_await check_status(status);
+    check_status(status);
     const bool is_replaced = status == kDeletePending;
     for (int index = 0; index < 3 && !is_replaced; ++index) {
       co_await SleepFor(client.process.GetEventLoop(), random_.DrawDuration(0ms, 8ms));
@@ -114,7 +128,7 @@ class NameRace {
       EXPECT_EQ(GetStatus(co_await client.service.Read(*opened->handle, 0, buffer)), kSuccess);
       EXPECT_EQ(buffer, content);
     }
-    co_await check_status(co_await client.service.Close(*opened->handle));
+    check_status(co_await client.service.Close(*opened->handle));
   }
 
   FileCluster cluster_;

@@ -132,7 +132,8 @@ TEST_F(FileClusterTest, AdditionOfAnEvictedNodeDelaysOnlyTheDeletionOfItsDirecto
   EXPECT_EQ(deletion.GetResult(), kDirectoryNotEmpty);
 }
 
-// The request's storage calls stall after each of its events, while another node saves the document.
+// The request's storage calls stall after each of its events, while another node saves the
+// document.
 TEST(RequestByPathTest, DoesNotFollowASave) {
   for (const bool is_deletion : {true, false}) {
     SCOPED_TRACE(fmt::format("is_deletion={}", is_deletion));

@@ -60,6 +60,32 @@ TEST_F(PermissionsTest, DaclDecidesOpensWhateverTheMode) {
   EXPECT_EQ(SetDacl(bob, "directory/plan", {}), kAccessDenied);
 }
 
+// The creator's storage calls stall after each of its events.
+TEST_F(PermissionsTest, CreationFollowsADaclThatWasSetBeforeItsFileExisted) {
+  Ace for_bob = MakeAllowEntry(kBob, kFileAll);
+  for_bob.flags = Ace::kInheritable;
+  bool is_complete = false;
+  for (int event_count = 0; !is_complete; ++event_count) {
+    const std::string path = fmt::format("directory/{}", event_count);
+    SCOPED_TRACE(path);
+    ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kAlice, kFileAll), for_bob}), kSuccess);
+    Future creation(bob.StartOpen(path, {.disposition = Disposition::kCreate}));
+    int remaining_count = event_count;
+    ASSERT_TRUE(simulation.RunUntil([&] { return creation.IsReady() || remaining_count-- == 0; }));
+    is_complete = creation.IsReady();
+    const auto stall = simulation.StallStorage(
+        [](const FileCall& call) { return ToInteger(call.caller.id) == 1; });
+    Future change(StartSetDacl(alice, "directory", {MakeAllowEntry(kAlice, kFileAll)}));
+    RunUntilIdle();
+    const bool is_change_first = change.IsReady() && !volume.FindInode("/share/" + path);
+    simulation.EndStall(stall);
+    RunUntilIdle();
+    EXPECT_EQ(change.GetResult(), kSuccess);
+    const Status status = GetStatus(creation.GetResult());
+    EXPECT_TRUE(status == kAccessDenied || (status == kSuccess && !is_change_first));
+  }
+}
+
 TEST_F(PermissionsTest, OpenNeedsEveryRequestedRight) {
   ASSERT_EQ(SetDacl(alice, "directory/plan", {MakeAllowEntry(kBob, kFileRead)}), kSuccess);
   EXPECT_EQ(bob.TryOpen("directory/plan", {.access = kReadData}), kSuccess);

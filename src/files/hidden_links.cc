@@ -45,20 +45,21 @@ std::string GetHiddenLinkPath(const Tree& tree, FileIdentity file, std::string_v
   return fmt::format("{}/{}/{:x}-{}", tree.root->path, kDirectoryName, file.inode, tag);
 }
 
-SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const EntryName& source,
-                                                FileIdentity file, std::string_view path) {
-  const auto root = OpenShareRoot(file_system, path);
-  if (!root) return Fail(root.error());
+SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const Tree& tree,
+                                                const EntryName& source, FileIdentity file,
+                                                std::string_view path) {
+  // link() needs one mount, and `path` leads to another once the share was mounted again.
+  const Descriptor root = *tree.root->descriptor;
   for (int attempt_count = 1;; ++attempt_count) {
-    const auto created = file_system.CreateDirectory(**root, kDirectoryName, 0700);
-    auto directory = OpenHiddenDirectory(file_system, **root);
+    const auto created = file_system.CreateDirectory(root, kDirectoryName, 0700);
+    auto directory = OpenHiddenDirectory(file_system, root);
     SystemResult<> linked = directory.and_then([&](const ScopedDescriptor& opened) {
       return LinkEntry(file_system, source, {*opened, std::string(GetLastName(path))}, file);
     });
     if (linked) return directory;
     if (!directory && !created && created.error() != errc::file_exists) linked = created;
     if (!IsRemovalError(linked.error()) || attempt_count == kMaxCreationAttemptCount) {
-      RemoveHiddenDirectory(file_system, **root);
+      RemoveHiddenDirectory(file_system, root);
       return Fail(linked.error());
     }
   }

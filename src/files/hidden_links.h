@@ -15,9 +15,10 @@ namespace godwit::files {
 // `tag` distinguishes the hidden links of one file.
 std::string GetHiddenLinkPath(const Tree& tree, FileIdentity file, std::string_view tag);
 
-// Links `source`, which refers to `file`, at `path`. Returns the hidden directory.
-SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const EntryName& source,
-                                                FileIdentity file, std::string_view path);
+// Links `source`, which refers to `file`, at `path` in `tree`. Returns the hidden directory.
+SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const Tree& tree,
+                                                const EntryName& source, FileIdentity file,
+                                                std::string_view path);
 
 // Succeeds if the link is absent.
 SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, FileIdentity file);

@@ -31,7 +31,7 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
   const std::string path = GetHiddenLinkPath(
       job.tree, file, fmt::format("new-{:x}", ToInteger(job.target.GetNameHash())));
   const auto renamed =
-      CreateHiddenLink(file_system, GetEntryName(job.source), file, path)
+      CreateHiddenLink(file_system, job.tree, GetEntryName(job.source), file, path)
           .and_then([&](const ScopedDescriptor& directory) {
             return RenameEntry(file_system, {*directory, std::string(GetLastName(path))},
                                GetEntryName(job.target), file, RenameMode::kReplace);
@@ -69,7 +69,7 @@ SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
   const EntryName target = GetEntryName(job.target);
   const FileIdentity file = GetIdentity(*job.target.metadata);
   const std::string path = job.GetUnlinkedTargetPath();
-  const auto directory = CreateHiddenLink(file_system, target, file, path);
+  const auto directory = CreateHiddenLink(file_system, job.tree, target, file, path);
   if (!directory) return Fail(directory.error());
   SystemResult<> result =
       RemoveEntry(file_system, target, file, /*is_directory=*/false).and_then([&](bool) {
@@ -139,7 +139,8 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
     if (const auto stored = StoreIntent(file_system, job); !stored) return stored;
   }
   if (job.hidden_path) {
-    if (const auto linked = CreateHiddenLink(file_system, old_entry, old_file, *job.hidden_path);
+    if (const auto linked =
+            CreateHiddenLink(file_system, job.tree, old_entry, old_file, *job.hidden_path);
         !linked) {
       job.is_hidden_link_refused = IsUnsupportedLinkError(linked.error());
       return Fail(linked.error());

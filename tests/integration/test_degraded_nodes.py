@@ -36,6 +36,25 @@ def test_an_unmounted_share_is_not_served_from_the_local_disk(mount_point, start
     wait_until(lambda: message in log_path.read_text())
 
 
+def test_an_open_file_is_replaced_after_its_volume_was_mounted_again(
+    mount_point, start_cluster, connect
+):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "add", "second", mount_point, "--write=admin")
+    session = connect(cluster)
+    for name in ("document", "temporary"):
+        with session.open("second", name, "w", "", "create") as file:
+            file.write(0, name.encode())
+    with session.open("second", "document", "r", "rwd") as reader:
+        subprocess.run(["mount", "--bind", mount_point, mount_point], check=True)
+        try:
+            session.rename("second", "temporary", "document", replace=True)
+            assert reader.read(0, 20) == b"document"
+        finally:
+            subprocess.run(["umount", "--lazy", mount_point], check=True)
+    assert (mount_point / "document").read_bytes() == b"temporary"
+
+
 def test_a_refusing_node_is_restarted_at_growing_intervals(start_cluster, connect):
     cluster = start_cluster(1, restart=True)
     log_directory = cluster.directory / "storage" / "cluster" / "log"

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +19,9 @@ from slow_storage import SlowStorage
 
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
+# The errors of subprocesses, futures and sockets, of pytest-timeout, and of wait_until.
+TIMEOUT_PATTERN = re.compile(r"[\w.]*Timeout\w*\b|Failed: Timeout|AssertionError: timeout=")
+
 
 def pytest_configure():
     # KeyboardInterrupt runs the fixtures' finalizers; SIGTERM's default action would not.
@@ -26,10 +30,12 @@ def pytest_configure():
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
-    """Skips a test that has failed because Ceph's metadata server deadlocked; see cephfs.md."""
+    """Skips a test that has timed out because Ceph's metadata server deadlocked; see cephfs.md."""
     report = (yield).get_result()
     ceph = getattr(item, "funcargs", {}).get("ceph")
-    if call.when != "call" or not report.failed or not ceph or not ceph.list_blocked_requests(1):
+    if call.when != "call" or not report.failed or not ceph or not call.excinfo:
+        return
+    if not TIMEOUT_PATTERN.match(call.excinfo.exconly()) or not ceph.list_blocked_requests(1):
         return
     time.sleep(MAX_REQUEST_AGE)
     if deadlock := ceph.find_deadlock():

@@ -6,6 +6,13 @@
 namespace godwit::fault {
 namespace {
 
+// A drain or a failback is no fault, and can give these requests kRetry.
+bool MayMeetPlannedMove(const Operation& operation) {
+  using enum OperationKind;
+  return operation.kind == kConnect || operation.kind == kFindSession ||
+         operation.kind == kForceClose;
+}
+
 bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_writes,
                       const Operation& operation) {
   const FaultSchedule& faults = context.faults;
@@ -21,9 +28,14 @@ bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_wr
       return operation.kind != OperationKind::kConnect ||
              std::ranges::any_of(faults, is_concurrent);
     case Status::kRetry:  // A blocking lock keeps its position until its timeout.
-      return operation.receive_time >= GetEarliestTimeout(operation);
+      if (operation.kind == OperationKind::kLock)
+        return operation.receive_time >= GetEarliestTimeout(operation);
+      return MayMeetPlannedMove(operation) || std::ranges::any_of(faults, is_concurrent);
     case Status::kCancelled:
       return operation.should_cancel;
+    case Status::kBadNetworkName:
+      return std::ranges::any_of(
+          faults, [&](const Fault& fault) { return fault.unmounts_share && is_concurrent(fault); });
     case Status::kDiskFull:
     case Status::kUnexpectedIoError:
       return MayHaveStorageError(faults, operation.send_time, operation.receive_time) ||
@@ -86,14 +98,15 @@ bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
   const Operation& operation = context.history.operations[index];
   const Time answer_time = operation.receive_time;
   if (answer_time <= operation.first_send_time + kReleaseTimeout) return false;
-  Time deadline = GetDeadline(context.faults, operation.first_send_time);
+  const std::string& process_name = context.history.GetProcessName(index);
+  Time deadline = GetDeadline(context.faults, operation.first_send_time, process_name);
   for (const Fault& fault : context.faults) {
     if (fault.start_time > deadline) break;
-    if (fault.clients.contains(context.history.GetProcessName(index))) return false;
+    if (fault.clients.contains(process_name)) return false;
     const bool must_wait = MustWaitForEndOfFault(context.history, operation, fault);
     if (!must_wait && !fault.blocked_files.empty()) continue;
-    deadline = std::max(deadline,
-                        GetDeadline(context.faults, must_wait ? fault.end_time : fault.start_time));
+    const Time start_time = must_wait ? fault.end_time : fault.start_time;
+    deadline = std::max(deadline, GetDeadline(context.faults, start_time, process_name));
   }
   return answer_time > deadline;
 }

@@ -8,13 +8,13 @@
 
 namespace godwit::fault {
 
-Report CheckHistory(const History& history, const FaultSchedule& faults, bool checks_isolation) {
+Report CheckHistory(const History& history, const FaultSchedule& faults) {
   Report report;
   const std::vector<EndBounds> end_bounds = ComputeEndBounds(history, faults, report);
-  const CheckContext context{history, faults, end_bounds, report, checks_isolation};
+  const CheckContext context{history, faults, end_bounds, report};
   CheckAnswers(context);
   CheckForcedCloses(context);
-  if (checks_isolation) CheckIsolation(context);
+  CheckIsolation(context);
 
   std::map<Object, std::vector<OperationIndex>> indices_by_object;
   for (OperationIndex index = 0; index < history.operations.size(); ++index) {

@@ -7,11 +7,9 @@
 namespace godwit::fault {
 
 // Checks a history against docs/guarantees.md, in O(n log n) time for n operations. It shares no
-// logic with the server. `checks_isolation` adds the rules late_release and
-// unrelated_request_delayed.
+// logic with the server.
 //
 // Requires: each handle has at most one lock, and a session pipelines only independent requests.
-Report CheckHistory(const History& history, const FaultSchedule& faults,
-                    bool checks_isolation = false);
+Report CheckHistory(const History& history, const FaultSchedule& faults);
 
 }  // namespace godwit::fault

@@ -100,6 +100,7 @@ class CheckerTest : public testing::Test {
     return static_cast<OperationIndex>(&operation - history_.operations.data());
   }
 
+  Operation& GetConnection(int session) { return history_.operations[session]; }
   Operation& GetOpen(int session) { return history_.operations[kSessionCount + session]; }
 
   void FailFirstNode(int time) {
@@ -114,14 +115,13 @@ class CheckerTest : public testing::Test {
         AddOperation(session, 90'000, 90'001, {.kind = kLogOff});
     }
     std::vector<std::string_view> rules;
-    for (const auto& [rule, entry] : CheckHistory(history_, faults, checks_isolation).violations)
+    for (const auto& [rule, entry] : CheckHistory(history_, faults).violations)
       rules.push_back(rule);
     history_.operations.resize(operation_count);
     return rules;
   }
 
   FaultSchedule faults;
-  bool checks_isolation = false;
 
  private:
   History history_;
@@ -136,7 +136,6 @@ TEST_F(CheckerTest, ReportsAnOldHandleThatReachesAFile) {
 }
 
 TEST_F(CheckerTest, LimitsTheWaitOfAnUnrelatedRequest) {
-  checks_isolation = true;
   FailFirstNode(100);
   Operation& flush = AddOperation(1, 200, 701, {.kind = kFlush});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
@@ -151,10 +150,25 @@ TEST_F(CheckerTest, CountsTheReleaseFromTheHoldersOwnFault) {
   Operation& waiter = AddWaiter(1, 20, 18'000);
   FailFirstNode(100);
   faults.push_back({ToTime(7000), ToTime(7000), {NodeId{2}}});
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  checks_isolation = true;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("late_release"));
   waiter.receive_time = ToTime(15'100);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, LaterFaultExtendsNoDeadlineOfASessionAtAPublicAddress) {
+  GetConnection(1).can_move = true;
+  Operation& flush = AddOperation(1, 20, 18'000, {.kind = kFlush});
+  faults.push_back({ToTime(7000), ToTime(7000), {NodeId{2}}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_release"));
+  flush.receive_time = ToTime(15'020);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, PausedClientExtendsOnlyItsOwnDeadlines) {
+  AddOperation(1, 20, 20'000, {.kind = kFlush});
+  faults.push_back({.end_time = ToTime(20'000), .delayed_clients = {"other"}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+  faults.back().delayed_clients = {"client"};
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
@@ -182,12 +196,8 @@ TEST_F(CheckerTest, LockIsHeldUntilItsReleaseIsSent) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
-TEST_F(CheckerTest, LogOffExplainsALossOnlyAfterTheClientCouldTryToResume) {
-  Operation& logoff = AddOperation(0, 30, 2029, {.kind = kLogOff}, Status::kSessionLost);
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
-  logoff.receive_time = ToTime(2030);
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  logoff.protocol = Protocol::kSmb;
+TEST_F(CheckerTest, LogOffExplainsNoLoss) {
+  AddOperation(0, 30, 5000, {.kind = kLogOff}, Status::kSessionLost);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
 }
 
@@ -199,6 +209,13 @@ TEST_F(CheckerTest, WaiterKeepsItsPositionUntilItsTimeout) {
   waiter.queue_time = kNever;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
   waiter.timeout_ms = 900;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RetryOfAFileRequestNeedsAFault) {
+  AddOperation(0, 10, 11, {.kind = kFlush}, Status::kRetry);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  faults.push_back({ToTime(5), ToTime(5), {NodeId{1}}});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
@@ -231,9 +248,20 @@ TEST_F(CheckerTest, SessionLossNeedsFaultOnItsNode) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
 }
 
+TEST_F(CheckerTest, SessionAtAPublicAddressCanAlsoEndWithANodeThatHasReturned) {
+  GetConnection(0).can_move = true;
+  AddOperation(0, 20'000, 20'001, {.kind = kFlush});
+  AddOperation(0, 30'000, 30'001, {.kind = kFlush}, Status::kSessionLost);
+  faults.push_back({ToTime(30'000), ToTime(30'000), {NodeId{1}}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  faults.insert(faults.begin(), {ToTime(10), ToTime(10), {NodeId{1}}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, UnconfirmedLogOffReleasesNothingBeforeItIsSent) {
   AddLock(0, 10, 11);
   AddOperation(0, 30, 2030, {.kind = kLogOff}, Status::kSessionLost);
+  faults.push_back({ToTime(40), ToTime(40), {NodeId{0}}});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   AddLock(1, 20, 21);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));
@@ -404,6 +432,14 @@ TEST_F(CheckerTest, StorageErrorNeedsStorageFault) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
+TEST_F(CheckerTest, ShareIsRefusedOnlyWhileItIsUnmounted) {
+  AddOperation(0, 10, 11, {.kind = kOpen, .object = kFile}, Status::kBadNetworkName);
+  faults.push_back({.end_time = ToTime(20), .causes_storage_errors = true});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  faults.back().unmounts_share = true;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, LaterStorageErrorNeedsAWriteThatWasUnsyncedDuringTheFault) {
   faults.push_back(
       {.start_time = ToTime(10'000), .end_time = ToTime(11'000), .causes_storage_errors = true});
@@ -428,6 +464,7 @@ TEST_F(CheckerTest, ReplacementIsVisibleWithItsContent) {
   AddReader(1, 30, {1});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("replaced_file_used"));
   second.status = Status::kRetry;
+  faults.push_back({ToTime(20), ToTime(20)});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   AddReader(2, 30, {2});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("value_never_written"));
@@ -541,6 +578,17 @@ TEST_F(CheckerTest, FailureOfAnotherNodeExcusesNoRefusedForcedClose) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   faults[0].nodes = {NodeId{1}};
   EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause", "unexpected_status"));
+}
+
+TEST_F(CheckerTest, SessionThatOutlivesAnUnansweredForcedCloseKeepsItsLocks) {
+  AddLock(0, 10, 11);
+  AddOperation(2, 20, 21, {.kind = kForceClose, .target_index = 0}, Status::kSessionLost);
+  faults.push_back({ToTime(20), ToTime(20), {NodeId{2}}});
+  AddLock(1, 20'000, 20'001, Status::kLockNotGranted);
+  AddOperation(0, 30'000, 30'001, {.kind = kFlush});
+  AddOperation(1, 30'010, 30'011, {.kind = kForceClose, .target_index = 0});
+  AddOperation(0, 30'020, 30'021, {.kind = kFlush}, Status::kSessionLost);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
 TEST_F(CheckerTest, UnconfirmedForcedCloseReleasesALostSessionWithinFifteenSeconds) {

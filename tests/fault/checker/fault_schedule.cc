@@ -25,14 +25,16 @@ Fault ParseFault(const std::string& line) {
       for (const auto& id : value.as_array()) fault.nodes.insert(NodeId{id.to_number<uint16_t>()});
     } else if (key == "clients") {
       for (const auto& name : value.as_array()) fault.clients.emplace(name.as_string());
+    } else if (key == "delayed_clients") {
+      for (const auto& name : value.as_array()) fault.delayed_clients.emplace(name.as_string());
     } else if (key == "blocked_files") {
       for (const auto& name : value.as_array()) fault.blocked_files.emplace(name.as_string());
     } else if (key == "extends_deadlines") {
       fault.extends_deadlines = value.as_bool();
     } else if (key == "causes_storage_errors") {
       fault.causes_storage_errors = value.as_bool();
-    } else if (key == "resets_connections") {
-      fault.resets_connections = value.as_bool();
+    } else if (key == "unmounts_share") {
+      fault.unmounts_share = value.as_bool();
     } else if (key == "resets_times") {
       fault.resets_times = value.as_bool();
     } else if (key != "name") {
@@ -78,10 +80,11 @@ bool MayHaveStorageError(const FaultSchedule& faults, Time start, Time end) {
   });
 }
 
-Time GetDeadline(const FaultSchedule& faults, Time start_time) {
+Time GetDeadline(const FaultSchedule& faults, Time start_time, const std::string& process_name) {
   Time deadline = start_time + kReleaseTimeout;
   for (const Fault& fault : faults) {
-    if (fault.extends_deadlines && fault.start_time < deadline) {
+    const bool is_delayed = fault.extends_deadlines || fault.delayed_clients.contains(process_name);
+    if (is_delayed && fault.start_time < deadline) {
       deadline = std::max(deadline, fault.end_time + kReleaseTimeout);
     }
   }

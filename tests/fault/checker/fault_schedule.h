@@ -25,9 +25,10 @@ struct Fault {
   std::set<std::string> clients;
   bool extends_deadlines = false;
   bool causes_storage_errors = false;
-  bool resets_connections = false;
   bool resets_times = false;
+  bool unmounts_share = false;
   std::set<std::string> blocked_files;
+  std::set<std::string> delayed_clients;
 };
 
 // Sorted by start time.
@@ -40,8 +41,8 @@ bool MayHaveNodeFailure(const FaultSchedule& faults, Time start, Time end);
 
 bool MayHaveStorageError(const FaultSchedule& faults, Time start, Time end);
 
-// Returns start_time + kReleaseTimeout. The timeout restarts at the end of each fault with
-// `extends_deadlines` that interrupts it.
-Time GetDeadline(const FaultSchedule& faults, Time start_time);
+// Returns start_time + kReleaseTimeout. The timeout restarts at the end of each fault that
+// interrupts it, and has `extends_deadlines` or has `process_name` in `delayed_clients`.
+Time GetDeadline(const FaultSchedule& faults, Time start_time, const std::string& process_name);
 
 }  // namespace godwit::fault

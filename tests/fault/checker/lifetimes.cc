@@ -10,25 +10,9 @@ namespace {
 struct SessionSummary {
   const Operation* last_answered = nullptr;
   const Operation* last_sent = nullptr;
-  bool can_move = false;
+  const Operation* connection = nullptr;
   Time forced_close_time = kNever;  // When an administrator first asked to end it.
 };
-
-// After a reset, or 2 s without an answer, a native client tries to resume, and can find that its
-// own logoff has ended the session.
-bool MayHaveCausedResume(const Operation& logoff, const FaultSchedule& faults) {
-  const auto may_have_reset = [&](const Fault& fault) {
-    return fault.resets_connections && fault.AffectsInterval(logoff.send_time, logoff.receive_time);
-  };
-  return logoff.protocol == Protocol::kNative && logoff.status == Status::kSessionLost &&
-         (logoff.receive_time - logoff.send_time >= 2s ||
-          std::ranges::any_of(faults, may_have_reset));
-}
-
-// A moving session can end with a node that its client has not reached yet.
-bool MayFailSessionNode(const Fault& fault, NodeId node, bool can_move) {
-  return can_move ? !fault.nodes.empty() : fault.nodes.contains(node);
-}
 
 void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
   bounds.earliest = std::min(bounds.earliest, limit.earliest);
@@ -47,19 +31,23 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   EndBounds end;
   for (const Fault& fault : faults) {
     const bool is_client_failure = fault.clients.contains(process_name);
-    if (!is_client_failure && !MayFailSessionNode(fault, answered.node, session.can_move)) continue;
+    if (!is_client_failure &&
+        !MayFailSessionNode(faults, fault, *session.connection, answered.node)) {
+      continue;
+    }
     if (!fault.AffectsInterval(answered.send_time, loss_time)) continue;
     end.earliest = std::min(end.earliest, std::max(fault.start_time, answered.send_time));
-    end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time));
+    end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time, process_name));
     if (is_client_failure) break;
   }
-  if (last.kind == OperationKind::kLogOff &&
-      (end.earliest != kNever || MayHaveCausedResume(last, faults))) {
-    LimitBounds(end, {last.send_time, GetDeadline(faults, last.send_time)});
+  if (last.kind == OperationKind::kLogOff && end.earliest != kNever) {
+    LimitBounds(end, {last.send_time, GetDeadline(faults, last.send_time, process_name)});
   }
   // The session may have survived the faults until its forced close.
   if (was_force_closed) {
-    const Time deadline = GetDeadline(faults, session.forced_close_time);
+    // A forced close without an answer may have had no effect.
+    const Time close_time = std::max(session.forced_close_time, answered.send_time);
+    const Time deadline = GetDeadline(faults, close_time, process_name);
     return {end.earliest, end.latest == kNever ? deadline : std::max(end.latest, deadline)};
   }
   if (end.earliest != kNever) return end;
@@ -89,7 +77,7 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
   for (const Operation& operation : operations) {
     SessionSummary& session = sessions[operation.connect_index];
     session.last_sent = &operation;
-    session.can_move |= operation.can_move;
+    session.connection = &operations[operation.connect_index];
     if (ProvesSessionExists(operation)) session.last_answered = &operation;
     if (MayHaveForcedClose(operation, history, faults)) {
       LimitBounds(
@@ -130,15 +118,30 @@ bool ProvesSessionExists(const Operation& operation) {
           (operation.HasStorageError() && operation.kind != OperationKind::kConnect));
 }
 
+bool MayFailSessionNode(const FaultSchedule& faults, const Fault& fault,
+                        const Operation& connection, NodeId node) {
+  if (!connection.can_move) return fault.nodes.contains(node);
+  // SMB does not tell a client which node has a public address.
+  if (connection.protocol == Protocol::kSmb) return !fault.nodes.empty();
+  // Failback moves a session to a node that has returned, possibly before its client notices.
+  const auto has_returned = [&](NodeId destination) {
+    return std::ranges::any_of(faults, [&](const Fault& earlier) {
+      return &earlier != &fault && earlier.start_time <= fault.end_time &&
+             earlier.nodes.contains(destination);
+    });
+  };
+  return fault.nodes.contains(node) || std::ranges::any_of(fault.nodes, has_returned);
+}
+
 bool MayHaveForcedClose(const Operation& operation, const History& history,
                         const FaultSchedule& faults) {
   if (operation.kind != OperationKind::kForceClose) return false;
   if (!operation.IsRefused()) return operation.MayHaveEffect();
   // If the target's node dies before it confirms the close, no remaining node has the target.
   const Operation& target = history.operations[operation.target_index];
-  const bool can_move = history.operations[target.connect_index].can_move;
   return std::ranges::any_of(faults, [&](const Fault& fault) {
-    return MayFailSessionNode(fault, target.node, can_move) &&
+    return MayFailSessionNode(faults, fault, history.operations[target.connect_index],
+                              target.node) &&
            fault.AffectsInterval(operation.send_time, operation.receive_time);
   });
 }

@@ -26,6 +26,11 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
 // may repeat a commit in a new session, so its answer does not.
 bool ProvesSessionExists(const Operation& operation);
 
+// Whether `fault`, an element of `faults`, may fail the node of the session that `connection` began
+// and that `node` has last answered.
+bool MayFailSessionNode(const FaultSchedule& faults, const Fault& fault,
+                        const Operation& connection, NodeId node);
+
 // Whether `operation` is a kForceClose that may have ended its target.
 bool MayHaveForcedClose(const Operation& operation, const History& history,
                         const FaultSchedule& faults);

@@ -109,8 +109,12 @@ class LockChecker {
                operation.status != Status::kDeletePending) {
       CheckRefusal(index);
     }
-    if (operation.queue_time != kNever && IsAnswerLate(context_, index)) CheckLongWait(index);
-    if (operation.queue_time != kNever && context_.checks_isolation) CheckReleaseTime(index);
+    if (operation.queue_time == kNever) return;
+    if (IsAnswerLate(context_, index) && !HasPromptEnd(index)) {
+      report_.AddViolation("late_grant", operation);
+    } else {
+      CheckReleaseTime(index);
+    }
   }
 
   // Two grants overlap if neither can have ended before the other was acknowledged.
@@ -193,7 +197,7 @@ class LockChecker {
   void CheckReleaseTime(OperationIndex index) {
     const Operation& lock = operations_[index];
     const Time end = std::min(lock.receive_time, context_.end_bounds[index].earliest);
-    if (end <= GetDeadline(context_.faults, lock.send_time) || !IsSessionSpared(context_, index) ||
+    if (!IsSparedRequestLate(context_, index, end) ||
         possible_grants_.FindConflict(index, end, end - kMaxGrantDelay) != nullptr) {
       return;
     }
@@ -209,12 +213,10 @@ class LockChecker {
   }
 
   // A wait may have any length, provided that it ends promptly after a conflicting grant.
-  void CheckLongWait(OperationIndex index) {
+  bool HasPromptEnd(OperationIndex index) const {
     const Operation& lock = operations_[index];
     const Time end = std::min(lock.receive_time, context_.end_bounds[index].earliest);
-    if (possible_grants_.FindConflict(index, lock.queue_time, end - kMaxGrantDelay) == nullptr) {
-      report_.AddViolation("late_grant", lock);
-    }
+    return possible_grants_.FindConflict(index, lock.queue_time, end - kMaxGrantDelay) != nullptr;
   }
 
   const CheckContext& context_;

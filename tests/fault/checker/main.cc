@@ -38,8 +38,7 @@ int RejectInput(std::string_view message) {
 }
 
 int CheckFiles(const std::filesystem::path& fault_path,
-               std::span<const std::filesystem::path> history_paths, bool should_print,
-               bool checks_isolation) {
+               std::span<const std::filesystem::path> history_paths, bool should_print) {
   const auto faults = ReadFaultSchedule(fault_path);
   if (!faults) return RejectInput(faults.error());
   const auto history = ReadHistory(history_paths);
@@ -50,7 +49,7 @@ int CheckFiles(const std::filesystem::path& fault_path,
       fmt::print("{} {}\n", FormatTime(operation.send_time), DescribeOperation(operation));
     }
   }
-  const Report report = CheckHistory(*history, *faults, checks_isolation);
+  const Report report = CheckHistory(*history, *faults);
   fmt::print("{}\n", serialize(ConvertToJson(report, history->operations.size())));
   return report.violations.empty() ? EXIT_SUCCESS : kExitViolation;
 }
@@ -68,8 +67,6 @@ int main(int argc, char** argv) {
       ->check(CLI::ExistingFile);
   bool should_print = false;
   app.add_flag("--print", should_print, "Print each operation, for grep and sort -n");
-  bool checks_isolation = false;
-  app.add_flag("--isolation", checks_isolation, "Also check that a failed node delays no others");
   CLI11_PARSE(app, argc, argv);
-  return godwit::fault::CheckFiles(fault_path, history_paths, should_print, checks_isolation);
+  return godwit::fault::CheckFiles(fault_path, history_paths, should_print);
 }

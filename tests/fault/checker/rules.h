@@ -13,7 +13,6 @@ struct CheckContext {
   const FaultSchedule& faults;
   const std::vector<EndBounds>& end_bounds;
   Report& report;
-  bool checks_isolation;
 };
 
 // Each request gets a documented status, by its deadline unless it is a queued lock.
@@ -26,8 +25,9 @@ bool IsAnswerLate(const CheckContext& context, OperationIndex index);
 // Another node's failure delays no unrelated request, and extends no deadline.
 void CheckIsolation(const CheckContext& context);
 
-// Whether the request's session stays on one node, and no fault has touched that or its client.
-bool IsSessionSpared(const CheckContext& context, OperationIndex index);
+// Whether the request was pending at `time`, more than kReleaseTimeout after its transmission,
+// although no fault has touched its client, its session's node or its file.
+bool IsSparedRequestLate(const CheckContext& context, OperationIndex index, Time time);
 
 // A handle or session ends with its forced close, and a handle is not closed without one.
 void CheckForcedCloses(const CheckContext& context);

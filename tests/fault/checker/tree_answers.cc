@@ -14,6 +14,10 @@ bool MayEqual(const std::optional<Field>& field, const Field& value) {
   return !field || field == value;
 }
 
+bool MayHaveTime(const FileState& file, std::uint16_t time) {
+  return MayEqual(file.time, time) || (file.may_have_storage_time && time == kStorageTime);
+}
+
 // Returns the entries that a request can have reached by starting at `entries`, which a rename
 // can move at any moment.
 std::vector<std::pair<const TreeState*, EntryIndex>> FollowRenames(
@@ -57,7 +61,7 @@ const char* CheckEntry(EntryIndex entry, const EntryInfo& info, bool has_letter_
   bool has_time = false;
   for (const auto& [state, location] : FollowRenames(entries, states)) {
     has_size |= MayEqual((*state)[location].file.size, info.size);
-    has_time |= MayEqual((*state)[location].file.time, info.time);
+    has_time |= MayHaveTime((*state)[location].file, info.time);
   }
   if (!has_size) return "stale_size";
   return has_time ? nullptr : "stale_time";
@@ -72,7 +76,7 @@ const char* CheckHandleResult(const Operation& operation, const FileState& file)
   }
   if (operation.kind != kOpen) return nullptr;
   if (!MayEqual(file.size, operation.infos[0].size)) return "stale_size";
-  return MayEqual(file.time, operation.infos[0].time) ? nullptr : "stale_time";
+  return MayHaveTime(file, operation.infos[0].time) ? nullptr : "stale_time";
 }
 
 const char* CheckStatOrListing(const Operation& operation, std::span<const TreeState> states) {

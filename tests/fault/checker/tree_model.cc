@@ -43,10 +43,26 @@ FileState WriteSlot(FileState file, const Operation& write) {
   return file;
 }
 
-void UpdateFile(const TreeChange& change, const FileState& file, TreeState& tree) {
+template <typename Field>
+void MergeField(std::optional<Field>& field, const std::optional<Field>& other) {
+  if (field != other) field.reset();
+}
+
+void MergeFile(FileState& file, const FileState& other) {
+  MergeField(file.size, other.size);
+  MergeField(file.time, other.time);
+  file.may_have_storage_time |= other.may_have_storage_time;
+  for (std::size_t slot = 0; slot < kTreeSlotCount; ++slot) {
+    MergeField(file.slots[slot], other.slots[slot]);
+  }
+}
+
+// A change that was not saved can be lost, but it cannot alter the fields that it leaves equal.
+void UpdateFile(const TreeChange& change, FileState file, TreeState& tree) {
+  if (!change.is_saved) MergeFile(file, tree[change.operation.tree.entry].file);
   const OperationIndex identity = tree[change.operation.tree.entry].identity;
   for (EntryState& link : tree) {
-    if (link.identity == identity) link.file = change.is_saved ? file : FileState{};
+    if (link.identity == identity) link.file = file;
   }
 }
 
@@ -100,19 +116,10 @@ Status DeleteEntry(const TreeChange& change, TreeState& tree) {
   return kSuccess;
 }
 
-template <typename Field>
-void MergeField(std::optional<Field>& field, const std::optional<Field>& other) {
-  if (field != other) field.reset();
-}
-
 void MergeEntry(EntryState& entry, const EntryState& other) {
   entry.removal_deadline = std::max(entry.removal_deadline, other.removal_deadline);
   MergeField(entry.is_uppercase, other.is_uppercase);
-  MergeField(entry.file.size, other.file.size);
-  MergeField(entry.file.time, other.file.time);
-  for (std::size_t slot = 0; slot < kTreeSlotCount; ++slot) {
-    MergeField(entry.file.slots[slot], other.file.slots[slot]);
-  }
+  MergeFile(entry.file, other.file);
 }
 
 // For each name: the first name of its file or -1, and whether it is deleted.
@@ -170,6 +177,7 @@ Status ApplyChange(const TreeChange& change, TreeState& tree) {
       return kSuccess;
     case OperationKind::kSetTime:
       file.time = operation.tree.time;
+      file.may_have_storage_time = false;
       UpdateFile(change, file, tree);
       return kSuccess;
     default:

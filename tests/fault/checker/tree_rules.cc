@@ -32,7 +32,7 @@ bool IsHandleConflict(Status status) {
 // A rename's or link's own handle keeps its target open if that is another link of the same file.
 bool IsTargetOwnFile(const Operation& operation, const TreeState& state) {
   const TreeArguments& names = operation.tree;
-  return (operation.kind == kRename || operation.kind == kLink) && names.new_entry != names.entry &&
+  return names.new_entry != names.entry &&
          state[names.new_entry].identity == state[names.entry].identity;
 }
 
@@ -101,8 +101,11 @@ class TreeChecker {
     }
     for (const auto& [index, handle] : handles_) {
       all_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
+      if (operations_[index].kind == kOpen)
+        changing_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
     }
     all_handles_.BuildIndex();
+    changing_handles_.BuildIndex();
   }
 
   // Returns false at the first answer that no state explains, because later states are undefined.
@@ -159,7 +162,7 @@ class TreeChecker {
     return step == 0 ? nullptr : &operations_[steps_[step].index];
   }
 
-  // Forgets the times that a fault between `step` and the end of `operation` can have reset.
+  // Marks the times that a fault between `step` and the end of `operation` can have reset.
   void ApplyTimeResets(std::size_t step, const Operation& operation,
                        std::vector<TreeState>& states) const {
     const Operation* change = GetLastChange(step);
@@ -167,7 +170,8 @@ class TreeChecker {
       return;
     for (TreeState& state : states) {
       for (EntryState& entry : state) {
-        if (entry.file.time != kStorageTime) entry.file.time.reset();
+        if (entry.file.time && entry.file.time != kStorageTime)
+          entry.file.may_have_storage_time = true;
       }
     }
   }
@@ -182,10 +186,24 @@ class TreeChecker {
     return change;
   }
 
-  bool MayHaveOtherHandle(OperationIndex index) const {
+  // Whether another handle can have caused the refusal of the change `index` in `state`.
+  bool MayConflictWithHandle(OperationIndex index, const TreeState& state) const {
     const Operation& operation = operations_[index];
-    const OperationIndex own = operation.kind == kOpen ? index : operation.open_index;
-    return all_handles_.FindGreater(operation.receive_time, operation.send_time, own).has_value();
+    const TreeArguments& names = operation.tree;
+    const auto has_other_handle = [&](const PrefixMaximum<Time>& handles) {
+      const OperationIndex own = operation.kind == kOpen ? index : operation.open_index;
+      return handles.FindGreater(operation.receive_time, operation.send_time, own).has_value();
+    };
+    if (operation.status == Status::kSharingViolation) {
+      return operation.kind == kOpen && state[names.entry].IsPresent() &&
+             has_other_handle(changing_handles_);
+    }
+    if (operation.kind != kRename && operation.kind != kLink) return false;
+    if (IsDirectoryEntry(names.entry)) return has_other_handle(all_handles_);
+    if (!names.can_replace || !state[names.new_entry].IsPresent()) return false;
+    // Only a rename can replace an open file, and only if its handles share deletion.
+    return IsTargetOwnFile(operation, state) ||
+           has_other_handle(operation.kind == kLink ? all_handles_ : changing_handles_);
   }
 
   // Reports a violation and returns no state if none explains the answer.
@@ -200,8 +218,7 @@ class TreeChecker {
     const char* rule = is_conflict ? "refusal_without_cause" : "stale_name";
     std::set<TreeState> next_states;
     for (TreeState& state : states) {
-      if (!HasKnownOutcome(operation) ||
-          (is_conflict && (MayHaveOtherHandle(index) || IsTargetOwnFile(operation, state)))) {
+      if (!HasKnownOutcome(operation) || (is_conflict && MayConflictWithHandle(index, state))) {
         next_states.insert(state);
       }
       const Status expected = ApplyChange(change, state);
@@ -227,6 +244,7 @@ class TreeChecker {
   Report& report_;
   std::map<OperationIndex, Handle> handles_;  // By the operation that opened it.
   PrefixMaximum<Time> all_handles_;
+  PrefixMaximum<Time> changing_handles_;  // Without those of observations, which share all access.
   std::vector<Step> steps_{{.states = {CreateEmptyTree()}}};
   std::map<OperationIndex, std::size_t> step_counts_;  // After each change.
   PrefixMaximum<std::size_t> completed_steps_;

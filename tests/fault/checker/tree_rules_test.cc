@@ -101,6 +101,8 @@ TEST_F(TreeRulesTest, TimeIsLostOnlyByAFaultThatResetsTimes) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
   may_reset_times = true;
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  AddStat(kFirst, {.time = 6});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
 }
 
 TEST_F(TreeRulesTest, TruncationErasesData) {
@@ -154,6 +156,17 @@ TEST_F(TreeRulesTest, WriteMayBeLostOnlyIfItsCloseFails) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   close.status = Status::kSuccess;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_size"));
+}
+
+TEST_F(TreeRulesTest, FailedCloseExcusesNoLossOfSavedData) {
+  AddChange({.kind = kWrite, .value = {1, 1}, .tree = {.entry = kFirst}});
+  AddOpen(kFirst).infos[0].size = 8;
+  AddRequest({.kind = kWrite, .slot = 1, .value = {1, 2}, .tree = {.entry = kFirst}});
+  AddRequest({.kind = kClose}, Status::kDiskFull);
+  Operation& read = AddChange({.kind = kRead, .value = {1, 1}, .tree = {.entry = kFirst}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  read.value = {};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_data"));
 }
 
 TEST_F(TreeRulesTest, FailedWriteExcusesNoLossOfAnotherOne) {
@@ -216,6 +229,19 @@ TEST_F(TreeRulesTest, SharingViolationNeedsAnotherHandle) {
   AddOpen(kFirst, Status::kSharingViolation);
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   close.status = Status::kSuccess;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+}
+
+TEST_F(TreeRulesTest, HandleOfAnObservationRefusesNoOpenAndNoRenameOfAFile) {
+  Operation& rename = AddChange({.kind = kRename, .tree = {.entry = kFirst, .new_entry = kSecond}});
+  Operation& open = AddOpen(kSecond);
+  Operation& listing = AddRequest({.kind = kList, .protocol = Protocol::kSmb});
+  listing.send_time = Time::min();
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  open.status = Status::kSharingViolation;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  rename.status = Status::kAccessDenied;
+  open.status = Status::kSuccess;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
 }
 

@@ -117,7 +117,8 @@ struct Operation {
   bool CanSetTime() const { return object.type == ObjectType::kTree && !NamesDirectory(); }
   bool CanReplace() const { return kind == OperationKind::kReplace || tree.can_replace; }
   bool HasStorageError() const {
-    return status == Status::kUnexpectedIoError || status == Status::kDiskFull;
+    return status == Status::kUnexpectedIoError || status == Status::kDiskFull ||
+           status == Status::kBadNetworkName;
   }
   bool IsCancelled() const { return status == Status::kCancelled; }
   std::uint64_t GetSlotMask() const { return ((std::uint64_t{1} << slot_count) - 1) << slot; }

@@ -12,7 +12,14 @@ import time
 from pathlib import Path
 
 from .injector import create_control
-from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command, start_process, wait_until
+from .programs import (
+    PROGRAM_DIRECTORY,
+    ScenarioFailure,
+    read_boot_clock,
+    run_command,
+    start_process,
+    wait_until,
+)
 
 GODWIT = PROGRAM_DIRECTORY / "godwit"
 SMB_PORT = 4456  # The recorder's default: the native port plus 1.
@@ -27,14 +34,14 @@ class Node:
         self.directory = directory
         self.state_directory = directory / "state"
         self.control = create_control(directory / "control")
-        self.crash_codes = []
+        self.exits = []  # (CLOCK_BOOTTIME in ns, code), except those with code 0 after SIGTERM.
         self._command = [*command, "--config", directory / "godwitd.toml"]
         self._storage = storage
         self._environment = os.environ | {
             "GODWIT_FAULT_CONTROL": str(directory / "control"),
             "GODWIT_DEFECT": defect or "",
         }
-        self._process = None
+        self._process = self._terminated_process = None
         self._restart_lock = threading.Lock()
         self._is_stopped = False
         self._supervisor = threading.Thread(target=self._supervise_process, daemon=True)
@@ -60,6 +67,8 @@ class Node:
         return self._process.pid if self._process and self._process.returncode is None else None
 
     def send_signal(self, signal_number):
+        if signal_number == signal.SIGTERM:
+            self._terminated_process = self._process
         self._process.send_signal(signal_number)
 
     def pause_process(self):
@@ -91,8 +100,10 @@ class Node:
                     self._process = start_process(*self._command, stderr=log, env=self._environment)
                     (self.directory / "pid.new").write_text(str(self._process.pid))
                     (self.directory / "pid.new").rename(self.directory / "pid")
-                if self._process.wait() not in self._storage.expected_exit_codes:
-                    self.crash_codes.append(self._process.returncode)
+                code = self._process.wait()
+                if code != 0 or self._process is not self._terminated_process:
+                    self.exits.append((read_boot_clock(), code))
+                if code not in self._storage.expected_exit_codes:
                     time.sleep(0.5)
 
 

@@ -6,7 +6,7 @@ import random
 import signal
 import time
 
-from .programs import wait_until
+from .programs import read_boot_clock, wait_until
 
 # Enough for the clients that failed over to return to their home nodes.
 SETTLE_TIME = 2.0
@@ -14,9 +14,8 @@ SETTLE_TIME = 2.0
 # The states of a node whose last incarnation was declared dead.
 DEAD_STATES = ("down", "joining")
 
-
-def read_boot_clock():
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+# An eviction can follow a fault's end by one lease, and a fenced daemon's exit can block for 2 s.
+MAX_EXIT_DELAY_NS = 6 * 10**9
 
 
 class Experiment:
@@ -26,6 +25,7 @@ class Experiment:
         self.load = load
         self.network = network
         self.random = random.Random(seed)
+        self._faults = []
         self._fault_path = fault_path
         fault_path.touch()
 
@@ -44,8 +44,26 @@ class Experiment:
             yield
         finally:
             fault["nodes"] = [node.id for node in nodes]
+            fault["end_ns"] = read_boot_clock()
+            self._faults.append(fault)
             with self._fault_path.open("a") as file:
-                print(json.dumps(fault | {"end_ns": read_boot_clock()}), file=file)
+                print(json.dumps(fault), file=file)
+
+    def describe_unexpected_exits(self):
+        """A daemon may exit only in a fault of its node, with a code that the storage explains."""
+        def is_expected(node, time_ns, code):
+            return code in self.cluster.storage.expected_exit_codes and any(
+                node.id in fault["nodes"]
+                and fault["start_ns"] <= time_ns <= fault["end_ns"] + MAX_EXIT_DELAY_NS
+                for fault in self._faults
+            )
+
+        return [
+            f"node {node.id} exited with code={code} at time_ns={time_ns}"
+            for node in self.nodes
+            for time_ns, code in node.exits
+            if not is_expected(node, time_ns, code)
+        ]
 
     @contextlib.contextmanager
     def fail_nodes(self, name, nodes):

@@ -49,7 +49,7 @@ class Load:
             self.start_client(index)
         self.wait_until_ready()
 
-    def start_client(self, index, command_prefix=(), options=()):
+    def start_client(self, index, command_prefix=(), options=(), share="data"):
         name = f"client-{next(self._serial_numbers)}"
         smb_count = self.size.smb_session_count
         arguments = ["--clients", self.size.session_count + smb_count, "--smb-clients", smb_count]
@@ -61,7 +61,7 @@ class Load:
         if self.size.is_replacing:
             arguments.append("--replacing")
         with self._log_path.open("a") as log:
-            command = [*command_prefix, *self._command, "run", *arguments]
+            command = [*command_prefix, *self._command, "--share", share, "run", *arguments]
             client = Client(name, index, start_process(*command, stdout=log, stderr=log))
         self.clients.append(client)
         return client
@@ -73,14 +73,22 @@ class Load:
             timeout=STOP_TIMEOUT,
         )
 
-    def stop(self, timeout=STOP_TIMEOUT):
-        """Kills the clients that have not logged off after `timeout`; the checker reports them."""
+    def request_stop(self):
         for client in self.clients:
             client.process.terminate()
+
+    def wait_for_exits(self, timeout=STOP_TIMEOUT):
+        """Returns whether all clients have logged off and exited within `timeout`."""
         deadline = time.monotonic() + timeout + 2 * self.size.think_time_ms / 1000
         for client in self.clients:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 client.process.wait(max(deadline - time.monotonic(), 0))
+        return all(client.process.returncode is not None for client in self.clients)
+
+    def stop(self, timeout):
+        """Kills the clients that have not logged off after `timeout`; the checker reports them."""
+        self.wait_for_exits(timeout)
+        for client in self.clients:
             client.process.kill()
             client.process.wait()
 

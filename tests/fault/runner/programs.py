@@ -13,6 +13,10 @@ class ScenarioFailure(Exception):
     pass
 
 
+def read_boot_clock():
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+
+
 def run_command(*command, check=True, timeout=600, **options):
     command = [str(argument) for argument in command]
     try:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .experiment import Experiment
-from .load import Load, LoadSize
+from .load import STOP_TIMEOUT, Load, LoadSize
 from .network import LoopbackNetwork, NamespaceNetwork
 from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command
 from .storage import LocalStorage
@@ -19,8 +19,8 @@ FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
 UNMET_PREFIX = "unmet: "
 SKIP_PREFIX = "the storage stopped answering: "
 
-# What a storage that stops answering causes. The clients that cannot log off are killed.
-LIVENESS_RULES = {"late_answer", "late_grant", "session_lost_without_fault"}
+# What a storage that stops answering causes.
+LIVENESS_RULES = {"late_answer", "late_grant", "late_release"}
 
 # A history without these answers would satisfy the rules vacuously.
 FILE_ANSWERS = (
@@ -48,7 +48,6 @@ class Scenario:
     settings: tuple[str, ...] = ()
     prepare_cluster: Callable[[Cluster], None] = lambda cluster: None
     required_answers: tuple[str, ...] = ()  # Of each protocol, besides FILE_ANSWERS.
-    checks_isolation: bool = False
     unmet_rule: str | None = None  # A rule that the server is known to violate here.
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
@@ -77,6 +76,16 @@ def get_fencing_settings(scenario, directory):
     return [*settings, "cluster.fencing=command", f"cluster.fence_agent={agent}"]
 
 
+def resolve_deadlock(experiment):
+    """Restarts a storage that has deadlocked, and returns its evidence of that, or None."""
+    deadlock = experiment.cluster.storage.find_deadlock()
+    if deadlock:
+        with experiment.record_fault("deadlock", extends_deadlines=True, resets_times=True):
+            experiment.cluster.storage.restart_servers()
+            experiment.cluster.wait_until_all_active()
+    return deadlock
+
+
 def record_history(scenario, directory, seed, settings):
     """Returns the problems that need no checker, and any deadlock of the storage."""
     if scenario.needs_root:
@@ -88,10 +97,11 @@ def record_history(scenario, directory, seed, settings):
     cluster = Cluster(directory, network, storage, scenario.node_count, settings, scenario.defect)
     load = Load(directory, cluster.configuration_path, scenario.load_size, seed)
     experiment = Experiment(cluster, load, network, directory / "faults.jsonl", seed)
-    problems = []
+    problems, deadlock = [], None
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.stop)
         stack.callback(load.stop, timeout=0)
+        stack.callback(load.request_stop)
         try:
             storage.start()
             scenario.prepare_cluster(cluster)
@@ -100,27 +110,24 @@ def record_history(scenario, directory, seed, settings):
             time.sleep(1)
             scenario.inject_faults(experiment)
             cluster.wait_until_all_active()
-            load.stop()
-            if not (deadlock := storage.find_deadlock()):
-                load.read_back_values()
         except ScenarioFailure as failure:
-            if not (deadlock := storage.find_deadlock()):
-                problems.append(str(failure))
-    problems += [
-        f"node {node.id} exited with codes {node.crash_codes}"
-        for node in cluster.nodes
-        if node.crash_codes
-    ]
-    return problems, deadlock
+            if not (deadlock := resolve_deadlock(experiment)):
+                return [str(failure), *experiment.describe_unexpected_exits()], None
+        try:
+            load.request_stop()
+            if not load.wait_for_exits() and not deadlock:
+                deadlock = resolve_deadlock(experiment)
+            load.stop(timeout=STOP_TIMEOUT if deadlock else 0)
+            load.read_back_values()
+        except ScenarioFailure as failure:
+            problems.append(str(failure))
+        return problems + experiment.describe_unexpected_exits(), deadlock
 
 
 def check_history(scenario, directory):
     checker = PROGRAM_DIRECTORY / "godwit-check-history"
     histories = sorted(directory.glob("*.history"))
-    options = ["--faults", directory / "faults.jsonl"]
-    if scenario.checks_isolation:
-        options.append("--isolation")
-    result = run_command(checker, *options, *histories, check=False)
+    result = run_command(checker, "--faults", directory / "faults.jsonl", *histories, check=False)
     if not result.stdout:
         raise ScenarioFailure(f"the checker exited with code {result.returncode}: {result.stderr}")
     (directory / "report.json").write_text(result.stdout)
@@ -149,7 +156,7 @@ def run_scenario(scenario, directory, seed, settings):
     if scenario.defect:
         summary = " ".join(f"{rule}={entry['count']}" for rule, entry in violations.items())
         if scenario.expected_rule in violations:
-            return f"detected: {summary}", []
+            return f"detected: {summary}", problems
         return summary, [*problems, f"expected a violation of {scenario.expected_rule}"]
 
     unmet_entry = violations.pop(scenario.unmet_rule, None)

@@ -47,6 +47,10 @@ class LocalStorage(contextlib.ExitStack):
         """Returns the storage's own evidence that it has stopped answering, or None."""
         return None
 
+    def restart_servers(self):
+        """Ends the deadlock that `find_deadlock` has reported."""
+        raise NotImplementedError
+
     @staticmethod
     def _create_directories(root):
         for name in ("cluster", "data"):
@@ -96,6 +100,38 @@ class FaultyStorage(MountedStorage):
         ]
 
 
+class DetachableStorage(FaultyStorage):
+    """Only the share is on FUSE, and a host can lose that mount."""
+
+    def start(self):
+        super().start()
+        self._create_directories(self.directory)
+
+    def get_command_prefix(self, host):
+        script = '[ -e "$3" ] || mount --bind "$1" "$2" && shift 3 && exec "$@"'
+        paths = [*self._get_bind_paths(host), self._get_marker_path(host)]
+        return ["unshare", "--mount", "sh", "-c", script, "sh", *paths]
+
+    def unmount_share(self, node):
+        """The node's later daemons lack the mount too."""
+        self._get_marker_path(node.id).touch()
+        self._run_on_host(node, "umount", "--lazy", self.directory / "data")
+
+    def mount_share(self, node):
+        self._get_marker_path(node.id).unlink()
+        self._run_on_host(node, "mount", "--bind", *self._get_bind_paths(node.id))
+
+    def _get_bind_paths(self, host):
+        return self.get_mount_point(host) / "data", self.directory / "data"
+
+    def _get_marker_path(self, host):
+        return self._scenario_directory / f"unmounted-{host}"
+
+    @staticmethod
+    def _run_on_host(node, *command):
+        run_command("nsenter", "--mount", "--target", node.get_pid(), *command)
+
+
 class CephFs(MountedStorage):
     """A real CephFS with Ceph's defaults. Each host runs ceph-fuse, and reaches it by its link."""
 
@@ -123,6 +159,9 @@ class CephFs(MountedStorage):
         self._network.restore_connectivity()
         time.sleep(RECONNECTION_TIME)
         return self.ceph.find_deadlock()
+
+    def restart_servers(self):
+        self.ceph.restart_mds()
 
     def kill_client(self, host):
         with contextlib.suppress(ProcessLookupError):

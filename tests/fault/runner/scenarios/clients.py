@@ -25,7 +25,7 @@ def kill_clients(experiment):
 def pause_client(experiment):
     """A client process is paused for 20 s, and must keep its locks and queue positions."""
     client = experiment.random.choice(experiment.load.clients)
-    with experiment.record_fault("client hang", extends_deadlines=True):
+    with experiment.record_fault("client hang", delayed_clients=[client.name]):
         client.process.send_signal(signal.SIGSTOP)
         time.sleep(20)
         client.process.send_signal(signal.SIGCONT)
@@ -52,7 +52,7 @@ def pause_client_during_reads(experiment):
         time.sleep(0.5)
         return has_zero_window()
 
-    with experiment.record_fault("client hang", extends_deadlines=True):
+    with experiment.record_fault("client hang", delayed_clients=[client.name]):
         wait_until(pause_during_copy, "a zero window")
         time.sleep(TCP_USER_TIMEOUT + 15)  # And the time for which a session can be resumed.
         client.process.send_signal(signal.SIGCONT)
@@ -68,7 +68,7 @@ def disconnect_client(experiment):
     client = load.start_client(0, experiment.network.get_command_prefix(host))
     load.wait_until_ready()
     time.sleep(1)
-    with experiment.record_fault("client vanish", clients=[client], extends_deadlines=True):
+    with experiment.record_fault("client vanish", clients=[client], delayed_clients=[client.name]):
         experiment.network.disconnect_host(host)
         client.process.kill()
         load.start_client(0)

@@ -1,4 +1,4 @@
-"""A failed node affects only its own locks. The checker applies its rules of --isolation."""
+"""A failed node affects only its own locks."""
 
 import functools
 import signal
@@ -9,7 +9,7 @@ from .fencing import NO_KILL_TIMER
 
 # A bound of 0.5 s needs processors that no other scenario uses.
 register_isolation_scenario = functools.partial(
-    register_scenario, node_count=5, checks_isolation=True, needs_whole_host=True
+    register_scenario, node_count=5, needs_whole_host=True
 )
 
 

@@ -4,6 +4,7 @@ import contextlib
 import signal
 import time
 
+from ..programs import wait_until
 from ..scenario import register_scenario
 
 
@@ -39,6 +40,20 @@ def kill_all_nodes(experiment):
                 stack.enter_context(node.suspend_restarts())
                 node.send_signal(signal.SIGKILL)
             time.sleep(0.5)
+        experiment.wait_until_settled()
+
+
+@register_scenario("restart-all")
+def terminate_all_nodes(experiment):
+    """All nodes get SIGINT, and then SIGTERM, at once and restart."""
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        pids = {node.get_pid() for node in experiment.nodes}
+        with experiment.record_fault(signal_number.name, experiment.nodes):
+            for node in experiment.nodes:
+                node.send_signal(signal_number)
+            wait_until(
+                lambda: pids.isdisjoint(node.get_pid() for node in experiment.nodes), "the exits"
+            )
         experiment.wait_until_settled()
 
 

@@ -11,6 +11,7 @@ from ..scenario import register_scenario
 from .clients import kill_clients
 from .delegation import REPETITIVE_LOAD, delay_recoveries, kill_each_role
 from .network import disconnect_two_nodes, isolate_node
+from .processes import kill_all_nodes, terminate_all_nodes
 from .recovery import fail_at_event
 from .scale import inject_overlapping_faults, saturate_cluster
 
@@ -64,7 +65,7 @@ def drain_nodes_repeatedly(experiment):
 )
 def reset_connections(experiment):
     """For 20 s, connections of clients and between nodes are reset; no session may be lost."""
-    with experiment.record_fault("resets", resets_connections=True):
+    with experiment.record_fault("resets"):
         for node in experiment.nodes:
             experiment.network.reset_connections(node.id, packet_count=1000)
         time.sleep(20)
@@ -84,9 +85,11 @@ register_variant(
     "contention", saturate_cluster, load_size=dataclasses.replace(REPLACING_LOAD, think_time_ms=0)
 )
 register_variant("delegation-kill", kill_each_role, load_size=DELEGATING_LOAD)
+register_variant("kill-all", kill_all_nodes, is_quick=True)
 register_variant("partition", isolate_node, needs_root=True, fencing="succeed")
 register_variant("partition-partial", disconnect_two_nodes, needs_root=True, fencing="succeed")
 register_variant("random", inject_overlapping_faults, node_count=6)
+register_variant("restart-all", terminate_all_nodes)
 register_variant("slow-recoveries", delay_recoveries, node_count=5, load_size=DELEGATING_LOAD)
 
 

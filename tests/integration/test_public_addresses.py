@@ -199,9 +199,10 @@ def test_failing_agent_keeps_locks_but_not_addresses_until_death_is_confirmed(
         try:
             wait_until(lambda: find_holder(cluster, home=2) in (0, 1))
             assert cluster.get_node_status(2)["state"] == "fencing"
-            assert not blocked_open.done() or blocked_open.exception()
+            if blocked_open.done():
+                assert isinstance(blocked_open.exception(), godwit.SharingViolation)
         finally:
             cluster.run_cli("node", "confirm-dead", 2)
-        if not blocked_open.exception():
+        if not isinstance(blocked_open.exception(), godwit.SharingViolation):
             blocked_open.result().close()
     open_exclusively(connect(cluster, 0)).write(0, b"released")

@@ -598,8 +598,7 @@ def check_names(target, operations, open_entries, report):
             if entry := find_covering_entry(*lookup, operation):
                 report.add_violation("open_file_deleted", entry, operation)
     # After a delete-on-close handle is closed, the name cannot be opened until it is created again.
-    # If the nodes of the remaining handles die, the file remains, which docs/file-semantics.md
-    # allows.
+    # An unanswered open can have created it.
     deletions = sorted(
         (
             each.close
@@ -618,7 +617,7 @@ def check_names(target, operations, open_entries, report):
         + [
             (each.sent, each.operation.session.max_end)
             for each in open_entries
-            if each.is_lost and each.may_hold
+            if each.operation.status is None and each.operation.disposition != "OPEN"
         ]
     )
     explanation_starts = [start for start, _ in explanations]

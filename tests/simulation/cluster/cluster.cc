@@ -225,6 +225,8 @@ void Cluster::ReadViews() {
   const Duration now = simulation_.GetTime();
   for (const cluster_log::ClusterState& state : changes->states) {
     generation_ = state.view.generation;
+    for (const Clone& clone : clones_)
+      has_admitted_clone_ |= state.view.HasMember(clone.GetMember());
     for (Daemon& daemon : daemons_) {
       DaemonHistory& history = daemon.GetHistory();
       const Member member = daemon.GetProcess().GetMember();

@@ -59,7 +59,7 @@ class Cluster {
   // Boots a copy of the host of `original`, and powers it off after `duration`.
   void RunClone(NodeId original, Duration duration);
   bool HasRunningClone() const;
-  bool HasStartedClone() const { return !clones_.empty(); }
+  bool HasAdmittedClone() const { return has_admitted_clone_; }
   // Creates the proof of death of each process that can no longer write, as an administrator does.
   void ConfirmDeaths();
   void DelayRestart(NodeId node, Duration delay);
@@ -111,6 +111,7 @@ class Cluster {
   std::map<std::uint64_t, Duration> hidden_link_times_;  // The latest, by inode number.
   std::deque<Daemon> daemons_;
   std::deque<Clone> clones_;
+  bool has_admitted_clone_ = false;
 };
 
 }  // namespace godwit::simulation

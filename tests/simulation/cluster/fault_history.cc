@@ -55,7 +55,6 @@ void CheckReleaseDeadlines(Cluster& cluster, std::span<const Fault> faults) {
     if (fault.can_block_recovery && OverlapsInterval(fault, start_time, now)) return;
     further_fault_count += fault.start_time > start_time;
   }
-  if (further_fault_count > 1) return;
 
   for (Daemon& failed : cluster.GetDaemons()) {
     const DaemonHistory& history = failed.GetHistory();
@@ -68,9 +67,11 @@ void CheckReleaseDeadlines(Cluster& cluster, std::span<const Fault> faults) {
       continue;
     }
     for (Daemon* survivor : cluster.GetRunningDaemons()) {
-      const bool has_released =
-          history.death_generation &&
-          survivor->GetNode().GetThawedGeneration() >= history.death_generation;
+      // Each further failure postpones the thaw of all buckets, but not the view that releases.
+      const node::Node& node = survivor->GetNode();
+      const Generation generation =
+          further_fault_count > 1 ? node.GetView().generation : node.GetThawedGeneration();
+      const bool has_released = history.death_generation && generation >= history.death_generation;
       if (has_released || survivor->GetHistory().admission_time > start_time ||
           HasFault(faults, survivor->GetId(), start_time, now, [](const Fault&) { return true; })) {
         continue;

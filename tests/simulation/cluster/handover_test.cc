@@ -291,6 +291,20 @@ TEST_F(HandoverTest, RequestWhoseReplyIsInFlightKeepsItsPosition) {
   ExpectGrantsInOrder(true);
 }
 
+TEST_F(HandoverTest, SourceIsNotEvictedWhileTheDestinationsStorageStalls) {
+  Daemon& source = GetDaemon(kSource);
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.prepared"); }));
+  const auto stall = simulation_.StallStorage(kDestination);
+  simulation_.RunFor(10s);
+  simulation_.EndStall(stall);
+  simulation_.RunFor(60s);
+  EXPECT_EQ(source.GetHistory().eviction_time, kNever);
+  // The destination has a lease for 3 s more, so the sessions can have moved and ended with it.
+  ExpectGrantsInOrder(!queue_.front().session.IsLost());
+}
+
 TEST_F(HandoverTest, DrainCompletesWhileAMemberIsSilent) {
   const node::Node& source = GetDaemon(kSource).GetNode();
   DrainSource();

@@ -107,7 +107,10 @@ bool IsEarlierWaiter(const Acquisition& waiter, const Acquisition& request) {
   if (waiter.queued_time < request.request_time) return true;
   // The other nodes cannot learn of an unanswered request while its node is absent, and after its
   // return they execute none until that node is active.
-  if (waiter.node_return_time > waiter.request_time) return false;
+  if (waiter.node_return_time > waiter.request_time &&
+      waiter.session->member != request.session->member) {
+    return false;
+  }
   // Both were stuck behind the same failure, and a recovery queued them.
   const auto has_awaited_recovery = [](const Acquisition& entry) {
     return entry.timeout != Duration::zero() && entry.status != Status::kRetry &&

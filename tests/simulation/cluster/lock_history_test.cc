@@ -109,6 +109,8 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent) 
   waiter.timeout = request.timeout = kNever;
   waiter.answer_generation = request.answer_generation = Generation{1};
   waiter.node_return_time = 9s;
+  ExpectViolation("overtook a waiter");  // Both are on one node.
+  sessions[1].member.id = NodeId{1};
   ExpectValid();
   waiter.node_return_time = 0s;
   ExpectViolation("overtook a waiter");

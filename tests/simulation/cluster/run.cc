@@ -97,7 +97,7 @@ class Run {
              history.stop_time > simulation_.GetTime() - kAdministratorDelay;
     };
     return cluster_.GetScenario().node_options.membership.node_ids.size() == 1 &&
-           (cluster_.GetScenario().has_network_storage || cluster_.HasStartedClone()) &&
+           (cluster_.GetScenario().has_network_storage || cluster_.HasAdmittedClone()) &&
            cluster_.GetFencingMethod() == membership::FencingMethod::kCommand &&
            simulation_.GetTime() > kAdministratorDelay &&
            std::ranges::none_of(cluster_.GetDaemons(), has_recent_member);

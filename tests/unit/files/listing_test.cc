@@ -37,15 +37,22 @@ TEST(ListingTest, ReturnsEachFileOnceWhileItsCaseChanges) {
 // Network storage returns a directory in parts, so a scan can miss both spellings of a name whose
 // case changes during it.
 TEST(ListingTest, ScanThatMissesAChangeOfCaseHidesNoName) {
-  for (const bool is_listing : {false, true}) {
+  for (const std::string_view pattern : {"*", "File", ""}) {  // The last selects a stat.
     FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "simulated"});
     cluster.volume.WriteFile("/share/directory/file", "");
     Client reader = cluster.Connect(0);
     OpenFile file = cluster.Connect(1).Open("directory/file", "d");
     cluster.RunUntilIdle();
     const auto scan_stall = cluster.StallCalls(0, FileOperation::kList);
-    Future listing(
-        reader.service.ListPath(*reader.tree, "directory", {.pattern = is_listing ? "*" : "File"}));
+    const auto look_up_name = [&]() -> Task<Status> {
+      if (pattern.empty())
+        co_return GetStatus(co_await reader.service.StatPath(*reader.tree, "directory/File"));
+      const auto page =
+          co_await reader.service.ListPath(*reader.tree, "directory", {.pattern = pattern});
+      EXPECT_THAT(page.value().entries, ElementsAre(testing::Field(&ListEntry::name, "FILE")));
+      co_return GetStatus(page);
+    };
+    Future lookup(look_up_name());
     cluster.simulation.RunFor(20ms);
     Future rename(file.service.Rename(file.handle, "directory/FILE", /*can_replace=*/false));
     ASSERT_TRUE(cluster.simulation.RunUntil([&] { return rename.IsReady(); }));
@@ -62,8 +69,7 @@ TEST(ListingTest, ScanThatMissesAChangeOfCaseHidesNoName) {
     cluster.RunUntilIdle();
     cluster.volume.SetFaultInjector(nullptr);
     EXPECT_EQ(rename.GetResult(), kSuccess);
-    EXPECT_THAT(listing.GetResult().value().entries,
-                ElementsAre(testing::Field(&ListEntry::name, "FILE")));
+    EXPECT_EQ(lookup.GetResult(), kSuccess);
   }
 }
 

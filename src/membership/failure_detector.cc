@@ -102,6 +102,16 @@ bool FailureDetector::IsAnyPeerSuspended() const {
   });
 }
 
+bool FailureDetector::IsViewDelayedByStorage() const {
+  const bool has_outage = context_.running_clock.GetElapsed() < outage_grace_end_;
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.was_heard && GetSilence(peer) < kSilenceTimeout &&
+           Generation{peer.message.generation()} < context_.GetView().generation &&
+           (has_outage || peer.suspended_since);
+  });
+}
+
 bool FailureDetector::MayHaveFailed(Member member) const {
   const Peer& peer = peers_.at(member);
   if (!context_.IsMember()) return !peer.was_heard || GetSilence(peer) > kSilenceTimeout / 2;

@@ -38,6 +38,9 @@ class FailureDetector {
   bool MayPeerRunAgent(NodeId target) const;
   // Considers only the peers that this node hears.
   bool IsAnyPeerSuspended() const;
+  // Returns true if a peer that this node hears has not read the view, and is suspended or may
+  // still be returning from an outage of the whole storage.
+  bool IsViewDelayedByStorage() const;
   // Returns whether the files of the peer `member` are worth polling.
   bool MayHaveFailed(Member member) const;
 

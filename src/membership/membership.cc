@@ -85,6 +85,8 @@ void Membership::HandleRecoveryCompletion(Generation generation) {
 
 void Membership::RequestEviction(Generation generation, NodeId member) {
   if (!IsCurrent(generation)) return;
+  // The leases decide about such a stall, and the caller repeats its request.
+  if (detector_.IsViewDelayedByStorage()) return;
   // A healthy member stalls too while it waits for the messages of one that loses packets.
   member = detector_.FindLossyMember().value_or(member);
   if (member == context_.self.id)

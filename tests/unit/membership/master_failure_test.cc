@@ -57,6 +57,33 @@ TEST(MasterFailureTest, SlowFenceSurvivesTheMastersFailureAtAnyTime) {
   }
 }
 
+// Each failure hits the node that would append the next eviction.
+TEST(MasterFailureTest, SuccessiveMasterFailuresPostponeNoDeathBeyond15Seconds) {
+  for (Duration interval = 1s; interval <= 4s; interval += 200ms) {
+    SCOPED_TRACE(ToMilliseconds(interval));
+    TestCluster cluster(9, kCommand);
+    cluster.StartAllNodes();
+    const Duration start_time = cluster.GetTime();
+    std::vector<Member> victims;
+    std::set<int> running_indexes;
+    for (const int index : ListNodesByRole(cluster)) running_indexes.insert(index);
+    for (int index = ListNodesByRole(cluster).back(); running_indexes.size() > 1;) {
+      victims.push_back(cluster.GetDaemon(index).process.GetMember());
+      cluster.Schedule(15s, [&, victim = victims.back()] {
+        EXPECT_FALSE(IsListed(cluster.latest_view, victim))
+            << "node=" << ToInteger(victim.id)
+            << " time_ms=" << ToMilliseconds(cluster.GetTime() - start_time);
+      });
+      cluster.PowerOffNode(index);
+      running_indexes.erase(index);
+      cluster.RunFor(interval);
+      const int master = ToInteger(cluster.latest_view.recovery_master);
+      index = running_indexes.contains(master) ? master : *running_indexes.begin();
+    }
+    cluster.RunFor(15s);
+  }
+}
+
 TEST(MasterFailureTest, TargetIsNotReadmittedWhileAFormerMembersAgentCanRun) {
   TestCluster cluster(4, kCommand);
   cluster.has_kill_timer = false;

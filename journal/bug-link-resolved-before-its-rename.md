@@ -10,4 +10,4 @@ its only one, before the second rename's intent changed that name.
 
 **Fix.** Once it has the name locks, the recovery checks again that no intent blocks a name.
 
-**Test.** None is scripted. The seed that showed it fails without the fix and passes with it.
+**Test.** `FailedRenameTest.HandleKeepsItsFileAfterTwoRenamesThatChangeTheCase`.

@@ -234,5 +234,33 @@ TEST_F(FileClusterTest, RenameKeepsATargetThatAppearedAfterItsCheck) {
   EXPECT_EQ(volume.ReadFile("/share/new"), "direct");
 }
 
+// The recovery of the first failure can get the name locks only after the second rename has failed.
+TEST(FailedRenameTest, HandleKeepsItsFileAfterTwoRenamesThatChangeTheCase) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    // Bit N makes the storage's Nth rename fail.
+    for (unsigned failure_mask = 0; failure_mask < 32; ++failure_mask) {
+      SCOPED_TRACE(fmt::format("seed={} failure_mask={:b}", seed, failure_mask));
+      FileCluster cluster({}, seed);
+      cluster.volume.WriteFile("/share/temporary", "new");
+      Client saver = cluster.Connect(0);
+      OpenFile file = saver.Open("temporary", "rd");
+      cluster.volume.SetFaultInjector(
+          [mask =
+               failure_mask](const FileCall& call) mutable -> std::optional<simulation::FileFault> {
+            if (call.operation != FileOperation::kRename) return std::nullopt;
+            if ((std::exchange(mask, mask >> 1) & 1) == 0) return std::nullopt;
+            return simulation::FileFault{};
+          });
+      if (file.Rename("FILE", /*can_replace=*/true) != Status::kSuccess) {
+        std::ignore = file.Rename("FILE", /*can_replace=*/true);
+      }
+      cluster.simulation.RunFor(5s);
+      cluster.volume.SetFaultInjector(nullptr);
+      ASSERT_EQ(file.Rename("final"), Status::kSuccess);
+      ASSERT_EQ(cluster.volume.ReadFile("/share/final"), "new");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace godwit::files

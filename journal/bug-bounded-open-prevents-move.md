@@ -1,13 +1,18 @@
-# An open that waits for a silent node costs its session in a restart
+# An open that waited for a silent node cost its session in a restart
 
-**Found.** By an independent tester (a model) of membership and fencing. Beside an unfenced node, SIGTERM ends a session
-whose open waits for that node, and its other locks are lost. This is open.
+**Found.** By an independent tester (a model) of membership and fencing. Beside an unfenced node, SIGTERM ended a session
+whose open waited for that node, and its other locks were lost.
 
-**Cause.** A session moves only without requests in progress, and such an open cannot be interrupted.
+**Cause.** A session moves only without requests in progress, and such an open could not be interrupted.
 
-**Fix.** None.
+**Fix.** From the third attempt of a forced move beside an unfenced node, the source quiesces the sessions and then
+[withdraws](bug-request-at-bound-ignores-timeout.md) their suspended opens of files, locks, reads and writes. Those get the retryable
+status, and the clients repeat them at the destination. A request that waits for the silent node's name lock, or in the middle
+of a rename or deletion, still keeps its session from moving.
 
 **Failed attempts.** A master answered a leaving node's open at a bound with the retryable status, and the move
-interrupted it between attempts. The session still did not move, for a reason that was not traced, so that was removed.
+interrupted it between attempts. The session still did not move, for a reason that was not traced.
 
-**Test.** `test_session_moves_although_its_open_waits_for_a_silent_node`, which is expected to fail.
+**Cost.** Such a lock request has no queue position yet, and loses its order of arrival.
+
+**Test.** `test_session_moves_although_its_open_waits_for_a_silent_node`.

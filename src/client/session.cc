@@ -11,6 +11,9 @@
 namespace godwit::client {
 namespace {
 
+constexpr std::uint32_t kMinLockTimeoutMs = 1;
+// For how long after its timeout a lock request is repeated while the cluster cannot decide it.
+constexpr Duration kLockDecisionTimeout = 1s;
 constexpr Duration kEchoInterval = 1s;
 constexpr Duration kInitialSilenceTimeout = 2s;
 // With kInitialSilenceTimeout, this is about the time after which a silent node is declared dead.
@@ -132,10 +135,12 @@ void Session::SubmitCalls(Call::List& calls) {
 }
 
 void Session::ScheduleRetry(Call& call, Duration elapsed_time) {
-  if (call.request_.has_lock() && call.lock_timeout_ms_ != kInfiniteTimeoutMs) {
+  // A request that has a timeout keeps one, because a request without it can wait for a silent
+  // node.
+  if (call.lock_timeout_ms_ != 0 && call.lock_timeout_ms_ != kInfiniteTimeoutMs) {
     const std::int64_t remaining_ms = call.lock_timeout_ms_ - elapsed_time / 1ms;
     call.request_.mutable_lock()->set_timeout_ms(
-        static_cast<std::uint32_t>(std::max<std::int64_t>(remaining_ms, 0)));
+        static_cast<std::uint32_t>(std::max<std::int64_t>(remaining_ms, kMinLockTimeoutMs)));
   }
   call.hook_.unlink();
   call.state_ = Call::State::kUnsent;
@@ -169,6 +174,11 @@ void Session::HandleResponse(proto::Response& response) {
   if (HasStatus(response, Status::kRetry)) {
     const Duration elapsed_time = now - call->start_time_;
     if (call->is_cancelled_) return call->FinishWithError({Status::kCancelled});
+    if (call->request_.lock().timeout_ms() == kMinLockTimeoutMs && options_.retry_timeout > 0s &&
+        elapsed_time >= call->lock_timeout_ms_ * 1ms + kLockDecisionTimeout) {
+      return call->FinishWithError(
+          {Status::kLockNotGranted, "the timeout expired while the cluster could not decide"});
+    }
     // The request that needs a tree repeats the tree_connect.
     if (elapsed_time < options_.retry_timeout && !call->request_.has_tree_connect()) {
       return ScheduleRetry(*call, elapsed_time);

@@ -9,7 +9,7 @@
 #include "effects/environment.h"
 #include "effects/transport.h"
 #include "godwit/proto/handover.pb.h"
-#include "records/protocol/bucket_map.h"
+#include "records/record_manager.h"
 #include "sessions/session_transfer.h"
 
 namespace godwit::handover {
@@ -46,6 +46,7 @@ struct Context : Environment {
   PeerSender<Message> send;
   sessions::SessionTransfer transfer;
   ClientAddresses client_addresses;
+  records::RecordManager& records;
   const records::BucketMap& buckets;
   cluster_log::View view;
 };

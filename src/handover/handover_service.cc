@@ -47,9 +47,12 @@ std::optional<NodeId> FindDestination(const Placement& placement, const Session&
 
 HandoverService::HandoverService(Dependencies dependencies, ClientAddresses client_addresses)
     : dependencies_(std::move(dependencies)),
-      context_{dependencies_.environment, std::ref(dependencies_.send),
-               sessions::SessionTransfer(dependencies_.sessions), std::move(client_addresses),
-               dependencies_.buckets},
+      context_{dependencies_.environment,
+               std::ref(dependencies_.send),
+               sessions::SessionTransfer(dependencies_.sessions),
+               std::move(client_addresses),
+               dependencies_.records,
+               dependencies_.records.GetBuckets()},
       placement_(context_, dependencies_.addresses),
       source_(context_),
       destination_(context_),
@@ -60,9 +63,11 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(context_.view.members, view.members)) {
     join_start_time_ = context_.scheduler.GetTime();
   }
+  bool has_death = false;
   for (const auto* nodes : {&context_.view.members, &context_.view.evicted}) {
     for (const Member node : *nodes) {
       if (!view.HasMember(node) && std::ranges::count(view.evicted, node) == 0) {
+        has_death = true;
         EraseMovedSessions(node.id);
         announced_nodes_.erase(node.id);
         std::erase_if(yielded_sessions_,
@@ -74,7 +79,7 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   placement_.HandleView();
   destination_.HandleView();
   source_.HandleView();
-  AnnounceMovedSessions();
+  AnnounceMovedSessions(has_death);
   AnnounceClientAddress(previous_view);
   poll_timer_.Expire();
 }
@@ -132,7 +137,7 @@ void HandoverService::AnnounceClientAddress(const cluster_log::View& previous_vi
 }
 
 // The announcement precedes this node's report, so every member has it before its recovery ends.
-void HandoverService::AnnounceMovedSessions() {
+void HandoverService::AnnounceMovedSessions(bool has_death) {
   // A moving session is its source's until the yield, and then its destination's. An announcement
   // by the other node could arrive last, and would send the client to a node without the session.
   std::set<sessions::SessionId> foreign_ids = destination_.ListUnyieldedSessions();
@@ -149,6 +154,9 @@ void HandoverService::AnnounceMovedSessions() {
     if (!session.IsMoveUnconfirmed() || foreign_ids.contains(session.GetId())) return;
     message.mutable_moved_sessions()->add_ids(ToInteger(session.GetId()));
   });
+  // An empty announcement withdraws the earlier ones. A member that lacks the dead node's would
+  // otherwise keep redirecting to this node for a session that has moved on to that one.
+  if (has_death) message.mutable_moved_sessions();
   if (message.has_moved_sessions()) context_.BroadcastMessage(message);
 }
 
@@ -297,7 +305,7 @@ Task<bool> HandoverService::ExecuteMoves(Moves moves) {
                                         GetLatestTransferId(source_.FindRefusals(*session)));
     }
   }
-  for (const SessionPointer& session : co_await source_.MoveSessions(moves)) {
+  for (const SessionPointer& session : co_await source_.MoveSessions(moves, IsForced())) {
     context_.logger.warn("cannot hand over the session of user={:?} client={}: it is too large",
                          session->GetUser().name, session->GetAttachment().client_address);
     if (IsForced()) tasks_.Spawn(CloseSession(session));

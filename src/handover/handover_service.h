@@ -22,7 +22,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
     Environment environment;
     sessions::SessionManager& sessions;
     const addresses::AddressService& addresses;
-    const records::BucketMap& buckets;
+    records::RecordManager& records;
     PeerSender<Message> send;
     // These two call the methods of Membership.
     Function<void(Generation, std::optional<cluster_log::ModeChange>)> request_new_view;
@@ -72,7 +72,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);
   void AnnounceClientAddress(const cluster_log::View& previous_view);
-  void AnnounceMovedSessions();
+  void AnnounceMovedSessions(bool has_death);
   void EraseMovedSessions(NodeId host);
 
   Dependencies dependencies_;

@@ -21,6 +21,8 @@ constexpr Duration kQuiescePollInterval = 1ms;
 // session waits for the others of its round no longer than the first timeout.
 constexpr Duration kFirstQuiesceTimeout = 500ms;
 constexpr int kMaxDoublingCount = 5;
+// After so many failures, a forced move no longer waits for the fence of an evicted node.
+constexpr int kWithdrawalFailureCount = 2;
 
 constexpr Duration kCommitTimeout = 5s;
 
@@ -32,7 +34,7 @@ std::set<sessions::RootKey> ListRootKeys(const sessions::Session& session) {
 
 }  // namespace
 
-Task<SessionList> Source::MoveSessions(Moves moves) {
+Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
   ++transfer_id_;
   // The sessions would otherwise stay quiesced for a silent destination.
   if (!co_await ProbeDestinations(moves)) co_return {};
@@ -47,6 +49,10 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
   // A busy session stays quiesced while the idle ones move, or it would start another slow request.
   const int doubling_count = std::min(GetMinFailureCount(moves), kMaxDoublingCount);
   const Time deadline = context_.scheduler.GetTime() + kFirstQuiesceTimeout * (1 << doubling_count);
+  if (is_forced && doubling_count >= kWithdrawalFailureCount &&
+      !context_.view.AreEvictedNodesFenced()) {
+    WithdrawRequests(moves);
+  }
   while (true) {
     co_await TransferSessions(
         co_await TakeIdleSessions(moves, deadline, /*should_interrupt=*/doubling_count > 0));
@@ -59,6 +65,14 @@ Task<SessionList> Source::MoveSessions(Moves moves) {
   }
   for (const SessionPointer& session : oversized_sessions_) ++failure_counts_[session->GetId()];
   co_return std::exchange(oversized_sessions_, {});
+}
+
+void Source::WithdrawRequests(const Moves& moves) {
+  std::set<sessions::SessionId> ids;
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) ids.insert(session->GetId());
+  }
+  context_.records.WithdrawRequests(ids);
 }
 
 Task<bool> Source::ProbeDestinations(Moves& moves) {

@@ -32,7 +32,8 @@ class Source {
 
   // Returns the sessions that are too large to move. They stay and continue, as do those that are
   // refused or whose transfer failed. Requires: no other call is in progress.
-  Task<SessionList> MoveSessions(Moves moves);
+  // With `is_forced`, their requests that wait for an unfenced node can get kRetry.
+  Task<SessionList> MoveSessions(Moves moves, bool is_forced);
 
   // Ends the transfers to dead nodes.
   void HandleView();
@@ -67,6 +68,7 @@ class Source {
   Task<bool> ProbeDestinations(Moves& moves);
   void RecordRefusal(const sessions::Session& session, NodeId destination,
                      std::set<sessions::RootKey> roots);
+  void WithdrawRequests(const Moves& moves);
   int GetMinFailureCount(const Moves& moves) const;
   // Removes the quiesced sessions that become idle from `moves`, and returns them. Waits at most
   // until `deadline`, and only briefly once one is idle.

@@ -205,7 +205,7 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
 handover::HandoverService::Dependencies Node::CreateHandoverDependencies() {
   Scheduler& control_scheduler = control_loop_.environment.scheduler;
   handover::HandoverService::Dependencies dependencies{
-      environment_, sessions_, addresses_, records_.GetBuckets(),
+      environment_, sessions_, addresses_, records_,
       dispatcher_.ConnectModule<handover::Message>(PeerEnvelope::HANDOVER, &handover_)};
   dependencies.request_new_view = [this, &control_scheduler](Generation generation, auto change) {
     control_scheduler.Post([=, this] { membership_.RequestNewView(generation, change); });

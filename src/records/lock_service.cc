@@ -86,8 +86,10 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   bool has_link_state = false;
   std::vector<NodeId> placeholder_nodes;
   verifier_.AddPendingRequest(handle.open.id, 1);
+  handle.is_open_withdrawable = request.lease.wait != nullptr;
   std::ignore =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
+        handle.is_open_withdrawable = false;
         verifier_.RemovePendingRequest(handle.open.id);
         epoch = router_.GetEpoch();
         has_link_state = result.has_link_state();
@@ -165,7 +167,8 @@ Task<Status> LockService::Close(HandleClaim& handle,
   // The claim no longer conflicts with anything, but still carries the link state: if the other
   // handles are lost with their nodes, the repeated close gets the duty to unlink.
   handle.open.mode = {};
-  handle.open.state = OpenState::kClosing;
+  const bool is_replacing =
+      std::exchange(handle.open.state, OpenState::kClosing) == OpenState::kReplacing;
 
   wire::Operation close;
   close.set_close(id);
@@ -180,8 +183,9 @@ Task<Status> LockService::Close(HandleClaim& handle,
           claims_.RemoveHandle(handle);
         }
       });
-  if (!is_retained) co_return status;
-  co_return co_await CompleteClose(handle, std::move(unlink));
+  if (is_retained) co_return co_await CompleteClose(handle, std::move(unlink));
+  if (is_replacing) router_.ReturnRecord(key);  // As for a removed file.
+  co_return status;
 }
 
 Task<Status> LockService::CompleteClose(HandleClaim& handle,

@@ -56,8 +56,9 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   const bool is_connected = trees_.contains(tree_id);
   if (!opened) {
     if (opened.error() != Status::kCancelled) co_return Fail(opened.error());
-    co_return Fail(is_connected ? pending.interruption.value_or(Status::kCancelled)
-                                : Status::kNetworkNameDeleted);
+    if (!is_connected) co_return Fail(Status::kNetworkNameDeleted);
+    // Without an interruption, a handover has withdrawn the open of a session that continues.
+    co_return Fail(pending.interruption.value_or(has_ended_ ? Status::kCancelled : Status::kRetry));
   }
   if (!is_connected) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");

@@ -134,8 +134,6 @@ def test_refusal_by_a_live_holder_does_not_wait_for_a_silent_node(files, silence
             attempt.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an open that waits for a silent node keeps its session from moving")
 def test_session_moves_although_its_open_waits_for_a_silent_node(
         unfenceable_cluster, connect, files, executor, silence_node):
     open_file(connect(unfenceable_cluster, 2), "held", share_mode="")
@@ -151,14 +149,49 @@ def test_session_moves_although_its_open_waits_for_a_silent_node(
     handle.unlock(0, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a request that waits for a silent node's bound cannot time out")
 def test_request_times_out_while_it_waits_for_a_bound(files, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)
     silence_node()
     waiters = [other.lock_async(0, 1, timeout=0.1) for _, other, _ in files]
     wait_until(lambda: all(waiter.done() for waiter in waiters), 3, "the timeouts")
+    for waiter in waiters:
+        with pytest.raises(godwit.LockNotGranted):
+            waiter.result()
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_cancel_ends_a_request_that_waits_for_a_bound(
+        unfenceable_cluster, connect, files, silence_node, is_queued):
+    for _, _, silent in files:
+        silent.lock(0, 1)
+    if not is_queued:
+        silence_node()
+    waiters = [other.lock_async(0, 2) for _, other, _ in files]
+    if is_queued:
+        assert all(waiter.wait_until_queued(10) for waiter in waiters)
+        silence_node()
+    successors = [other.lock_async(1, 1) for other, _, _ in files]
+    for waiter in waiters:
+        waiter.cancel()
+    wait_until(lambda: all(waiter.done() for waiter in waiters), 5, "the cancellations")
+    for waiter in waiters:
+        with pytest.raises(godwit.Cancelled):
+            waiter.result()
+    for successor in successors:
+        successor.result(10)
+
+
+def test_queued_waiter_times_out_after_its_master_has_become_silent(files, silence_node):
+    for _, _, silent in files:
+        silent.lock(0, 1)
+    waiters = [other.lock_async(0, 1, timeout=3) for _, other, _ in files]
+    assert all(waiter.wait_until_queued(10) for waiter in waiters)
+    silence_node()
+    wait_until(lambda: all(waiter.done() for waiter in waiters), 10, "the timeouts")
+    for waiter in waiters:
+        with pytest.raises(godwit.LockNotGranted):
+            waiter.result()
 
 
 def test_handed_off_lock_keeps_its_order_among_waiters_in_a_takeover(start_cluster, connect):

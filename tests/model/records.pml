@@ -7,8 +7,8 @@
  * message waits for its sender's view. An evicted node keeps running in its old view until it dies.
  *
  * Checked: one holder; no grant ahead of a waiter with an earlier position; every request of a
- * surviving node ends. Not modelled: pipelining, cancellation, joins, the withdrawal of a
- * registration, and the clocks.
+ * surviving node ends, also one that is withdrawn before its master executes it. Not modelled:
+ * pipelining, the cancel of a queued request, joins, the withdrawal of a registration, and the clocks.
  */
 #define NO_GENERATION_CHECK 1
 #define EVICTED_NODE_NOT_AWAITED 2
@@ -21,6 +21,7 @@
 #define NO_REGISTRATION 9
 #define BOUND_WITHOUT_MARKER 10
 #define REGISTRATION_NOT_REPEATED 11
+#define ORIGIN_DECIDES_WITHDRAWAL 12
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -29,6 +30,9 @@
 #endif
 #ifndef EVICTION_COUNT
 #define EVICTION_COUNT 1  /* Each is followed by a death. */
+#endif
+#ifndef WITHDRAWAL_COUNT
+#define WITHDRAWAL_COUNT 0
 #endif
 /* A rebuild comes first, and then only the master is evicted. */
 #if !defined(REBUILD_COUNT) && MUTATION >= BOUND_WITHOUT_MARKER
@@ -54,14 +58,14 @@
 
 mtype = { IDLE, ACQUIRING, QUEUED, HOLDING, RELEASING,
           ACQUIRE, RELEASE, GRANT, POSITION, RELEASED, RECORD, RECALL, RETURN, MARKER,
-          REGISTER, REGISTERED, UNBOUNDED, SYNCHRONIZE };
+          REGISTER, REGISTERED, UNBOUNDED, SYNCHRONIZE, WITHDRAW, WITHDRAWN };
 
 chan links[NODE_COUNT * NODE_COUNT] = [10] of { mtype, byte, byte };  /* Generation and value. */
 
 byte members[VIEW_COUNT] = ALL_NODES, live_nodes[VIEW_COUNT] = ALL_NODES;
 byte witness[VIEW_COUNT] = 1;  /* The member after the master. */
 byte move_generation[VIEW_COUNT], last_view;
-byte lock_count, eviction_count, rebuild_count, last_position;
+byte lock_count, eviction_count, rebuild_count, withdrawal_count, last_position;
 
 /* As an origin. */
 byte view[NODE_COUNT], position[NODE_COUNT];
@@ -220,9 +224,11 @@ inline HandleMessage(sender) {
   :: else ->
      if
      :: kind == ACQUIRE || kind == RELEASE -> deferred[PAIR(self, sender)] = kind
-     :: kind == GRANT -> HoldLock()
+     :: kind == GRANT -> assert(claim[self] != IDLE); HoldLock()
      :: kind == POSITION -> claim[self] = QUEUED; position[self] = value
-     :: kind == RELEASED -> claim[self] = IDLE
+     :: kind == RELEASED || kind == WITHDRAWN -> claim[self] = IDLE
+     :: kind == WITHDRAW && deferred[PAIR(self, sender)] == ACQUIRE && user[self] != sender ->
+        deferred[PAIR(self, sender)] = 0; Send(sender, WITHDRAWN, 0)
      :: kind == RECORD -> has_record[self] = true; SubmitOperation()
      :: kind == RECALL && has_record[self] ->
         has_record[self] = false; Send(sender, RETURN, claim[self] == HOLDING)
@@ -307,6 +313,9 @@ active [NODE_COUNT] proctype Node() {
   do
   :: d_step { IS_RUNNING && claim[self] == IDLE && lock_count < LOCK_COUNT ->
        lock_count++; claim[self] = ACQUIRING; SubmitOperation() }
+  :: d_step { claim[self] == ACQUIRING && withdrawal_count < WITHDRAWAL_COUNT ->
+       withdrawal_count++; Send(MASTER(view[self]), WITHDRAW, 0);
+       claim[self] = (MUTATION == ORIGIN_DECIDES_WITHDRAWAL -> IDLE : ACQUIRING) }
   :: d_step { claim[self] == HOLDING -> claim[self] = RELEASING; SubmitOperation() }
   :: d_step { view[self] < last_view && (members[view[self] + 1] & BIT(self)) != 0 && IS_RUNNING ->
        HandleNextView() }

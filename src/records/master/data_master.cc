@@ -25,7 +25,8 @@ DataMaster::DataMaster(Environment environment, const Options& options, const Cl
       handlers_(std::move(handlers)),
       store_(claims, options.recent_record_capacity),
       vacuum_timer_(environment.scheduler),
-      idle_timer_(environment.scheduler),
+      idle_timer_(environment.scheduler, buckets, options.registration_idle_time,
+                  [this] { ReturnIdleRecords(); }),
       work_timer_(environment.scheduler) {}
 
 wire::OperationResult DataMaster::ExecuteOperation(const RecordKey& key, Record& record,
@@ -121,19 +122,14 @@ void DataMaster::SendResolution(const locking::Resolution& resolution, Version v
   message.set_sequence_number(ToInteger(version.sequence_number));
 }
 
-void DataMaster::ScheduleIdleCheck() {
-  if (idle_timer_.IsPending()) return;
-  idle_timer_.Start(options_.registration_idle_time, [this] { ReturnIdleRecords(); });
-}
-
 void DataMaster::ReturnIdleRecords() {
   for (const RecordKey& key : store_.ListIdleKeys()) ReturnRecord(key);
-  if (std::exchange(is_used_, false)) ScheduleIdleCheck();
+  if (std::exchange(is_used_, false)) idle_timer_.Start();
 }
 
 void DataMaster::ScheduleVacuum() {
   is_used_ = true;
-  ScheduleIdleCheck();
+  idle_timer_.Start();
   if (store_.NeedsVacuum() && !vacuum_timer_.IsPending()) {
     vacuum_timer_.Start({}, [this] { VacuumRecords(); });
   }

@@ -7,6 +7,7 @@
 #include "records/master/record_store.h"
 #include "records/options.h"
 #include "records/protocol/bucket_map.h"
+#include "records/protocol/idle_timer.h"
 #include "records/protocol/outbox.h"
 
 namespace godwit::records {
@@ -56,7 +57,6 @@ class DataMaster {
   void SendResolution(const locking::Resolution& resolution, Version version);
   void ScheduleVacuum();
   void VacuumRecords();
-  void ScheduleIdleCheck();
   void ReturnIdleRecords();
 
   Environment environment_;
@@ -67,7 +67,7 @@ class DataMaster {
 
   RecordStore store_;
   Timer vacuum_timer_;
-  Timer idle_timer_;
+  IdleTimer idle_timer_;
   bool is_used_ = false;  // Since the last idle check.
   std::set<RecordKey> keys_with_work_;
   RecordKey last_work_key_;

@@ -47,6 +47,7 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
     case wire::Operation::kRemove:
     case wire::Operation::kCancel:
     case wire::Operation::kExpire:
+    case wire::Operation::kWithdraw:
     case wire::Operation::kHandOff:
     case wire::Operation::kReduceCaching:
     case wire::Operation::KIND_NOT_SET:

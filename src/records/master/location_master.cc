@@ -7,6 +7,27 @@
 #include "records/protocol/operation_scope.h"
 
 namespace godwit::records {
+namespace {
+
+wire::OperationResult MakeCancelledResult() {
+  wire::OperationResult result;
+  result.set_status(ToInteger(Status::kCancelled));
+  return result;
+}
+
+// The node of a conflicting open knows each acknowledged rename and deletion of its link, so a
+// bound hides no state that would give another status.
+bool IsRefusedByRecord(Record& record, const wire::Operation& operation) {
+  if (operation.has_open() && !operation.open().is_replacing()) {
+    return record.table.GetOpens().CheckOpen(
+               locking::NameHash{operation.open().name()}, DecodeShareMode(operation.open()),
+               locking::OpenState::kOpen) == Status::kSharingViolation;
+  }
+  return operation.has_acquire() && !IsWaiter(operation) &&
+         record.table.GetRanges().FindConflictingLock(Decode(operation.acquire()));
+}
+
+}  // namespace
 
 LocationMaster::LocationMaster(Environment environment, const Options& options,
                                const BucketMap& buckets, const ClusterClock& clock, Outbox& outbox,
@@ -140,13 +161,10 @@ bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origi
   const bool is_bounded =
       FindConflictingBound(key, record, operation) || FollowsHeldWaiter(key, operation);
   // Whatever the bound's node holds, this request is refused.
-  if (is_bounded && operation.has_acquire() && !IsWaiter(operation) &&
-      record.table.GetRanges().FindConflictingLock(Decode(operation.acquire()))) {
-    return false;
-  }
+  if (is_bounded && IsRefusedByRecord(record, operation)) return false;
   const bool has_recall = delegator_.RecallConflicts(key, record, operation);
   // A registration would put the operation into this node's own bound while it only waits.
-  if (is_bounded) return true;
+  if (is_bounded || (has_recall && buckets_.HasAbsentNode())) return true;
   return !RegisterOperation(key, record, origin, operation) || has_recall ||
          (operation.has_acquire() && record.table.IsThrottled());
 }
@@ -167,6 +185,15 @@ bool LocationMaster::RegisterOperation(const RecordKey& key, const Record& recor
 
 wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Record& record,
                                                        const wire::Operation& operation) {
+  if (operation.has_withdraw()) {
+    // Later, because the reply that announces the suspension can be under construction.
+    environment_.scheduler.Post(
+        [this, key, id = locking::EntryId{operation.withdraw()}] { WithdrawRequest(key, id); });
+  }
+  // A new file can get the inode number, and must not wait if this node becomes silent.
+  if (operation.has_remove() || operation.open().is_replacing())
+    registrations_.WithdrawUnclaimedScope(key);
+  if (RemoveHeldWaiter(key, operation)) return MakeCancelledResult();
   const auto caching = static_cast<locking::Caching>(operation.acquire_caching().caching());
   if (!HasAny(caching, locking::Caching::kAll) || !HasBound(key)) {
     wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
@@ -187,22 +214,45 @@ void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
     return data_master_.ScheduleWork(key);
   }
   operations->second.ExecuteEntries(HasBound(key), [&](SuspendedOperations::Entry& entry) {
-    auto& [operation, handler, arrival_time] = entry.pending;
+    const wire::Operation& operation = entry.pending.operation;
     if (!buckets_.IsActive(entry.origin) || MustWait(key, record, entry.origin, operation)) {
       return false;
     }
-    wire::OperationResult result = ExecuteOperation(key, record, operation);
-    if (entry.origin != environment_.self.id) {
-      wire::BatchReply& reply = *outbox_.GetMessage(entry.origin).add_replies();
-      Encode(key, *reply.mutable_key());
-      reply.set_suspension_id(entry.suspension_id);
-      *reply.add_results() = std::move(result);
-    } else if (handler) {
-      handler(result);
-    }
+    AnswerSuspendedOperation(key, entry, ExecuteOperation(key, record, operation));
     return true;
   });
   if (operations->second.IsEmpty()) suspended_.erase(operations);
+}
+
+void LocationMaster::AnswerSuspendedOperation(const RecordKey& key,
+                                              SuspendedOperations::Entry& entry,
+                                              wire::OperationResult result) {
+  if (entry.origin != environment_.self.id) {
+    wire::BatchReply& reply = *outbox_.GetMessage(entry.origin).add_replies();
+    Encode(key, *reply.mutable_key());
+    reply.set_suspension_id(entry.suspension_id);
+    *reply.add_results() = std::move(result);
+  } else if (entry.pending.handler) {
+    entry.pending.handler(result);
+  }
+}
+
+void LocationMaster::WithdrawRequest(const RecordKey& key, locking::EntryId id) {
+  const auto operations = suspended_.find(key);
+  if (operations == suspended_.end()) return;
+  auto entry = operations->second.ExtractRequest(id);
+  if (!entry) return;
+  environment_.counters.Increment("records.withdrawn");
+  ScheduleResumption(key);
+  AnswerSuspendedOperation(key, *entry, MakeCancelledResult());
+}
+
+void LocationMaster::ScheduleResumption(const RecordKey& key) {
+  if (!resumable_keys_.insert(key).second) return;
+  environment_.scheduler.Post([this, key] {
+    resumable_keys_.erase(key);
+    ResumeWork(key);
+  });
 }
 
 void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
@@ -234,6 +284,7 @@ void LocationMaster::MigrateRecord(NodeId requester, const RecordKey& key, const
   if (request.has_previous_scope()) scope.AddScope(Decode(request.previous_scope()));
   for (const wire::Operation& operation : request.operations()) scope.AddScope(GetScope(operation));
   WidenScope(scope);
+  registrations_.WithdrawUnclaimedScope(key);  // The user can remove the file without this node.
   wire::Record& message = *outbox_.GetMessage(requester).add_replies()->mutable_record();
   data_master_.ExportRecord(key, message);
   Encode(scope, *message.mutable_scope());

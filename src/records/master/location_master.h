@@ -49,6 +49,8 @@ class LocationMaster {
     return deferred_work_.contains(key) || suspended_.contains(key);
   }
 
+  void WithdrawUnclaimedScope(const RecordKey& key) { registrations_.WithdrawUnclaimedScope(key); }
+
   // Returns the node to which the record has migrated.
   std::optional<NodeId> FindUser(const RecordKey& key) const;
 
@@ -123,6 +125,8 @@ class LocationMaster {
                                              const wire::Operation& operation) const;
   bool HasBound(const RecordKey& key) const;
   bool FollowsHeldWaiter(const RecordKey& key, const wire::Operation& operation) const;
+  // Applies a cancel or an expiry to a held waiter. Returns false for any other operation.
+  bool RemoveHeldWaiter(const RecordKey& key, const wire::Operation& operation);
   // Visits the reported claims that are not in their records yet.
   void VisitUnmergedScopes(YieldedClaims::ScopeVisitor visitor) const;
   // Completes an adoption for its waiters that are held, and therefore not in the record.
@@ -142,6 +146,11 @@ class LocationMaster {
   wire::OperationResult ExecuteOperation(const RecordKey& key, Record& record,
                                          const wire::Operation& operation);
   void ResumeSuspendedOperations(const RecordKey& key);
+  void AnswerSuspendedOperation(const RecordKey& key, SuspendedOperations::Entry& entry,
+                                wire::OperationResult result);
+  void WithdrawRequest(const RecordKey& key, locking::EntryId id);
+  // Resumes the key's work in the next iteration of the event loop, once for many removals.
+  void ScheduleResumption(const RecordKey& key);
   void HandleRequest(NodeId requester, const RecordKey& key, const wire::BatchRequest& request);
   void MigrateRecord(NodeId requester, const RecordKey& key, const Record& record,
                      const wire::BatchRequest& request);
@@ -169,6 +178,7 @@ class LocationMaster {
   std::map<RecordKey, std::list<DeferredWork>> deferred_work_;
   std::map<RecordKey, SuspendedOperations> suspended_;  // These precede the deferred work.
   std::uint64_t last_suspension_id_ = 0;
+  std::set<RecordKey> resumable_keys_;
   std::list<std::pair<RecordKey, RemoteBatch>> inactive_batches_;  // See BucketMap::IsActive.
   std::map<Epoch, Takeover> takeovers_;
 };

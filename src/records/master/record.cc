@@ -174,6 +174,8 @@ wire::OperationResult ApplyOperation(Record& record, Version version,
     case wire::Operation::kExpire:
       record.table.GetRanges().Expire(EntryId{operation.expire()});
       break;
+    case wire::Operation::kWithdraw:  // It concerns only the LocationMaster.
+      break;
     case wire::Operation::kHandOff:
       record.table.GetRanges().CompleteHandOff(EntryId{operation.hand_off()}, version, resolutions);
       break;

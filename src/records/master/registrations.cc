@@ -37,6 +37,10 @@ void Registrations::ReplaceScope(const RecordKey& key, locking::Scope scope) {
       .scope = scope, .serial_number = RequestAcknowledgement(), .used_scope = std::move(scope)};
 }
 
+void Registrations::WithdrawUnclaimedScope(const RecordKey& key) {
+  if (claims_.Find(key) == nullptr && registrations_.erase(key) != 0) SendRegistration(key, {});
+}
+
 void Registrations::RestoreScope(const RecordKey& key, const locking::Scope& scope) {
   Registration& registration = registrations_[key];
   registration.scope.AddScope(scope);
@@ -120,8 +124,7 @@ void Registrations::SendRegistration(const RecordKey& key, const locking::Scope&
 }
 
 void Registrations::ScheduleIdleCheck() {
-  if (registrations_.empty() || idle_timer_.IsPending()) return;
-  idle_timer_.Start(idle_time_, [this] { WithdrawIdleRegistrations(); });
+  if (!registrations_.empty()) idle_timer_.Start();
 }
 
 void Registrations::WithdrawIdleRegistrations() {

@@ -8,6 +8,7 @@
 #include "effects/environment.h"
 #include "records/master/bound_table.h"
 #include "records/origin/claim_table.h"
+#include "records/protocol/idle_timer.h"
 #include "records/protocol/outbox.h"
 
 namespace godwit::records {
@@ -26,12 +27,12 @@ class Registrations {
   Registrations(Environment environment, Duration idle_time, const ClaimTable& claims,
                 const BucketMap& buckets, Outbox& outbox, BoundTable& bounds)
       : environment_(environment),
-        idle_time_(idle_time),
         claims_(claims),
         buckets_(buckets),
         outbox_(outbox),
         bounds_(bounds),
-        idle_timer_(environment.scheduler) {}
+        idle_timer_(environment.scheduler, buckets, idle_time,
+                    [this] { WithdrawIdleRegistrations(); }) {}
 
   // Returns false until the witness has acknowledged `scope`. For a record without another user,
   // `is_only_user` registers more at once.
@@ -40,6 +41,8 @@ class Registrations {
   bool IsWidened(const RecordKey& key) const;
   // Requires: `scope` covers this node's entries.
   void ReplaceScope(const RecordKey& key, locking::Scope scope);
+  // Ends the key's registration at once, unless this node has a claim on it.
+  void WithdrawUnclaimedScope(const RecordKey& key);
   // Adds a scope of this node's report on a bucket that has moved here.
   void RestoreScope(const RecordKey& key, const locking::Scope& scope);
 
@@ -80,13 +83,12 @@ class Registrations {
                           Registration& registration);
 
   Environment environment_;
-  Duration idle_time_;
   const ClaimTable& claims_;
   const BucketMap& buckets_;
   Outbox& outbox_;
   BoundTable& bounds_;
   boost::unordered_flat_map<RecordKey, Registration> registrations_;
-  Timer idle_timer_;
+  IdleTimer idle_timer_;
 
   std::optional<NodeId> witness_;
   Epoch witness_epoch_{};  // In which it was selected.

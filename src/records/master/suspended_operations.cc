@@ -31,6 +31,7 @@ std::uint64_t GetHandleId(const wire::Operation& operation) {
       return operation.release().owner();
     case wire::Operation::kCancel:
     case wire::Operation::kExpire:
+    case wire::Operation::kWithdraw:
     case wire::Operation::kHandOff:
     case wire::Operation::kAcquireCaching:
     case wire::Operation::kReduceCaching:
@@ -110,6 +111,17 @@ std::list<SuspendedOperations::Entry> SuspendedOperations::ExtractEntries(NodeId
       predecessors_.AddOperation(entry->pending.operation);
     }
   }
+  return extracted;
+}
+
+std::optional<SuspendedOperations::Entry> SuspendedOperations::ExtractRequest(locking::EntryId id) {
+  const auto entry = std::ranges::find(entries_, ToInteger(id), [](const Entry& candidate) {
+    const wire::Operation& operation = candidate.pending.operation;
+    return operation.has_acquire() ? operation.acquire().entries(0).id() : operation.open().id();
+  });
+  if (entry == entries_.end()) return std::nullopt;
+  Entry extracted = std::move(*entry);
+  entries_.erase(entry);
   return extracted;
 }
 

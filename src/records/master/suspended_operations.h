@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include <absl/functional/function_ref.h>
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -31,6 +32,8 @@ class SuspendedOperations {
   // returns true. `try_execute` may call Append.
   void ExecuteEntries(bool has_bound, absl::FunctionRef<bool(Entry&)> try_execute);
   std::list<Entry> ExtractEntries(NodeId origin);
+  // Removes the open or the acquire with `id`. ExecuteEntries must follow, for its successors.
+  std::optional<Entry> ExtractRequest(locking::EntryId id);
   const std::list<Entry>& GetEntries() const { return entries_; }
 
  private:

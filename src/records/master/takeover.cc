@@ -17,11 +17,6 @@ locking::Scope GetWaiterScope(const locking::RangeRequest& waiter) {
   return scope;
 }
 
-// Returns zero unless the operation can concern a waiter.
-locking::EntryId GetWaiterId(const wire::Operation& operation) {
-  return locking::EntryId{operation.release().id() | operation.cancel() | operation.expire()};
-}
-
 }  // namespace
 
 std::vector<PendingDeletion> LocationMaster::FindEndangeredDeletions(
@@ -252,8 +247,22 @@ bool LocationMaster::FollowsHeldWaiter(const RecordKey& key,
   if (takeover == nullptr) return false;
   const auto held = takeover->held_waiters.find(key);
   return held != takeover->held_waiters.end() &&
-         (held->second.ids.contains(GetWaiterId(operation)) ||
+         (held->second.ids.contains(locking::EntryId{operation.release().id()}) ||
           IsBehindWaiter(held->second.scope, operation));
+}
+
+bool LocationMaster::RemoveHeldWaiter(const RecordKey& key, const wire::Operation& operation) {
+  if (!operation.has_cancel() && !operation.has_expire()) return false;
+  const auto takeover = takeovers_.find(buckets_.GetMoveEpoch(key));
+  if (takeover == takeovers_.end()) return false;
+  const locking::EntryId id{operation.cancel() | operation.expire()};
+  const auto held = takeover->second.held_waiters.find(key);
+  if (held == takeover->second.held_waiters.end() || held->second.ids.erase(id) == 0) return false;
+  std::erase_if(takeover->second.waiters,
+                [id](const RestoredWaiter& waiter) { return waiter.request.id == id; });
+  if (held->second.ids.empty()) takeover->second.held_waiters.erase(held);
+  ScheduleResumption(key);
+  return true;
 }
 
 void LocationMaster::AdoptHeldWaiters(const RecordKey& key, const wire::Operation::Adopt& adopt,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "records/protocol/idle_timer.h"
+
 namespace godwit::records {
 namespace {
 
@@ -130,7 +132,8 @@ void Delegate::StoreDelegation(Generation generation, const wire::Delegation& me
   file->scopes.Insert(id, environment_.self.id, Decode(message));
   file->delegations[id].version = {generation, SequenceNumber{message.sequence_number()}};
   ScheduleIdleCheck(key, id);
-  if (!idle_timer_.IsPending()) idle_timer_.Start(idle_time_, [this] { ReturnIdleDelegations(); });
+  if (idle_timer_.IsPending()) return;
+  idle_timer_.Start(idle_time_ / kAbsenceIdleTimeDivisor, [this] { ReturnIdleDelegations(); });
 }
 
 locking::TableContents Delegate::EndDelegation(const Delegation& delegation) {
@@ -162,7 +165,9 @@ void Delegate::ScheduleIdleCheck(const RecordKey& key, EntryId id) {
 
 void Delegate::ReturnIdleDelegations() {
   const Time now = environment_.scheduler.GetTime();
-  while (!idle_checks_.empty() && idle_checks_.front().time <= now) {
+  const Duration absence_idle_time = idle_time_ / kAbsenceIdleTimeDivisor;
+  const Time due_time = buckets_.HasAbsentNode() ? now + idle_time_ - absence_idle_time : now;
+  while (!idle_checks_.empty() && idle_checks_.front().time <= due_time) {
     const auto [time, key, id] = idle_checks_.front();
     idle_checks_.pop_front();
     Delegation* delegation = FindDelegation(key, id);
@@ -174,7 +179,8 @@ void Delegate::ReturnIdleDelegations() {
     }
   }
   if (idle_checks_.empty()) return;
-  idle_timer_.Start(std::max(idle_checks_.front().time - now, kMinIdleCheckInterval),
+  idle_timer_.Start(std::max(std::min(idle_checks_.front().time - due_time, absence_idle_time),
+                             kMinIdleCheckInterval),
                     [this] { ReturnIdleDelegations(); });
 }
 

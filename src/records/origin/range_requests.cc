@@ -12,6 +12,8 @@ using locking::EntryId;
 
 // The ranges that one iteration of the event loop releases for one handle.
 constexpr std::size_t kPortionSize = 512;
+// Longer than a recall or a registration takes, so only a wait for an absent node is withdrawn.
+constexpr Duration kWithdrawalInterval = 100ms;
 
 wire::Operation MakeRelease(const locking::RangeEntry& entry) {
   wire::Operation operation;
@@ -222,7 +224,9 @@ void RangeRequests::Submit(Request& request) {
 void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result) {
   const Status status{result.status()};
   const Version version = GetVersion(result);
-  if (status != Status::kPending) {
+  if (status == Status::kCancelled) {
+    CompleteUndecided(id);
+  } else if (status != Status::kPending) {
     HandleResolution({id, status == Status::kSuccess, DecodeBlocker(result)}, version);
   } else if (Request* request = FindRequest(id)) {
     if (request->wait != nullptr) request->position = version;
@@ -264,26 +268,55 @@ void RangeRequests::HandleQueued(Request& request) {
 void RangeRequests::StartCancel(Request& request, Status status) {
   if (request.cancel_status) return;
   request.cancel_status = status;
-  if (request.is_queued) SubmitCancel(request);
+  request.is_queued ? SubmitCancel(request) : ScheduleWithdrawal(request);
+}
+
+// It is repeated, because the request can reach its suspension only later, or in another takeover.
+void RangeRequests::ScheduleWithdrawal(Request& request) {
+  request.timeout.Start(kWithdrawalInterval, [this, &request] {
+    if (request.is_queued) return;
+    if (!buckets_.HasAbsentNode()) return ScheduleWithdrawal(request);
+    router_.Withdraw(request.handle.file->key, request.ranges.id,
+                     [this, id = request.ranges.id](const wire::OperationResult& /*result*/) {
+                       if (Request* pending = FindRequest(id)) ScheduleWithdrawal(*pending);
+                     });
+  });
 }
 
 // If the waiter was granted first, its resolution is on its way.
 void RangeRequests::SubmitCancel(const Request& request) {
   wire::Operation operation;
-  if (request.cancel_status == Status::kLockNotGranted) {
-    operation.set_expire(ToInteger(request.ranges.id));
-    router_.Submit(request.handle.file->key, std::move(operation));
-    return;
-  }
-  operation.set_cancel(ToInteger(request.ranges.id));
+  const EntryId id = request.ranges.id;
+  const bool has_expired = request.cancel_status == Status::kLockNotGranted;
+  has_expired ? operation.set_expire(ToInteger(id)) : operation.set_cancel(ToInteger(id));
   router_.Submit(request.handle.file->key, std::move(operation),
-                 [this, id = request.ranges.id](const wire::OperationResult& result) {
-                   if (Status{result.status()} != Status::kCancelled) {
+                 [this, id, has_expired](const wire::OperationResult& result) {
+                   if (Status{result.status()} == Status::kCancelled) {
+                     CompleteUndecided(id);
+                   } else if (!has_expired) {
                      environment_.counters.Increment("records.cancel_lost_race");
-                   } else if (Request* cancelled = FindRequest(id)) {
-                     Complete(*cancelled, Fail(*cancelled->cancel_status));
                    }
                  });
+}
+
+// A timeout gives kRetry, because nobody knows whether the absent node holds the range.
+void RangeRequests::CompleteUndecided(EntryId id) {
+  Request* request = FindRequest(id);
+  if (request == nullptr) return;
+  const bool is_cancelled = request->cancel_status == Status::kCancelled;
+  Complete(*request, Fail(is_cancelled ? Status::kCancelled : Status::kRetry));
+}
+
+std::vector<std::pair<RecordKey, EntryId>> RangeRequests::ListUnqueuedRequests(
+    const std::set<SessionId>& sessions) const {
+  std::vector<std::pair<RecordKey, EntryId>> unqueued;
+  for (const EntryId id : GetSortedIds()) {
+    const Request& request = *FindRequest(id);
+    if (!request.is_queued && sessions.contains(request.handle.session)) {
+      unqueued.emplace_back(request.handle.file->key, id);
+    }
+  }
+  return unqueued;
 }
 
 void RangeRequests::Complete(Request& request, Result<Grant> result) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -73,6 +74,10 @@ class RangeRequests {
   // Returns the blocking requests that have a queue position, in any order.
   std::vector<WaiterClaim> ListWaiters() const;
 
+  // Returns the requests of `sessions` that no data master has queued.
+  std::vector<std::pair<RecordKey, locking::EntryId>> ListUnqueuedRequests(
+      const std::set<SessionId>& sessions) const;
+
   // Requires: the router is frozen.
   void HandleChange();
   // Returns true for an unanswered operation that must not be repeated on a rebuilt record.
@@ -120,7 +125,10 @@ class RangeRequests {
   void HandleRefusal(Request& request, std::optional<locking::EntryId> blocker);
   void HandleQueued(Request& request);
   void StartCancel(Request& request, Status status);
+  void ScheduleWithdrawal(Request& request);
   void SubmitCancel(const Request& request);
+  // For a request that its master has removed without a decision.
+  void CompleteUndecided(locking::EntryId id);
   void Complete(Request& request, Result<Grant> result);
   Request* FindRequest(locking::EntryId id) const;
   std::vector<locking::EntryId> GetSortedIds() const;

@@ -48,6 +48,12 @@ Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHan
   co_return *call.status;
 }
 
+void Router::Withdraw(const RecordKey& key, locking::EntryId id, ResultHandler handler) {
+  wire::Operation operation;
+  operation.set_withdraw(ToInteger(id));
+  Submit(key, std::move(operation), std::move(handler));
+}
+
 void Router::HandleReplies(NodeId sender, const wire::RecordMessage& message) {
   for (const wire::BatchReply& reply : message.replies()) {
     const RecordKey key = Decode(reply.has_record() ? reply.record().key() : reply.key());

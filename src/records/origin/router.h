@@ -34,6 +34,9 @@ class Router {
   // Submits `operation` and returns its status, after `handler` has run.
   Task<Status> Execute(RecordKey key, wire::Operation operation, ResultHandler handler = nullptr);
 
+  // If the master has suspended the open or the acquire `id`, that ends with kCancelled.
+  void Withdraw(const RecordKey& key, locking::EntryId id, ResultHandler handler = nullptr);
+
   void HandleReplies(NodeId sender, const wire::RecordMessage& message);
 
   // A frozen router only collects operations, so that no claim is granted. It starts frozen.
@@ -46,8 +49,11 @@ class Router {
   void Thaw();
   bool IsFrozen() const { return is_frozen_; }
 
-  // Does nothing unless the record has migrated here.
-  void ReturnRecord(const RecordKey& key) { data_master_.ReturnRecord(key); }
+  // Returns the record if it has migrated here, and ends a registration that no claim needs.
+  void ReturnRecord(const RecordKey& key) {
+    data_master_.ReturnRecord(key);
+    location_master_.WithdrawUnclaimedScope(key);
+  }
 
   // Returns false only if the data master has applied every release by the handle `owner`.
   bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;

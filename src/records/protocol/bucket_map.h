@@ -85,6 +85,7 @@ class BucketMap {
   std::span<const Member> GetMembers() const { return view_.members; }
   bool IsMember(NodeId node) const { return view_.HasNode(node); }
   bool IsPresent(NodeId node) const { return presence_.IsPresent(node); }
+  bool HasAbsentNode() const { return masters_.size() < participants_.size(); }
   // Returns the present members, in ascending order.
   std::span<const NodeId> GetMasters() const { return masters_; }
 

@@ -96,6 +96,7 @@ bool HasBoundConflict(const Scope& bound, const wire::Operation& operation,
     case wire::Operation::kRemove:
     case wire::Operation::kCancel:
     case wire::Operation::kExpire:
+    case wire::Operation::kWithdraw:
     case wire::Operation::kHandOff:
     case wire::Operation::KIND_NOT_SET:
       break;

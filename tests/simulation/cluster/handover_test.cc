@@ -262,6 +262,79 @@ TEST_F(HandoverTest, MembersKnowTheDestinationThatIsSilentBeforeItsAnnouncement)
   EXPECT_EQ(third_node.GetSessionManager().GetRedirectForResume(token), "node-0:4455");
 }
 
+TEST_F(HandoverTest, SessionThatMovedTwiceIsReportedLostWithItsSecondDestination) {
+  struct IdleLink : sessions::ClientLink {
+    void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+    void HandleDetached() override {}
+  } link;
+  sessions::SessionManager& manager = GetDaemon(kSource).GetNode().GetSessionManager();
+  std::string token;
+  const auto start_session = [&]() -> Task<> {
+    const auto user = co_await manager.Authenticate({kUserName}, kPassword);
+    token = manager.CreateSession(user.value(), {.link = &link}).value()->GetResumeToken();
+  };
+  tasks_.Spawn(start_session());
+  simulation_.RunFor(1s);
+  DrainSource();
+  simulation_.RunFor(1s);
+  const std::string first_address = manager.GetRedirectForResume(token);
+  const auto find_node = [&](const std::string& address) {
+    const auto& addresses = cluster_.GetScenario().node_options.client_addresses;
+    return std::ranges::find(addresses, address, [](const auto& entry) { return entry.second; })
+        ->first;
+  };
+  ASSERT_NE(first_address, "");
+  Daemon& first_host = GetDaemon(find_node(first_address));
+
+  // The node that the token names does not get the second destination's announcement.
+  first_host.GetNode().SetHealthy(false);
+  ASSERT_TRUE(simulation_.RunUntil([&] {
+    const node::Node& source = GetDaemon(kSource).GetNode();
+    return source.GetView().GetMode(first_host.GetId()) != cluster_log::NodeMode::kEnabled;
+  }));
+  const std::uint64_t move_count = cluster_.SumCounters()["handover.quiesced"];
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return cluster_.SumCounters()["handover.quiesced"] > move_count; }));
+  for (const NodeId node : {kDestination, kThirdNode, kFourthNode}) {
+    if (node != first_host.GetId()) simulation_.GetNetwork().HoldLink(node, kSource);
+  }
+  const sessions::SessionManager& first_manager = first_host.GetNode().GetSessionManager();
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return first_manager.GetRedirectForResume(token) != first_address; }));
+  const NodeId second_host = find_node(first_manager.GetRedirectForResume(token));
+  GetDaemon(second_host).Kill();
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return !GetDaemon(kSource).GetNode().GetView().HasNode(second_host); }));
+  for (const NodeId node : {kDestination, kThirdNode, kFourthNode}) {
+    if (node != first_host.GetId()) simulation_.GetNetwork().ReleaseLink(node, kSource);
+  }
+  simulation_.RunFor(5s);
+
+  Status status = Status::kPending;
+  const auto resume_session = [&]() -> Task<> {
+    status = (co_await manager.FindResumableSession(token, 0)).error();
+  };
+  tasks_.Spawn(resume_session());
+  simulation_.RunFor(1s);
+  EXPECT_EQ(status, Status::kSessionLost);
+}
+
+// The other members learn of a planned view only from the storage.
+TEST_F(HandoverTest, StorageOutageAtThePlannedViewEvictsNobody) {
+  const node::Node& master = GetDaemon(kFourthNode).GetNode();
+  const std::vector<Member> members = master.GetView().members;
+  DrainSource();
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return master.GetView().GetMode(kSource) != cluster_log::NodeMode::kEnabled; }));
+  const auto stall = simulation_.StallStorage([](const FileCall&) { return true; });
+  simulation_.RunFor(20s);
+  ASSERT_GT(cluster_.SumCounters()["recovery.stalled"], 0);
+  simulation_.EndStall(stall);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(GetDaemon(kFourthNode).GetNode().GetView().members, members);
+  ExpectGrantsInOrder(true);
+}
+
 TEST_F(HandoverTest, RequestWhoseReplyIsInFlightKeepsItsPosition) {
   const auto open_file = [](Client& client) -> Task<> {
     co_await client.session.Start();

@@ -170,6 +170,72 @@ TEST_F(IsolationTest, RegistrationEndsOnlyWhenTheKeyIsIdleAndUnclaimed) {
   EXPECT_FALSE(probe.IsReady());
 }
 
+TEST_F(IsolationTest, RequestThatWaitsForOneNodeDoesNotWaitForTheUnusedScopeOfTheNext) {
+  SelectKeyOf(3);
+  Close(Open(3));
+  Open(kSilentNode);
+  Close(Open(3));
+  const records::RecordKey registered_key = key;
+  SelectKeyOf(1);
+  Close(Open(3, kDenyAll));
+  const records::RecordKey migrated_key = key;
+  SelectKeyOf(3);
+  Close(Open(3, kDenyAll));
+  EvictNode(kSilentNode);
+  PublishView();
+  simulation.RunFor(3s);
+  EvictNode(3);
+  PublishView();
+  CrashNode(kSilentNode);
+  PublishView();
+  for (const records::RecordKey& used_key : {key, registered_key, migrated_key}) {
+    key = used_key;
+    EXPECT_EQ(Probe(2), Status::kSuccess);
+  }
+}
+
+TEST_F(IsolationTest, OpenThatALiveHandleRefusesDoesNotWaitForABound) {
+  SelectKeyOf(kSilentNode);
+  Open(kSilentNode);
+  Open(1);
+  EvictNode(kSilentNode);
+  PublishView();
+  Future open(GetRecords(2).GetLockService().Open(key, {kDenyAll}));
+  RunUntilIdle();
+  ASSERT_TRUE(open.IsReady());
+  EXPECT_EQ(open.GetResult().error(), Status::kSharingViolation);
+}
+
+// The storage can give the inode number to a new file.
+TEST_F(IsolationTest, RemovedFileLeavesNoBound) {
+  std::vector<records::RecordKey> keys;
+  for (const auto& [master, remover] :
+       {std::pair(kSilentNode, kSilentNode), {kSilentNode, 1}, {1, kSilentNode}}) {
+    for (const bool is_replacing : {false, true}) {
+      SelectKeyOf(master);
+      keys.push_back(key);
+      Close(Open(kSilentNode));
+      records::LockService& service = GetRecords(remover).GetLockService();
+      Future open(service.Open(key, {.mode = kDenyAll, .is_replacing = is_replacing}));
+      RunUntilIdle();
+      const Handle handle{service, *open.GetResult()->claim};
+      if (!is_replacing) {
+        const Future update(service.UpdateLink(handle.claim, {.is_delete_pending = true}));
+        RunUntilIdle();
+      }
+      Close(handle);
+    }
+  }
+  RunUntilIdle();
+  EvictNode(kSilentNode);
+  PublishView();
+  for (const records::RecordKey& removed_key : keys) {
+    Future probe(GetRecords(2).GetLockService().ProbeOpen(removed_key, {kDenyAll}));
+    RunUntilIdle();
+    EXPECT_TRUE(probe.IsReady()) << "key_index=" << &removed_key - keys.data();
+  }
+}
+
 TEST_F(IsolationTest, WitnessWithoutTheMastersLastMarkerReportsNoBounds) {
   SelectKeyOf(kSilentNode);
   Open(kSilentNode, kDenyAll);

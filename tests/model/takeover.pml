@@ -7,10 +7,10 @@
  * and contributions together, and skips the peer's earlier states. Grants and acknowledgements
  * travel separately.
  *
- * Checked: one holder, and no report that conflicts with a grant. Not modelled: progress; views,
+ * Checked: one holder; no report that conflicts with a grant; and that each of two holders knows the
+ * other's lock, on which it would rely after evicting that node. Not modelled: progress; views,
  * migration and waiters, which records.pml has; scopes of several strengths; and the timing of
- * suspicions. Activation matters only with four nodes, and needs_eviction only with an eviction,
- * so neither has a mutation.
+ * suspicions. Activation has no mutation.
  */
 #define NO_REGISTRATION 1
 #define OUTDATED_MASTER_ACKNOWLEDGED 2
@@ -20,6 +20,7 @@
 #define BOUND_IGNORED 6
 #define OUTDATED_GRANT_ACCEPTED 7
 #define COMMIT_WITHOUT_RECOVERY 8
+#define OTHER_CONTRIBUTION_REPLACES_EVICTION 9
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -66,6 +67,7 @@ byte holders[NODE_COUNT] = ALL_NODES;
 bool needs_eviction[NODE_COUNT];
 byte absence_holders[NODE_COUNT * NODE_COUNT];  /* Zero if no contributions suffice. */
 byte contributors[NODE_COUNT * NODE_COUNT];
+byte awaits_eviction[NODE_COUNT];  /* The absent nodes of which a contribution needs an eviction. */
 
 hidden int merged, changed_counters;
 hidden byte other, changed, candidates, needed;
@@ -78,7 +80,8 @@ inline HoldLock() {
 /* `needed` has the nodes whose contributions suffice. */
 inline CompleteBounds(node) {
   if
-  :: needed != 0 && (needed & ~contributors[PAIR(self, node)]) == 0 ->
+  :: needed != 0 && (needed & ~contributors[PAIR(self, node)]) == 0 &&
+     ((awaits_eviction[self] & BIT(node)) == 0 || MUTATION == OTHER_CONTRIBUTION_REPLACES_EVICTION) ->
      complete[self] = complete[self] | BIT(node); contributors[PAIR(self, node)] = 0
   :: else
   fi
@@ -111,6 +114,7 @@ inline StartAbsence(node) {
   bounds[self] = bounds[self] | (holder[self] == node -> BIT(node) : 0);
   absence_holders[PAIR(self, node)] = (needs_eviction[self] -> 0 : holders[self] | changed);
   contributors[PAIR(self, node)] = BIT(self) | BIT(node);
+  awaits_eviction[self] = awaits_eviction[self] | (needs_eviction[self] -> BIT(node) : 0);
   needed = absence_holders[PAIR(self, node)]; CompleteBounds(node)
 }
 
@@ -131,6 +135,7 @@ inline ChangeCounters() {
   :: else
   fi;
   active_nodes[self] = active_nodes[self] & ~changed; complete[self] = complete[self] & ~changed;
+  awaits_eviction[self] = awaits_eviction[self] & ~changed;
   for (other : 0 .. NODE_COUNT - 1) {
     if
     :: changed & BIT(other) & ~present[self] -> StartAbsence(other)
@@ -171,6 +176,8 @@ inline ReceiveState(peer) {
        COUNTER(peer, other) == COUNTER(self, other) ->
        bounds[self] = bounds[self] | bounds[peer] & BIT(other);
        contributors[PAIR(self, other)] = contributors[PAIR(self, other)] | BIT(peer);
+       awaits_eviction[self] = awaits_eviction[self] |
+                               (absence_holders[PAIR(peer, other)] == 0 -> BIT(other) : 0);
        needed = absence_holders[PAIR(self, other)]; CompleteBounds(other);
        needed = (complete[peer] & BIT(other) -> BIT(peer) : absence_holders[PAIR(peer, other)]);
        CompleteBounds(other)
@@ -203,6 +210,8 @@ inline ReceiveState(peer) {
   ALL_NODES & ~present[self] & ~complete[self] || is_registering[peer] && witness[peer] == self)
 
 #define PEER_STEPS(peer) \
+  :: d_step { peer != self && holders[self] == (BIT(self) | BIT(peer)) && claim[peer] == HOLDING -> \
+       assert(holder[self] == peer || (bounds[self] | registrations[self]) & BIT(peer)) } \
   :: d_step { peer != self && HAS_NEWS(peer) -> ReceiveState(peer) } \
   :: d_step { peer != self && suspicion_count < SUSPICION_COUNT && present[self] & BIT(peer) && \
               COUNT(present[self]) > 2 -> \

@@ -81,8 +81,13 @@ bool BoundTable::IsComplete(NodeId node) const {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end() || !entry->second.absence) return false;
   const Absence& absence = *entry->second.absence;
+  // One such contribution counts: a node that has just returned has missed the commit of the two.
+  if (buckets_.IsMember(node) &&
+      std::ranges::any_of(absence.contributions, &Contribution::needs_eviction)) {
+    return false;
+  }
   return std::ranges::any_of(absence.contributions, [&](const Contribution& contribution) {
-    return contribution.holders && !(contribution.needs_eviction && buckets_.IsMember(node)) &&
+    return contribution.holders &&
            std::ranges::includes(absence.contributors, *contribution.holders);
   });
 }

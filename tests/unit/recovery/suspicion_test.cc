@@ -252,6 +252,31 @@ TEST_F(SuspicionTest, ReturningNodeObtainsNothingUntilAllHaveAnnouncedIt) {
   EXPECT_TRUE(open.GetResult());
 }
 
+// Node 0 does not hear of node 2's return, so it believes that it has witnessed all of node 1's
+// grants, and relies on that once it has evicted node 1.
+TEST_F(SuspicionTest, ReturningNodeDoesNotLetOneOfTwoNodesProceedWithoutTheOther) {
+  DeclareDead(4);
+  DeclareDead(3);
+  SilenceNode(2);
+  SelectKeyOf(1);
+  HoldLink(1, 0);
+  HoldLink(2, 0);
+  ResumeNode(2);
+  RunUntilIdle();
+  SuspectNode(1, 0);
+  Future first_open(StartOpen(1, kDenyAll));
+  RunUntilIdle();
+
+  CrashNode(2);
+  EvictNode(1);
+  StartRecovery();
+  Future second_open(StartOpen(0, kDenyAll));
+  RunUntilIdle();
+  EXPECT_FALSE(first_open.IsReady());
+  ASSERT_TRUE(second_open.IsReady());
+  EXPECT_TRUE(second_open.GetResult());
+}
+
 TEST_F(SuspicionTest, DeletionWaitsForNoSilentBackupNodeButAnUndeletionDoes) {
   const Handle handle = Open(2);
   ASSERT_EQ(simulation.RunTask(handle.service.UpdateLink(handle.claim, {true})), Status::kSuccess);

@@ -4,6 +4,7 @@
 
 #include "godwit/proto/handover.pb.h"
 #include "records/codec.h"
+#include "records/leases/lease_table.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/range_requests.h"
@@ -100,11 +101,21 @@ void LockService::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(
 // After an adoption the record has none of the entries, and ignores these operations.
 void LockService::DiscardClaim(HandleClaim& handle) {
   ExcludeCachingAfterMove(handle);
-  handle.transfer.reset();
+  const auto transfer = std::move(handle.transfer);
+  const bool is_adopted =
+      transfer && transfer->destination && router_.IsParticipant(*transfer->destination);
   ranges_.ReleaseAll(handle);
   handle.open.mode = {};
   handle.open.state = locking::OpenState::kClosing;
-  orphan_tasks_->Spawn(CloseOrphanedHandle(handle));
+  const locking::LinkState* link = FindLinkState(handle);
+  if (!is_adopted || link == nullptr || delegate_.HasGrant(handle.open.id))
+    return orphan_tasks_->Spawn(CloseOrphanedHandle(handle));
+  // A close that a takeover repeats could get the duty to unlink, and the client's close at the
+  // destination would then be acknowledged while the name still exists.
+  leases_.RemoveHandle(handle);
+  orphan_tasks_->Spawn([](LockService& service, HandleClaim& claim) -> Task<> {
+    std::ignore = co_await service.CompleteClose(claim, /*unlink=*/nullptr);
+  }(*this, handle));
 }
 
 }  // namespace godwit::records

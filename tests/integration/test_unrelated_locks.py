@@ -149,6 +149,21 @@ def test_session_moves_although_its_open_waits_for_a_silent_node(
     handle.unlock(0, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a write that waits for a silent node keeps its session from moving")
+def test_session_moves_although_its_write_waits_for_a_silent_node(
+        unfenceable_cluster, files, executor, silence_node):
+    for _, _, silent in files:
+        silent.lock(0, 1)
+    pid = unfenceable_cluster.get_node_status(1)["pid"]
+    silence_node()
+    writes = [executor.submit(writer.write, 0, b"x") for _, writer, _ in files]
+    if not wait(writes, timeout=1).not_done:
+        raise RuntimeError("no write waited for the silent node")
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
+
+
 def test_request_times_out_while_it_waits_for_a_bound(files, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)

@@ -312,7 +312,9 @@ std::vector<std::pair<RecordKey, EntryId>> RangeRequests::ListUnqueuedRequests(
   std::vector<std::pair<RecordKey, EntryId>> unqueued;
   for (const EntryId id : GetSortedIds()) {
     const Request& request = *FindRequest(id);
-    if (!request.is_queued && sessions.contains(request.handle.session)) {
+    // A repeated write could follow its handle's flush or close, so reservations keep waiting.
+    if (!request.is_queued && !request.ranges.IsReservation() &&
+        sessions.contains(request.handle.session)) {
       unqueued.emplace_back(request.handle.file->key, id);
     }
   }

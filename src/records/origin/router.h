@@ -58,6 +58,7 @@ class Router {
   // Returns false only if the data master has applied every release by the handle `owner`.
   bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
 
+  bool IsParticipant(NodeId node) const { return buckets_.IsParticipant(node); }
   Epoch GetEpoch() const { return buckets_.GetEpoch(); }
 
  private:

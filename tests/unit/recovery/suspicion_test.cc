@@ -1,5 +1,6 @@
 // A silent node's buckets move at its suspicion, and only what conflicts with its bounds waits.
 
+#include "godwit/proto/handover.pb.h"
 #include "unit/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -275,6 +276,33 @@ TEST_F(SuspicionTest, ReturningNodeDoesNotLetOneOfTwoNodesProceedWithoutTheOther
   EXPECT_FALSE(first_open.IsReady());
   ASSERT_TRUE(second_open.IsReady());
   EXPECT_TRUE(second_open.GetResult());
+}
+
+TEST_F(SuspicionTest, LastCloseOfAMovedHandleUnlinksAlthoughTheSourcesDiscardIsUnanswered) {
+  const Handle moving = Open(2);
+  ASSERT_EQ(simulation.RunTask(moving.service.UpdateLink(moving.claim, {true})), Status::kSuccess);
+  proto::handover::Claim state;
+  moving.service.ExportClaim(moving.claim, state);
+  records::LockService& destination = GetRecords(3).GetLockService();
+  records::HandleClaim& imported = destination.ImportClaim(state);
+  records::LockService::YieldClaim(moving.claim, NodeId{3});
+  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
+  HoldLink(2, 0);
+  HoldLink(3, 0);
+  moving.service.DiscardClaim(moving.claim);
+  RunUntilIdle();
+
+  records::LockService::CompleteAdoption(imported);
+  bool has_client_unlinked = false;
+  const auto unlink = [&](const locking::LinkState& /*link*/) -> Task<Status> {
+    has_client_unlinked = true;
+    co_return Status::kSuccess;
+  };
+  Future close(destination.Close(imported, unlink));
+  RunUntilIdle();
+  DeclareDead(0);
+  ASSERT_TRUE(close.IsReady());
+  EXPECT_TRUE(has_client_unlinked);
 }
 
 TEST_F(SuspicionTest, DeletionWaitsForNoSilentBackupNodeButAnUndeletionDoes) {

@@ -10,7 +10,8 @@ in heartbeats. A node is admitted only once every member has sent a heartbeat fr
 Starting the second agent at the master's failure would be too late: 7 + 8 s.
 
 **Cost.** An agent that needs over 0.75 s runs twice, concurrently, and the readmission waits for both. If both of those
-members fail, the agent still starts again.
+members fail, the agent still starts again. That is open (`test_failure_of_both_fencing_members_does_not_postpone_the_release`):
+only an agent on every member would close it.
 
 **Test.** `test_masters_failure_during_a_slow_fence_does_not_postpone_the_release`,
 `MasterFailureTest.SlowFenceSurvivesTheMastersFailureAtAnyTime`.

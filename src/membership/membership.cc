@@ -320,7 +320,12 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
       return RestartProcess(fmt::format("node {} reports its eviction", sender.id));
     case proto::MembershipMessage::kJoinRequest:
       if (!context_.IsMember()) return;
-      admission_.HandleRequest(sender, message);
+      // An agent can end the sender, whose request must then not outlast that agent.
+      if (fencer_.GetAgentTargets().contains(sender.id) || detector_.MayPeerRunAgent(sender.id)) {
+        admission_.RemovePendingJoin(sender.id);
+      } else {
+        admission_.HandleRequest(sender, message);
+      }
       return SendHeartbeat(sender.id);
     case proto::MembershipMessage::kJoinChallenge:
       return joiner_.HandleChallenge(sender, message.join_challenge());

@@ -34,10 +34,21 @@ def is_process_running(pid):
 
 
 def test_masters_failure_during_a_slow_fence_does_not_postpone_the_release(start_cluster, connect):
+    check_release_during_slow_fence(start_cluster, connect, failure_count=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a third member restarts the agent")
+def test_failure_of_both_fencing_members_does_not_postpone_the_release(start_cluster, connect):
+    check_release_during_slow_fence(start_cluster, connect, failure_count=2)
+
+
+def check_release_during_slow_fence(start_cluster, connect, failure_count):
+    """Pauses the master, and with `failure_count` 2 also the second member that runs the agent."""
     cluster = start_cluster_with_agent(start_cluster, 5, "sleep 8")
-    master, survivor, *_, victim = list_nodes_by_role(cluster)
+    *node_ids, victim = list_nodes_by_role(cluster)
+    survivor = node_ids[failure_count]
     session = connect(cluster, survivor)
-    master_pid = cluster.get_node_status(master)["pid"]
+    pids = [cluster.get_node_status(node_id)["pid"] for node_id in node_ids[:failure_count]]
     for index in range(100):
         handle = open_file(session, f"file{index}")
         file = {"share": "data", "path": f"file{index}"}
@@ -49,7 +60,8 @@ def test_masters_failure_during_a_slow_fence_does_not_postpone_the_release(start
     assert waiter.wait_until_queued(10)
     cluster.pause_node(victim)
     time.sleep(7)
-    os.kill(master_pid, signal.SIGSTOP)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
     wait_until(waiter.done, RELEASE_TIMEOUT - 7, "the release")
     waiter.result()
 

@@ -3,15 +3,18 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import sys
+import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from administration.helpers import make_set_arguments
-from local_cluster import LOCK_RELEASE_TIMEOUT, wait_until
+from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
 
 
 @pytest.fixture
@@ -21,14 +24,20 @@ def caching_mount(tmp_path):
         pytest.skip("mounting a FUSE file system needs root and /dev/fuse")
     backing_directory, mount_point = tmp_path / "backing", tmp_path / "mount"
     backing_directory.mkdir()
-    mount_point.mkdir()
     (backing_directory / "file").write_bytes(b"old")
     (backing_directory / "file").chmod(0o666)
+    with mount_caching_file_system(backing_directory, mount_point):
+        yield mount_point
+
+
+@contextlib.contextmanager
+def mount_caching_file_system(backing_directory, mount_point):
+    mount_point.mkdir()
     program = Path(__file__).with_name("caching_file_system.py")
     with subprocess.Popen([sys.executable, program, backing_directory, mount_point]) as server:
         try:
             wait_until(mount_point.is_mount)
-            yield mount_point
+            yield
         finally:
             server.kill()
             subprocess.run(["umount", "--lazy", mount_point], check=True)
@@ -150,3 +159,42 @@ def test_a_node_is_fenced_while_closing_a_file_blocks(cluster, handles, stall_fl
     stall_flushes()
     cluster.pause_node(1)
     handles[0].lock_async(0, 1).result(LOCK_RELEASE_TIMEOUT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clone looks like a reboot")
+def test_clone_of_the_last_member_does_not_prove_its_death(
+        caching_mount, start_cluster, tmp_path, exit_stack):
+    """The original is paused, its agent fails, and the clone's mount does not see its lock."""
+    cluster = start_cluster(1, arguments=make_set_arguments(
+        "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+        "testing.kill_timer=false"))
+    cluster.terminate_node(0)
+    shutil.move(cluster.directory / "storage/cluster", tmp_path / "backing")
+    (cluster.directory / "storage/cluster").symlink_to(caching_mount / "cluster")
+    cluster.start_node(0)
+    pid = cluster.get_node_status(0)["pid"]
+    cluster.pause_node(0)
+    exit_stack.callback(os.kill, pid, signal.SIGKILL)
+    clone_mount = tmp_path / "clone-mount"
+    exit_stack.enter_context(mount_caching_file_system(tmp_path / "backing", clone_mount))
+
+    clone_directory = cluster.directory / "nodes/clone"
+    shutil.copytree(cluster.directory / "nodes/0", clone_directory,
+                    ignore=shutil.ignore_patterns("*.sock", "*.log"))
+    (clone_directory / "boot_id").write_text(f"{uuid.uuid4()}\n")
+    script = """ip link set lo up && mount --bind boot_id /proc/sys/kernel/random/boot_id &&
+        mount --bind "$2" "$3" && exec "$1" --config godwitd.toml 2> godwitd.log"""
+    clone = exit_stack.enter_context(subprocess.Popen(
+        ["unshare", "--mount", "--net", "sh", "-c", script, "sh", get_program_path("godwitd"),
+         clone_mount, caching_mount],
+        cwd=clone_directory))
+    exit_stack.callback(clone.kill)
+    log_path = clone_directory / "godwitd.log"
+    deadline = time.monotonic() + 60
+    log = ""
+    while "view: generation" not in log and "not proven dead" not in log:
+        if clone.poll() is not None or time.monotonic() > deadline:
+            raise RuntimeError(f"the clone neither joined nor waited: log={log!r}")
+        time.sleep(0.1)
+        log = log_path.read_text() if log_path.exists() else ""
+    assert "view: generation" not in log

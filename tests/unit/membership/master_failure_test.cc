@@ -107,6 +107,28 @@ TEST(MasterFailureTest, TargetIsNotReadmittedWhileAFormerMembersAgentCanRun) {
   EXPECT_TRUE(cluster.RunUntil(is_readmitted, 5s));
 }
 
+// The first process after the fault asks to join, and the agent then powers its host off.
+TEST(MasterFailureTest, JoinRequestFromBeforeTheAgentsEndAdmitsNobody) {
+  TestCluster cluster(3, kCommand);
+  cluster.has_kill_timer = false;
+  cluster.StartAllNodes();
+  const int victim = ListNodesByRole(cluster)[2];
+  std::vector<Host::FenceCompletion> completions;
+  cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+    completions.push_back(std::move(completion));
+  };
+  cluster.PowerOffNode(victim);
+  ASSERT_TRUE(cluster.RunUntil([&] { return completions.size() == 2; }, 10s));
+  completions[1]({});
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.evicted.empty(); }, 5s));
+  cluster.StartNode(victim);
+  cluster.RunFor(2s);
+  const Member successor = cluster.GetDaemon(victim).process.GetMember();
+  cluster.PowerOffNode(victim);
+  completions[0]({});
+  EXPECT_FALSE(cluster.RunUntil([&] { return cluster.latest_view.HasMember(successor); }, 5s));
+}
+
 // The master hears the dying node once more than the healthy one does.
 TEST(MasterFailureTest, LastHeartbeatOfADeadNodeEvictsNoHealthyOne) {
   TestCluster cluster(3, kCommand);

@@ -255,7 +255,7 @@ def check_history(arguments, directory):
     print_counts("violations by rule", counts_by_rule)
     missing_counters = (
         []
-        if arguments.set or arguments.roles
+        if arguments.set or arguments.roles or promise_load.STREAM_NAME
         else [name for name in REQUIRED_COUNTERS if not counters.get(name)]
     )
     if missing_counters:

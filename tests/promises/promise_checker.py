@@ -283,9 +283,10 @@ def make_range_entries(operations):
                     offset + length,
                 )
                 if operation.status == "LOCK_NOT_GRANTED":
-                    entry.needs_cause_from = min(
-                        entry.answered, entry.sent + operation.timeout * 0.9
-                    )
+                    expiry = entry.sent + operation.timeout * 0.9
+                    # A refusal that prevents a deadlock precedes its answer by an unknown time.
+                    is_early = entry.answered < expiry
+                    entry.needs_cause_from = entry.sent if is_early else expiry
                 if (
                     operation.timeout
                 ):  # The request is certainly waiting or granted until `waiting_until`.
@@ -300,6 +301,8 @@ def make_range_entries(operations):
                             operation.cancel_sent or INFINITY,
                         )
                     )
+                    if operation.status == "LOCK_NOT_GRANTED" and is_early:
+                        entry.waiting_until = entry.sent
                     entry.blockers = []
                 group.append(entry)
             if any(

@@ -758,6 +758,12 @@ NODE_CLIENTS = [
     ("closer", "native"),
     ("repeater", "native"),
 ]
+# The other roles need native requests, or open whole files, which the checker does not compare with
+# their streams.
+STREAM_ROLES = (
+    "holder", "waiter", "ranges", "bursts", "delegated", "contender", "chain", "opens",
+    "documents", "markers", "private",
+)
 
 
 def save_history(context, output_path):
@@ -782,7 +788,7 @@ def run_load_process(
             (node_id, index, *client)
             for node_id in range(context.node_count)
             for index, client in enumerate(NODE_CLIENTS)
-            if not roles or client[0] in roles
+            if (not roles or client[0] in roles) and (not STREAM_NAME or client[0] in STREAM_ROLES)
         ]
         random.Random(seed).shuffle(entries)
         tasks = []

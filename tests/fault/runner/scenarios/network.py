@@ -96,7 +96,7 @@ def lose_packets_of_one_node(experiment):
     """A node loses 45% of its packets to and from the others, which must all survive."""
     for node in experiment.iterate_targets():
         peer_ids = [peer.id for peer in exclude_nodes(experiment, [node])]
-        with experiment.record_fault("packet loss", [node], extends_deadlines=True):
+        with experiment.record_fault("packet loss", [node]):
             experiment.network.lose_packets(node.id, peer_ids, 45)
             time.sleep(40)
             experiment.network.restore_connectivity()

@@ -26,7 +26,7 @@ def starve_record_loop(experiment, node):
     processors = os.sched_getaffinity(0)
     busy_processors = {max(processors)}
     with contextlib.ExitStack() as stack:
-        stack.enter_context(experiment.record_fault("starvation", extends_deadlines=True))
+        stack.enter_context(experiment.record_fault("starvation"))
         stack.callback(schedule_threads, node, "", os.SCHED_OTHER, processors)
         for _ in range(BUSY_PROCESS_COUNT):
             process = stack.enter_context(start_process("sh", "-c", "while :; do :; done"))

@@ -18,6 +18,7 @@ using locking::RangeMode;
 constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
 constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
 constexpr std::uint64_t kMaxShortTransferSize = 64 << 10;
+constexpr int kMaxRepublicationCount = 4;
 
 // What a job needs in order to access a file's data. It is created on the event loop.
 struct DataAccess {
@@ -114,6 +115,16 @@ Task<SystemResult<>> VerifyUnsyncedWrites(Context& context, CachedDescriptor& en
   co_return {};
 }
 
+// Returns the first attempt's result. A failure can leave the pages dirty, and the kernel would
+// write them later, over the data of the file's next holder.
+SystemResult<> PublishRepeatedly(FileSystem& file_system, Descriptor file) {
+  const SystemResult<> published = file_system.PublishWrites(file);
+  for (int count = 0; !published && count < kMaxRepublicationCount; ++count) {
+    if (file_system.PublishWrites(file)) break;
+  }
+  return published;
+}
+
 // On network storage, publishes the write. The client can repeat a write that fails, but not the
 // earlier ones that its error may concern, so their loss fails the handle.
 template <typename Write>
@@ -133,7 +144,7 @@ Task<SystemResult<>> WriteAndPublish(Context& context, CachedDescriptor& entry,
         if (needs_checksum) checksum = WriteChecksums::ComputeChecksum(data);
         access.SelectCredentials(file_system);
         const SystemResult<> written = write(file_system, access.file);
-        published = file_system.PublishWrites(access.file);
+        published = PublishRepeatedly(file_system, access.file);
         return written;
       });
 

@@ -91,8 +91,12 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
   // Version 0.1.0 published no proof when a cluster was stopped, and recorded no mounts. An upgrade
   // stops all nodes, which is assumed to outlast their requests, as a reboot does.
   const bool is_upgrade = !file->has_hardware_id();
-  const bool is_usable = is_same_kernel ? is_exit_proof || is_upgrade
-                                        : registration.other_boot_ids.contains(file->boot_id());
+  // This node need not have run in the target's boot if all nodes share one host's local disk.
+  const bool is_earlier_boot =
+      registration.other_boot_ids.contains(file->boot_id()) ||
+      (registration.mount.is_local && registration.fencing_method == FencingMethod::kProcess &&
+       file->host_id() == registration.identity.host_id);
+  const bool is_usable = is_same_kernel ? is_exit_proof || is_upgrade : is_earlier_boot;
   if (!is_usable) return DeathEvidence::kNone;
   const auto is_free = IsLockFree(directory, target);
   if (!is_free) return Fail(is_free.error());

@@ -50,6 +50,27 @@ TEST_F(NetworkStorageTest, WritesToOnePageKeepEachOthersBytes) {
   EXPECT_EQ(volume.ReadFile("/share/file"), "AlB");
 }
 
+TEST_F(NetworkStorageTest, FailedCachedWriteDoesNotLandOverALaterSave) {
+  Client first = Connect(0);
+  OpenFile failed = first.Open("file", "rw", "");
+  // The publication of the write fails, and so does the next attempt.
+  volume.SetFaultInjector([count = 0](const FileCall& call) mutable {
+    const bool should_fail = call.operation == FileOperation::kClose && count++ < 2;
+    return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+  });
+  ASSERT_EQ(failed.Write("A"), kUnexpectedIoError);
+  std::ignore = failed.Close();
+  RunUntilIdle();
+
+  OpenFile saved = Connect(1).Open("file", "rw");
+  ASSERT_EQ(saved.Write("B", 1), kSuccess);
+  ASSERT_EQ(saved.Close(), kSuccess);
+  OpenFile later = first.Open("file", "rw");
+  ASSERT_EQ(later.Write("C", 2), kSuccess);
+  ASSERT_EQ(later.Close(), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file").value().substr(1), "BC");
+}
+
 TEST_F(NetworkStorageTest, OnlyAShareModePermitsCaching) {
   Client client = Connect(0);
   for (const auto& [access, share, expected_count] :

@@ -59,6 +59,18 @@ TEST(AdmissionTest, RebootProvesDeathOfEveryNodeOnTheHost) {
   EXPECT_TRUE(cluster.WaitForMembers({2}, 100ms));
 }
 
+TEST(AdmissionTest, RebootProvesDeathOfANodeFromABootInWhichThisNodeDidNotRun) {
+  TestCluster cluster(2);
+  cluster.StartAllNodes();
+  for (const int index : {0, 1}) cluster.PowerOffNode(index);
+  cluster.StartNode(1);
+  ASSERT_TRUE(cluster.WaitForMembers({1}, 1s));
+  cluster.PowerOffNode(1);
+  cluster.nodes[0].identity.boot_id = cluster.nodes[1].identity.boot_id;
+  cluster.StartNode(0);
+  EXPECT_TRUE(cluster.WaitForMembers({0}, 1s));
+}
+
 TEST(AdmissionTest, ClonedHostIdIsNoProofOfDeath) {
   TestCluster cluster(3, kCephFs);
   for (TestCluster::Node& node : cluster.nodes) node.identity.host_id = "clone";

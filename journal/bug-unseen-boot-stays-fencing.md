@@ -1,0 +1,12 @@
+# A node stayed `fencing` after two power losses
+
+**Found by** the simulator, in 1 of 12,000 seeds, and repeated in a unit test.
+
+**How it showed.** All nodes shared one host, which lost power twice. Only one node had run in between, and the others could not prove its death.
+
+**Cause.** A node took only its own earlier boot IDs for reboots, because cloned machines share a host ID.
+
+**Fix.** Under `process` fencing on a local file system, which no second kernel can have mounted, any other boot of the same host has ended. On
+FUSE that does not follow, so there the wait for that node or for `confirm-dead` remains.
+
+**Test.** `AdmissionTest.RebootProvesDeathOfANodeFromABootInWhichThisNodeDidNotRun`.

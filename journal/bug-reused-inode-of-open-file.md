@@ -10,3 +10,5 @@ another number. A new directory can already have handles without access, so it i
 access, and only while it is empty. A birth time in the key was rejected: hosts whose kernels report it differently would have two lock tables for one file.
 
 **Tests.** `test_handle_of_removed_file_does_not_refuse_new_file`, `test_handle_of_removed_file_does_not_bind_new_directory` and `test_lock_of_removed_file_does_not_bind_new_file` in `tests/integration/test_stale_names.py`.
+
+The simulator then showed that a watch could list the directory between the removal and the second creation, and miss the file. That creation is now reported too.

@@ -159,6 +159,9 @@ class FileCreator {
                                   Status::kUnexpectedIoError);
         co_return Fail(ToStatus(created));
       }
+      // A listing can have missed the name meanwhile.
+      co_await ReportNameChange(context_, tree_,
+                                {.new_path = location_.path, .is_directory = is_directory_});
       attempt_.permit.AllowRevocation();
     }
   }

@@ -78,24 +78,27 @@ SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, 
   return !removed && IsRemovalError(removed.error()) ? SystemResult<>() : removed;
 }
 
-SystemResult<bool> HasOnlyHiddenLinks(FileSystem& file_system, std::string_view path,
-                                      FileIdentity file) {
-  const auto root = OpenShareRoot(file_system, path);
-  if (!root) return Fail(root.error());
-  const auto directory = OpenHiddenDirectory(file_system, **root);
-  const auto entries = directory.and_then(
-      [&](const ScopedDescriptor& opened) { return file_system.ListDirectory(*opened); });
-  if (!entries) return Fail(entries.error());
+SystemResult<bool> HasOnlyHiddenLinks(FileSystem& file_system,
+                                      const std::set<std::string>& root_paths, FileIdentity file) {
   const std::string prefix = fmt::format("{:x}-", file.inode);
   std::uint64_t hidden_count = 0;
   std::uint64_t link_count = 0;  // The maximum, since links can be removed during the loop.
-  for (const DirectoryEntry& entry : *entries) {
-    if (!entry.name.starts_with(prefix)) continue;
-    const auto metadata = file_system.GetMetadataAt(**directory, entry.name);
-    if (!metadata && !IsRemovalError(metadata.error())) return Fail(metadata.error());
-    if (!metadata || GetIdentity(*metadata) != file) continue;
-    ++hidden_count;
-    link_count = std::max<std::uint64_t>(link_count, metadata->link_count);
+  for (const std::string& path : root_paths) {
+    const auto directory = file_system.OpenRoot(ToSystemPath(path)).and_then([&](Descriptor root) {
+      return OpenHiddenDirectory(file_system, *ScopedDescriptor(file_system, root));
+    });
+    const auto entries = directory.and_then(
+        [&](const ScopedDescriptor& opened) { return file_system.ListDirectory(*opened); });
+    if (!entries && IsRemovalError(entries.error())) continue;
+    if (!entries) return Fail(entries.error());
+    for (const DirectoryEntry& entry : *entries) {
+      if (!entry.name.starts_with(prefix)) continue;
+      const auto metadata = file_system.GetMetadataAt(**directory, entry.name);
+      if (!metadata && !IsRemovalError(metadata.error())) return Fail(metadata.error());
+      if (!metadata || GetIdentity(*metadata) != file) continue;
+      ++hidden_count;
+      link_count = std::max<std::uint64_t>(link_count, metadata->link_count);
+    }
   }
   return hidden_count >= link_count;
 }

@@ -4,6 +4,7 @@
 // belongs to the daemon, and exists only while it has a link. The functions run inside a Storage
 // job, with the daemon's credentials, and take absolute paths.
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,9 +24,9 @@ SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const T
 // Succeeds if the link is absent.
 SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, FileIdentity file);
 
-// Returns true if all links of `file` are in the directory of its hidden link `path`.
-SystemResult<bool> HasOnlyHiddenLinks(FileSystem& file_system, std::string_view path,
-                                      FileIdentity file);
+// Returns true if all links of `file` are hidden ones of the shares at `root_paths`.
+SystemResult<bool> HasOnlyHiddenLinks(FileSystem& file_system,
+                                      const std::set<std::string>& root_paths, FileIdentity file);
 
 // Returns the links with their paths and metadata, and without descriptors.
 SystemResult<std::vector<Location>> ListHiddenLinks(FileSystem& file_system, const Tree& tree);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,20 @@ class ProtectedPaths {
 
   bool IsShareRoot(std::string_view path) const {
     return volumes_.get_root_paths().shares.contains(path);
+  }
+
+  // Returns `root_path`, and the roots in the outermost share that contains it.
+  std::set<std::string> ListOverlappingRoots(std::string_view root_path) const {
+    const auto& shares = volumes_.get_root_paths().shares;
+    std::string_view outermost_path = root_path;
+    for (const std::string& path : shares) {
+      if (IsBelow(outermost_path, path)) outermost_path = path;
+    }
+    std::set<std::string> paths{std::string(root_path)};
+    for (const std::string& path : shares) {
+      if (IsAtOrBelow(path, outermost_path)) paths.insert(path);
+    }
+    return paths;
   }
 
   // Returns true for a share's snapshot directory, and for everything below it.

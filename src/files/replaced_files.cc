@@ -17,8 +17,10 @@ Task<Status> CheckFileIsNamed(Context& context, Handle& handle) {
   if (!IsInternalName(GetLastName(GetParentPath(location->path)))) co_return Status::kSuccess;
   if (location->metadata->link_count == 1) co_return Status::kDeletePending;
   location->CloseDescriptors();
+  const std::set<std::string> root_paths = context.roots.GetProtectedPaths().ListOverlappingRoots(
+      GetParentPath(GetParentPath(location->path)));
   const SystemResult<bool> is_unnamed = co_await context.storage.Run([&](FileSystem& file_system) {
-    return HasOnlyHiddenLinks(file_system, location->path, handle.identity);
+    return HasOnlyHiddenLinks(file_system, root_paths, handle.identity);
   });
   if (!is_unnamed) co_return Status::kUnexpectedIoError;
   co_return *is_unnamed ? Status::kDeletePending : Status::kSuccess;

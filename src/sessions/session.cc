@@ -276,7 +276,11 @@ Task<Duration> Session::ConfirmLease() {
 
 Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
   ++admin_request_count_;
+  // A lock can protect persistent data. Other requests can end this session, and would wait for it.
+  std::optional<OperationTracker::Scope> change;
+  if (request.has_database_commit()) change.emplace(handle_changes_);
   AdminResult result = co_await context_.policy.Administer(user_, request);
+  change.reset();
   if (auto description =
           audit::DescribeRequest(request, result ? Status::kSuccess : result.error().status)) {
     audit::Event event = MakeEvent(description->type);

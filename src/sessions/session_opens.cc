@@ -39,7 +39,9 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   }
   if (opened && native_options.is_temporary) {
     const Status status = co_await context_.files.SetDeletePending(*opened->handle, true);
-    if (status != Status::kSuccess) {
+    // Without its intent, as on a full volume, the file remains only after a crash of all nodes.
+    if (status != Status::kSuccess &&
+        !context_.files.GetHandleInfo(*opened->handle).is_delete_pending) {
       std::ignore = co_await context_.files.Close(*opened->handle);
       std::ignore = co_await context_.files.DeletePath(**tree, path);
       opened = Fail(status);

@@ -309,3 +309,27 @@ def test_death_of_node_reads_no_intent_of_pending_deletion(start_slow_cluster, c
         survivor = connect(cluster, 1, timeout=10)
         wait_until(lambda: get_status(read_file, survivor, "document") == "SUCCESS", 20)
         assert survivor.listdir("data") == ["document", "scratch"]
+
+
+def test_put_needs_no_space_on_cluster_volume(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    with storage.add_rule("write", path="cluster/intents/*", error=errno.ENOSPC):
+        cluster.run_cli("put", "-", "data/plan", input="new")
+    assert connect(cluster).listdir("data") == ["plan"] and not list_intents(cluster)
+
+
+def test_session_releases_its_locks_after_its_commit(pool, start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(2)
+    first, second = connect(cluster, 0), connect(cluster, 1)
+    lock_file = second.open("data", "lock", "rw", "rw", "create")
+    first.open("data", "lock", "rw", "rw").lock(0, 1)
+    waiter = lock_file.lock_async(0, 1)
+    assert waiter.wait_until_queued()
+    with storage.add_rule("fsync", path="cluster/temporary/*", block=True) as rule:
+        pool.submit(get_status, first.commit, "test", put={b"key": b"first"})
+        rule.wait_until_blocked()
+        pool.submit(first.close)
+        time.sleep(0.5)
+        assert not waiter.done()
+    waiter.result(10)
+    assert second.get("test", b"key") == b"first"

@@ -204,3 +204,19 @@ def test_deletion_during_interrupted_rename_has_intent_of_final_name(site):
     cluster.start_node(0)
     assert read_file(session, "draft") == b"old"
     assert session.listdir("data") == ["archive", "draft"]
+
+
+def test_file_that_is_replaced_through_two_shares_refuses_changes(fresh_cluster, connect):
+    writer = connect(fresh_cluster, 0)
+    writer.mkdir("data", "project")
+    fresh_cluster.run_cli("share", "add", "project", fresh_cluster.share_directory / "project",
+                          "--write=admin")
+    saver = connect(fresh_cluster, 1)
+    handle = writer.open("data", "project/first", "rw", "rwd", "create")
+    writer.link("data", "project/first", "project/second")
+    with writer.open("data", "project/second", "r", "rwd"):
+        for share, path in (("data", "project/first"), ("project", "second")):
+            write_file(saver, "temporary", b"other", share)
+            saver.rename(share, "temporary", path, replace=True)
+        assert get_status(handle.write, 0, b"saved") == get_status(handle.flush) == "DELETE_PENDING"
+        assert get_status(handle.close) == "DELETE_PENDING"

@@ -34,3 +34,23 @@ def test_cephfs_keeps_the_nearest_time_that_it_can_represent(start_ceph_cluster,
         for seconds, expected in [(-86400, 0), (5 * 10**9, 2**32 - 1)]:
             file.set_info(modification_time=seconds * 10**9)
             assert file.stat().modification_time == expected * 10**9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="CephFS recovers an evicted writer's file with the time of its objects")
+def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(2)
+    writer, reader = connect(cluster, 1), connect(cluster, 0, timeout=60)
+    paths, times = [f"file{index}" for index in range(8)], set()
+    for path in paths:
+        with writer.open("data", path, "wm", "", "create") as file:
+            file.write(0, b"x")
+            file.flush()
+            file.set_info(modification_time=10**18)
+            file.flush()
+    cluster.kill_node(1)
+    for path in paths:
+        with reader.open("data", path, "r", "") as file:
+            file.read(0, 1)
+            times.add(file.stat().modification_time)
+    assert times == {10**18}

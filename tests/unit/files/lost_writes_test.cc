@@ -50,6 +50,18 @@ TEST_P(LostWritesTest, FlushIsNotAnsweredBeforeAWriteThatReceivesTheLoss) {
   EXPECT_EQ(flush.GetResult(), kUnexpectedIoError);
 }
 
+TEST_P(LostWritesTest, FirstRequestOfAJoiningNodeKnowsOfTheLoss) {
+  CrashNode(2);
+  PublishView();
+  OpenFile file = Connect(GetParam()).Open("file", "w");
+  ASSERT_EQ(file.Write("new"), kSuccess);
+  FailNextCall(FileOperation::kSync, "/share/file");
+  ASSERT_EQ(file.Flush(), kUnexpectedIoError);
+  StartNode(2);
+  PublishView();
+  EXPECT_EQ(Connect(2).Rename("file", "document"), kUnexpectedIoError);
+}
+
 TEST_P(LostWritesTest, FailedWriteThatLosesNothingCanBeRepeated) {
   OpenFile file = Connect(GetParam()).Open("file", "w", "");
   ASSERT_EQ(file.Write("new"), kSuccess);

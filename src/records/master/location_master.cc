@@ -266,7 +266,23 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
     inactive_batches_.emplace_back(key, RemoteBatch{requester, request});
     return;
   }
-  Record* record = PrepareRecord(key, std::ranges::any_of(request.operations(), IsWaiter));
+  const bool has_waiter = std::ranges::any_of(request.operations(), IsWaiter);
+  // This node's operations that await only a round trip can be younger than a delayed request, so
+  // they are sorted with it.
+  if (const auto own = suspended_.find(key);
+      has_waiter && own != suspended_.end() && pause_detector_.IsInReorderWindow() &&
+      !buckets_.HasAbsentNode() &&
+      std::ranges::all_of(own->second.GetEntries(), [this](const auto& entry) {
+        return entry.origin == environment_.self.id;
+      })) {
+    std::list<DeferredWork> items;
+    for (SuspendedOperations::Entry& entry : own->second.ExtractEntries(environment_.self.id)) {
+      items.emplace_back(std::move(entry.pending));
+    }
+    suspended_.erase(own);
+    deferred_work_[key].splice(deferred_work_[key].begin(), items);
+  }
+  Record* record = PrepareRecord(key, has_waiter);
   if (record == nullptr) {
     deferred_work_[key].emplace_back(RemoteBatch{requester, request});
   } else if (ShouldMigrate(*record, requester, request, options_) && !suspended_.contains(key) &&

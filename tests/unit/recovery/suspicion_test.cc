@@ -305,6 +305,21 @@ TEST_F(SuspicionTest, LastCloseOfAMovedHandleUnlinksAlthoughTheSourcesDiscardIsU
   EXPECT_TRUE(has_client_unlinked);
 }
 
+TEST_F(SuspicionTest, DelayedRequestPrecedesTheMastersLaterOneThatAwaitsItsRegistration) {
+  const Handle remote = Open(2);
+  Open(3);
+  const Handle own = Open(0);
+  HoldLink(2, 0);
+  Waiter& first = StartWaiter(remote);
+  HoldLink(1, 0);
+  Waiter& second = StartWaiter(own);
+  ReleaseLink(2, 0);
+  RunUntilIdle();
+  ReleaseLink(1, 0);
+  RunUntilIdle();
+  ExpectGrantOrder({&first, &second});
+}
+
 TEST_F(SuspicionTest, DeletionWaitsForNoSilentBackupNodeButAnUndeletionDoes) {
   const Handle handle = Open(2);
   ASSERT_EQ(simulation.RunTask(handle.service.UpdateLink(handle.claim, {true})), Status::kSuccess);

@@ -11,14 +11,14 @@ after 14 s. That sufficed for SIGTERM, but after a forced drain Linux reconnecte
 its refused logon on that connection. Such a logon now resets the connection.
 
 A locked handle with write caching keeps its lease instead, because another client must not overtake its cached writes. Breaks of
-that lease wait 14 s for its reconnection, also on a node that restores or adopts it. A handle with a request in progress is
+that lease wait 14 s for its reconnection, also on a node that restores or adopts it. A break in progress is withdrawn and
+repeated, since no request has proceeded beside write caching. A handle with a request in progress is
 [retained too](bug-request-in-progress-loses-locks.md).
 
 **Still open.** A handle that is not durable cannot reconnect, so keeping its lock would only delay the loss. That needs
-a migration of SMB connections, which was not attempted. A handle whose break of write caching is unacknowledged at the moment of the
-drain is closed too: a backup cannot restore a lease in that state.
+a migration of SMB connections, which was not attempted.
 
 **Cost.** If the client does not reconnect, such a handle's locks and share mode last 14 s longer, also against its own
 user's next open. With write caching, every other open of the file waits that long.
 
-**Tests.** `tests/integration/smb/test_retained_locks.py`, with an expected failure for each open case.
+**Tests.** `tests/integration/smb/test_retained_locks.py`, with one expected failure.

@@ -83,6 +83,13 @@ Result<std::optional<LeaseBreak>> FileLease::Acknowledge(Caching retained) {
   return StartBreak(state_.caching == kRead ? remaining : remaining | kRead);
 }
 
+bool FileLease::WithdrawBreak() {
+  if (!state_.is_breaking || !HasAny(state_.caching, kWrite)) return false;
+  state_.is_breaking = false;
+  if (state_.epoch) ++*state_.epoch;
+  return true;
+}
+
 void FileLease::Expire() {
   if (HasAny(GetEnforcedCaching(), kRead)) expired_ = state_.caching;
   state_.caching = kNone;

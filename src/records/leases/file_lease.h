@@ -37,6 +37,10 @@ class FileLease {
   // notification allowed.
   Result<std::optional<LeaseBreak>> Acknowledge(Caching retained);
 
+  // Restores the state before a break of a lease with write caching, beside which no other client
+  // has proceeded. Returns false if there is no such break.
+  bool WithdrawBreak();
+
   // Ends the break, and all caching, without the client's acknowledgement.
   void Expire();
   // For an acknowledgement that follows Expire. Returns the notification to send.

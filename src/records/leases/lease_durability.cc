@@ -118,6 +118,19 @@ void LeaseTable::SetBackedUp(const HandleClaim& handle, bool is_backed_up) {
   if (!is_backed_up) entry.file.change.NotifyAll();
 }
 
+void LeaseTable::WithdrawBreak(const HandleClaim& handle) {
+  if (handle.lease == nullptr) return;
+  LeaseEntry& entry = *handle.lease;
+  ChangeLease(entry, [&](FileLease& lease) {
+    if (lease.WithdrawBreak()) {
+      entry.last_break.reset();
+      environment_.counters.Increment("leases.withdrawn_breaks");
+    }
+    return std::nullopt;
+  });
+  UpdateFile(entry.file);
+}
+
 void LeaseTable::WithdrawBackup(const HandleClaim& handle) {
   if (handle.lease == nullptr) return;
   const LeaseHandle& member =

@@ -144,6 +144,9 @@ class LeaseTable {
   // Does nothing if Grant would refuse that key. Requires: `state` has a key and no caching.
   void RejoinLease(LeaseHandle handle, const LeaseState& state);
   static void SetBackedUp(const HandleClaim& handle, bool is_backed_up);
+  // For a lease that is about to lose its connections; see FileLease::WithdrawBreak. The requests
+  // that waited for the break start another.
+  void WithdrawBreak(const HandleClaim& handle);
   // Starts to withdraw the backup of `handle`, if it has one.
   void WithdrawBackup(const HandleClaim& handle);
   // Returns true if Grant could add write caching to an existing lease, once it has no backup.

@@ -61,8 +61,10 @@ void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
       if (!entry.durable || !session->trees_.contains(entry.tree_id)) continue;
       if (ShouldRetain(*entry.durable)) {
         selection.push_back(id);
-      } else if (HasLocks(*entry.durable->claim) && entry.durable->IsRestorable()) {
-        session->GetDurableTable().AwaitReconnection(*entry.durable);
+      } else if (HasLocks(*entry.durable->claim)) {
+        session->GetLeases().WithdrawBreak(*entry.durable->claim);
+        if (entry.durable->IsRestorable())
+          session->GetDurableTable().AwaitReconnection(*entry.durable);
       }
     }
   }

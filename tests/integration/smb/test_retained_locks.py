@@ -212,6 +212,23 @@ def test_open_waits_for_a_locked_handle_with_write_caching(
         opening.result().lock(*RANGE)
 
 
+@pytest.mark.parametrize("opener_id", [0, 2])
+@pytest.mark.parametrize("vacate_node", [stop_node, drain_node])
+def test_lock_stays_during_a_break_of_write_caching(
+        fresh_cluster, connect_leasing, vacate_node, opener_id):
+    old_client, opener = (connect_leasing(fresh_cluster, node_id) for node_id in (1, opener_id))
+    handle = old_client.open_durable("file")
+    assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    opener.send_open("file")
+    assert old_client.receive_break().retained == "RH"
+    vacate_node(fresh_cluster)
+    client = connect_leasing(fresh_cluster, 2)
+    reconnected = client.reconnect_handle("file", handle)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")
+    client.acknowledge_break(client.receive_break())
+    assert opener.lock_range(opener.receive_open().file_id, *RANGE) == Status.LOCK_NOT_GRANTED
+
+
 def test_lock_with_write_caching_ends_without_a_reconnection(
         fresh_cluster, connect, connect_leasing):
     client = connect_leasing(fresh_cluster, 1)
@@ -246,17 +263,3 @@ def test_stop_keeps_lock_of_handle_that_is_not_durable(fresh_cluster, connect, c
         _, waiter = open_and_lock(connect_leasing(fresh_cluster, 1), connect(fresh_cluster, 0))
         stop_node(fresh_cluster)
     assert is_waiting(waiter)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a lease cannot move while its break is unacknowledged")
-def test_drain_keeps_lock_during_a_break_of_write_caching(fresh_cluster, connect_leasing):
-    with run_set_up():
-        old_client = connect_leasing(fresh_cluster, 1)
-        handle = old_client.open_durable("file")
-        assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
-        connect_leasing(fresh_cluster, 0).send_open("file")
-        assert old_client.receive_break().retained == "RH"
-        drain_node(fresh_cluster)
-    status = connect_leasing(fresh_cluster, 2).reconnect_handle("file", handle).status
-    assert status == Status.SUCCESS

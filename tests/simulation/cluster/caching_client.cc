@@ -1,5 +1,8 @@
 #include "simulation/cluster/caching_client.h"
 
+#include "files/handle.h"
+#include "records/leases/lease_table.h"
+
 namespace godwit::simulation {
 namespace {
 
@@ -55,6 +58,13 @@ void CachingClient::HandleDetached() {
   if (IsConnected() && session_ && session_->FindHandle(handle_id_) == nullptr &&
       daemon_->GetProcess().GetCounters(Loop::kRecord).GetCounts().contains("durable.retained")) {
     is_retained_ = true;
+  }
+  // It also withdraws the break of a locked handle with write caching.
+  if (const files::Handle* handle =
+          IsConnected() && session_ ? session_->FindHandle(handle_id_) : nullptr) {
+    const auto lease = records::LeaseTable::GetState(*handle->claim);
+    is_break_withdrawn_ = cache_.break_time != kNever && handle->claim->HasLocks() && lease &&
+                          !lease->is_breaking && HasAny(lease->caching, Caching::kWrite);
   }
   LoseConnection();
 }
@@ -167,6 +177,10 @@ Task<bool> CachingClient::Reconnect() {
     if (std::exchange(is_retained_, false) && opened->lease->caching == Caching::kNone &&
         !HasAny(cache_.caching, Caching::kWrite)) {
       StoreCaching(Caching::kNone);
+      unanswered_break_.reset();
+      cache_.break_time = kNever;
+    }
+    if (std::exchange(is_break_withdrawn_, false)) {
       unanswered_break_.reset();
       cache_.break_time = kNever;
     }

@@ -53,6 +53,7 @@ class CachingClient final : sessions::ClientLink {
   records::LeaseRequest request_;
   bool is_durable_ = false;
   bool is_retained_ = false;  // From a forced drain until the reconnection.
+  bool is_break_withdrawn_ = false;
   Daemon* daemon_ = nullptr;
   Duration loss_time_{};  // Of the handle's connection.
   sessions::SessionPointer session_;

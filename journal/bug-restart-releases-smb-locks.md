@@ -16,9 +16,10 @@ repeated, since no request has proceeded beside write caching. A handle with a r
 [retained too](bug-request-in-progress-loses-locks.md).
 
 **Still open.** A handle that is not durable cannot reconnect, so keeping its lock would only delay the loss. That needs
-a migration of SMB connections, which was not attempted.
+a migration of SMB connections, which was not attempted. A lease that a refused open has reduced to RW is not durable either: no
+break would tell a conflicting open that its client is gone.
 
 **Cost.** If the client does not reconnect, such a handle's locks and share mode last 14 s longer, also against its own
 user's next open. With write caching, every other open of the file waits that long.
 
-**Tests.** `tests/integration/smb/test_retained_locks.py`, with one expected failure.
+**Tests.** `tests/integration/smb/test_retained_locks.py`, with an expected failure for each open case.

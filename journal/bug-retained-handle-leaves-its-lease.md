@@ -3,11 +3,13 @@
 **Found by** an independent tester (a model) of the [retention of locks](bug-restart-releases-smb-locks.md).
 
 **Symptom.** After a forced drain, another handle with the same lease key could not reconnect beside the retained handle's lock. The retained
-one reconnected under any path, and its writes broke the caching that its own client got with that key.
+one's writes broke the caching that its own client got with that key.
 
 **Cause.** Only the locked handle was retained, and it belonged to no lease afterwards.
 
-**Fix.** All handles of the lease are retained, once their backups are withdrawn. Each joins the lease of its key when it reconnects, after the usual check of its path.
+**Fix.** All handles of the lease are retained, once their backups are withdrawn. Each joins the lease of its key when it reconnects.
+
+**Failed attempt.** A check of the reconnection's path refused Linux's client after another client's rename, of which it cannot know.
 
 **Cost.** Those other handles must reconnect within 14 s too.
 

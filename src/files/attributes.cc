@@ -1,6 +1,8 @@
 // The operations of FileService that read and set metadata.
 
+#include "access/access_check.h"
 #include "files/access_rules.h"
+#include "files/attribute_jobs.h"
 #include "files/context.h"
 #include "files/streams.h"
 
@@ -156,6 +158,26 @@ Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::strin
   co_return GrantAccess(tree, *location, access, /*is_reconnection=*/true).map([&](AccessMask) {
     return ToFileInfo(*location->metadata, location->attributes.value());
   });
+}
+
+Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
+  using enum AccessMask;
+  if (tree.options.is_read_only && HasAny(handle.access, kModifyingRights))
+    co_return Status::kAccessDenied;
+  if (is_creator) co_return Status::kSuccess;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto permissions = co_await RunAttributeJob(*context_, handle, ReadPermissions);
+  if (!permissions) co_return permissions.error();
+  // The parent directory can grant the first two.
+  AccessMask available = kDelete | kReadAttributes | GetOwnAccess(tree, *permissions);
+  if (tree.token->GetOptions().is_administrator) available |= access::kAdministratorRights;
+  if (!HasAll(available, handle.access & kFileAll)) co_return Status::kAccessDenied;
+  const HandleInfo info = GetHandleInfo(handle);
+  const bool is_deletion_denied =
+      HasAny(handle.access, kDelete) && !info.is_delete_pending &&
+      (co_await CheckPathAccess(tree, info.path, kDelete)).map([](const FileInfo&) {}) ==
+          Fail(Status::kAccessDenied);
+  co_return is_deletion_denied ? Status::kAccessDenied : Status::kSuccess;
 }
 
 Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {

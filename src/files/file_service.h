@@ -130,6 +130,9 @@ class FileService {
 
   Task<Result<access::DescriptorPointer>> QueryDescriptor(
       Handle& handle);  // Needs kReadPermissions.
+  // Fails with kAccessDenied unless the user of `tree` still has the handle's access to its file,
+  // which may have lost its name. Only the share can restrict the file's creator.
+  Task<Status> CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator);
   // Needs kWritePermissions for the DACL, and kWriteOwner for the owner or the group.
   Task<Status> SetDescriptor(Handle& handle, access::DescriptorUpdate update);
 
@@ -179,7 +182,7 @@ class FileService {
 
   // These use no record: share modes do not apply, and a delete-pending name is still visible.
   Task<Result<FileInfo>> StatPath(const Tree& tree, std::string_view path);
-  // Also fails with kAccessDenied unless a reconnection of a handle with `access` is permitted.
+  // Also fails with kAccessDenied unless a reconnection may have `access`.
   Task<Result<FileInfo>> CheckPathAccess(const Tree& tree, std::string_view path,
                                          AccessMask access);
   Task<Result<ListPage>> ListPath(const Tree& tree, std::string_view path, ListOptions options);

@@ -230,6 +230,13 @@ std::string HandoverService::GetClientAddress(NodeId node) const {
 Task<> HandoverService::RunMoves() {
   bool is_idle = false;
   bool was_serving = false;
+  bool has_handed_over_handles = false;
+  const auto hand_over_handles = [](HandoverService& service) -> Task<> {
+    ++service.close_count_;
+    co_await service.dependencies_.sessions.HandOverDurableHandles(
+        service.placement_.ListServingPeers());
+    --service.close_count_;
+  };
   while (true) {
     co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
     is_idle = false;
@@ -245,6 +252,8 @@ Task<> HandoverService::RunMoves() {
       for (const SessionPointer& session : dependencies_.sessions.DisconnectSessionsForDrain()) {
         tasks_.Spawn(CloseSession(session));
       }
+      if (is_stopping_ && close_count_ == 0 && !std::exchange(has_handed_over_handles, true))
+        tasks_.Spawn(hand_over_handles(*this));
     }
     Moves moves = PlanMoves();
     is_idle = ReportProgress(!moves.empty());

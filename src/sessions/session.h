@@ -371,9 +371,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Takes a busy handle. Gives it back, and fails, unless `status` is kSuccess.
   Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, std::shared_ptr<DurableHandle> handle,
                                          Status status);
-  // Fails with kHandleRetained if the handle has moved or been renamed since it was located.
-  Task<Result<OpenedFile>> ConnectRetainedHandle(TreeId tree_id, std::string_view path,
-                                                 const ReconnectRequest& request);
+  // Fails with kHandleRetained if the handle has left this node since it was located.
+  Task<Result<OpenedFile>> ConnectRetainedHandle(TreeId tree_id, const ReconnectRequest& request);
   Task<Result<OpenedFile>> AddRetainedHandle(TreeId tree_id, HandleId handle_id);
   // Makes the entry's durable handle busy, or returns false if it must be closed.
   bool SuspendHandle(HandleEntry& entry);

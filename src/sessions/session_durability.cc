@@ -13,6 +13,9 @@ namespace {
 
 using records::Caching;
 
+// It ends within a stop's timeout, after the 15 s that precede a forced drain's own closes.
+constexpr Duration kMaxMoveDelay = 5s;
+
 Duration SelectTimeout(Duration requested) {
   return requested == Duration{} ? kDefaultDurableTimeout : std::min(requested, kMaxDurableTimeout);
 }
@@ -92,6 +95,7 @@ Task<Result<OpenedFile>> Session::OpenDurable(TreeId tree_id, std::string_view p
   if (!opened->durable_timeout && !can_be_replayed && !request.is_always_reconnected)
     co_return opened;
   proto::durable::Handle state;
+  state.set_is_creator(opened->action == files::CreateAction::kCreated);
   state.set_is_always_reconnected(request.is_always_reconnected);
   state.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
   if (can_be_replayed) state.set_replay_action(ToInteger(opened->action));
@@ -110,7 +114,7 @@ Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view pat
   query.set_user_sid(user_.sid);
   auto handle = co_await context_.durable_service->AcquireHandle(query);
   while (handle == Fail(kHandleRetained)) {
-    auto file = co_await ConnectRetainedHandle(tree_id, path, request);
+    auto file = co_await ConnectRetainedHandle(tree_id, request);
     if (file != Fail(kHandleRetained)) co_return file;
     handle = co_await context_.durable_service->AcquireHandle(query);
   }
@@ -182,8 +186,15 @@ Task<Status> Session::ForceClose(HandleId handle_id) {
   while (is_quiesced_) co_await state_change_.Wait();
   const files::Handle* handle = FindHandle(handle_id);
   const bool is_modified = handle != nullptr && handle->is_modified;
-  if (is_modified) ++forced_save_count_;
+  // The save counts as a request for a limited time, so that a move normally awaits its outcome.
+  Timer move_delay(context_.environment.scheduler);
+  if (is_modified) {
+    ++forced_save_count_;
+    ++request_count_;
+    move_delay.Start(kMaxMoveDelay, [this] { --request_count_; });
+  }
   const Status status = co_await Close(handle_id);
+  if (move_delay.IsPending()) --request_count_;
   if (is_modified) --forced_save_count_;
   if (forced_close_status_ == Status::kSuccess && status != Status::kFileClosed)
     forced_close_status_ = status;
@@ -289,7 +300,7 @@ Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePoi
                        .lease = handle->GetLease()};
 }
 
-Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id, std::string_view path,
+Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id,
                                                         const ReconnectRequest& request) {
   const auto tree = co_await FindTree(tree_id);
   if (!tree) co_return Fail(tree.error());
@@ -303,26 +314,19 @@ Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id, std::str
     co_return Fail(Status::kObjectNameNotFound);
   }
 
-  // These checks precede the handle's addition, after which a pipelined request could use it.
-  const files::HandleInfo handle = retained_handles.GetHandleInfo(handle_id);
-  Status status = Status::kSuccess;
-  if (request.lease_key) {
-    status =
-        co_await CheckReconnectionPath(context_.files, **tree, handle.path, handle.key.inode, path);
-  }
-  const auto info = co_await context_.files.CheckPathAccess(**tree, handle.path, handle.access);
+  // The check precedes the handle's addition, after which a pipelined request could use it. The
+  // request's path is ignored: without a lease, its client learns of no rename or replacement.
+  const Status status = co_await context_.files.CheckHandleAccess(
+      retained_handles.GetHandle(handle_id), **tree, state->is_creator());
   co_await context_.lease.WaitUntilValid();
   if (!trees_.contains(tree_id)) co_return Fail(Status::kNetworkNameDeleted);
-  if (retained_handles.FindState(handle_id) == nullptr ||
-      retained_handles.GetHandleInfo(handle_id).path != handle.path) {
-    co_return Fail(kHandleRetained);
-  }
-  if (status != Status::kSuccess) co_return Fail(status);
-  if (!info || info->inode != handle.key.inode) {
+  if (retained_handles.FindState(handle_id) == nullptr) co_return Fail(kHandleRetained);
+  if (status == Status::kAccessDenied) {
     const OperationTracker::Scope close(closes_);
     std::ignore = co_await context_.files.Close(retained_handles.TakeHandle(handle_id));
     co_return Fail(Status::kObjectNameNotFound);
   }
+  if (status != Status::kSuccess) co_return Fail(status);
   co_return co_await AddRetainedHandle(tree_id, handle_id);
 }
 
@@ -380,12 +384,16 @@ Task<Result<Version>> Session::ChangeDurableLocks(DurableHandlePointer handle,
     sequences.erase(latest);
   }
   ++handle->running_lock_request_count;
+  ++handle->unsequenced_request_count;
   const Result<Version> version = co_await std::move(change);
+  --handle->unsequenced_request_count;
   if (has_sequence && version) sequences[sequence.index] = sequence.number;
   // A failed unlock can have released some of its ranges.
   if (version != Fail(Status::kLockNotGranted)) {
     co_await GetDurableTable().GetBackups().Synchronize(handle);
     co_await context_.lease.WaitUntilValid();
+  } else {
+    GetDurableTable().GetBackups().Store(*handle);  // The request can have prevented an update.
   }
   // The client cannot receive this grant, and its repeated request would conflict with it.
   if (version && !has_sequence && attachment_.link == nullptr && handle->claim != nullptr &&

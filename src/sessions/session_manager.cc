@@ -391,6 +391,10 @@ std::vector<SessionPointer> SessionManager::DisconnectSessionsForDrain() {
   return sessions;
 }
 
+Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers) {
+  return durable_service_->HandOverHandles(std::move(peers));
+}
+
 std::vector<SessionPointer> SessionManager::ListSessions() const {
   std::vector<SessionPointer> sessions;
   sessions.reserve(sessions_.size());

@@ -112,6 +112,8 @@ class SessionManager {
   // locks that their clients can reconnect. The caller passes each returned session to
   // ForceCloseSession before it suspends.
   std::vector<SessionPointer> DisconnectSessionsForDrain();
+  // See DurableService::HandOverHandles.
+  Task<> HandOverDurableHandles(std::vector<NodeId> peers);
 
   // Returns the sessions that have not ended, in ID order.
   std::vector<SessionPointer> ListSessions() const;

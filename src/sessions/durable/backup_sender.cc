@@ -58,7 +58,8 @@ void BackupSender::Abandon(DurableHandle& handle) {
 
 bool BackupSender::CanStore(const DurableHandle& handle) const {
   return handle.claim != nullptr && handle.phase != DurableHandle::Phase::kBusy &&
-         handle.withdrawal_count == 0 && !handle.has_volatile_writes && handle.IsRestorable() &&
+         handle.withdrawal_count == 0 && handle.unsequenced_request_count == 0 &&
+         !handle.has_volatile_writes && handle.IsRestorable() &&
          (!handle.claim->ranges || handle.claim->ranges->GetSize() <= kMaxLockCount);
 }
 

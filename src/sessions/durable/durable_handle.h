@@ -52,6 +52,8 @@ struct DurableHandle {
   bool has_volatile_writes = false;
   // The handle cannot reconnect until these have stored their sequence numbers, or are undone.
   int running_lock_request_count = 0;
+  // Those of them whose effect on the locks may be ahead of `state.lock_sequences`.
+  int unsequenced_request_count = 0;
 
   std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
   int withdrawal_count = 0;          // In progress.

@@ -13,6 +13,10 @@ constexpr Duration kLocateTimeout = 100ms;
 constexpr Duration kMaxRetryInterval = 100ms;
 // Twice the time within which a failed node is declared dead.
 constexpr Duration kAcquisitionTimeout = 30s;
+constexpr int kMaxRequestedAdoptionCount = 64;
+constexpr Duration kAdoptionPollInterval = 1ms;
+// No adoption is requested after this time, and none is awaited after twice this time.
+constexpr Duration kHandOverTimeout = 3s;
 
 Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) {
   if (handle.phase == Phase::kConnected) return kHandleConnected;
@@ -70,9 +74,42 @@ Task<> DurableService::AnnounceClient(records::Guid client, std::string user_sid
   std::ignore = co_await poll_.AskMembers([&request](NodeId) { return request; }, kLocateTimeout);
 }
 
+Task<> DurableService::HandOverHandles(std::vector<NodeId> peers) {
+  Scheduler& scheduler = environment_.scheduler;
+  const Time deadline = scheduler.GetTime() + kHandOverTimeout;
+  for (const HandleId id : table_.ListHandleIds()) {
+    while (requested_adoption_count_ >= kMaxRequestedAdoptionCount &&
+           scheduler.GetTime() < deadline)
+      co_await SleepFor(scheduler, kAdoptionPollInterval);
+    if (scheduler.GetTime() >= deadline) break;
+    const DurableHandlePointer handle = table_.Find(id);
+    if (!handle || handle->phase == Phase::kConnected || !handle->IsRestorable()) continue;
+    Message request;
+    request.mutable_adopt()->set_id(ToInteger(id));
+    request.mutable_adopt()->set_user_sid(handle->state.user_sid());
+    // The handles of one lease go to one node.
+    const NodeId peer = peers[handle->claim->file->key.inode % peers.size()];
+    tasks_.Spawn(RequestAdoption(peer, std::move(request)));
+  }
+  while (requested_adoption_count_ > 0 && scheduler.GetTime() < deadline + kHandOverTimeout)
+    co_await SleepFor(scheduler, kAdoptionPollInterval);
+}
+
+Task<> DurableService::RequestAdoption(NodeId peer, Message request) {
+  ++requested_adoption_count_;
+  std::ignore = co_await poll_.AskMember(peer, std::move(request));
+  --requested_adoption_count_;
+}
+
+Task<> DurableService::ServeAdoption(NodeId sender, Message request) {
+  if (const auto handle = co_await AcquireHandle(request.adopt())) table_.Settle(*handle);
+  poll_.SendResponse(sender, request.request_id(), {});
+}
+
 void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_response()) return poll_.HandleResponse(sender, message);
   if (message.has_commit()) return tasks_.Spawn(ServeCommit(sender, message));
+  if (message.has_adopt()) return tasks_.Spawn(ServeAdoption(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
   if (message.has_returning_client()) table_.ExpectReconnections(message.returning_client());
   poll_.SendResponse(

@@ -31,6 +31,11 @@ class DurableService {
   // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
 
+  // Has `peers` adopt the disconnected handles of this node, which is about to exit. A restoration
+  // from their backups would race with other requests. Takes a limited time.
+  // Requires: `peers` is not empty.
+  Task<> HandOverHandles(std::vector<NodeId> peers);
+
   // Ends the handles and the backups on this node that `filter` selects.
   void DiscardHandles(HandleFilter filter) {
     table_.DiscardHandles(filter);
@@ -49,6 +54,8 @@ class DurableService {
   // Returns kSuccess once all handles of the lease are disconnected placeholders.
   Status PrepareTransfer(const DurableHandle& handle, std::vector<DurableHandlePointer>& handles);
   Task<> ServeCommit(NodeId sender, Message request);
+  Task<> RequestAdoption(NodeId peer, Message request);
+  Task<> ServeAdoption(NodeId sender, Message request);
 
   Environment environment_;
   files::FileService& files_;
@@ -57,6 +64,7 @@ class DurableService {
   DurablePoll poll_;
   DurableTable table_{environment_, files_, poll_};
   BackupStore store_{environment_, files_, table_};
+  int requested_adoption_count_ = 0;  // In progress.
   TaskScope tasks_;
 };
 

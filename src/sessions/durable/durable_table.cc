@@ -25,6 +25,13 @@ DurableHandlePointer DurableTable::Find(HandleId id) const {
   return entry == handles_.end() ? nullptr : entry->second;
 }
 
+std::vector<HandleId> DurableTable::ListHandleIds() const {
+  std::vector<HandleId> ids;
+  ids.reserve(handles_.size());
+  for (const auto& [id, handle] : handles_) ids.push_back(id);
+  return ids;
+}
+
 std::optional<HandleId> DurableTable::FindCreate(const std::string& create_id) const {
   const auto entry = creates_.find(create_id);
   return entry == creates_.end() ? std::nullopt : std::optional(entry->second);
@@ -145,9 +152,14 @@ Task<> DurableTable::ReplaceWithPlaceholder(DurableHandlePointer handle) {
 Task<> DurableTable::Reopen(DurableHandle& handle, const files::Tree& tree, SessionId session) {
   const proto::durable::Handle& state = handle.state;
   const records::LeaseRequest lease{.is_reconnection = true};
+  // An inherited ACL rarely grants these, but a creator has them if it requested them.
+  using enum files::AccessMask;
+  const files::AccessMask access{state.access()};
+  const files::AccessMask creator_rights =
+      state.is_creator() ? access & (kWritePermissions | kWriteOwner | kDeleteChild) : kNone;
   const auto opened =
       co_await files_.Open(tree, state.path(),
-                           {.access = files::AccessMask{state.access()},
+                           {.access = access & ~creator_rights,
                             .share = static_cast<locking::Access>(state.share_access()),
                             .kind = files::FileKind::kRegular,
                             .is_write_through = state.is_write_through(),
@@ -164,6 +176,7 @@ Task<> DurableTable::Reopen(DurableHandle& handle, const files::Tree& tree, Sess
     std::ignore = co_await files_.Close(open);
     co_return;
   }
+  if (!tree.options.is_read_only) open.access |= creator_rights;
   GetLeases().ReplacePlaceholder(*handle.claim, *open.claim);
   handle.claim = open.claim;
   handle.handle = &open;

@@ -17,6 +17,7 @@ class DurableTable {
 
   BackupSender& GetBackups() { return backups_; }
   DurableHandlePointer Find(HandleId id) const;
+  std::vector<HandleId> ListHandleIds() const;
 
   // A create ID names its handle until the client uses that, and zero while the create runs.
   std::optional<HandleId> FindCreate(const std::string& create_id) const;

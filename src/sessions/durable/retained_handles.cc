@@ -20,19 +20,21 @@ bool MayHaveCachedWrites(const records::HandleClaim& claim) {
   return HasAny(caching, records::Caching::kWrite) || has_expired || lease.HasOutdatedWrites();
 }
 
-bool HasLocks(const records::HandleClaim& claim) {
-  return claim.ranges && claim.ranges->HasLocks();
+// The handles of one lease are kept together. One that kept its caching could not reconnect beside
+// the others' locks, and the break that follows another's reconnection would close it.
+bool IsLeaseLocked(const records::HandleClaim& claim) {
+  const auto has_locks = [](const records::HandleClaim* member) {
+    return member->ranges && member->ranges->HasLocks();
+  };
+  return has_locks(&claim) || std::ranges::any_of(records::LeaseTable::GetHandles(claim), has_locks,
+                                                  &records::LeaseHandle::claim);
 }
 
-// The handles of one lease are retained together. One that kept its caching could not reconnect
-// beside the others' locks.
 bool ShouldRetain(const DurableHandle& durable) {
   const records::HandleClaim& claim = *durable.claim;
-  const auto has_locks = [](const records::LeaseHandle& member) { return HasLocks(*member.claim); };
   return (durable.state.timeout() != 0 || durable.state.is_always_reconnected()) &&
          !durable.is_discarded && !durable.handle->stream && !MayHaveCachedWrites(claim) &&
-         (HasLocks(claim) ||
-          std::ranges::any_of(records::LeaseTable::GetHandles(claim), has_locks));
+         IsLeaseLocked(claim);
 }
 
 // Its reconnection tells the client that its caching has ended.
@@ -61,7 +63,7 @@ void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
       if (!entry.durable || !session->trees_.contains(entry.tree_id)) continue;
       if (ShouldRetain(*entry.durable)) {
         selection.push_back(id);
-      } else if (HasLocks(*entry.durable->claim)) {
+      } else if (IsLeaseLocked(*entry.durable->claim)) {
         session->GetLeases().WithdrawBreak(*entry.durable->claim);
         if (entry.durable->IsRestorable())
           session->GetDurableTable().AwaitReconnection(*entry.durable);
@@ -143,8 +145,8 @@ const proto::durable::Handle* RetainedHandles::FindState(HandleId id) const {
   return is_available ? session->retained_states_.at(id).get() : nullptr;
 }
 
-files::HandleInfo RetainedHandles::GetHandleInfo(HandleId id) const {
-  return *FindSession(id)->GetHandleInfo(id);
+files::Handle& RetainedHandles::GetHandle(HandleId id) const {
+  return *FindSession(id)->handles_.at(id).handle;
 }
 
 files::Handle& RetainedHandles::TakeHandle(HandleId id) {

@@ -32,7 +32,7 @@ class RetainedHandles {
   // Returns null unless the handle is on this node, and is not moving.
   const proto::durable::Handle* FindState(HandleId id) const;
   // Both require that FindState returns its state.
-  files::HandleInfo GetHandleInfo(HandleId id) const;
+  files::Handle& GetHandle(HandleId id) const;
   files::Handle& TakeHandle(HandleId id);
 
  private:

@@ -5,6 +5,7 @@ import os
 import runpy
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -42,3 +43,20 @@ def test_forced_close_succeeds_while_two_nodes_have_the_session(
         source.send_signal(signal.SIGCONT)
         assert close.exception() is None
     open_file(operator, "file", share_mode="").close()
+
+
+def test_move_awaits_the_save_of_a_forced_close(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster()
+    session, administrator = connect(cluster, 0), connect(cluster, 1)
+    handle = session.open("data", "file", "w", "", "create")
+    handle.write(0, b"saved")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with storage.add_rule("fsync", path="data/file", block=True) as rule:
+            close = executor.submit(administrator.administer, "force_close",
+                                    session_id=session.id, handle_id=handle.id)
+            rule.wait_until_blocked()
+            drain = executor.submit(cluster.run_cli, "--node", 1, "node", "drain", 0)
+            time.sleep(0.7)  # A move that did not wait would complete meanwhile.
+        close.result()
+        drain.result()
+    session.close()

@@ -157,11 +157,15 @@ def test_unlock_of_two_ranges_completes_after_its_connection_is_lost(
     assert statuses == [Status.RANGE_NOT_LOCKED] * 2
 
 
-def test_changed_handle_that_shares_nothing_survives_a_stop(start_slow_cluster, connect_leasing):
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_changed_handle_that_shares_nothing_survives_a_stop(
+        start_slow_cluster, connect_leasing, is_connected):
     cluster, _ = start_slow_cluster(3)
     old_client = connect_leasing(cluster, 1)
     handle = old_client.open_durable("file", share="")
     assert old_client.write_data(handle.file_id, 0, b"new") == Status.SUCCESS
+    if not is_connected:
+        old_client.close()
     cluster.terminate_node(1)
     reconnected = connect_leasing(cluster, 0).reconnect_handle("file", handle)
     assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")

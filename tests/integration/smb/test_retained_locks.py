@@ -125,6 +125,41 @@ def test_reconnection_needs_the_permission(fresh_cluster, connect, connect_socke
     assert is_waiting(waiter) == (restriction is None)
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_handle_reconnects_after_its_file_has_lost_its_name(
+        fresh_cluster, connect, connect_leasing, is_replaced):
+    """Linux would otherwise open the name, and write into the file that has it now."""
+    session = connect(fresh_cluster, 0)
+    session.open("data", "file", "w", "", "create").close()
+    handle, waiter = open_and_lock(connect_leasing(fresh_cluster, 1, client_class=LinuxClient),
+                                   session, DHnQ=bytes(16))
+    if is_replaced:
+        session.open("data", "new", "w", "", "create").close()
+        session.rename("data", "new", "file", replace=True)
+    else:
+        session.rename("data", "file", "renamed")
+    drain_node(fresh_cluster)
+    client = connect_leasing(fresh_cluster, 2, client_class=LinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+    assert is_waiting(waiter)
+
+
+@pytest.mark.parametrize("caching", ["RH", "RHW"])
+def test_creator_reconnects_with_more_access_than_its_acl_grants(
+        fresh_cluster, connect, connect_socket, caching):
+    add_user(fresh_cluster)
+    session = connect(fresh_cluster, 0)
+    session.mkdir("data", "team")
+    owner = godwit.AclEntry(get_credentials(fresh_cluster)[0], godwit.Rights.FULL)
+    session.set_acl("data", "team", [owner, godwit.AclEntry("other", godwit.Rights.MODIFY)])
+    old_client = connect_user(fresh_cluster, connect_socket, 1)
+    handle = old_client.open_durable("team/file", caching, access="*")
+    assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    drain_node(fresh_cluster)
+    client = connect_user(fresh_cluster, connect_socket, 2)
+    assert client.reconnect_handle("team/file", handle).status == Status.SUCCESS
+
+
 @pytest.mark.parametrize("node_id", [0, 1])
 def test_disabling_a_user_ends_its_disconnected_handles(fresh_cluster, connect_socket, node_id):
     add_user(fresh_cluster)
@@ -146,7 +181,6 @@ def test_handles_of_one_lease_reconnect_into_one_lease(fresh_cluster, connect_le
     drain_node(fresh_cluster)
 
     client = connect_leasing(fresh_cluster, 0)
-    assert client.reconnect_handle("absent", locked).status == Status.INVALID_PARAMETER
     locked, sibling = (client.reconnect_handle("file", handle) for handle in (locked, sibling))
     assert {(handle.status, handle.caching) for handle in (locked, sibling)} == {(0, "")}
     assert client.lock_range(locked.file_id, *RANGE, flags=UNLOCK) == Status.SUCCESS
@@ -229,6 +263,34 @@ def test_lock_stays_during_a_break_of_write_caching(
     assert opener.lock_range(opener.receive_open().file_id, *RANGE) == Status.LOCK_NOT_GRANTED
 
 
+def test_opens_that_wait_during_a_stop_take_no_lock(start_cluster, connect_leasing):
+    cluster = start_cluster(5)
+    old_client = connect_leasing(cluster, 1)
+    handles = {f"file{index}": old_client.open_durable(f"file{index}") for index in range(48)}
+    for handle in handles.values():
+        assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    openers = [connect_leasing(cluster, node_id) for node_id in (0, 2, 3, 4)]
+    client = connect_leasing(cluster, 2)
+    drain_node(cluster)
+    for index, path in enumerate(handles):
+        openers[index % len(openers)].send_open(path, "")
+    stop_node(cluster)
+    assert {client.reconnect_handle(*entry).status for entry in handles.items()} == {Status.SUCCESS}
+
+
+def test_open_waits_for_every_handle_of_a_locked_lease(fresh_cluster, connect_leasing):
+    old_client, opener = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
+    locked = old_client.open_durable("file")
+    sibling = old_client.open_durable("file", key=locked.key)
+    assert old_client.lock_range(locked.file_id, *RANGE) == Status.SUCCESS
+    drain_node(fresh_cluster)
+    opener.send_open("file", "")
+    client = connect_leasing(fresh_cluster, 2)
+    for handle in (locked, sibling):
+        time.sleep(0.3)  # A break that did not wait would start meanwhile.
+        assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+
+
 def test_lock_with_write_caching_ends_without_a_reconnection(
         fresh_cluster, connect, connect_leasing):
     client = connect_leasing(fresh_cluster, 1)
@@ -263,3 +325,18 @@ def test_stop_keeps_lock_of_handle_that_is_not_durable(fresh_cluster, connect, c
         _, waiter = open_and_lock(connect_leasing(fresh_cluster, 1), connect(fresh_cluster, 0))
         stop_node(fresh_cluster)
     assert is_waiting(waiter)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a lease with write caching but no handle caching is not durable")
+def test_drain_keeps_lock_of_handle_that_has_lost_handle_caching(fresh_cluster, connect_leasing):
+    with run_set_up():
+        old_client, opener = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
+        handle = old_client.open_durable("file", share="r")
+        assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+        opener.send_open("file", "")
+        old_client.acknowledge_break(old_client.receive_break())
+        assert opener.receive_open().status == Status.SHARING_VIOLATION
+        drain_node(fresh_cluster)
+    status = connect_leasing(fresh_cluster, 2).reconnect_handle("file", handle).status
+    assert status == Status.SUCCESS

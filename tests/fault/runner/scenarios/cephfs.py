@@ -1,6 +1,5 @@
 """Failures on a real CephFS, with Ceph's default timeouts and the shipped fence agent."""
 
-import contextlib
 import functools
 import os
 import signal
@@ -28,23 +27,11 @@ register_cephfs_scenario = functools.partial(
 )
 
 
-@contextlib.contextmanager
-def fail_host(experiment, name, node):
-    """The fault lasts until the node has returned, which takes seconds because it mounts again.
-
-    Its public address then moves back, and that closes the SMB connections to that address.
-    """
-    with experiment.record_fault(f"{name} and return", [node]):
-        with experiment.fail_nodes(name, [node]):
-            yield
-        experiment.cluster.wait_until_all_active()
-
-
 @register_cephfs_scenario("cephfs-silent-host", is_quick=True)
 def silence_host(experiment):
     """A host loses power while its ceph-fuse client holds capabilities."""
     for node in experiment.iterate_targets():
-        with fail_host(experiment, "power loss", node):
+        with experiment.fail_nodes("power loss", [node]):
             experiment.network.disconnect_host(node.id)
             node.send_signal(signal.SIGKILL)
             experiment.cluster.storage.kill_client(node.id)
@@ -56,7 +43,7 @@ def silence_host(experiment):
 def isolate_host(experiment):
     """A host loses its link, keeps running, and returns with its unsent writes."""
     for node in experiment.iterate_targets():
-        with fail_host(experiment, "link failure", node):
+        with experiment.fail_nodes("link failure", [node]):
             experiment.network.disconnect_host(node.id)
             time.sleep(SILENCE_TIME)
             experiment.network.restore_connectivity()
